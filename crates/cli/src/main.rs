@@ -1,0 +1,22 @@
+//! The `cowbridge` binary: argument parsing and output. The logic is in the other crates.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Payments and records for EV chargers without internet.
+#[derive(Parser)]
+#[command(name = "cowbridge", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    commands::run_command(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

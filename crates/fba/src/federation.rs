@@ -1,0 +1,139 @@
+//! Quorum and blocking-set rules, as seen by one node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{NodeIndex, QuorumSet};
+
+/// One node's quorum set, and the quorum sets that it has learned from the statements of others.
+///
+/// Every `get_*` argument below gives a node's lengths on *one branch* of each of `N` logs. A length on another branch
+/// counts only up to the fork. All quorum sets must have passed [`QuorumSet::validate`].
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+pub struct Federation {
+    /// `None` for an observer, which is in no slice and never votes.
+    own_node: Option<NodeIndex>,
+    own_set: QuorumSet,
+    declared_sets: BTreeMap<NodeIndex, QuorumSet>,
+    /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included.
+    members: Vec<NodeIndex>,
+    /// Each distinct quorum set of `members`, with the indexes into `members` of the nodes that declared it.
+    distinct_sets: Vec<(QuorumSet, Vec<usize>)>,
+    /// Maps a node to its index in `members`.
+    member_indexes: Vec<Option<u32>>,
+}
+
+impl Federation {
+    pub fn new(own_node: Option<NodeIndex>, own_set: QuorumSet) -> Self {
+        let declared_sets = own_node.map(|node| (node, own_set.clone())).into_iter().collect();
+        let mut federation = Self {
+            own_node,
+            own_set,
+            declared_sets,
+            members: Vec::new(),
+            distinct_sets: Vec::new(),
+            member_indexes: Vec::new(),
+        };
+        federation.rebuild_members();
+        federation
+    }
+
+    pub fn get_own_set(&self) -> &QuorumSet {
+        &self.own_set
+    }
+
+    /// Returns the nodes whose statements can matter here, in ascending order.
+    pub fn get_members(&self) -> &[NodeIndex] {
+        &self.members
+    }
+
+    pub fn is_member(&self, node: NodeIndex) -> bool {
+        self.get_member_index(node).is_some()
+    }
+
+    /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
+    pub fn declare_quorum_set(&mut self, node: NodeIndex, quorum_set: &QuorumSet) -> bool {
+        if Some(node) == self.own_node || self.declared_sets.get(&node) == Some(quorum_set) {
+            return false;
+        }
+        self.declared_sets.insert(node, quorum_set.clone());
+        if self.is_member(node) {
+            self.rebuild_members();
+        }
+        true
+    }
+
+    /// The accept rule: a quorum has voted for or accepted the length, or a blocking set has accepted it.
+    pub fn find_acceptable_lengths<const N: usize>(
+        &self,
+        get_voted: impl Fn(NodeIndex) -> [u32; N],
+        get_accepted: impl Fn(NodeIndex) -> [u32; N],
+    ) -> [u32; N] {
+        let get_backed = |node| combine_lanes(get_voted(node), get_accepted(node), u32::max);
+        combine_lanes(self.find_quorum_lengths(get_backed), self.own_set.find_blocking_lengths(&get_accepted), u32::max)
+    }
+
+    /// Returns the greatest lengths that a whole quorum of this node reaches. With accepted lengths as the input, this
+    /// is the finality rule.
+    ///
+    /// A quorum contains a slice of each of its members. So each member's length is lowered to what one of its slices
+    /// reaches, until nothing changes: the greatest fixed point. A member with an unknown quorum set counts as 0.
+    pub fn find_quorum_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+        let mut lengths = vec![[0; N]; self.members.len()];
+        for &index in self.distinct_sets.iter().flat_map(|(_, indexes)| indexes) {
+            lengths[index] = get_lengths(self.members[index]);
+        }
+        let mut is_stable = false;
+        while !is_stable {
+            is_stable = true;
+            for (quorum_set, indexes) in &self.distinct_sets {
+                let satisfied = quorum_set.find_satisfied_lengths(&|node| self.look_up(&lengths, node));
+                for &index in indexes {
+                    let lowered = combine_lanes(lengths[index], satisfied, u32::min);
+                    // Lowering nodes to what a set reaches does not change what that same set reaches.
+                    is_stable &= lowered == lengths[index] || self.distinct_sets.len() == 1;
+                    lengths[index] = lowered;
+                }
+            }
+        }
+        match self.own_node {
+            Some(node) => self.look_up(&lengths, node),
+            None => self.own_set.find_satisfied_lengths(&|node| self.look_up(&lengths, node)),
+        }
+    }
+
+    fn look_up<const N: usize>(&self, lengths: &[[u32; N]], node: NodeIndex) -> [u32; N] {
+        lengths[self.get_member_index(node).expect("members is closed under declared quorum sets")]
+    }
+
+    fn get_member_index(&self, node: NodeIndex) -> Option<usize> {
+        self.member_indexes.get(node as usize).copied().flatten().map(|index| index as usize)
+    }
+
+    fn rebuild_members(&mut self) {
+        let mut members = BTreeSet::new();
+        let mut expanded_sets = BTreeSet::new();
+        let mut queue: Vec<NodeIndex> = self.own_set.collect_nodes().into_iter().chain(self.own_node).collect();
+        while let Some(node) = queue.pop() {
+            if members.insert(node)
+                && let Some(quorum_set) = self.declared_sets.get(&node)
+                && expanded_sets.insert(quorum_set)
+            {
+                queue.extend(quorum_set.collect_nodes());
+            }
+        }
+        self.members = members.into_iter().collect();
+        self.member_indexes = vec![None; self.members.last().map_or(0, |&node| node as usize + 1)];
+        let mut distinct_sets: BTreeMap<&QuorumSet, Vec<usize>> = BTreeMap::new();
+        for (index, &node) in self.members.iter().enumerate() {
+            self.member_indexes[node as usize] = Some(index as u32);
+            if let Some(quorum_set) = self.declared_sets.get(&node) {
+                distinct_sets.entry(quorum_set).or_default().push(index);
+            }
+        }
+        self.distinct_sets = distinct_sets.into_iter().map(|(set, indexes)| (set.clone(), indexes)).collect();
+    }
+}
+
+fn combine_lanes<const N: usize>(left: [u32; N], right: [u32; N], combine: impl Fn(u32, u32) -> u32) -> [u32; N] {
+    std::array::from_fn(|lane| combine(left[lane], right[lane]))
+}

@@ -1,0 +1,16 @@
+//! Federated voting over append-only logs. This crate knows nothing of payments, signatures or I/O.
+//!
+//! There is one voting instance per (log, sequence number). Backing an entry backs its prefix, so a node's position on
+//! one branch of a log is a length, and each rule of federated voting becomes a maximum over lengths:
+//!
+//! - [`QuorumSet`] is one node's choice of slices.
+//! - [`Federation`] computes the lengths that a quorum, or a blocking set, backs.
+//! - [`Ballot`] is the durable state of one node for one log, and enforces the transitions that are legal.
+
+mod ballot;
+mod federation;
+mod quorum_set;
+
+pub use ballot::Ballot;
+pub use federation::Federation;
+pub use quorum_set::{MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError};

@@ -1,0 +1,104 @@
+//! Nested threshold quorum sets.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// Index of a node in the roster.
+pub type NodeIndex = u32;
+
+/// Levels of nesting allowed in a quorum set, the outermost included.
+pub const MAX_QUORUM_SET_DEPTH: usize = 4;
+
+/// A node's slices: the node itself, together with any `threshold` of `validators` and satisfied `inner_sets`.
+#[derive(Clone, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct QuorumSet {
+    pub threshold: u32,
+    pub validators: Vec<NodeIndex>,
+    pub inner_sets: Vec<QuorumSet>,
+}
+
+#[derive(Debug, Eq, PartialEq, thiserror::Error)]
+pub enum QuorumSetError {
+    #[error("threshold={threshold} must be between 1 and the member count {member_count}")]
+    Threshold { threshold: u32, member_count: usize },
+    #[error("quorum set is nested deeper than {MAX_QUORUM_SET_DEPTH} levels")]
+    TooDeep,
+    #[error("validator {0} appears twice in one list")]
+    DuplicateValidator(NodeIndex),
+}
+
+impl QuorumSet {
+    /// Returns a set without nesting.
+    pub fn new_flat(threshold: u32, validators: impl IntoIterator<Item = NodeIndex>) -> Self {
+        Self { threshold, validators: validators.into_iter().collect(), inner_sets: Vec::new() }
+    }
+
+    /// Checks thresholds, depth and duplicates at every level.
+    pub fn validate(&self) -> Result<(), QuorumSetError> {
+        self.validate_at_depth(1)
+    }
+
+    fn validate_at_depth(&self, depth: usize) -> Result<(), QuorumSetError> {
+        if depth > MAX_QUORUM_SET_DEPTH {
+            return Err(QuorumSetError::TooDeep);
+        }
+        let member_count = self.count_members();
+        if self.threshold == 0 || self.threshold as usize > member_count {
+            return Err(QuorumSetError::Threshold { threshold: self.threshold, member_count });
+        }
+        let mut seen = BTreeSet::new();
+        if let Some(&duplicate) = self.validators.iter().find(|&&node| !seen.insert(node)) {
+            return Err(QuorumSetError::DuplicateValidator(duplicate));
+        }
+        self.inner_sets.iter().try_for_each(|inner| inner.validate_at_depth(depth + 1))
+    }
+
+    /// Returns the number of validators and inner sets at this level.
+    pub fn count_members(&self) -> usize {
+        self.validators.len() + self.inner_sets.len()
+    }
+
+    /// Returns every node named at any level.
+    pub fn collect_nodes(&self) -> BTreeSet<NodeIndex> {
+        self.validators.iter().copied().chain(self.inner_sets.iter().flat_map(Self::collect_nodes)).collect()
+    }
+
+    /// Returns whether the nodes selected by `contains` meet the threshold.
+    pub fn is_satisfied_by(&self, contains: &impl Fn(NodeIndex) -> bool) -> bool {
+        let validator_count = self.validators.iter().filter(|&&node| contains(node)).count();
+        let inner_count = self.inner_sets.iter().filter(|inner| inner.is_satisfied_by(contains)).count();
+        validator_count + inner_count >= self.threshold as usize
+    }
+
+    /// Returns, per lane, the greatest length such that the nodes at or above it satisfy this set.
+    pub fn find_satisfied_lengths<const N: usize>(&self, get_lengths: &impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+        self.select_lengths(get_lengths, |set| set.threshold as usize)
+    }
+
+    /// Returns, per lane, the greatest length such that the nodes at or above it intersect every slice.
+    pub fn find_blocking_lengths<const N: usize>(&self, get_lengths: &impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+        self.select_lengths(get_lengths, |set| set.count_members() + 1 - set.threshold as usize)
+    }
+
+    /// Selects the `get_rank(set)`-th greatest member length at every level. A lane is one log: the min/max insertion
+    /// network has no data-dependent branch, so the compiler vectorizes it across logs.
+    fn select_lengths<const N: usize>(
+        &self,
+        get_lengths: &impl Fn(NodeIndex) -> [u32; N],
+        get_rank: fn(&Self) -> usize,
+    ) -> [u32; N] {
+        let rank = get_rank(self);
+        let mut greatest = vec![[0; N]; rank];
+        let validators = self.validators.iter().map(|&node| get_lengths(node));
+        let inner_sets = self.inner_sets.iter().map(|inner| inner.select_lengths(get_lengths, get_rank));
+        for (member_index, mut lengths) in validators.chain(inner_sets).enumerate() {
+            for row in greatest.iter_mut().take(member_index + 1) {
+                for (kept, carried) in row.iter_mut().zip(&mut lengths) {
+                    (*kept, *carried) = ((*kept).max(*carried), (*kept).min(*carried));
+                }
+            }
+        }
+        greatest[rank - 1]
+    }
+}
