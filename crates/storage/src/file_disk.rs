@@ -1,0 +1,157 @@
+//! A directory on a POSIX file system.
+
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{self, Path, PathBuf};
+
+use crate::{Disk, check_range};
+
+/// Staging file of [`Disk::replace`]. One name suffices, because there is one writer; a leftover is overwritten.
+const STAGING_FILE: &str = ".staging";
+
+/// No file stays open between operations, so a process can hold thousands of disks, and a reader sees replacements.
+#[derive(Debug)]
+pub struct FileDisk {
+    path: PathBuf,
+    /// The open directory, which holds the exclusive lock. `None` if the disk is read-only.
+    locked_directory: Option<File>,
+    /// Files whose directory entry is known to be durable.
+    linked_files: BTreeSet<String>,
+    /// After a failed fsync, Linux marks the unwritten pages clean, and a second fsync would falsely report success.
+    has_sync_failed: bool,
+    written_bytes: u64,
+}
+
+impl FileDisk {
+    /// Creates the directory if necessary, and locks it until the disk is dropped.
+    ///
+    /// Everything readable afterwards is durable, including what a killed process appended and never synced.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let directory = lock_directory(path).map_err(|error| add_directory_context(path, error))?;
+        Ok(Self::new(path, Some(directory)))
+    }
+
+    /// Opens an existing directory without locking it. Mutating operations fail.
+    pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        fs::read_dir(path).map_err(|error| add_directory_context(path, error))?;
+        Ok(Self::new(path, None))
+    }
+
+    fn new(path: &Path, locked_directory: Option<File>) -> Self {
+        let linked_files = BTreeSet::new();
+        Self { path: path.to_owned(), locked_directory, linked_files, has_sync_failed: false, written_bytes: 0 }
+    }
+
+    fn get_writable_directory(&self) -> io::Result<&File> {
+        let path = self.path.display();
+        match &self.locked_directory {
+            None => Err(io::Error::new(ErrorKind::PermissionDenied, format!("directory {path} is open read-only"))),
+            Some(_) if self.has_sync_failed => Err(io::Error::other(format!("an earlier fsync in {path} failed"))),
+            Some(directory) => Ok(directory),
+        }
+    }
+
+    fn open_for_append(&self, file: &str) -> io::Result<File> {
+        self.get_writable_directory()?;
+        OpenOptions::new().append(true).create(true).mode(0o600).open(self.path.join(file))
+    }
+
+    fn sync_directory(&mut self) -> io::Result<()> {
+        self.get_writable_directory()?.sync_all().inspect_err(|_| self.has_sync_failed = true)
+    }
+
+    fn sync_handle(&mut self, file: &str, handle: &File) -> io::Result<()> {
+        handle.sync_data().inspect_err(|_| self.has_sync_failed = true)?;
+        if !self.linked_files.contains(file) {
+            self.sync_directory()?;
+            self.linked_files.insert(file.to_owned());
+        }
+        Ok(())
+    }
+}
+
+impl Disk for FileDisk {
+    fn read(&self, file: &str) -> io::Result<Vec<u8>> {
+        default_if_missing(fs::read(self.path.join(file)))
+    }
+
+    fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        check_range(file, offset, length, self.get_size(file)?)?;
+        let mut bytes = vec![0; length];
+        if length > 0 {
+            File::open(self.path.join(file))?.read_exact_at(&mut bytes, offset)?;
+        }
+        Ok(bytes)
+    }
+
+    fn get_size(&self, file: &str) -> io::Result<u64> {
+        default_if_missing(fs::metadata(self.path.join(file)).map(|metadata| metadata.len()))
+    }
+
+    fn append(&mut self, file: &str, bytes: &[u8]) -> io::Result<u64> {
+        let mut handle = self.open_for_append(file)?;
+        let offset = handle.metadata()?.len();
+        handle.write_all(bytes)?;
+        self.written_bytes += bytes.len() as u64;
+        Ok(offset)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        let handle = self.open_for_append(file)?;
+        self.sync_handle(file, &handle)
+    }
+
+    fn truncate(&mut self, file: &str, length: u64) -> io::Result<()> {
+        let handle = self.open_for_append(file)?;
+        handle.set_len(length.min(handle.metadata()?.len()))?;
+        self.sync_handle(file, &handle)
+    }
+
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut staging = self.open_for_append(STAGING_FILE)?;
+        staging.set_len(0)?;
+        staging.write_all(bytes)?;
+        staging.sync_data()?;
+        self.written_bytes += bytes.len() as u64;
+        fs::rename(self.path.join(STAGING_FILE), self.path.join(file))?;
+        self.sync_directory()
+    }
+
+    fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+}
+
+fn lock_directory(path: &Path) -> io::Result<File> {
+    create_directory(&path::absolute(path)?)?;
+    let directory = File::open(path)?;
+    directory.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => io::Error::new(ErrorKind::ResourceBusy, "it is in use by another process"),
+        TryLockError::Error(error) => error,
+    })?;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            File::open(entry.path())?.sync_data()?;
+        }
+    }
+    directory.sync_all()?;
+    Ok(directory)
+}
+
+/// Creates `absolute_path` and its missing ancestors. A new directory is durable only once its parent is synced.
+fn create_directory(absolute_path: &Path) -> io::Result<()> {
+    let missing_count = absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(absolute_path)?;
+    absolute_path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+fn add_directory_context(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot open directory {}: {error}", path.display()))
+}
+
+fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}

@@ -1,0 +1,95 @@
+//! Checksummed frames, and versioned values stored in one frame.
+//!
+//! Layout: payload length (`u32`), CRC-32 of the length and the payload (`u32`), payload; integers are little-endian.
+//! The checksum covers the length so that a zero-filled tail, which a power loss can leave, is not a valid frame.
+
+use std::io;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Disk, StorageError};
+
+/// Bytes that a frame adds in front of its payload.
+pub const FRAME_OVERHEAD: usize = 8;
+
+#[derive(Debug, Eq, PartialEq, thiserror::Error)]
+pub enum FrameError {
+    #[error("frame needs {required_bytes} bytes, but only {available_bytes} remain")]
+    Truncated { required_bytes: u64, available_bytes: usize },
+    #[error("frame has checksum {stored:#010x}, but its contents give {computed:#010x}")]
+    Checksum { stored: u32, computed: u32 },
+}
+
+/// # Panics
+///
+/// If `payload` is 4 GiB or longer.
+pub fn encode_frame(payload: &[u8]) -> Vec<u8> {
+    let length = u32::try_from(payload.len()).expect("payload is shorter than 4 GiB");
+    [&length.to_le_bytes(), &compute_checksum(length, payload).to_le_bytes(), payload].concat()
+}
+
+/// Returns the payload of the first frame, and the bytes after that frame.
+pub fn decode_frame(bytes: &[u8]) -> Result<(&[u8], &[u8]), FrameError> {
+    let report_truncation = |length: u32| FrameError::Truncated {
+        required_bytes: FRAME_OVERHEAD as u64 + u64::from(length),
+        available_bytes: bytes.len(),
+    };
+    let (length, rest) = split_u32(bytes).ok_or(report_truncation(0))?;
+    let (stored, rest) = split_u32(rest).ok_or(report_truncation(length))?;
+    let (payload, rest) = rest.split_at_checked(length as usize).ok_or(report_truncation(length))?;
+    let computed = compute_checksum(length, payload);
+    if stored != computed {
+        return Err(FrameError::Checksum { stored, computed });
+    }
+    Ok((payload, rest))
+}
+
+/// Returns the payloads before the first invalid frame, and the length of the prefix that holds them.
+pub fn read_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
+    let mut payloads = Vec::new();
+    let mut remaining = bytes;
+    while let Ok((payload, rest)) = decode_frame(remaining) {
+        payloads.push(payload);
+        remaining = rest;
+    }
+    (payloads, bytes.len() - remaining.len())
+}
+
+/// Replaces `file`, atomically and durably, with one frame: `version` (`u16`), then `value` in postcard encoding.
+pub fn save_value<T: Serialize>(disk: &mut dyn Disk, file: &str, version: u16, value: &T) -> Result<(), StorageError> {
+    postcard::to_extend(value, version.to_le_bytes().to_vec())
+        .map_err(io::Error::other)
+        .and_then(|payload| disk.replace(file, &encode_frame(&payload)))
+        .map_err(|error| StorageError::from_io(file, error))
+}
+
+/// Reads a file written by [`save_value`]. Returns `None` if it is missing or empty.
+pub fn load_value<T: DeserializeOwned>(disk: &dyn Disk, file: &str, version: u16) -> Result<Option<T>, StorageError> {
+    let bytes = disk.read(file).map_err(|error| StorageError::from_io(file, error))?;
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    let report_corruption = || StorageError::Corrupt { file: file.to_owned() };
+    let Ok((payload, [])) = decode_frame(&bytes) else { return Err(report_corruption()) };
+    let (found, encoded) = payload.split_first_chunk().ok_or_else(report_corruption)?;
+    let found = u16::from_le_bytes(*found);
+    if found != version {
+        return Err(StorageError::UnsupportedVersion { file: file.to_owned(), found, supported: version });
+    }
+    match postcard::take_from_bytes(encoded) {
+        Ok((value, [])) => Ok(Some(value)),
+        _ => Err(report_corruption()),
+    }
+}
+
+fn split_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    bytes.split_first_chunk().map(|(value, rest)| (u32::from_le_bytes(*value), rest))
+}
+
+fn compute_checksum(length: u32, payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&length.to_le_bytes());
+    hasher.update(payload);
+    hasher.finalize()
+}

@@ -1,0 +1,55 @@
+//! Durable storage behind one trait, so that processes and the simulator run the same code.
+//!
+//! - [`FileDisk`] is a directory. [`MemoryDisk`] simulates one, with power loss and a [`FaultPlan`].
+//! - [`frames`] makes torn writes and flipped bits detectable.
+
+mod error;
+mod fault_plan;
+mod file_disk;
+pub mod frames;
+mod memory_disk;
+
+use std::io;
+
+pub use error::StorageError;
+pub use fault_plan::{FaultKind, FaultPlan, FaultTiming};
+pub use file_disk::FileDisk;
+pub use frames::{load_value, save_value};
+pub use memory_disk::MemoryDisk;
+
+/// A flat set of named files. A missing file behaves as an empty one.
+///
+/// An operation that returns an error may have taken effect: `append` in part, the others entirely or not at all.
+pub trait Disk: Send {
+    /// Returns the whole file, including appends that are not yet durable.
+    fn read(&self, file: &str) -> io::Result<Vec<u8>>;
+
+    /// Returns exactly `length` bytes, or `UnexpectedEof` if the range ends beyond the file.
+    fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    fn get_size(&self, file: &str) -> io::Result<u64>;
+
+    /// Returns the offset of `bytes`, which are not durable until [`Disk::sync`].
+    fn append(&mut self, file: &str, bytes: &[u8]) -> io::Result<u64>;
+
+    /// Makes all earlier appends to `file` durable.
+    fn sync(&mut self, file: &str) -> io::Result<()>;
+
+    /// Shortens the file to at most `length` bytes, and makes the remainder durable.
+    fn truncate(&mut self, file: &str, length: u64) -> io::Result<()>;
+
+    /// Replaces the contents atomically and durably.
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Returns the bytes written by `append` and `replace` since the disk was opened.
+    fn get_written_bytes(&self) -> u64;
+}
+
+/// Checks the range of [`Disk::read_at`] before anything is allocated for it.
+fn check_range(file: &str, offset: u64, length: usize, size: u64) -> io::Result<()> {
+    if offset.checked_add(length as u64).is_some_and(|end| end <= size) {
+        return Ok(());
+    }
+    let message = format!("offset={offset} and length={length} exceed size={size} of file {file}");
+    Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
+}

@@ -1,0 +1,185 @@
+//! A simulated disk that tracks which bytes are durable.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Disk, FaultPlan, FaultTiming, check_range};
+
+/// A file's capacity grows by this fraction of its size. Doubling would waste gigabytes across a whole simulation.
+const GROWTH_DIVISOR: usize = 16;
+
+/// Clones share their state, so a test can keep a handle to the disk that it gives to a node.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<DiskState>>);
+
+#[derive(Clone, Default)]
+struct DiskState {
+    files: BTreeMap<String, MemoryFile>,
+    written_bytes: u64,
+    fault_plan: FaultPlan,
+}
+
+/// Invariants: `synced_size <= size`; `bytes` has `size` bytes, or none if `is_discarded`.
+#[derive(Clone, Default)]
+struct MemoryFile {
+    bytes: Vec<u8>,
+    size: usize,
+    synced_size: usize,
+    is_discarded: bool,
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Makes `fault_plan` count and fail the mutating operations of this disk.
+    pub fn set_fault_plan(&self, fault_plan: &FaultPlan) {
+        self.0.lock().fault_plan = fault_plan.clone();
+    }
+
+    /// Simulates a power loss. Each file keeps none or a prefix of its unsynced bytes, and the end of that prefix may
+    /// read as zeros, as when the size reached the medium before the data.
+    pub fn lose_unsynced(&self, seed: u64) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for file in self.0.lock().files.values_mut() {
+            let synced_size = file.synced_size;
+            let kept_size = if random.random() { synced_size } else { random.random_range(synced_size..=file.size) };
+            let intact_size = if random.random() { kept_size } else { random.random_range(synced_size..=kept_size) };
+            file.truncate(kept_size);
+            file.bytes.iter_mut().skip(intact_size).for_each(|byte| *byte = 0);
+        }
+    }
+
+    /// Returns an independent copy of the files, without the fault plan and with no written bytes counted.
+    pub fn copy_contents(&self) -> Self {
+        Self(Arc::new(Mutex::new(DiskState { files: self.0.lock().files.clone(), ..DiskState::default() })))
+    }
+
+    /// Inverts the bit with index `bit`, counted from the least significant bit of the first byte.
+    ///
+    /// # Panics
+    ///
+    /// If `file` does not hold that bit.
+    pub fn flip_bit(&self, file: &str, bit: u64) {
+        let mut state = self.0.lock();
+        let byte = state.files.get_mut(file).and_then(|stored| stored.bytes.get_mut((bit / 8) as usize));
+        *byte.unwrap_or_else(|| panic!("file {file} does not hold bit={bit}")) ^= 1 << (bit % 8);
+    }
+
+    /// Returns the file names in ascending order.
+    pub fn list_files(&self) -> Vec<String> {
+        self.0.lock().files.keys().cloned().collect()
+    }
+
+    /// From now on, tracks only the size of `file`; reading it is an error. Saves memory on write-only files.
+    pub fn discard_file(&self, file: &str) {
+        let mut state = self.0.lock();
+        let stored = state.files.entry(file.to_owned()).or_default();
+        stored.is_discarded = true;
+        stored.bytes = Vec::new();
+    }
+
+    fn inspect_file<T>(&self, file: &str, inspect: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {
+        match self.0.lock().files.get(file) {
+            Some(stored) if stored.is_discarded => Err(io::Error::other(format!("file {file} has been discarded"))),
+            Some(stored) => inspect(&stored.bytes),
+            None => inspect(&[]),
+        }
+    }
+
+    /// Runs one operation under the fault plan. `mutate` is told whether it is torn, and returns the bytes written.
+    fn mutate_file(&self, file: &str, mutate: impl FnOnce(&mut MemoryFile, bool) -> usize) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let (timing, error) = state.fault_plan.begin_operation().unzip();
+        if timing != Some(FaultTiming::Before) {
+            let stored = state.files.entry(file.to_owned()).or_default();
+            state.written_bytes += mutate(stored, timing == Some(FaultTiming::Torn)) as u64;
+        }
+        error.map_or(Ok(()), Err)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn read(&self, file: &str) -> io::Result<Vec<u8>> {
+        self.inspect_file(file, |bytes| Ok(bytes.to_vec()))
+    }
+
+    fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.inspect_file(file, |bytes| {
+            check_range(file, offset, length, bytes.len() as u64)?;
+            Ok(bytes[offset as usize..][..length].to_vec())
+        })
+    }
+
+    fn get_size(&self, file: &str) -> io::Result<u64> {
+        Ok(self.0.lock().files.get(file).map_or(0, |stored| stored.size as u64))
+    }
+
+    fn append(&mut self, file: &str, bytes: &[u8]) -> io::Result<u64> {
+        let mut offset = 0;
+        self.mutate_file(file, |stored, is_torn| {
+            offset = stored.size as u64;
+            let written_bytes = if is_torn { bytes.len() / 2 } else { bytes.len() };
+            stored.append(&bytes[..written_bytes]);
+            written_bytes
+        })?;
+        Ok(offset)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        self.mutate_file(file, |stored, is_torn| {
+            stored.synced_size = if is_torn { stored.synced_size.midpoint(stored.size) } else { stored.size };
+            0
+        })
+    }
+
+    fn truncate(&mut self, file: &str, length: u64) -> io::Result<()> {
+        self.mutate_file(file, |stored, is_torn| {
+            if !is_torn {
+                stored.truncate(length.min(stored.size as u64) as usize);
+            }
+            0
+        })
+    }
+
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
+        self.mutate_file(file, |stored, is_torn| {
+            if is_torn {
+                return 0;
+            }
+            stored.truncate(0);
+            stored.append(bytes);
+            stored.bytes.shrink_to_fit();
+            stored.synced_size = stored.size;
+            bytes.len()
+        })
+    }
+
+    fn get_written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
+    }
+}
+
+impl MemoryFile {
+    fn append(&mut self, bytes: &[u8]) {
+        self.size += bytes.len();
+        if !self.is_discarded {
+            if self.size > self.bytes.capacity() {
+                self.bytes.reserve_exact(bytes.len().max(self.size / GROWTH_DIVISOR));
+            }
+            self.bytes.extend_from_slice(bytes);
+        }
+    }
+
+    fn truncate(&mut self, size: usize) {
+        self.bytes.truncate(size);
+        self.size = size;
+        self.synced_size = size;
+    }
+}

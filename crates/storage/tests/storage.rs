@@ -1,0 +1,121 @@
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
+
+use cowbridge_storage::frames::{FRAME_OVERHEAD, encode_frame, read_frames};
+use cowbridge_storage::{
+    Disk, FaultKind, FaultPlan, FaultTiming, FileDisk, MemoryDisk, StorageError, load_value, save_value,
+};
+
+fn check_disk_contract(disk: &mut dyn Disk) {
+    assert_eq!(disk.read("log").unwrap(), b"");
+    assert_eq!(disk.read_at("log", 0, 0).unwrap(), b"");
+    assert_eq!(disk.append("log", b"abc").unwrap(), 0);
+    assert_eq!(disk.append("log", b"def").unwrap(), 3);
+    disk.sync("log").unwrap();
+    assert_eq!(disk.read_at("log", 2, 4).unwrap(), b"cdef");
+    assert_eq!(disk.read_at("log", 2, usize::MAX).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    disk.truncate("log", 2).unwrap();
+    disk.truncate("log", 9).unwrap();
+    assert_eq!(disk.get_size("log").unwrap(), 2);
+    disk.replace("log", b"x").unwrap();
+    assert_eq!(disk.append("log", b"y").unwrap(), 1);
+    assert_eq!(disk.read("log").unwrap(), b"xy");
+    assert_eq!(disk.get_written_bytes(), 8);
+}
+
+#[test]
+fn both_disks_meet_the_contract() {
+    check_disk_contract(&mut MemoryDisk::new());
+    check_disk_contract(&mut FileDisk::open(tempfile::tempdir().unwrap().path()).unwrap());
+}
+
+#[test]
+fn file_disk_is_private_and_has_one_writer() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("nested/data");
+    assert_eq!(FileDisk::open_read_only(&path).unwrap_err().kind(), ErrorKind::NotFound);
+    let mut writer = FileDisk::open(&path).unwrap();
+    writer.replace("key", b"secret").unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    assert_eq!(path.join("key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(FileDisk::open(&path).unwrap_err().to_string().contains("in use by another process"));
+
+    let mut reader = FileDisk::open_read_only(&path).unwrap();
+    assert_eq!(reader.replace("key", b"").unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(reader.read("key").unwrap(), b"secret");
+    drop(writer);
+    assert_eq!(FileDisk::open(&path).unwrap().read("key").unwrap(), b"secret");
+}
+
+#[test]
+fn power_loss_damages_only_unsynced_bytes() {
+    let mut disk = MemoryDisk::new();
+    disk.append("log", b"a").unwrap();
+    disk.sync("log").unwrap();
+    disk.append("log", b"bc").unwrap();
+    let outcomes: BTreeSet<Vec<u8>> = (0..200)
+        .map(|seed| {
+            let copy = disk.copy_contents();
+            copy.lose_unsynced(seed);
+            copy.read("log").unwrap()
+        })
+        .collect();
+    assert_eq!(outcomes, ["a", "a\0", "a\0\0", "ab", "ab\0", "abc"].map(Vec::from).into());
+}
+
+#[test]
+fn discarded_file_keeps_only_its_size() {
+    let mut disk = MemoryDisk::new();
+    disk.append("log", b"ab").unwrap();
+    disk.discard_file("log");
+    assert_eq!(disk.append("log", b"c").unwrap(), 2);
+    assert_eq!(disk.get_size("log").unwrap(), 3);
+    assert!(disk.read("log").is_err());
+    assert_eq!(disk.list_files(), ["log"]);
+}
+
+#[test]
+fn fault_plan_spans_disks_until_cleared() {
+    for (timing, expected) in FaultTiming::ALL.into_iter().zip(["", "abcd", "ab"]) {
+        let (plan, mut data, mut guard) = (FaultPlan::new(), MemoryDisk::new(), MemoryDisk::new());
+        data.set_fault_plan(&plan);
+        guard.set_fault_plan(&plan);
+        plan.fail_after(1, timing, FaultKind::DiskFull);
+        guard.replace("guard", b"old").unwrap();
+        assert!(!plan.has_fired());
+        assert_eq!(data.append("log", b"abcd").unwrap_err().kind(), ErrorKind::StorageFull);
+        assert!(plan.has_fired() && guard.replace("guard", b"new").is_err());
+        assert_eq!(data.read("log").unwrap(), expected.as_bytes());
+        assert_eq!(guard.read("guard").unwrap(), b"old");
+        plan.clear();
+        data.sync("log").unwrap();
+        assert_eq!(plan.get_operation_count(), 4);
+    }
+}
+
+#[test]
+fn reading_frames_stops_at_a_torn_or_zeroed_tail() {
+    let bytes = [encode_frame(b"first"), encode_frame(b"second")].concat();
+    let first_end = FRAME_OVERHEAD + 5;
+    assert_eq!(read_frames(&bytes), (vec![&b"first"[..], b"second"], bytes.len()));
+    for end in first_end..bytes.len() {
+        assert_eq!(read_frames(&bytes[..end]).1, first_end);
+        assert_eq!(read_frames(&[&bytes[..end], &[0; 32]].concat()).1, first_end);
+    }
+}
+
+#[test]
+fn loading_detects_every_flipped_bit_and_another_version() {
+    let mut disk = MemoryDisk::new();
+    assert_eq!(load_value::<String>(&disk, "value", 1).unwrap(), None);
+    save_value(&mut disk, "value", 1, &"text").unwrap();
+    assert_eq!(load_value::<String>(&disk, "value", 1).unwrap().unwrap(), "text");
+    let error = load_value::<String>(&disk, "value", 2).unwrap_err();
+    assert!(matches!(error, StorageError::UnsupportedVersion { found: 1, supported: 2, .. }));
+    for bit in 0..disk.get_size("value").unwrap() * 8 {
+        let copy = disk.copy_contents();
+        copy.flip_bit("value", bit);
+        assert!(matches!(load_value::<String>(&copy, "value", 1), Err(StorageError::Corrupt { .. })), "bit={bit}");
+    }
+}
