@@ -1,0 +1,124 @@
+//! The input of a testbed run: who plugs in where and when, and what goes wrong. `docs/scenarios.md` has the format.
+//!
+//! In memory, `charger` is an index into `Scenario::chargers` and `driver` an index into `Scenario::driver_ids`.
+//! `time` is seconds from the start of the replay. Every table is sorted by `time`.
+
+mod fault;
+mod identifiers;
+mod load;
+mod write;
+
+pub use cowbridge_tables::TableError;
+pub use fault::{Fault, FaultKind};
+pub use identifiers::Identifiers;
+pub use load::{Traffic, load_roster, load_traffic};
+
+pub const DAY_S: i64 = 86_400;
+pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
+/// The finality sample has between this many and twice this many sessions, unless the scenario has fewer.
+const FINALITY_SAMPLE_SIZE: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Scenario {
+    /// The first charger is at the office.
+    pub chargers: Vec<Charger>,
+    /// In order of first top-up, then of first appearance in contacts, history and plans.
+    pub driver_ids: Vec<String>,
+    pub contacts: Vec<Contact>,
+    pub topups: Vec<Topup>,
+    /// Plug-ins before the start, with `time` < 0. Never replayed.
+    pub history: Vec<Visit>,
+    pub plans: Vec<Plan>,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Charger {
+    pub id: String,
+    pub valley: String,
+    pub latitude: Option<f64>,
+    pub longitude: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Contact {
+    pub time: i64,
+    pub driver: u32,
+    pub charger: u32,
+    /// 0 means synchronization only.
+    pub requested_wh: u32,
+    /// What the car takes if the request is granted in full.
+    pub delivered_wh: u32,
+    /// The link budget, both directions added.
+    pub window_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Topup {
+    pub time: i64,
+    pub driver: u32,
+    pub amount_wh: u32,
+}
+
+/// A past plug-in.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Visit {
+    pub time: i64,
+    pub driver: u32,
+    pub charger: u32,
+    pub delivered_wh: u32,
+}
+
+/// At `time` the driver tells the wallet about an intended stop.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Plan {
+    pub time: i64,
+    pub driver: u32,
+    pub charger: u32,
+    pub amount_wh: u32,
+}
+
+/// The `is_*` predicates scan `faults`; tabulate their results before a loop over contacts.
+impl Scenario {
+    /// Returns whether `charger` is tampered with at any time.
+    pub fn is_tampered(&self, charger: u32) -> bool {
+        self.faults.iter().any(|fault| fault.target == charger && fault.kind.is_tampering())
+    }
+
+    /// Returns whether `charger` is destroyed at any time.
+    pub fn is_destroyed(&self, charger: u32) -> bool {
+        self.faults.iter().any(|fault| fault.target == charger && fault.kind == FaultKind::Destroy)
+    }
+
+    /// Returns whether `driver` cheats at any time.
+    pub fn is_cheating(&self, driver: u32) -> bool {
+        self.faults.iter().any(|fault| fault.target == driver && fault.kind.is_cheating())
+    }
+
+    /// Returns the chargers that are neither tampered with nor destroyed, in roster order.
+    pub fn list_surviving_honest_chargers(&self) -> Vec<u32> {
+        (0..self.chargers.len() as u32).filter(|&index| !self.is_tampered(index) && !self.is_destroyed(index)).collect()
+    }
+
+    /// Returns the indexes into `contacts` of the finality sample, ascending: every k-th of the n contacts that
+    /// request energy, with k = max(1, n / 256), less those at tampered chargers. A run observes those of them that
+    /// give a receipt.
+    pub fn select_sampled_contacts(&self) -> Vec<usize> {
+        let sales = || self.contacts.iter().enumerate().filter(|(_, contact)| contact.requested_wh > 0);
+        let stride = (sales().count() / FINALITY_SAMPLE_SIZE).max(1);
+        sales().step_by(stride).filter(|(_, sale)| !self.is_tampered(sale.charger)).map(|(index, _)| index).collect()
+    }
+
+    /// Returns the time of the last contact, or 0 if there is none.
+    pub fn get_end_time(&self) -> i64 {
+        self.contacts.last().map_or(0, |contact| contact.time)
+    }
+
+    pub fn get_charger_id(&self, charger: u32) -> &str {
+        &self.chargers[charger as usize].id
+    }
+
+    pub fn get_driver_id(&self, driver: u32) -> &str {
+        &self.driver_ids[driver as usize]
+    }
+}

@@ -1,0 +1,54 @@
+//! Writes scenario files.
+
+use std::fs;
+use std::path::Path;
+
+use cowbridge_tables::{OrEmpty, TableError, write_table};
+
+use crate::{FaultKind, Scenario};
+
+impl Scenario {
+    /// Creates `directory` and writes all six files, so that no optional file of an earlier scenario remains.
+    pub fn write(&self, directory: &Path) -> Result<(), TableError> {
+        fs::create_dir_all(directory).map_err(|error| TableError::Io { path: directory.into(), error })?;
+        let columns = ["charger_id", "valley", "latitude", "longitude"];
+        write_table(&directory.join("chargers.csv"), &columns, &self.chargers, |writer, row| {
+            writer.write_row(&[&row.id, &row.valley, &OrEmpty(row.latitude), &OrEmpty(row.longitude)])
+        })?;
+        let columns = ["time", "driver_id", "charger_id", "requested_wh", "delivered_wh", "window_bytes"];
+        write_table(&directory.join("contacts.csv"), &columns, &self.contacts, |writer, row| {
+            let (driver, charger) = (self.get_driver_id(row.driver), self.get_charger_id(row.charger));
+            writer.write_row(&[&row.time, &driver, &charger, &row.requested_wh, &row.delivered_wh, &row.window_bytes])
+        })?;
+        let columns = ["time", "driver_id", "amount_wh"];
+        write_table(&directory.join("topups.csv"), &columns, &self.topups, |writer, row| {
+            writer.write_row(&[&row.time, &self.get_driver_id(row.driver), &row.amount_wh])
+        })?;
+        let columns = ["time", "driver_id", "charger_id", "delivered_wh"];
+        write_table(&directory.join("history.csv"), &columns, &self.history, |writer, row| {
+            let (driver, charger) = (self.get_driver_id(row.driver), self.get_charger_id(row.charger));
+            writer.write_row(&[&row.time, &driver, &charger, &row.delivered_wh])
+        })?;
+        let columns = ["time", "driver_id", "charger_id", "amount_wh"];
+        write_table(&directory.join("plans.csv"), &columns, &self.plans, |writer, row| {
+            let (driver, charger) = (self.get_driver_id(row.driver), self.get_charger_id(row.charger));
+            writer.write_row(&[&row.time, &driver, &charger, &row.amount_wh])
+        })?;
+        let columns = ["time", "kind", "target", "until", "argument"];
+        write_table(&directory.join("faults.csv"), &columns, &self.faults, |writer, row| {
+            let target = if row.kind.targets_driver() {
+                self.get_driver_id(row.target)
+            } else {
+                self.get_charger_id(row.target)
+            };
+            let argument = match &row.kind {
+                FaultKind::OldDisk { age_s: seconds } | FaultKind::ClockSkew { offset_s: seconds } => {
+                    Some(seconds.to_string())
+                }
+                FaultKind::Equivocate { valley } => valley.clone(),
+                _ => None,
+            };
+            writer.write_row(&[&row.time, &row.kind.get_name(), &target, &OrEmpty(row.until), &OrEmpty(argument)])
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Typed access to one cell.
+
+use std::any::type_name;
+
+use crate::number::{self, NumberError};
+use crate::reader::Column;
+use crate::{Row, TableError, date};
+
+const MAX_QUOTED_CHARACTERS: usize = 80;
+
+/// One cell, without surrounding white space.
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    pub(crate) row: &'a Row<'a>,
+    pub(crate) column: Option<&'a Column>,
+    pub(crate) name: &'a str,
+    pub(crate) text: &'a str,
+    /// A second column of the same name holds a different value.
+    pub(crate) is_contradicted: bool,
+}
+
+impl<'a> Cell<'a> {
+    /// Returns the result of `parse`, or `None` for an empty cell: `cell.parse_optional(Cell::parse_integer)`.
+    pub fn parse_optional<T>(self, parse: impl FnOnce(Self) -> Result<T, TableError>) -> Result<Option<T>, TableError> {
+        if self.get_text()?.is_empty() { Ok(None) } else { parse(self).map(Some) }
+    }
+
+    /// Returns the text, which may be empty.
+    pub fn get_text(self) -> Result<&'a str, TableError> {
+        if self.is_contradicted {
+            return Err(self.reject("differs from the value in a second column of the same name"));
+        }
+        Ok(self.text)
+    }
+
+    /// Returns the text, which must be one non-empty line.
+    pub fn require_text(self) -> Result<&'a str, TableError> {
+        match self.get_text()? {
+            "" => Err(self.reject("is empty, but a value is required")),
+            text if text.bytes().any(|byte| byte.is_ascii_control()) => {
+                Err(self.reject("contains a line break or control character; check for an unclosed quote"))
+            }
+            text => Ok(text),
+        }
+    }
+
+    /// Parses a whole number.
+    pub fn parse_integer<T: TryFrom<i128>>(self) -> Result<T, TableError> {
+        self.parse_fixed_point(0)
+    }
+
+    /// Parses a decimal number exactly and multiplies it by 10^`decimal_places`: `12,5` with 3 places is 12500.
+    /// Further non-zero decimal places are an error.
+    pub fn parse_fixed_point<T: TryFrom<i128>>(self, decimal_places: u32) -> Result<T, TableError> {
+        self.parse_scaled(decimal_places, false)
+    }
+
+    /// Like `parse_fixed_point`, but rounds further decimal places half away from zero.
+    pub fn parse_rounded<T: TryFrom<i128>>(self, decimal_places: u32) -> Result<T, TableError> {
+        self.parse_scaled(decimal_places, true)
+    }
+
+    fn parse_scaled<T: TryFrom<i128>>(self, decimal_places: u32, rounds: bool) -> Result<T, TableError> {
+        let table = self.row.table;
+        let get_decimal_mark = || {
+            let column = self.column?;
+            let inferred =
+                column.decimal_mark.get_or_init(|| table.infer_convention(column, number::find_decimal_mark));
+            // Locales with a decimal comma do not separate fields by commas.
+            inferred.or((table.separator == b',' && decimal_places >= 3 && self.text.contains('.')).then_some('.'))
+        };
+        let value = number::parse_decimal(self.require_text()?, get_decimal_mark)
+            .and_then(|decimal| decimal.scale(decimal_places, rounds))
+            .map_err(|error| self.reject(error))?;
+        T::try_from(value).map_err(|_| self.reject(format!("is out of range for {}", type_name::<T>())))
+    }
+
+    /// Parses a measurement without digit grouping, such as a coordinate. A comma is a decimal mark.
+    pub fn parse_float(self) -> Result<f64, TableError> {
+        let value = self.require_text()?.replace(',', ".").replace('\u{2212}', "-").parse::<f64>();
+        value.ok().filter(|value| value.is_finite()).ok_or_else(|| self.reject(NumberError::Syntax))
+    }
+
+    /// Parses a date with an optional time of day into Unix seconds. A value without a UTC offset is read as UTC.
+    pub fn parse_date_time(self) -> Result<i64, TableError> {
+        let get_order = || {
+            let column = self.column?;
+            *column.date_order.get_or_init(|| self.row.table.infer_convention(column, date::find_date_order))
+        };
+        date::parse_date_time(self.require_text()?, get_order).map_err(|error| self.reject(error))
+    }
+
+    /// Returns an error that names the file, row, column and value. `reason` continues the sentence "value X ...".
+    pub fn reject(self, reason: impl ToString) -> TableError {
+        TableError::Cell {
+            path: self.row.table.path.clone(),
+            row: self.row.get_number(),
+            column: self.name.to_owned(),
+            value: self.text.chars().take(MAX_QUOTED_CHARACTERS).collect(),
+            reason: reason.to_string(),
+        }
+    }
+}
