@@ -1,0 +1,15 @@
+//! Quorum sets for a whole roster: their files, how to choose them, what they tolerate and how fast they can be.
+//!
+//! A configuration is a `Vec<QuorumSet>` indexed by charger.
+
+mod file;
+mod limit;
+mod named;
+mod plan;
+mod traffic;
+
+pub use file::{SlicesFile, SlicesFileError, read_slices, write_slices};
+pub use limit::{FINALITY_EXCHANGE_COUNT, Limit, LimitSummary, SCP_EXCHANGE_COUNT, compute_limit};
+pub use named::{NamedQuorumSet, ResolveError};
+pub use plan::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse};
+pub use traffic::{PlugIn, TrafficHistory};

@@ -1,0 +1,60 @@
+//! Applies a scenario's faults to its contacts.
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_scenario::{FaultKind, Scenario};
+
+use super::Limit;
+use crate::PlugIn;
+
+/// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `sampled_contacts`, which are indexes
+/// into `scenario.contacts`. `quorum_sets` is validated and indexed by charger.
+///
+/// A tampered charger neither votes nor relays, from the start. A stopped charger has no contacts, and a session there
+/// is left out. Every phone relays and no disk loses news, which errs towards a lower limit.
+pub fn compute_limit(
+    scenario: &Scenario,
+    quorum_sets: &[QuorumSet],
+    sampled_contacts: &[usize],
+    exchange_count: usize,
+) -> Limit {
+    assert_eq!(quorum_sets.len(), scenario.chargers.len(), "one quorum set per charger");
+    let contact_indexes = select_working_contacts(scenario);
+    let contacts = contact_indexes.iter().map(|&index| &scenario.contacts[index]);
+    let visits: Vec<PlugIn> = contacts
+        .map(|contact| PlugIn { time_s: contact.time, driver: contact.driver, charger: contact.charger })
+        .collect();
+    let mut steps: Vec<usize> =
+        sampled_contacts.iter().filter_map(|index| contact_indexes.binary_search(index).ok()).collect();
+    steps.sort_unstable();
+    let observers = scenario.list_surviving_honest_chargers();
+    let mut limit = Limit::from_visits(&visits, quorum_sets, steps, observers, exchange_count);
+    limit.sessions.iter_mut().for_each(|session| *session = contact_indexes[*session]);
+    limit
+}
+
+/// Returns the indexes of the contacts at chargers that are honest and running.
+fn select_working_contacts(scenario: &Scenario) -> Vec<usize> {
+    let mut outages = vec![Vec::new(); scenario.chargers.len()];
+    for fault in &scenario.faults {
+        let end_time = fault.until.unwrap_or(i64::MAX);
+        let outage = match &fault.kind {
+            kind if kind.is_tampering() => i64::MIN..i64::MAX,
+            FaultKind::Destroy => fault.time..i64::MAX,
+            FaultKind::Pause | FaultKind::OldDisk { .. } | FaultKind::EmptyDisk => fault.time..end_time,
+            FaultKind::Crash => {
+                // The contact during which the charger is killed can still give a receipt.
+                let later =
+                    &scenario.contacts[scenario.contacts.partition_point(|contact| contact.time < fault.time)..];
+                let last_contact = later.iter().find(|contact| contact.charger == fault.target);
+                last_contact.map_or(end_time, |contact| contact.time + 1)..end_time
+            }
+            _ => continue,
+        };
+        outages[fault.target as usize].push(outage);
+    }
+    let is_working = |&index: &usize| {
+        let contact = &scenario.contacts[index];
+        !outages[contact.charger as usize].iter().any(|outage| outage.contains(&contact.time))
+    };
+    (0..scenario.contacts.len()).filter(is_working).collect()
+}

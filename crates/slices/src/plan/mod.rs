@@ -1,0 +1,27 @@
+//! Quorum sets for a whole roster, from past traffic only. Every result is indexed by charger.
+
+mod backbone;
+mod diverse;
+mod ranking;
+
+use cowbridge_fba::QuorumSet;
+
+pub use backbone::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE};
+
+use crate::TrafficHistory;
+
+/// Returns the quorum sets to use where the operator supplies none.
+pub fn plan_default(traffic: &TrafficHistory) -> Vec<QuorumSet> {
+    plan_backbone(traffic)
+}
+
+/// Gives every charger the same backbone: the 4 chargers with the most cross-valley visits in each of the 13
+/// best-connected valleys, with thresholds of 3 and 9. Small or sparse rosters get fewer groups, or a flat set.
+pub fn plan_backbone(traffic: &TrafficHistory) -> Vec<QuorumSet> {
+    vec![backbone::choose_backbone(&ranking::rank_candidates(traffic)); traffic.valleys.len()]
+}
+
+/// Gives the chargers different, intersecting quorum sets. With three chargers or more, no validator is in all of them.
+pub fn plan_diverse(traffic: &TrafficHistory) -> Vec<QuorumSet> {
+    diverse::build_diverse_sets(&ranking::rank_candidates(traffic), traffic.valleys.len())
+}

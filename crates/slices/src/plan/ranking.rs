@@ -1,0 +1,55 @@
+//! Which chargers and valleys are fit for a backbone, best first.
+
+use std::cmp::Reverse;
+
+use cowbridge_fba::NodeIndex;
+use cowbridge_scenario::DAY_S;
+
+use crate::traffic::{TrafficHistory, count_drivers};
+
+/// Chargers that stay candidates however sparse the traffic is. Seven tolerate two liars.
+const MIN_CANDIDATE_COUNT: usize = 7;
+
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
+struct VisitCounts {
+    /// Visits by a phone whose previous plug-in was in another valley.
+    cross_valley: u64,
+    total: u64,
+}
+
+/// Returns the candidates of each valley that has any. Valleys and chargers are ordered by cross-valley visits, then
+/// by all visits, then by index.
+///
+/// A candidate averages a visit a day or more: a voter that phones seldom reach delays every quorum that needs it.
+pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
+    let counts = count_visits(traffic);
+    let mut chargers: Vec<NodeIndex> = (0..counts.len() as NodeIndex).collect();
+    chargers.sort_by_key(|&charger| Reverse(counts[charger as usize].total));
+    let day_count = (traffic.get_duration_s() / DAY_S) as u64;
+    let daily_count = chargers.partition_point(|&charger| counts[charger as usize].total >= day_count);
+    chargers.truncate(daily_count.max(MIN_CANDIDATE_COUNT));
+    chargers.sort_by_key(|&charger| (Reverse(counts[charger as usize]), charger));
+
+    let valley_count = traffic.valleys.iter().max().map_or(0, |&valley| valley as usize + 1);
+    let mut valleys = vec![(VisitCounts::default(), Vec::new()); valley_count];
+    for charger in chargers {
+        let (valley_counts, members) = &mut valleys[traffic.valleys[charger as usize] as usize];
+        valley_counts.cross_valley += counts[charger as usize].cross_valley;
+        valley_counts.total += counts[charger as usize].total;
+        members.push(charger);
+    }
+    valleys.sort_by_key(|&(valley_counts, _)| Reverse(valley_counts));
+    valleys.into_iter().map(|(_, members)| members).filter(|members| !members.is_empty()).collect()
+}
+
+fn count_visits(traffic: &TrafficHistory) -> Vec<VisitCounts> {
+    let mut counts = vec![VisitCounts::default(); traffic.valleys.len()];
+    let mut previous_valleys = vec![None; count_drivers(&traffic.visits)];
+    for visit in &traffic.visits {
+        let valley = traffic.valleys[visit.charger as usize];
+        let previous_valley = previous_valleys[visit.driver as usize].replace(valley);
+        counts[visit.charger as usize].total += 1;
+        counts[visit.charger as usize].cross_valley += u64::from(previous_valley.is_some_and(|other| other != valley));
+    }
+    counts
+}
