@@ -1,0 +1,132 @@
+//! Public knowledge about chargers, shared by all wallets.
+
+use std::collections::BTreeMap;
+
+const EARTH_RADIUS_KM: f64 = 6_371.0;
+/// Distance at which the prior probability of a first visit is halved.
+const PROXIMITY_SCALE_KM: f64 = 25.0;
+/// Bounds the work per prediction in a valley of any size.
+const MAX_VALLEY_CANDIDATES: usize = 128;
+const MAX_NEARBY_CANDIDATES: usize = 12;
+/// Share of the mean traffic added to every charger, so that a new charger has a nonzero prior.
+const TRAFFIC_SMOOTHING: f64 = 0.05;
+
+/// What is published about one charger.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Site {
+    pub valley: u32,
+    /// Latitude and longitude in degrees. A non-finite coordinate counts as unknown.
+    pub position: Option<(f32, f32)>,
+    /// Past traffic. Zero, negative and non-finite values count as unknown.
+    pub daily_sessions: f32,
+}
+
+/// All chargers, indexed by charger number. Chargers beyond the atlas are valid arguments
+/// everywhere; they have no valley, position or traffic.
+#[derive(Clone, Debug, Default)]
+pub struct Atlas {
+    sites: Vec<Site>,
+    /// Earth-centred coordinates in km.
+    points: Vec<Option<[f64; 3]>>,
+    /// Smoothed `daily_sessions`; always positive.
+    traffic: Vec<f64>,
+    /// Every charger, by descending traffic.
+    busiest: Vec<u32>,
+    valleys: BTreeMap<u32, Valley>,
+}
+
+/// The chargers that a driver in one valley may visit for the first time.
+#[derive(Clone, Debug)]
+pub(crate) struct Valley {
+    /// By descending traffic; never empty.
+    pub members: Vec<u32>,
+    /// Chargers of other valleys, by descending attraction.
+    pub nearby: Vec<u32>,
+}
+
+impl Atlas {
+    pub fn new(sites: Vec<Site>) -> Self {
+        let points = sites.iter().map(|site| site.position.and_then(convert_to_point)).collect();
+        let traffic = smooth_traffic(&sites);
+        let mut busiest: Vec<u32> = (0..sites.len() as u32).collect();
+        busiest.sort_by(|&a, &b| traffic[b as usize].total_cmp(&traffic[a as usize]));
+        let mut atlas = Self { sites, points, traffic, busiest, valleys: BTreeMap::new() };
+        for &charger in &atlas.busiest {
+            let valley = atlas.sites[charger as usize].valley;
+            if !atlas.valleys.contains_key(&valley) {
+                atlas.valleys.insert(valley, atlas.build_valley(valley, charger));
+            }
+        }
+        atlas
+    }
+
+    pub fn get_site(&self, charger: u32) -> Option<&Site> {
+        self.sites.get(charger as usize)
+    }
+
+    /// Returns the straight-line distance, or `None` if either position is unknown.
+    pub fn get_distance_km(&self, from: u32, to: u32) -> Option<f64> {
+        let a = (*self.points.get(from as usize)?)?;
+        let b = (*self.points.get(to as usize)?)?;
+        Some(libm::sqrt(a.iter().zip(b).map(|(a, b)| (a - b) * (a - b)).sum()))
+    }
+
+    /// Returns `candidates` sorted by distance from `from`. Those at an unknown distance come last,
+    /// the ones in the valley of `from` before the others.
+    pub fn find_nearest(&self, from: u32, candidates: impl IntoIterator<Item = u32>) -> Vec<u32> {
+        let valley = self.get_valley_id(from);
+        let mut nearest: Vec<u32> = candidates.into_iter().collect();
+        nearest.sort_by_cached_key(|&charger| {
+            let distance_m = self.get_distance_km(from, charger).map_or(u64::MAX, |km| (km * 1e3) as u64);
+            (distance_m, self.get_valley_id(charger) != valley, charger)
+        });
+        nearest
+    }
+
+    pub(crate) fn get_valley_id(&self, charger: u32) -> Option<u32> {
+        self.get_site(charger).map(|site| site.valley)
+    }
+
+    pub(crate) fn get_valley(&self, valley: u32) -> Option<&Valley> {
+        self.valleys.get(&valley)
+    }
+
+    pub(crate) fn get_busiest(&self) -> &[u32] {
+        &self.busiest
+    }
+
+    /// Returns the unnormalized prior that a driver who uses `anchor` visits `charger`, which must
+    /// be in the atlas: a gravity model of traffic and distance.
+    pub(crate) fn get_attraction(&self, anchor: Option<u32>, charger: u32) -> f64 {
+        let distance_km = anchor.and_then(|anchor| self.get_distance_km(anchor, charger));
+        let ratio = distance_km.map_or(1.0, |km| km / PROXIMITY_SCALE_KM);
+        self.traffic[charger as usize] / (1.0 + ratio * ratio)
+    }
+
+    fn build_valley(&self, valley: u32, anchor: u32) -> Valley {
+        let (mut members, mut nearby): (Vec<u32>, Vec<u32>) =
+            self.busiest.iter().partition(|&&charger| self.sites[charger as usize].valley == valley);
+        // The bit patterns of positive floats sort in numeric order.
+        nearby.sort_by_cached_key(|&charger| !self.get_attraction(Some(anchor), charger).to_bits());
+        members.truncate(MAX_VALLEY_CANDIDATES);
+        nearby.truncate(MAX_NEARBY_CANDIDATES);
+        nearby.shrink_to_fit();
+        Valley { members, nearby }
+    }
+}
+
+fn convert_to_point((latitude, longitude): (f32, f32)) -> Option<[f64; 3]> {
+    (latitude.is_finite() && longitude.is_finite()).then(|| {
+        let (sin_latitude, cos_latitude) = libm::sincos(f64::from(latitude).to_radians());
+        let (sin_longitude, cos_longitude) = libm::sincos(f64::from(longitude).to_radians());
+        [cos_latitude * cos_longitude, cos_latitude * sin_longitude, sin_latitude].map(|axis| axis * EARTH_RADIUS_KM)
+    })
+}
+
+fn smooth_traffic(sites: &[Site]) -> Vec<f64> {
+    let traffic = sites.iter().map(|site| f64::from(site.daily_sessions));
+    let traffic = traffic.map(|sessions| if sessions.is_finite() { sessions.max(0.0) } else { 0.0 });
+    let mean = traffic.clone().sum::<f64>() / sites.len() as f64;
+    let floor = if mean > 0.0 { mean * TRAFFIC_SMOOTHING } else { 1.0 };
+    traffic.map(|sessions| sessions + floor).collect()
+}

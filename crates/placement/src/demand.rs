@@ -1,0 +1,103 @@
+//! The distribution of the energy that a driver requests at one charger.
+//!
+//! The number of sessions is negative binomial (Poisson with a gamma-distributed rate, because the
+//! charger's probability is only estimated), and their sizes are gamma distributed. Panjer's
+//! recursion gives the distribution of the sum on a grid, one cell at a time.
+//!
+//! With demand `D`, an escrow `x` serves `E[min(D, x)]`, whose derivative is `P(D > x)`.
+
+use crate::{Prediction, round_up_to_step};
+
+const CELLS_PER_SESSION: f64 = 3.0;
+const MAX_SESSION_CELLS: usize = 10;
+/// Bounds the work for any balance: a larger one is modelled as fewer, larger sessions.
+const MAX_BALANCE_SESSIONS: f64 = 128.0;
+
+/// The grid and the session size distribution that all of one driver's curves share.
+pub(crate) struct DemandModel {
+    /// A positive multiple of `STEP_WH`.
+    pub cell_wh: u32,
+    /// Element `i` is the probability that a session takes `i + 1` cells.
+    size_probabilities: [f64; MAX_SESSION_CELLS],
+    mean_session_wh: f64,
+    evidence: f64,
+}
+
+impl DemandModel {
+    pub fn new(prediction: &Prediction, balance_wh: f64) -> Self {
+        let session_wh = prediction.mean_session_wh.max(balance_wh / MAX_BALANCE_SESSIONS).max(100.0);
+        let cell_wh = round_up_to_step((session_wh / CELLS_PER_SESSION) as u32);
+        let shape = (1.0 / prediction.session_relative_variance).clamp(0.5, 20.0);
+        let mut size_probabilities: [f64; MAX_SESSION_CELLS] = std::array::from_fn(|index| {
+            let ratio = (index + 1) as f64 * f64::from(cell_wh) / session_wh;
+            libm::exp((shape - 1.0) * libm::log(ratio) - shape * ratio)
+        });
+        let total: f64 = size_probabilities.iter().sum();
+        size_probabilities.iter_mut().for_each(|probability| *probability /= total);
+        let mean_cells: f64 =
+            size_probabilities.iter().zip(1..).map(|(probability, cells)| probability * f64::from(cells)).sum();
+        Self {
+            cell_wh,
+            size_probabilities,
+            mean_session_wh: mean_cells * f64::from(cell_wh),
+            evidence: prediction.evidence,
+        }
+    }
+
+    /// Returns the demand at a charger of the given `probability` while the driver buys
+    /// `horizon_wh` at all chargers together.
+    pub fn build_curve(&self, probability: f64, horizon_wh: f64) -> DemandCurve<'_> {
+        let shape = probability * self.evidence;
+        let scale = horizon_wh / self.mean_session_wh / self.evidence;
+        let zero_mass = libm::exp(-shape * libm::log1p(scale));
+        let ratio = scale / (1.0 + scale);
+        let mut recent_masses = [0.0; MAX_SESSION_CELLS];
+        recent_masses[0] = zero_mass;
+        DemandCurve {
+            model: self,
+            panjer_a: ratio,
+            panjer_b: (shape - 1.0) * ratio,
+            recent_masses,
+            survival: vec![1.0 - zero_mass],
+        }
+    }
+}
+
+/// The survival function of the demand at one charger, evaluated on demand.
+pub(crate) struct DemandCurve<'a> {
+    model: &'a DemandModel,
+    panjer_a: f64,
+    panjer_b: f64,
+    /// The probability masses of the last cells computed, newest first.
+    recent_masses: [f64; MAX_SESSION_CELLS],
+    /// Element `i` is the probability that the demand exceeds `i` cells.
+    survival: Vec<f64>,
+}
+
+impl DemandCurve<'_> {
+    /// Returns the expected share that is sold of one more cell of credit on top of `escrow_wh`.
+    pub fn get_marginal_value(&mut self, escrow_wh: u32) -> f64 {
+        let index = (escrow_wh / self.model.cell_wh) as usize;
+        while self.survival.len() < index + 2 {
+            self.append_cell();
+        }
+        let fraction = f64::from(escrow_wh % self.model.cell_wh) / f64::from(self.model.cell_wh);
+        self.survival[index] * (1.0 - fraction) + self.survival[index + 1] * fraction
+    }
+
+    /// Returns the probability of at least one session.
+    pub fn get_visit_probability(&self) -> f64 {
+        self.survival[0]
+    }
+
+    fn append_cell(&mut self) {
+        let index = self.survival.len();
+        let slope = self.panjer_b / index as f64;
+        let terms = self.model.size_probabilities.iter().zip(self.recent_masses).zip(1..);
+        let mass: f64 =
+            terms.map(|((size, mass), cells)| (self.panjer_a + slope * f64::from(cells)) * size * mass).sum();
+        self.recent_masses.copy_within(..MAX_SESSION_CELLS - 1, 1);
+        self.recent_masses[0] = mass;
+        self.survival.push((self.survival[index - 1] - mass).max(0.0));
+    }
+}

@@ -1,0 +1,153 @@
+//! What a wallet remembers about its own driver.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Atlas, Holding, Policy, Transfer, round_up_to_step};
+
+/// Time after which a plan that no visit has fulfilled stops reserving credit.
+pub const PLAN_LIFETIME_S: i64 = 14 * 86_400;
+const MAX_PLANS: usize = 16;
+const MAX_VISITED_CHARGERS: usize = 64;
+/// Weight that an observation keeps at each later visit: a half-life of 69 visits. Decay by visit
+/// rather than by time keeps the habits of a driver who was away, and tolerates a wrong clock.
+const RETENTION: f32 = 0.99;
+
+/// Exponentially decayed statistics of one driver. It holds at most 64 chargers and 16 plans.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Forecast {
+    pub(crate) visits: Vec<VisitCount>,
+    /// Oldest first.
+    pub(crate) plans: Vec<Plan>,
+    pub(crate) home_valley: Option<u32>,
+    pub(crate) session_wh: Moments,
+    pub(crate) interval_s: Moments,
+    last_purchase_time: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub(crate) struct VisitCount {
+    pub charger: u32,
+    pub count: f32,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub(crate) struct Plan {
+    pub time: i64,
+    pub charger: u32,
+    pub amount_wh: u32,
+}
+
+impl Plan {
+    pub fn is_active(&self, time: i64) -> bool {
+        time.saturating_sub(self.time) < PLAN_LIFETIME_S
+    }
+}
+
+/// Decayed count, sum and sum of squares of a series.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub(crate) struct Moments {
+    count: f32,
+    sum: f32,
+    square_sum: f32,
+}
+
+impl Moments {
+    fn record_value(&mut self, value: f32) {
+        self.count = self.count * RETENTION + 1.0;
+        self.sum = self.sum * RETENTION + value;
+        self.square_sum = self.square_sum * RETENTION + value * value;
+    }
+
+    /// Returns the mean, with `prior` counted as one observation.
+    pub fn estimate_mean(&self, prior: f64) -> f64 {
+        (f64::from(self.sum) + prior) / (f64::from(self.count) + 1.0)
+    }
+
+    /// Returns variance / mean², with `prior` counted as `prior_count` observations.
+    pub fn estimate_relative_variance(&self, prior: f64, prior_count: f64) -> f64 {
+        let [count, sum, square_sum] = [self.count, self.sum, self.square_sum].map(f64::from);
+        if sum <= 0.0 {
+            return prior;
+        }
+        let observed = (square_sum * count / (sum * sum) - 1.0).max(0.0);
+        (observed * count + prior * prior_count) / (count - 1.0 + prior_count)
+    }
+}
+
+impl Forecast {
+    /// Records a plug-in, served or refused, and removes the plans for `charger`. A `requested_wh`
+    /// of 0 is evidence of where the driver goes, but not of how much the driver buys.
+    pub fn record_visit(&mut self, time: i64, charger: u32, requested_wh: u32) {
+        self.plans.retain(|plan| plan.charger != charger && plan.is_active(time));
+        self.count_visit(charger);
+        if requested_wh > 0 {
+            self.session_wh.record_value(requested_wh as f32);
+            if let Some(previous_time) = self.last_purchase_time.replace(time) {
+                // One long absence or clock step must not dominate the mean.
+                let interval_s = time.saturating_sub(previous_time).clamp(0, PLAN_LIFETIME_S);
+                self.interval_s.record_value(interval_s as f32);
+            }
+        }
+    }
+
+    /// Reserves `amount_wh` at `charger` until the next visit there, or for [`PLAN_LIFETIME_S`]
+    /// after `time`. Plans for one charger add up. A 17th plan evicts the oldest.
+    pub fn add_plan(&mut self, time: i64, charger: u32, amount_wh: u32) {
+        if self.plans.len() >= MAX_PLANS {
+            self.plans.remove(0);
+        }
+        self.plans.push(Plan { time, charger, amount_wh: round_up_to_step(amount_wh) });
+    }
+
+    /// Names the valley where a driver with little history is expected to charge.
+    pub fn set_home_valley(&mut self, valley: u32) {
+        self.home_valley = Some(valley);
+    }
+
+    /// Calls [`Policy::split_grant`] on the default policy. A grant at `time` 0 or earlier is an
+    /// opening balance in the genesis file, whose parts cost no bytes.
+    pub fn split_grant(
+        &self,
+        atlas: &Atlas,
+        time: i64,
+        amount_wh: u32,
+        holdings: &[Holding],
+        is_usable: &dyn Fn(u32) -> bool,
+    ) -> Vec<(u32, u32)> {
+        let prediction = self.predict_demand(atlas, time, is_usable);
+        Policy::default().split_grant(&prediction, time <= 0, amount_wh, holdings)
+    }
+
+    /// Returns the default policy's transfers for a plug-in at `current_charger`. Call it after
+    /// [`Self::record_visit`] and the payment. Unless `is_purchase`, it serves only plans.
+    pub fn propose_transfers(
+        &self,
+        atlas: &Atlas,
+        time: i64,
+        current_charger: u32,
+        is_purchase: bool,
+        holdings: &[Holding],
+        is_usable: &dyn Fn(u32) -> bool,
+    ) -> Vec<Transfer> {
+        if !is_purchase && self.plans.is_empty() {
+            return Vec::new();
+        }
+        let prediction = self.predict_demand(atlas, time, is_usable);
+        Policy::default().propose_transfers(&prediction, current_charger, is_purchase, holdings, is_usable)
+    }
+
+    fn count_visit(&mut self, charger: u32) {
+        for visit in &mut self.visits {
+            visit.count *= RETENTION;
+        }
+        match self.visits.iter_mut().find(|visit| visit.charger == charger) {
+            Some(visit) => visit.count += 1.0,
+            None => {
+                self.visits.truncate(MAX_VISITED_CHARGERS - 1);
+                self.visits.push(VisitCount { charger, count: 1.0 });
+            }
+        }
+        // Descending order makes the truncation above evict the least visited charger.
+        self.visits.sort_by(|a, b| b.count.total_cmp(&a.count));
+    }
+}
