@@ -1,10 +1,20 @@
 //! One module per subcommand.
 
+#[cfg(feature = "testbed")]
+mod limit;
+
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Compute the time to finality with unlimited bandwidth
+    #[cfg(feature = "testbed")]
+    Limit(limit::Arguments),
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        #[cfg(feature = "testbed")]
+        Command::Limit(arguments) => limit::run_command(arguments),
+    }
 }
