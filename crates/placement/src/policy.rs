@@ -28,6 +28,6 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { byte_price: 0.004, horizon_share: 0.65 }
+        Self { byte_price: 0.008, horizon_share: 0.65 }
     }
 }
