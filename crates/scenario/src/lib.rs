@@ -11,7 +11,7 @@ mod write;
 pub use cowbridge_tables::TableError;
 pub use fault::{Fault, FaultKind};
 pub use identifiers::Identifiers;
-pub use load::{Traffic, load_roster, load_traffic};
+pub use load::{Traffic, load_roster, load_traffic, parse_seconds};
 
 pub const DAY_S: i64 = 86_400;
 pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;

@@ -100,7 +100,8 @@ fn map_sorted_rows<T>(
     })
 }
 
-fn parse_seconds(cell: Cell) -> Result<i64, TableError> {
+/// Parses a time or duration, bounded so that arithmetic on it cannot overflow.
+pub fn parse_seconds(cell: Cell) -> Result<i64, TableError> {
     let seconds = cell.parse_integer()?;
     if (-MAX_SECONDS..=MAX_SECONDS).contains(&seconds) {
         Ok(seconds)

@@ -1,6 +1,8 @@
 //! One module per subcommand.
 
 #[cfg(feature = "testbed")]
+mod check;
+#[cfg(feature = "testbed")]
 mod limit;
 
 use std::process::ExitCode;
@@ -10,11 +12,16 @@ pub enum Command {
     /// Compute the time to finality with unlimited bandwidth
     #[cfg(feature = "testbed")]
     Limit(limit::Arguments),
+    /// Judge a run record against each promise
+    #[cfg(feature = "testbed")]
+    Check(check::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         #[cfg(feature = "testbed")]
         Command::Limit(arguments) => limit::run_command(arguments),
+        #[cfg(feature = "testbed")]
+        Command::Check(arguments) => check::run_command(arguments),
     }
 }

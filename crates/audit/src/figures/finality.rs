@@ -1,0 +1,110 @@
+//! Hours from receipt to finality, over (sampled session, surviving honest charger) pairs.
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_scenario::DAY_S;
+use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, SCP_EXCHANGE_COUNT, compute_limit};
+use serde::Serialize;
+
+use super::{Distribution, compute_ratio, convert_to_hours};
+use crate::run::{Run, SampledSession};
+
+const BACKLOG_PERIOD_S: i64 = 2 * DAY_S;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct TimeToFinality {
+    pub session_count: usize,
+    pub measured_hours: Distribution,
+    /// Two quorum exchanges on the same trace, quorum sets and sessions, with unlimited bandwidth.
+    pub limit_hours: Distribution,
+    pub p50_ratio_to_limit: Option<f64>,
+    pub p99_ratio_to_limit: Option<f64>,
+    pub delivery_only_hours: Distribution,
+    pub one_exchange_hours: Distribution,
+    pub six_exchange_hours: Distribution,
+    /// Over sessions: until the first, the median and the last charger holds the session as final.
+    pub to_first_charger_hours: Distribution,
+    pub to_median_charger_hours: Distribution,
+    pub to_last_charger_hours: Distribution,
+    pub backlog: Backlog,
+    #[serde(skip)]
+    pub sessions: Vec<SessionDelays>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Backlog {
+    pub first_two_days_hours: Distribution,
+    pub last_two_days_hours: Distribution,
+    /// Last two days of sales over the first two.
+    pub p50_ratio: Option<f64>,
+    pub p99_ratio: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SessionDelays {
+    pub time: i64,
+    pub first_hours: f64,
+    pub median_hours: f64,
+    pub last_hours: f64,
+}
+
+pub fn measure_finality(run: &Run, quorum_sets: &[QuorumSet]) -> TimeToFinality {
+    let sampled = &run.sampled_sessions;
+    let contact_indexes: Vec<usize> = sampled.iter().map(|session| session.contact_index).collect();
+    let limit = compute_limit(run.scenario, quorum_sets, &contact_indexes, SCP_EXCHANGE_COUNT);
+    let collect_bound = |exchange_count| -> Distribution {
+        let pairs =
+            contact_indexes.iter().flat_map(|&index| run.survivors.iter().map(move |&observer| (index, observer)));
+        pairs
+            .map(|(index, observer)| limit.get_delay_s(exchange_count, index, observer))
+            .map(|delay_s| delay_s.map_or(f64::INFINITY, |delay_s| convert_to_hours(delay_s.into())))
+            .collect()
+    };
+    let measured_hours: Distribution = sampled.iter().flat_map(iterate_delay_hours).collect();
+    let limit_hours = collect_bound(FINALITY_EXCHANGE_COUNT);
+    let sessions: Vec<SessionDelays> = sampled.iter().map(summarize_session).collect();
+    TimeToFinality {
+        session_count: sampled.len(),
+        p50_ratio_to_limit: compute_ratio(measured_hours.p50, limit_hours.p50),
+        p99_ratio_to_limit: compute_ratio(measured_hours.p99, limit_hours.p99),
+        measured_hours,
+        limit_hours,
+        delivery_only_hours: collect_bound(0),
+        one_exchange_hours: collect_bound(1),
+        six_exchange_hours: collect_bound(SCP_EXCHANGE_COUNT),
+        to_first_charger_hours: sessions.iter().map(|session| session.first_hours).collect(),
+        to_median_charger_hours: sessions.iter().map(|session| session.median_hours).collect(),
+        to_last_charger_hours: sessions.iter().map(|session| session.last_hours).collect(),
+        backlog: measure_backlog(run),
+        sessions,
+    }
+}
+
+fn iterate_delay_hours<'a>(session: &'a SampledSession) -> impl Iterator<Item = f64> + 'a {
+    let get_delay_hours = |time| convert_to_hours(time - session.plug_in.time);
+    session.final_times.iter().map(move |time| time.map_or(f64::INFINITY, get_delay_hours))
+}
+
+fn summarize_session(session: &SampledSession) -> SessionDelays {
+    let delays: Distribution = iterate_delay_hours(session).collect();
+    let time = session.plug_in.time;
+    SessionDelays { time, first_hours: delays.percentiles[0], median_hours: delays.p50, last_hours: delays.max }
+}
+
+fn measure_backlog(run: &Run) -> Backlog {
+    let sale_times = || run.scenario.contacts.iter().filter(|sale| sale.requested_wh > 0).map(|sale| sale.time);
+    let collect_near = |reference_time: Option<i64>| -> Distribution {
+        let is_near = |time: i64| reference_time.is_some_and(|reference| (time - reference).abs() < BACKLOG_PERIOD_S);
+        run.sampled_sessions
+            .iter()
+            .filter(|session| is_near(session.plug_in.time))
+            .flat_map(iterate_delay_hours)
+            .collect()
+    };
+    let (first, last) = (collect_near(sale_times().next()), collect_near(sale_times().next_back()));
+    Backlog {
+        p50_ratio: compute_ratio(last.p50, first.p50),
+        p99_ratio: compute_ratio(last.p99, first.p99),
+        first_two_days_hours: first,
+        last_two_days_hours: last,
+    }
+}

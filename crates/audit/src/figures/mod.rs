@@ -1,0 +1,33 @@
+//! The figures of a run. In `report.json`, `null` is an infinite or undefined value.
+
+mod cost;
+mod distribution;
+mod faults;
+mod finality;
+mod proofs;
+mod served;
+mod tolerance;
+
+pub use cost::{Cost, Counter, DailyBytes};
+pub use distribution::Distribution;
+pub use faults::FaultActivity;
+pub use finality::{Backlog, SessionDelays, TimeToFinality};
+pub use proofs::{ProofSpread, TimeToProof};
+pub use served::{ServedShare, Service};
+pub use tolerance::Tolerance;
+
+pub(crate) use cost::{measure_cost, measure_receipt_latency};
+pub(crate) use faults::list_fault_activity;
+pub(crate) use finality::measure_finality;
+pub(crate) use proofs::measure_proofs;
+pub(crate) use served::measure_service;
+pub(crate) use tolerance::measure_tolerance;
+
+fn convert_to_hours(duration_s: i64) -> f64 {
+    duration_s as f64 / 3_600.0
+}
+
+/// Returns `None` unless both operands and the quotient are finite.
+fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
+    Some(numerator / denominator).filter(|ratio| ratio.is_finite() && denominator.is_finite())
+}

@@ -1,0 +1,21 @@
+//! The record of a testbed run, the check of each promise against it, and the report of its figures.
+//!
+//! This crate reads only what a run observed and shares no code with the ledger, charger, phone or office, so that a
+//! bug there cannot hide itself here. `docs/scenarios.md` has the formats and definitions.
+//!
+//! A run writes `slices.json`, calls [`RunRecord::write`], and then [`write_report`].
+
+mod check;
+mod error;
+pub mod figures;
+mod record;
+mod report;
+mod run;
+
+pub use check::{Findings, Status, Verdict, Verdicts, check_record};
+pub use error::AuditError;
+pub use record::{
+    Balance, Conviction, Finality, Grant, GrantKind, Hash, LedgerRow, Metrics, Outcome, PAYMENT_OPERATION, PlugIn,
+    Receipt, Replica, RunRecord,
+};
+pub use report::{Report, write_report};

@@ -1,0 +1,72 @@
+//! Reads and writes a run record's directory.
+
+use std::fs;
+use std::path::Path;
+
+use cowbridge_scenario::Scenario;
+use cowbridge_tables::{Table, TableError, write_table};
+
+use super::rows::{RecordRow, Resolver};
+use super::{Balance, Metrics, RunRecord};
+use crate::error::{AuditError, ignore_missing, write_json};
+
+const METRICS_FILE: &str = "metrics.json";
+
+impl RunRecord {
+    /// Creates `directory` and writes the record. Optional files of an earlier run are removed.
+    pub fn write(&self, directory: &Path, scenario: &Scenario) -> Result<(), AuditError> {
+        fs::create_dir_all(directory).map_err(|error| AuditError::Io { path: directory.into(), error })?;
+        let (plug_ins, ledger) = rayon::join(
+            || write_rows(directory, scenario, &self.plug_ins),
+            || write_rows(directory, scenario, &self.ledger),
+        );
+        plug_ins.and(ledger)?;
+        write_rows(directory, scenario, &self.grants)?;
+        write_rows(directory, scenario, &self.replicas)?;
+        write_rows(directory, scenario, &self.finality)?;
+        write_rows(directory, scenario, &self.convictions)?;
+        match &self.balances {
+            Some(balances) => write_rows(directory, scenario, balances)?,
+            None => remove_file(&directory.join(Balance::FILE_NAME))?,
+        }
+        match &self.metrics {
+            Some(metrics) => write_json(&directory.join(METRICS_FILE), metrics),
+            None => remove_file(&directory.join(METRICS_FILE)),
+        }
+    }
+
+    /// Reads the record in `directory`. An identifier that `scenario` lacks is an error.
+    pub fn load(directory: &Path, scenario: &Scenario) -> Result<Self, AuditError> {
+        let resolver = &Resolver::new(scenario);
+        let (plug_ins, ledger) = rayon::join(|| load_rows(directory, resolver), || load_rows(directory, resolver));
+        let balances = Table::open_if_exists(&directory.join(Balance::FILE_NAME), Balance::COLUMNS)?;
+        Ok(Self {
+            plug_ins: plug_ins?,
+            grants: load_rows(directory, resolver)?,
+            ledger: ledger?,
+            replicas: load_rows(directory, resolver)?,
+            finality: load_rows(directory, resolver)?,
+            convictions: load_rows(directory, resolver)?,
+            balances: balances.map(|table| table.map_rows(|row| Balance::parse_row(row, resolver))).transpose()?,
+            metrics: load_metrics(&directory.join(METRICS_FILE))?,
+        })
+    }
+}
+
+fn write_rows<T: RecordRow>(directory: &Path, scenario: &Scenario, rows: &[T]) -> Result<(), TableError> {
+    write_table(&directory.join(T::FILE_NAME), T::COLUMNS, rows, |writer, row| row.write_row(writer, scenario))
+}
+
+fn load_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Result<Vec<T>, TableError> {
+    Table::open(&directory.join(T::FILE_NAME), T::COLUMNS)?.map_rows(|row| T::parse_row(row, resolver))
+}
+
+fn load_metrics(path: &Path) -> Result<Option<Metrics>, AuditError> {
+    let json = ignore_missing(path, fs::read(path))?;
+    json.map(|json| serde_json::from_slice(&json).map_err(|error| AuditError::Json { path: path.into(), error }))
+        .transpose()
+}
+
+fn remove_file(path: &Path) -> Result<(), AuditError> {
+    ignore_missing(path, fs::remove_file(path)).map(drop)
+}

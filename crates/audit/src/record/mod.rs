@@ -1,0 +1,170 @@
+//! What a run observed. `driver`, `charger` and `observer` are indexes into the run's `Scenario`.
+
+mod files;
+mod rows;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub type Hash = [u8; 32];
+
+/// The value of `LedgerRow::operation` for a payment.
+pub const PAYMENT_OPERATION: &str = "payment";
+
+/// Every file of a run record but `slices.json`, which the run writes with `cowbridge-slices`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RunRecord {
+    /// One per contact of the scenario, in the same order.
+    pub plug_ins: Vec<PlugIn>,
+    pub grants: Vec<Grant>,
+    /// The first charger's final ledger, in each log's order.
+    pub ledger: Vec<LedgerRow>,
+    /// One per surviving honest charger.
+    pub replicas: Vec<Replica>,
+    pub finality: Vec<Finality>,
+    pub convictions: Vec<Conviction>,
+    pub balances: Option<Vec<Balance>>,
+    pub metrics: Option<Metrics>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlugIn {
+    pub time: i64,
+    pub driver: u32,
+    pub charger: u32,
+    pub outcome: Outcome,
+    pub delivered_wh: u32,
+    /// Phone to charger, counted on the link.
+    pub bytes_up: u64,
+    pub bytes_down: u64,
+    pub round_trips: u32,
+}
+
+/// What the phone saw.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outcome {
+    Receipt(Receipt),
+    Refused,
+    Synced,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Receipt {
+    pub sequence: u64,
+    pub entry_hash: Hash,
+    pub paid_wh: u32,
+    /// Wall time from connect to verified receipt.
+    pub receipt_ms: f64,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Grant {
+    pub time: i64,
+    pub driver: u32,
+    pub amount_wh: u64,
+    pub kind: GrantKind,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum GrantKind {
+    /// Raises the driver's cap.
+    Topup,
+    /// Reissues stranded credit and leaves the cap unchanged.
+    Replacement,
+}
+
+/// One operation. The operations of an entry are consecutive rows of its log, and an entry has at least one.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct LedgerRow {
+    pub charger: u32,
+    pub sequence: u64,
+    pub entry_hash: Hash,
+    pub operation: String,
+    pub driver: Option<u32>,
+    /// What the operation adds to the driver's spending; negative for a close that returns energy.
+    pub debit_wh: i64,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Replica {
+    pub charger: u32,
+    pub final_entry_count: u64,
+    pub ledger_digest: Hash,
+}
+
+/// `observer` first held a sampled receipt's entry as final at `time`.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Finality {
+    pub time: i64,
+    pub observer: u32,
+    pub charger: u32,
+    pub sequence: u64,
+    pub entry_hash: Hash,
+}
+
+/// `observer` first held a proof against `charger` at `time`.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Conviction {
+    pub time: i64,
+    pub observer: u32,
+    pub charger: u32,
+}
+
+/// A driver's credit according to the office's books. `granted_wh` counts top-ups only.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Balance {
+    pub driver: u32,
+    pub granted_wh: i64,
+    pub spent_wh: i64,
+    pub escrow_wh: i64,
+    pub in_transit_wh: i64,
+    pub written_off_wh: i64,
+}
+
+/// Totals over a run, with dotted names such as `bytes.up.statements`, `attempts.crash` and `cpu_ms`. The report
+/// groups them by the part before the last dot. A name with a segment `max` or `peak` is not a total and is not averaged.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Metrics {
+    pub counters: BTreeMap<String, u64>,
+}
+
+impl Metrics {
+    /// Adds `amount` to the counter `name`.
+    pub fn add(&mut self, name: &str, amount: u64) {
+        *self.counters.entry(name.to_owned()).or_default() += amount;
+    }
+}
+
+impl PlugIn {
+    pub fn get_receipt(&self) -> Option<&Receipt> {
+        match &self.outcome {
+            Outcome::Receipt(receipt) => Some(receipt),
+            _ => None,
+        }
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.bytes_up.saturating_add(self.bytes_down)
+    }
+}
+
+impl Outcome {
+    /// Returns the value of the `outcome` column.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Receipt(_) => "receipt",
+            Self::Refused => "refused",
+            Self::Synced => "synced",
+            Self::Failed => "failed",
+        }
+    }
+}
+
+impl RunRecord {
+    /// Returns the plug-ins that gave a receipt, in time order.
+    pub fn iterate_receipts(&self) -> impl Iterator<Item = (&PlugIn, &Receipt)> {
+        self.plug_ins.iter().filter_map(|plug_in| Some((plug_in, plug_in.get_receipt()?)))
+    }
+}

@@ -1,0 +1,243 @@
+//! The CSV form of each row type.
+
+use std::fs::File;
+use std::io;
+
+use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
+use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
+
+use super::{Balance, Conviction, Finality, Grant, GrantKind, Hash, LedgerRow, Outcome, PlugIn, Receipt, Replica};
+
+/// Keeps sums over any file that fits in memory within `i64`.
+const MAX_ENERGY_WH: i64 = 1 << 36;
+
+pub trait RecordRow: Sized {
+    const FILE_NAME: &str;
+    const COLUMNS: &[&str];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()>;
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError>;
+}
+
+/// Maps a record's identifiers to the scenario's indexes.
+pub struct Resolver {
+    chargers: Identifiers,
+    drivers: Identifiers,
+}
+
+impl Resolver {
+    pub fn new(scenario: &Scenario) -> Self {
+        let drivers = scenario.driver_ids.iter().map(String::as_str).collect();
+        Self { chargers: Identifiers::from_chargers(&scenario.chargers), drivers }
+    }
+
+    fn parse_charger(&self, cell: Cell) -> Result<u32, TableError> {
+        self.chargers.resolve_cell(cell, "the scenario's chargers")
+    }
+
+    fn parse_driver(&self, cell: Cell) -> Result<u32, TableError> {
+        self.drivers.resolve_cell(cell, "the scenario's drivers")
+    }
+}
+
+fn parse_hash(cell: Cell) -> Result<Hash, TableError> {
+    hex::FromHex::from_hex(cell.require_text()?).map_err(|_| cell.reject("is not 64 hexadecimal digits"))
+}
+
+fn parse_energy(cell: Cell) -> Result<i64, TableError> {
+    Some(cell.parse_integer()?)
+        .filter(|energy_wh| (-MAX_ENERGY_WH..=MAX_ENERGY_WH).contains(energy_wh))
+        .ok_or_else(|| cell.reject(format!("exceeds the limit of {MAX_ENERGY_WH} Wh")))
+}
+
+fn parse_or_zero<T: Default + TryFrom<i128>>(cell: Cell) -> Result<T, TableError> {
+    Ok(cell.parse_optional(Cell::parse_integer)?.unwrap_or_default())
+}
+
+impl RecordRow for PlugIn {
+    const FILE_NAME: &str = "plug_ins.csv";
+    const COLUMNS: &[&str] = &[
+        "time",
+        "driver_id",
+        "charger_id",
+        "outcome",
+        "sequence",
+        "entry_hash",
+        "paid_wh",
+        "delivered_wh",
+        "bytes_up",
+        "bytes_down",
+        "round_trips",
+        "receipt_ms",
+    ];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let receipt = self.get_receipt();
+        writer.write_row(&[
+            &self.time,
+            &scenario.get_driver_id(self.driver),
+            &scenario.get_charger_id(self.charger),
+            &self.outcome.get_name(),
+            &OrEmpty(receipt.map(|receipt| receipt.sequence)),
+            &OrEmpty(receipt.map(|receipt| hex::encode(receipt.entry_hash))),
+            &receipt.map_or(0, |receipt| receipt.paid_wh),
+            &self.delivered_wh,
+            &self.bytes_up,
+            &self.bytes_down,
+            &self.round_trips,
+            &OrEmpty(receipt.map(|receipt| format!("{:.3}", receipt.receipt_ms))),
+        ])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        let cell = row.get_cell("outcome");
+        let outcome = match cell.require_text()?.to_ascii_lowercase().as_str() {
+            "receipt" => Outcome::Receipt(Receipt {
+                sequence: row.get_cell("sequence").parse_integer()?,
+                entry_hash: parse_hash(row.get_cell("entry_hash"))?,
+                paid_wh: row.get_cell("paid_wh").parse_integer()?,
+                receipt_ms: row.get_cell("receipt_ms").parse_float()?,
+            }),
+            "refused" => Outcome::Refused,
+            "synced" => Outcome::Synced,
+            "failed" => Outcome::Failed,
+            _ => return Err(cell.reject("is not one of receipt, refused, synced, failed")),
+        };
+        Ok(Self {
+            time: parse_seconds(row.get_cell("time"))?,
+            driver: resolver.parse_driver(row.get_cell("driver_id"))?,
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            outcome,
+            delivered_wh: parse_or_zero(row.get_cell("delivered_wh"))?,
+            bytes_up: parse_or_zero(row.get_cell("bytes_up"))?,
+            bytes_down: parse_or_zero(row.get_cell("bytes_down"))?,
+            round_trips: parse_or_zero(row.get_cell("round_trips"))?,
+        })
+    }
+}
+
+impl RecordRow for Grant {
+    const FILE_NAME: &str = "grants.csv";
+    const COLUMNS: &[&str] = &["time", "driver_id", "amount_wh", "kind"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let kind = match self.kind {
+            GrantKind::Topup => "topup",
+            GrantKind::Replacement => "replacement",
+        };
+        writer.write_row(&[&self.time, &scenario.get_driver_id(self.driver), &self.amount_wh, &kind])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        let (kind, amount) = (row.get_cell("kind"), row.get_cell("amount_wh"));
+        Ok(Self {
+            time: parse_seconds(row.get_cell("time"))?,
+            driver: resolver.parse_driver(row.get_cell("driver_id"))?,
+            amount_wh: parse_energy(amount)?.try_into().map_err(|_| amount.reject("is negative"))?,
+            kind: match kind.require_text()?.to_ascii_lowercase().as_str() {
+                "topup" => GrantKind::Topup,
+                "replacement" => GrantKind::Replacement,
+                _ => return Err(kind.reject("is not one of topup, replacement")),
+            },
+        })
+    }
+}
+
+impl RecordRow for LedgerRow {
+    const FILE_NAME: &str = "ledger.csv";
+    const COLUMNS: &[&str] = &["charger_id", "sequence", "entry_hash", "operation", "driver_id", "debit_wh"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let (charger, hash) = (scenario.get_charger_id(self.charger), hex::encode(self.entry_hash));
+        let driver = OrEmpty(self.driver.map(|driver| scenario.get_driver_id(driver)));
+        writer.write_row(&[&charger, &self.sequence, &hash, &self.operation, &driver, &self.debit_wh])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            sequence: row.get_cell("sequence").parse_integer()?,
+            entry_hash: parse_hash(row.get_cell("entry_hash"))?,
+            operation: row.get_cell("operation").require_text()?.to_ascii_lowercase(),
+            driver: row.get_cell("driver_id").parse_optional(|cell| resolver.parse_driver(cell))?,
+            debit_wh: parse_energy(row.get_cell("debit_wh"))?,
+        })
+    }
+}
+
+impl RecordRow for Replica {
+    const FILE_NAME: &str = "replicas.csv";
+    const COLUMNS: &[&str] = &["charger_id", "final_entry_count", "ledger_digest"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let digest = hex::encode(self.ledger_digest);
+        writer.write_row(&[&scenario.get_charger_id(self.charger), &self.final_entry_count, &digest])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            final_entry_count: row.get_cell("final_entry_count").parse_integer()?,
+            ledger_digest: parse_hash(row.get_cell("ledger_digest"))?,
+        })
+    }
+}
+
+impl RecordRow for Finality {
+    const FILE_NAME: &str = "finality.csv";
+    const COLUMNS: &[&str] = &["time", "observer_id", "charger_id", "sequence", "entry_hash"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
+        writer.write_row(&[&self.time, &observer, &charger, &self.sequence, &hex::encode(self.entry_hash)])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            time: parse_seconds(row.get_cell("time"))?,
+            observer: resolver.parse_charger(row.get_cell("observer_id"))?,
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            sequence: row.get_cell("sequence").parse_integer()?,
+            entry_hash: parse_hash(row.get_cell("entry_hash"))?,
+        })
+    }
+}
+
+impl RecordRow for Conviction {
+    const FILE_NAME: &str = "convictions.csv";
+    const COLUMNS: &[&str] = &["time", "observer_id", "charger_id"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        writer.write_row(&[&self.time, &scenario.get_charger_id(self.observer), &scenario.get_charger_id(self.charger)])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            time: parse_seconds(row.get_cell("time"))?,
+            observer: resolver.parse_charger(row.get_cell("observer_id"))?,
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+        })
+    }
+}
+
+impl RecordRow for Balance {
+    const FILE_NAME: &str = "balances.csv";
+    const COLUMNS: &[&str] = &["driver_id", "granted_wh", "spent_wh", "escrow_wh", "in_transit_wh", "written_off_wh"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let Self { driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh } = self;
+        let driver = scenario.get_driver_id(*driver);
+        writer.write_row(&[&driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            driver: resolver.parse_driver(row.get_cell("driver_id"))?,
+            granted_wh: parse_energy(row.get_cell("granted_wh"))?,
+            spent_wh: parse_energy(row.get_cell("spent_wh"))?,
+            escrow_wh: parse_energy(row.get_cell("escrow_wh"))?,
+            in_transit_wh: parse_energy(row.get_cell("in_transit_wh"))?,
+            written_off_wh: parse_energy(row.get_cell("written_off_wh"))?,
+        })
+    }
+}

@@ -1,0 +1,277 @@
+//! The self-contained page. `maud` escapes every interpolated value.
+
+use std::collections::BTreeMap;
+
+use cowbridge_scenario::DAY_S;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::Report;
+use super::format::{format_count, format_number, format_optional, format_share};
+use super::plot::{Plot, render_bar};
+use crate::check::{Status, Verdicts};
+use crate::figures::{Cost, Counter, DailyBytes, Distribution, ServedShare, SessionDelays, TimeToFinality};
+
+pub fn render_page(report: &Report) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Cowbridge run report" }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                h1 {
+                    "Cowbridge run report: "
+                    @if report.verdicts.passed { span.passed { "no check failed" } } @else { span.failed { "FAILED" } }
+                }
+                p {
+                    (format_count(report.charger_count as u64)) " chargers ("
+                    (format_count(report.surviving_honest_charger_count as u64)) " honest and surviving), "
+                    (format_count(report.driver_count as u64)) " drivers, "
+                    (format_count(report.contact_count as u64)) " contacts in " (report.day_count) " days, "
+                    (format_count(report.final_entry_count)) " final entries."
+                }
+                @for warning in &report.warnings { p.warning { (warning) } }
+                .cards {
+                    @for (label, value, detail) in report.list_headlines() {
+                        div { (label) strong { (value) } small { (detail) } }
+                    }
+                }
+                (render_verdicts(&report.verdicts))
+                (render_finality(&report.time_to_finality))
+                (render_service(&report.served_share))
+                (render_faults(report))
+                (render_cost(&report.cost, &report.receipt_latency_ms))
+            }
+        }
+    }
+}
+
+fn render_verdicts(verdicts: &Verdicts) -> Markup {
+    html! {
+        h2 { "Promises" }
+        table {
+            tr { th { "Check" } th { "Conditions" } th { "Violations" } th { "Verdict" } }
+            @for verdict in &verdicts.checks {
+                tr {
+                    td {
+                        @if let Some(number) = verdict.promise { b { "Promise " (number) ". " } }
+                        (verdict.statement)
+                        @for example in &verdict.findings.examples { small.failed { (example) } }
+                        @for note in &verdict.findings.notes { small { (note) } }
+                    }
+                    td { (format_count(verdict.findings.checked_count)) }
+                    td { (format_count(verdict.findings.violation_count)) }
+                    td.status.passed[verdict.status == Status::Passed].failed[verdict.status == Status::Failed] {
+                        (verdict.status)
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_finality(finality: &TimeToFinality) -> Markup {
+    let curves = [
+        ("Measured", &finality.measured_hours),
+        ("Limit: two exchanges", &finality.limit_hours),
+        ("Delivery only", &finality.delivery_only_hours),
+        ("One exchange", &finality.one_exchange_hours),
+        ("Six exchanges", &finality.six_exchange_hours),
+    ];
+    let to_points = |hours: &Distribution| hours.percentiles.iter().copied().zip((0..).map(f64::from)).collect();
+    let cumulative = Plot {
+        title: "Share of (session, charger) pairs that are final",
+        x_label: "hours since the receipt",
+        y_label: "percent",
+        connects_points: true,
+        series: curves.iter().map(|&(label, hours)| (label, to_points(hours))).collect(),
+    };
+    let select_points = |get_hours: fn(&SessionDelays) -> f64| {
+        finality.sessions.iter().map(|session| (session.time as f64 / DAY_S as f64, get_hours(session))).collect()
+    };
+    let by_session = Plot {
+        title: "Hours until each sampled session is final",
+        x_label: "day of the sale",
+        y_label: "hours",
+        connects_points: false,
+        series: vec![
+            ("at the median charger", select_points(|session| session.median_hours)),
+            ("at the last", select_points(|session| session.last_hours)),
+            ("at the first", select_points(|session| session.first_hours)),
+        ],
+    };
+    html! {
+        h2 { "Time to finality" }
+        p {
+            (finality.session_count) " sampled sessions. The bounds assume unlimited bandwidth on the same trace and "
+            "quorum sets. A pair that never becomes final is infinite, and is not plotted."
+        }
+        .grid {
+            (cumulative.render_figure())
+            (by_session.render_figure())
+            (render_distributions("Hours, over pairs", &curves))
+            (render_distributions("Where the hours go", &[
+                ("Receipt to the first charger", &finality.to_first_charger_hours),
+                ("Receipt to the median charger", &finality.to_median_charger_hours),
+                ("Receipt to the last charger", &finality.to_last_charger_hours),
+                ("Pairs of the first two days", &finality.backlog.first_two_days_hours),
+                ("Pairs of the last two days", &finality.backlog.last_two_days_hours),
+            ]))
+        }
+    }
+}
+
+fn render_distributions(title: &str, rows: &[(&str, &Distribution)]) -> Markup {
+    let has_infinite = rows.iter().any(|(_, values)| values.infinite_count > 0);
+    html! {
+        table {
+            tr { th { (title) } th { "p50" } th { "p99" } th { "max" } @if has_infinite { th { "never" } } }
+            @for (label, values) in rows {
+                tr {
+                    td { (label) }
+                    @for value in [values.p50, values.p99, values.max] { td { (format_number(value)) } }
+                    @if has_infinite { td { (format_count(values.infinite_count as u64)) } }
+                }
+            }
+        }
+    }
+}
+
+fn render_service(served: &ServedShare) -> Markup {
+    let rows = [
+        ("All", &served.overall),
+        ("Familiar", &served.familiar),
+        ("Planned", &served.planned),
+        ("Planned five days ahead", &served.planned_five_days_ahead),
+        ("Unplanned", &served.unplanned),
+    ];
+    let format_kwh = |energy_wh: u64| format_number(energy_wh as f64 / 1_000.0);
+    html! {
+        h2 { "Served share" }
+        p {
+            "Honest drivers at honest chargers. Undelivered: " (format_kwh(served.refused_wh)) " kWh refused, "
+            (format_kwh(served.partial_sale_wh)) " kWh in partial sales, "
+            (format_kwh(served.failed_contact_wh)) " kWh in failed contacts."
+        }
+        table {
+            tr { th { "Stops" } th { "Count" } th { "Served in full" } th { "Demand, kWh" } th { "Delivered" } th {} }
+            @for (label, service) in rows {
+                tr {
+                    td { (label) }
+                    td { (format_count(service.stop_count)) }
+                    td { (format_count(service.fully_served_stop_count)) }
+                    td { (format_kwh(service.demand_wh)) }
+                    td { (format_share(service.share)) }
+                    td { (render_bar(service.share.unwrap_or(0.0))) }
+                }
+            }
+        }
+    }
+}
+
+fn render_faults(report: &Report) -> Markup {
+    html! {
+        h2 { "Faults and tolerance" }
+        .grid {
+            (render_pairs("Quorum sets", &report.liars_tolerated.list_rows()))
+            @if !report.faults.is_empty() {
+                table {
+                    tr { th { "Fault kind" } th { "Scheduled" } th { "Attempts" } }
+                    @for fault in &report.faults {
+                        tr.failed[fault.attempt_count == Some(0)] {
+                            td { (fault.kind) }
+                            td { (fault.scheduled_count) }
+                            td { (fault.attempt_count.map_or("not recorded".into(), format_count)) }
+                        }
+                    }
+                }
+            }
+        }
+        @if !report.time_to_proof.proofs.is_empty() {
+            p { "Hours until every surviving honest charger holds the proof:" }
+            table {
+                tr {
+                    th { "Convicted charger" } th.text { "Faults" } th { "From the fault's start" }
+                    th { "From the first conviction" } th { "The same, delivery only" }
+                }
+                @for proof in &report.time_to_proof.proofs {
+                    tr {
+                        td { (proof.charger_id) }
+                        td.text { (proof.fault_kinds.join(", ")) }
+                        @for hours in [proof.total_hours, proof.spread_hours, proof.delivery_only_hours] {
+                            td { (format_number(hours)) }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_cost(cost: &Cost, receipt_latency_ms: &Distribution) -> Markup {
+    let select_points = |get_bytes: fn(&DailyBytes) -> f64| {
+        cost.daily_bytes.iter().map(|day| (day.day as f64, get_bytes(day) / 1_000.0)).collect()
+    };
+    let daily_bytes = Plot {
+        title: "Mean bytes per contact",
+        x_label: "day",
+        y_label: "kB",
+        connects_points: true,
+        series: vec![
+            ("up, to the charger", select_points(|day| day.bytes_up)),
+            ("down, to the phone", select_points(|day| day.bytes_down)),
+        ],
+    };
+    let mut totals = vec![
+        ("Link bytes per session".to_owned(), format_optional(cost.link_bytes_per_session)),
+        ("Bytes up per session and charger".to_owned(), format_optional(cost.uploaded_bytes_per_session_and_charger)),
+    ];
+    totals.extend(cost.outcome_counts.iter().map(|(name, &count)| (format!("Outcome: {name}"), format_count(count))));
+    html! {
+        h2 { "Cost" }
+        .grid {
+            (daily_bytes.render_figure())
+            div {
+                (render_distributions("Per contact", &[
+                    ("Bytes", &cost.bytes_per_contact),
+                    ("Round trips", &cost.round_trips),
+                    ("Receipt latency, ms", receipt_latency_ms),
+                ]))
+                (render_pairs("Whole run", &totals))
+            }
+            @for (group, counters) in &cost.counters { (render_counters(group, counters)) }
+        }
+    }
+}
+
+fn render_counters(group: &str, counters: &BTreeMap<String, Counter>) -> Markup {
+    let total: f64 = counters.values().map(|counter| counter.value as f64).sum();
+    // Only these groups have counters of one unit that add up to a whole.
+    let is_breakdown = matches!(group.split('.').next(), Some("bytes" | "new_bytes" | "refusals"));
+    html! {
+        table {
+            tr { th { (group) } th { "Value" } th { "Per contact" } th { "Per session" } @if is_breakdown { th {} } }
+            @for (name, counter) in counters {
+                tr {
+                    td { (name) }
+                    td { (format_count(counter.value)) }
+                    td { (format_optional(counter.per_contact)) }
+                    td { (format_optional(counter.per_session)) }
+                    @if is_breakdown { td { (render_bar(counter.value as f64 / total)) } }
+                }
+            }
+        }
+    }
+}
+
+fn render_pairs(title: &str, rows: &[(impl AsRef<str>, String)]) -> Markup {
+    html! {
+        table {
+            tr { th colspan="2" { (title) } }
+            @for (label, value) in rows { tr { td { (label.as_ref()) } td { (value) } } }
+        }
+    }
+}

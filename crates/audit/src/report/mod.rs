@@ -1,0 +1,151 @@
+//! `report.json`, `report.html` and the summary for a terminal.
+
+mod format;
+mod html;
+mod plot;
+
+use std::fmt;
+use std::path::Path;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_scenario::{DAY_S, Scenario};
+use serde::Serialize;
+
+use crate::check::{Verdicts, check_run};
+use crate::error::{AuditError, write_file, write_json};
+use crate::figures::{self, Cost, Distribution, FaultActivity, ServedShare, TimeToFinality, TimeToProof, Tolerance};
+use crate::record::RunRecord;
+use crate::run::Run;
+use format::{format_number, format_optional, format_share};
+
+/// The verdicts and figures of one run. `Display` gives the summary for a terminal.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub charger_count: usize,
+    pub surviving_honest_charger_count: usize,
+    pub driver_count: usize,
+    pub contact_count: usize,
+    pub day_count: i64,
+    pub final_entry_count: u64,
+    pub verdicts: Verdicts,
+    /// Conditions that make the run weaker evidence than its verdicts suggest, or that can explain a failure.
+    pub warnings: Vec<String>,
+    pub time_to_finality: TimeToFinality,
+    pub served_share: ServedShare,
+    pub receipt_latency_ms: Distribution,
+    pub liars_tolerated: Tolerance,
+    pub time_to_proof: TimeToProof,
+    pub faults: Vec<FaultActivity>,
+    pub cost: Cost,
+}
+
+/// Reads the run record and `slices.json` in `directory`, and writes `report.json` and `report.html` there. A broken
+/// promise is no error: it clears `Report::verdicts.passed`.
+pub fn write_report(scenario: &Scenario, directory: &Path) -> Result<Report, AuditError> {
+    let charger_ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
+    let quorum_sets = cowbridge_slices::read_slices(&directory.join("slices.json"), &charger_ids)?;
+    let report = Report::new(scenario, &RunRecord::load(directory, scenario)?, &quorum_sets);
+    write_json(&directory.join("report.json"), &report)?;
+    write_file(&directory.join("report.html"), &html::render_page(&report).into_string())?;
+    Ok(report)
+}
+
+impl Report {
+    /// `quorum_sets` is validated and indexed by charger.
+    pub fn new(scenario: &Scenario, record: &RunRecord, quorum_sets: &[QuorumSet]) -> Self {
+        let run = &Run::new(scenario, record);
+        let ((verdicts, time_to_finality), (liars_tolerated, served_share)) = rayon::join(
+            || (check_run(run), figures::measure_finality(run, quorum_sets)),
+            || (figures::measure_tolerance(run, quorum_sets), figures::measure_service(run)),
+        );
+        let faults = figures::list_fault_activity(run);
+        let mut warnings = liars_tolerated.list_warnings();
+        warnings.extend(faults.iter().filter(|fault| fault.attempt_count == Some(0)).map(|fault| {
+            format!("Fault kind {} is scheduled (count={}) but was never attempted.", fault.kind, fault.scheduled_count)
+        }));
+        if time_to_finality.limit_hours.infinite_count > 0 {
+            let Distribution { infinite_count, count, .. } = time_to_finality.limit_hours;
+            warnings.push(format!(
+                "{infinite_count} of {count} sampled pairs cannot become final in this trace, even with unlimited bandwidth."
+            ));
+        }
+        Self {
+            charger_count: scenario.chargers.len(),
+            surviving_honest_charger_count: run.survivors.len(),
+            driver_count: scenario.driver_ids.len(),
+            contact_count: scenario.contacts.len(),
+            day_count: scenario.get_end_time() / DAY_S + 1,
+            final_entry_count: run.count_final_entries(),
+            verdicts,
+            warnings,
+            time_to_finality,
+            served_share,
+            receipt_latency_ms: figures::measure_receipt_latency(run),
+            liars_tolerated,
+            time_to_proof: figures::measure_proofs(run, quorum_sets),
+            faults,
+            cost: figures::measure_cost(run),
+        }
+    }
+
+    /// Returns (label, value, detail) for the figures that lead both the page and the terminal summary.
+    fn list_headlines(&self) -> Vec<(&'static str, String, String)> {
+        let (finality, served, cost) = (&self.time_to_finality, &self.served_share, &self.cost);
+        let format_hours =
+            |hours: &Distribution| format!("{} / {} h", format_number(hours.p50), format_number(hours.p99));
+        let format_ratios = |p50, p99| format!("{} / {}", format_optional(p50), format_optional(p99));
+        vec![
+            (
+                "Time to finality, p50 / p99",
+                format_hours(&finality.measured_hours),
+                format!(
+                    "limit {}; ratio {}",
+                    format_hours(&finality.limit_hours),
+                    format_ratios(finality.p50_ratio_to_limit, finality.p99_ratio_to_limit)
+                ),
+            ),
+            (
+                "Served share",
+                format_share(served.overall.share),
+                format!(
+                    "familiar {}, planned {}, unplanned {}",
+                    format_share(served.familiar.share),
+                    format_share(served.planned.share),
+                    format_share(served.unplanned.share)
+                ),
+            ),
+            (
+                "Receipt latency, p99",
+                format!("{} ms", format_number(self.receipt_latency_ms.p99)),
+                format!("p50 {} ms", format_number(self.receipt_latency_ms.p50)),
+            ),
+            (
+                "Time to proof, slowest",
+                format!("{} h", format_number(self.time_to_proof.total_hours.max)),
+                format!("chargers convicted: {}", self.time_to_proof.proofs.len()),
+            ),
+            (
+                "Backlog, p50 / p99",
+                format_ratios(finality.backlog.p50_ratio, finality.backlog.p99_ratio),
+                "last two days of sales over the first two".into(),
+            ),
+            (
+                "Bytes per contact, up / down",
+                format_ratios(cost.mean_bytes_up, cost.mean_bytes_down),
+                format!("{} of the windows", format_share(cost.window_utilization)),
+            ),
+        ]
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        for (label, value, detail) in self.list_headlines() {
+            writeln!(formatter, "{label:<30}{value} ({detail})")?;
+        }
+        for warning in &self.warnings {
+            writeln!(formatter, "Warning: {warning}")?;
+        }
+        write!(formatter, "\n{}", self.verdicts)
+    }
+}

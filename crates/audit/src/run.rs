@@ -1,0 +1,138 @@
+//! A scenario and its record, with the indexes that the checks and the figures share.
+
+use std::collections::{BTreeMap, HashMap};
+
+use cowbridge_scenario::Scenario;
+
+use crate::record::{Finality, GrantKind, Hash, LedgerRow, PlugIn, Receipt, RunRecord};
+
+pub struct Run<'a> {
+    pub scenario: &'a Scenario,
+    pub record: &'a RunRecord,
+    /// Indexed by charger.
+    pub is_tampered: Vec<bool>,
+    /// Indexed by charger: neither tampered with nor destroyed.
+    pub is_survivor: Vec<bool>,
+    pub survivors: Vec<u32>,
+    /// Indexed by driver.
+    pub is_cheating: Vec<bool>,
+    /// Indexed by driver: the sum of top-up grants.
+    pub caps_wh: Vec<i64>,
+    /// Indexed by driver: the sum of debits in the final ledger.
+    pub spent_wh: Vec<i64>,
+    /// Indexed by charger: the rows of its log, sorted by sequence number.
+    pub logs: Vec<Vec<&'a LedgerRow>>,
+    /// Earliest conviction time by accused charger, then by honest observer.
+    pub conviction_times: BTreeMap<u32, HashMap<u32, i64>>,
+    pub sampled_sessions: Vec<SampledSession<'a>>,
+}
+
+/// A contact of the finality sample that gave a receipt.
+pub struct SampledSession<'a> {
+    pub contact_index: usize,
+    pub plug_in: &'a PlugIn,
+    pub receipt: &'a Receipt,
+    /// Parallel to `Run::survivors`: when that charger first held the entry as final.
+    pub final_times: Vec<Option<i64>>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(scenario: &'a Scenario, record: &'a RunRecord) -> Self {
+        let (charger_count, driver_count) = (scenario.chargers.len(), scenario.driver_ids.len());
+        let survivors = scenario.list_surviving_honest_chargers();
+        let mut run = Self {
+            scenario,
+            record,
+            is_tampered: (0..charger_count as u32).map(|charger| scenario.is_tampered(charger)).collect(),
+            is_survivor: (0..charger_count as u32).map(|charger| survivors.binary_search(&charger).is_ok()).collect(),
+            survivors,
+            is_cheating: (0..driver_count as u32).map(|driver| scenario.is_cheating(driver)).collect(),
+            caps_wh: vec![0; driver_count],
+            spent_wh: vec![0; driver_count],
+            logs: vec![Vec::new(); charger_count],
+            conviction_times: BTreeMap::new(),
+            sampled_sessions: Vec::new(),
+        };
+        for grant in record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup) {
+            run.caps_wh[grant.driver as usize] += grant.amount_wh as i64;
+        }
+        for row in &record.ledger {
+            run.logs[row.charger as usize].push(row);
+            if let Some(driver) = row.driver {
+                run.spent_wh[driver as usize] += row.debit_wh;
+            }
+        }
+        run.logs.iter_mut().for_each(|log| log.sort_by_key(|row| row.sequence));
+        for row in record.convictions.iter().filter(|row| !run.is_tampered[row.observer as usize]) {
+            let time = run.conviction_times.entry(row.charger).or_default().entry(row.observer).or_insert(row.time);
+            *time = row.time.min(*time);
+        }
+        run.sampled_sessions = run.collect_sampled_sessions();
+        run
+    }
+
+    fn collect_sampled_sessions(&self) -> Vec<SampledSession<'a>> {
+        let mut times_by_entry: HashMap<(u32, u64, Hash), Vec<Option<i64>>> = HashMap::new();
+        let never_final = || vec![None; self.survivors.len()];
+        let sample: Vec<_> = (self.scenario.select_sampled_contacts().into_iter())
+            .filter_map(|contact_index| {
+                let plug_in = self.record.plug_ins.get(contact_index)?;
+                let receipt = plug_in.get_receipt()?;
+                let key = (plug_in.charger, receipt.sequence, receipt.entry_hash);
+                times_by_entry.insert(key, never_final());
+                Some((contact_index, plug_in, receipt, key))
+            })
+            .collect();
+        for row in &self.record.finality {
+            if let Ok(index) = self.survivors.binary_search(&row.observer)
+                && let Some(times) = times_by_entry.get_mut(&(row.charger, row.sequence, row.entry_hash))
+            {
+                times[index] = Some(times[index].map_or(row.time, |time| time.min(row.time)));
+            }
+        }
+        (sample.into_iter())
+            .map(|(contact_index, plug_in, receipt, key)| SampledSession {
+                contact_index,
+                plug_in,
+                receipt,
+                final_times: times_by_entry[&key].clone(),
+            })
+            .collect()
+    }
+
+    /// Returns the operations of an entry of the final ledger; empty if it has no such entry.
+    pub fn find_entry(&self, charger: u32, sequence: u64) -> &[&'a LedgerRow] {
+        let log = &self.logs[charger as usize];
+        &log[log.partition_point(|row| row.sequence < sequence)..log.partition_point(|row| row.sequence <= sequence)]
+    }
+
+    pub fn find_final_hash(&self, charger: u32, sequence: u64) -> Option<Hash> {
+        self.find_entry(charger, sequence).first().map(|row| row.entry_hash)
+    }
+
+    pub fn count_final_entries(&self) -> u64 {
+        self.logs.iter().map(|log| log.chunk_by(|a, b| a.sequence == b.sequence).count() as u64).sum()
+    }
+
+    /// Returns the finality rows of observers that are never tampered with.
+    pub fn iterate_honest_finality(&self) -> impl Iterator<Item = &'a Finality> {
+        self.record.finality.iter().filter(|row| !self.is_tampered[row.observer as usize])
+    }
+
+    pub fn get_charger_id(&self, charger: u32) -> &str {
+        self.scenario.get_charger_id(charger)
+    }
+
+    pub fn get_driver_id(&self, driver: u32) -> &str {
+        self.scenario.get_driver_id(driver)
+    }
+
+    pub fn describe_entry(&self, charger: u32, sequence: u64) -> String {
+        format!("charger_id={} sequence={sequence}", self.get_charger_id(charger))
+    }
+
+    pub fn describe_plug_in(&self, plug_in: &PlugIn) -> String {
+        let (driver, charger) = (self.get_driver_id(plug_in.driver), self.get_charger_id(plug_in.charger));
+        format!("time={} driver_id={driver} charger_id={charger}", plug_in.time)
+    }
+}

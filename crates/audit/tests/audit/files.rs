@@ -1,0 +1,51 @@
+use std::fs;
+
+use cowbridge_audit::RunRecord;
+
+use crate::fixture::build_run;
+
+#[test]
+fn loads_what_it_wrote_and_removes_stale_optional_files() {
+    let (directory, (scenario, mut record)) = (tempfile::tempdir().unwrap(), build_run());
+    for _ in 0..2 {
+        record.write(directory.path(), &scenario).unwrap();
+        assert_eq!(RunRecord::load(directory.path(), &scenario).unwrap(), record);
+        (record.balances, record.metrics) = (None, None);
+    }
+}
+
+#[test]
+fn writes_the_documented_columns() {
+    let (directory, (scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
+    record.write(directory.path(), &scenario).unwrap();
+    let plug_in_header = "time,driver_id,charger_id,outcome,sequence,entry_hash,paid_wh,delivered_wh,bytes_up,\
+                          bytes_down,round_trips,receipt_ms";
+    for (name, header, first_row) in [
+        ("plug_ins.csv", plug_in_header, format!("0,D0,C0,receipt,1,{},4000,3000,400,600,4,12.500", "02".repeat(32))),
+        ("grants.csv", "time,driver_id,amount_wh,kind", "0,D0,5000,topup".into()),
+        (
+            "ledger.csv",
+            "charger_id,sequence,entry_hash,operation,driver_id,debit_wh",
+            format!("C0,0,{},deposit,D0,0", "01".repeat(32)),
+        ),
+        ("replicas.csv", "charger_id,final_entry_count,ledger_digest", format!("C0,4,{}", "09".repeat(32))),
+        (
+            "finality.csv",
+            "time,observer_id,charger_id,sequence,entry_hash",
+            format!("72000,C0,C0,1,{}", "02".repeat(32)),
+        ),
+        ("convictions.csv", "time,observer_id,charger_id", "21600,C0,C3".into()),
+    ] {
+        let text = fs::read_to_string(directory.path().join(name)).unwrap();
+        assert_eq!(text.lines().take(2).collect::<Vec<_>>(), [header, &first_row]);
+    }
+}
+
+#[test]
+fn rejects_a_record_of_another_scenario() {
+    let (directory, (mut scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
+    record.write(directory.path(), &scenario).unwrap();
+    scenario.chargers[1].id = "other".into();
+    let message = RunRecord::load(directory.path(), &scenario).unwrap_err().to_string();
+    assert!(message.ends_with("row 3, column charger_id: value \"C1\" is not in the scenario's chargers"), "{message}");
+}

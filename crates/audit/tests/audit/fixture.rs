@@ -1,0 +1,109 @@
+//! A small run in which every check is exercised and passes.
+
+use cowbridge_audit::*;
+use cowbridge_fba::QuorumSet;
+use cowbridge_scenario::{Charger, Contact, Fault, FaultKind, Plan, Scenario, Topup, Visit};
+
+pub const HOUR_S: i64 = 3_600;
+pub const SURVIVORS: [u32; 3] = [0, 1, 2];
+pub const TAMPERED: u32 = 3;
+pub const DESTROYED: u32 = 4;
+pub const WINDOW_BYTES: u32 = 1_000;
+
+pub fn build_quorum_sets() -> Vec<QuorumSet> {
+    vec![QuorumSet::new_flat(3, 0..4); 5]
+}
+
+/// Plug-ins 0 and 1 are final everywhere, 2 and 3 expose a fork, 4 is lost with its charger and 5 is refused. Then
+/// both drivers tour the surviving chargers.
+pub fn build_run() -> (Scenario, RunRecord) {
+    let receipt = |sequence, hash_byte, paid_wh| {
+        Outcome::Receipt(Receipt { sequence, entry_hash: [hash_byte; 32], paid_wh, receipt_ms: 12.5 })
+    };
+    // (driver, charger, requested_wh, demand_wh, outcome, delivered_wh)
+    let mut stops = vec![
+        (0, 0, 4_000, 3_000, receipt(1, 2, 4_000), 3_000),
+        (1, 1, 2_000, 2_000, receipt(0, 4, 1_000), 1_000),
+        (0, TAMPERED, 500, 500, receipt(0, 5, 500), 500),
+        (1, TAMPERED, 500, 500, receipt(0, 6, 500), 500),
+        (0, DESTROYED, 1_000, 1_000, receipt(0, 7, 1_000), 1_000),
+        (1, 2, 4_000, 4_000, Outcome::Refused, 0),
+    ];
+    stops.extend((0..42).map(|index| (index % 2, index % 3, 0, 0, Outcome::Synced, 0)));
+    let (contacts, plug_ins) = (stops.into_iter().zip(0..))
+        .map(|((driver, charger, requested_wh, demand_wh, outcome, delivered_wh), hour)| {
+            let time = hour * HOUR_S;
+            (
+                Contact { time, driver, charger, requested_wh, delivered_wh: demand_wh, window_bytes: WINDOW_BYTES },
+                PlugIn { time, driver, charger, outcome, delivered_wh, bytes_up: 400, bytes_down: 600, round_trips: 4 },
+            )
+        })
+        .unzip();
+    let build_charger =
+        |index| Charger { id: format!("C{index}"), valley: "V".into(), latitude: None, longitude: None };
+    let scenario = Scenario {
+        chargers: (0..5).map(build_charger).collect(),
+        driver_ids: vec!["D0".into(), "D1".into()],
+        contacts,
+        topups: (0..2).map(|driver| Topup { time: 0, driver, amount_wh: 5_000 }).collect(),
+        history: vec![Visit { time: -HOUR_S, driver: 0, charger: 0, delivered_wh: 1 }],
+        plans: vec![Plan { time: 0, driver: 1, charger: 1, amount_wh: 2_000 }],
+        faults: vec![
+            Fault { time: HOUR_S, until: None, target: TAMPERED, kind: FaultKind::Equivocate { valley: None } },
+            Fault { time: 5 * HOUR_S, until: None, target: DESTROYED, kind: FaultKind::Destroy },
+        ],
+    };
+    (scenario, build_record(plug_ins))
+}
+
+fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
+    let observe = |charger, sequence, hash_byte, hours: [i64; 3]| {
+        SURVIVORS.map(|observer| {
+            let time = hours[observer as usize] * HOUR_S;
+            Finality { time, observer, charger, sequence, entry_hash: [hash_byte; 32] }
+        })
+    };
+    let build_balance = |driver, spent_wh| Balance {
+        driver,
+        granted_wh: 5_000,
+        spent_wh,
+        escrow_wh: 4_700 - spent_wh,
+        in_transit_wh: 200,
+        written_off_wh: 100,
+    };
+    let counters = [("attempts.equivocate", 2), ("bytes.up.ranges", 9_600), ("memory.peak_bytes", 7)];
+    RunRecord {
+        plug_ins,
+        grants: vec![
+            Grant { time: 0, driver: 0, amount_wh: 5_000, kind: GrantKind::Topup },
+            Grant { time: 0, driver: 1, amount_wh: 5_000, kind: GrantKind::Topup },
+            Grant { time: 40 * HOUR_S, driver: 0, amount_wh: 1_000, kind: GrantKind::Replacement },
+        ],
+        ledger: vec![
+            build_row(0, 0, 1, "deposit", 0, 0),
+            build_row(0, 1, 2, "open_channel", 0, 0),
+            build_row(0, 1, 2, PAYMENT_OPERATION, 0, 4_000),
+            build_row(0, 2, 3, "close", 0, -1_000),
+            build_row(1, 0, 4, PAYMENT_OPERATION, 1, 1_000),
+        ],
+        replicas: SURVIVORS.map(|charger| Replica { charger, final_entry_count: 4, ledger_digest: [9; 32] }).into(),
+        finality: [observe(0, 1, 2, [20, 22, 24]), observe(1, 0, 4, [22, 24, 31])].concat(),
+        convictions: SURVIVORS
+            .map(|observer| Conviction { time: (6 + 2 * i64::from(observer)) * HOUR_S, observer, charger: TAMPERED })
+            .into(),
+        balances: Some(vec![build_balance(0, 3_000), build_balance(1, 1_000)]),
+        metrics: Some(Metrics { counters: counters.map(|(name, value)| (name.to_owned(), value)).into() }),
+    }
+}
+
+pub fn build_row(charger: u32, sequence: u64, hash_byte: u8, operation: &str, driver: u32, debit_wh: i64) -> LedgerRow {
+    let (entry_hash, operation, driver) = ([hash_byte; 32], operation.into(), Some(driver));
+    LedgerRow { charger, sequence, entry_hash, operation, driver, debit_wh }
+}
+
+pub fn edit_receipt(record: &mut RunRecord, index: usize) -> &mut Receipt {
+    match &mut record.plug_ins[index].outcome {
+        Outcome::Receipt(receipt) => receipt,
+        outcome => panic!("plug-in {index} has outcome={outcome:?}"),
+    }
+}

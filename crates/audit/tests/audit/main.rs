@@ -1,0 +1,4 @@
+mod checks;
+mod files;
+mod fixture;
+mod report;

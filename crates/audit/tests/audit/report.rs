@@ -1,0 +1,85 @@
+//! The expected figures are computed by hand from the fixture.
+
+use std::fs;
+
+use cowbridge_audit::{Report, write_report};
+use cowbridge_fba::QuorumSet;
+
+use crate::fixture::*;
+
+fn build_report() -> Report {
+    let (scenario, record) = build_run();
+    Report::new(&scenario, &record, &build_quorum_sets())
+}
+
+#[test]
+fn counts_a_pair_that_never_becomes_final_as_infinite() {
+    let finality = build_report().time_to_finality;
+    // Delays: 20, 22, 24 and 21, 23, 30 hours, and three pairs for the destroyed charger's session.
+    let hours = &finality.measured_hours;
+    assert_eq!((hours.count, hours.infinite_count, hours.p50, hours.p99), (9, 3, 24.0, f64::INFINITY));
+    assert_eq!(finality.limit_hours.count, 9);
+    assert_eq!(finality.p50_ratio_to_limit, Some(24.0 / finality.limit_hours.p50));
+    assert_eq!(finality.p99_ratio_to_limit, None);
+    assert_eq!((finality.to_first_charger_hours.p50, finality.to_last_charger_hours.p50), (21.0, 30.0));
+}
+
+#[test]
+fn splits_the_served_share_by_kind_of_stop() {
+    let served = build_report().served_share;
+    let shares = [served.overall, served.familiar, served.planned, served.unplanned].map(|service| service.share);
+    assert_eq!(shares, [0.5, 1.0, 0.5, 0.2].map(Some));
+    assert_eq!((served.refused_wh, served.partial_sale_wh, served.failed_contact_wh), (4_000, 1_000, 0));
+}
+
+#[test]
+fn measures_proofs_from_the_fault_and_from_the_first_conviction() {
+    let proof = &build_report().time_to_proof.proofs[0];
+    // The phone at C0 at hour 6 reaches C2 at hour 8 and C1 at hour 10.
+    assert_eq!((proof.total_hours, proof.spread_hours, proof.delivery_only_hours), (9.0, 4.0, 4.0));
+}
+
+#[test]
+fn averages_totals_but_not_maxima() {
+    let counters = build_report().cost.counters;
+    assert_eq!(counters["bytes.up"]["ranges"].per_contact, Some(200.0));
+    assert_eq!(counters["memory"]["peak_bytes"].per_contact, None);
+}
+
+#[test]
+fn warns_of_a_scheduled_fault_kind_without_attempts() {
+    let summary = build_report().to_string();
+    assert!(summary.contains("Fault kind destroy is scheduled") && !summary.contains("kind equivocate"), "{summary}");
+}
+
+#[test]
+fn warns_when_the_faults_block_a_quorum() {
+    let (scenario, record) = build_run();
+    assert_eq!(build_report().liars_tolerated.blocked_charger_count, 0);
+    let report = Report::new(&scenario, &record, &vec![QuorumSet::new_flat(4, 0..5); 5]);
+    assert_eq!(report.liars_tolerated.blocked_charger_count, 3);
+    assert!(report.to_string().contains("3 honest chargers have no quorum"), "{report}");
+}
+
+#[test]
+fn writes_both_files_and_keeps_identifiers_as_text() {
+    let (directory, (mut scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
+    scenario.chargers[TAMPERED as usize].id = "<script>".into();
+    let ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
+    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &ids, &build_quorum_sets()).unwrap();
+    record.write(directory.path(), &scenario).unwrap();
+    assert!(write_report(&scenario, directory.path()).unwrap().verdicts.passed);
+
+    let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+    let json: serde_json::Value = serde_json::from_str(&read_file("report.json")).unwrap();
+    assert_eq!(json["time_to_finality"]["measured_hours"]["p50"], 24.0);
+    assert!(json["time_to_finality"]["measured_hours"]["p99"].is_null());
+    let page = read_file("report.html");
+    assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("NaN"));
+}
+
+#[test]
+fn reports_on_an_empty_record() {
+    let report = Report::new(&build_run().0, &Default::default(), &build_quorum_sets());
+    assert!(!report.verdicts.passed && report.to_string().contains("n/a / n/a h"), "{report}");
+}
