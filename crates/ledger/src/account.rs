@@ -1,0 +1,55 @@
+//! One driver's state at one charger.
+
+use cowbridge_protocol::{ChannelLink, DriverId, RecordNumber};
+use serde::{Deserialize, Serialize};
+
+/// Every charger holds one for each (driver, charger) pair that has ever traded, so it is kept small.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Account {
+    pub driver: DriverId,
+    pub escrow_wh: u32,
+    /// The opening balance plus all deposits.
+    pub deposited_wh: u32,
+    /// One more than the number of the record with the driver's key; 0 for the key in the genesis file.
+    pub(crate) key_record_end: u32,
+    /// The nonce of the last transfer order executed under this key.
+    pub order_nonce: u32,
+    /// One more than the sequence number of the last payment; 0 if there is none.
+    pub(crate) payment_end: u32,
+    pub channel: Channel,
+}
+
+impl Account {
+    pub fn get_key_record(&self) -> Option<RecordNumber> {
+        self.key_record_end.checked_sub(1)
+    }
+
+    pub fn get_last_payment(&self) -> Option<u32> {
+        self.payment_end.checked_sub(1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Channel {
+    /// 0 if no channel is open.
+    pub number: u32,
+    /// Steps paid so far. It never decreases: energy that a close returns needs a new authorization.
+    pub position: u16,
+    /// The latest link known to be genuine. It is behind `position` after entries that came without authorizations.
+    pub verified_position: u16,
+    pub verified_link: ChannelLink,
+}
+
+impl Channel {
+    pub fn new(number: u32, root: ChannelLink) -> Self {
+        Self { number, position: 0, verified_position: 0, verified_link: root }
+    }
+}
+
+/// A payment without a close.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct OpenSession {
+    pub sequence: u32,
+    pub account: u32,
+    pub paid_wh: u32,
+}

@@ -1,0 +1,177 @@
+//! The state that a prefix of one log leads to.
+
+use std::collections::BTreeMap;
+
+use cowbridge_protocol::{
+    ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, RecordNumber, Signed, TransferOrder,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::transition::Transition;
+use crate::{Account, OpenSession, Rejection, WRITE_BUDGET_CAPACITY};
+
+/// Everything outside a log that its validity depends on. All of it is immutable once it is known.
+pub trait Citations {
+    fn get_network(&self) -> &Hash;
+
+    fn get_openings(&self) -> &Openings;
+
+    fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord>;
+
+    /// Returns the transfer out in an entry of `source`, only if that entry is final here.
+    fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer>;
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Transfer {
+    pub driver: DriverId,
+    pub destination: ChargerId,
+    pub amount_wh: u32,
+}
+
+/// How to treat the plaintext of an entry's authorizations.
+#[derive(Clone, Copy)]
+pub enum Authorizations<'a> {
+    Verify(&'a [u8]),
+    /// They have been verified before. Their links spare later payments the hashing.
+    Known(&'a [u8]),
+    /// Only for entries that pass the accept rule, or that this node backed before a restart.
+    Absent,
+}
+
+/// What one operation did, with the indexes of the encoding resolved.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Posting {
+    pub driver: DriverId,
+    pub kind: PostingKind,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum PostingKind {
+    OpenAccount { opening_wh: u32 },
+    BindKey { record: RecordNumber },
+    Deposit { record: RecordNumber, amount_wh: u32 },
+    OpenChannel { number: u32 },
+    Payment { amount_wh: u32 },
+    Close { payment_sequence: u32, paid_wh: u32, returned_wh: u32, duration_minutes: u32 },
+    TransferOut { destination: ChargerId, amount_wh: u32 },
+    TransferIn { source: ChargerId, sequence: u32, amount_wh: u32 },
+    TransferRequest(Box<Signed<TransferOrder>>),
+}
+
+impl PostingKind {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::OpenAccount { .. } => "open_account",
+            Self::BindKey { .. } => "bind_key",
+            Self::Deposit { .. } => "deposit",
+            Self::OpenChannel { .. } => "open_channel",
+            Self::Payment { .. } => "payment",
+            Self::Close { .. } => "close",
+            Self::TransferOut { .. } => "transfer_out",
+            Self::TransferIn { .. } => "transfer_in",
+            Self::TransferRequest(_) => "transfer_request",
+        }
+    }
+
+    /// Returns what the operation adds to the driver's spending.
+    pub fn get_debit_wh(&self) -> i64 {
+        match *self {
+            Self::Payment { amount_wh } => amount_wh.into(),
+            Self::Close { returned_wh, .. } => -i64::from(returned_wh),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct LogState {
+    pub(crate) log: ChargerId,
+    pub(crate) length: u32,
+    /// The time of the last entry by its origin's clock, in minutes since the roster's start time.
+    pub(crate) minute: u32,
+    pub(crate) write_budget: u32,
+    pub(crate) accounts: Vec<Account>,
+    pub(crate) open_sessions: Vec<OpenSession>,
+    /// Per source, one more than the sequence number of the last transfer taken in. Taking them in order makes each
+    /// single-use without a set that grows with the ledger.
+    pub(crate) transfer_ends: BTreeMap<ChargerId, u32>,
+}
+
+impl LogState {
+    pub fn new(log: ChargerId) -> Self {
+        Self {
+            log,
+            length: 0,
+            minute: 0,
+            write_budget: WRITE_BUDGET_CAPACITY,
+            accounts: Vec::new(),
+            open_sessions: Vec::new(),
+            transfer_ends: BTreeMap::new(),
+        }
+    }
+
+    /// Applies the entry at sequence number `self.get_length()` and appends a posting per operation. On an error
+    /// neither the state nor `postings` changes.
+    pub fn apply(
+        &mut self,
+        entry: &Entry,
+        authorizations: Authorizations,
+        citations: &impl Citations,
+        postings: &mut Vec<Posting>,
+    ) -> Result<(), Rejection> {
+        Transition::new(self, authorizations, citations).run(entry, postings)
+    }
+
+    pub fn get_log(&self) -> ChargerId {
+        self.log
+    }
+
+    pub fn get_length(&self) -> u32 {
+        self.length
+    }
+
+    pub fn get_minute(&self) -> u32 {
+        self.minute
+    }
+
+    pub fn get_write_budget(&self) -> u32 {
+        self.write_budget
+    }
+
+    pub fn list_accounts(&self) -> &[Account] {
+        &self.accounts
+    }
+
+    /// Returns the index of the driver's account.
+    pub fn find_account(&self, driver: DriverId) -> Option<u32> {
+        self.accounts.iter().position(|account| account.driver == driver).map(|index| index as u32)
+    }
+
+    pub fn list_open_sessions(&self) -> &[OpenSession] {
+        &self.open_sessions
+    }
+
+    /// Returns whether the transfer at `sequence` of `source` can no longer be taken in.
+    pub fn has_passed_transfer(&self, source: ChargerId, sequence: u32) -> bool {
+        self.transfer_ends.get(&source).is_some_and(|&end| sequence < end)
+    }
+
+    /// Returns the driver and the amount of the payment in an entry that this state has applied.
+    pub fn find_payment(&self, entry: &Entry) -> Option<(DriverId, u32)> {
+        entry.operations.iter().find_map(|operation| match *operation {
+            Operation::Payment { account, amount_wh } => Some((self.accounts.get(account as usize)?.driver, amount_wh)),
+            _ => None,
+        })
+    }
+
+    /// Returns the transfer out in an entry that this state has applied.
+    pub fn find_transfer(&self, entry: &Entry) -> Option<Transfer> {
+        entry.operations.iter().find_map(|operation| match *operation {
+            Operation::TransferOut { account, destination, amount_wh, .. } => {
+                Some(Transfer { driver: self.accounts.get(account as usize)?.driver, destination, amount_wh })
+            }
+            _ => None,
+        })
+    }
+}

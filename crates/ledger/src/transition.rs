@@ -1,0 +1,327 @@
+//! The validity rules: one entry applied to a log's state, entirely or not at all.
+
+use cowbridge_protocol::codec::Reader;
+use cowbridge_protocol::{
+    CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, MAX_AMOUNT_WH, Operation, PrivateRecord,
+    PublicKey, Signable, Signature, TransferOrder, count_steps,
+};
+
+use crate::{
+    Account, Authorizations, Channel, Citations, Dependency, LogState, OpenSession, Posting, PostingKind, Rejection,
+    Violation,
+};
+
+pub const MAX_OPEN_SESSION_COUNT: usize = 1_024;
+
+/// A log pays for its operations, roughly by the byte, from a budget that only delivered energy and deposits refill. A
+/// flood therefore ends by itself, costs real credit, or convicts its origin, and no rule needs a clock. See
+/// `journal/write-budget.md`.
+pub const WRITE_BUDGET_CAPACITY: u32 = 128 * 1_024;
+const DELIVERED_WH_PER_BUDGET_UNIT: u32 = 4;
+const ACCOUNT_COST: u32 = 8;
+const PAYMENT_COST: u32 = 32;
+const SIGNED_OPERATION_COST: u32 = 96;
+
+enum Undo {
+    OpenAccount,
+    ChangeAccount(usize, Account),
+    OpenSession,
+    CloseSession(usize, OpenSession),
+    TakeTransfer(ChargerId, Option<u32>),
+}
+
+pub(crate) struct Transition<'a, C> {
+    state: &'a mut LogState,
+    citations: &'a C,
+    authorizations: Option<Reader<'a>>,
+    verifies_authorizations: bool,
+    write_budget: u32,
+    has_payment: bool,
+    has_transfer_out: bool,
+    undo_log: Vec<Undo>,
+}
+
+impl<'a, C: Citations> Transition<'a, C> {
+    pub(crate) fn new(state: &'a mut LogState, authorizations: Authorizations<'a>, citations: &'a C) -> Self {
+        Self {
+            write_budget: state.write_budget,
+            state,
+            citations,
+            verifies_authorizations: matches!(authorizations, Authorizations::Verify(_)),
+            authorizations: match authorizations {
+                Authorizations::Verify(bytes) | Authorizations::Known(bytes) => Some(Reader::new(bytes)),
+                Authorizations::Absent => None,
+            },
+            has_payment: false,
+            has_transfer_out: false,
+            undo_log: Vec::new(),
+        }
+    }
+
+    pub(crate) fn run(mut self, entry: &Entry, postings: &mut Vec<Posting>) -> Result<(), Rejection> {
+        let posting_count = postings.len();
+        let result = entry
+            .operations
+            .iter()
+            .try_for_each(|operation| self.apply_operation(operation).map(|posting| postings.push(posting)))
+            .and_then(|()| Ok(self.authorizations.take().map_or(Ok(()), Reader::finish)?));
+        if result.is_err() {
+            postings.truncate(posting_count);
+            self.roll_back();
+            return result;
+        }
+        self.state.length += 1;
+        self.state.minute = self.state.minute.wrapping_add_signed(entry.elapsed_minutes);
+        self.state.write_budget = self.write_budget;
+        Ok(())
+    }
+
+    fn roll_back(self) {
+        let state = self.state;
+        for undo in self.undo_log.into_iter().rev() {
+            match undo {
+                Undo::OpenAccount => _ = state.accounts.pop(),
+                Undo::ChangeAccount(index, account) => state.accounts[index] = account,
+                Undo::OpenSession => _ = state.open_sessions.pop(),
+                Undo::CloseSession(index, session) => state.open_sessions.insert(index, session),
+                Undo::TakeTransfer(source, Some(end)) => _ = state.transfer_ends.insert(source, end),
+                Undo::TakeTransfer(source, None) => _ = state.transfer_ends.remove(&source),
+            }
+        }
+    }
+
+    fn apply_operation(&mut self, operation: &Operation) -> Result<Posting, Rejection> {
+        match *operation {
+            Operation::OpenAccount { driver } => self.open_account(driver),
+            Operation::BindKey { account, record } => self.change_account(account, |this, account| {
+                match this.citations.get_record(record) {
+                    Some(PrivateRecord::DriverKey { driver, .. }) if driver == account.driver => {}
+                    _ => return Err(Dependency::Record(record).into()),
+                }
+                if record < account.key_record_end {
+                    return Err(Violation::StaleRecord(record).into());
+                }
+                // The office never enrols a key twice, so nothing signed under an earlier key can be replayed.
+                (account.key_record_end, account.order_nonce, account.channel) = (record + 1, 0, Channel::default());
+                Ok(PostingKind::BindKey { record })
+            }),
+            Operation::Deposit { account, record } => self.change_account(account, |this, account| {
+                let total_wh = match this.citations.get_record(record) {
+                    Some(PrivateRecord::Grant(grant)) if grant.driver == account.driver => {
+                        grant.find_total(this.state.log)
+                    }
+                    _ => None,
+                };
+                let amount_wh = total_wh.ok_or(Dependency::Record(record))?.saturating_sub(account.deposited_wh);
+                if amount_wh == 0 {
+                    return Err(Violation::StaleRecord(record).into());
+                }
+                account.deposited_wh += amount_wh;
+                credit_account(account, amount_wh)?;
+                this.earn_budget(SIGNED_OPERATION_COST);
+                Ok(PostingKind::Deposit { record, amount_wh })
+            }),
+            Operation::OpenChannel { account, number, root } => self.change_account(account, |this, account| {
+                this.spend_budget(SIGNED_OPERATION_COST)?;
+                if number <= account.channel.number {
+                    return Err(Violation::ChannelReused { number, previous_number: account.channel.number }.into());
+                }
+                account.channel = Channel::new(number, root);
+                this.check_signature(account, &ChannelOpening { channel: this.get_channel_id(account), root })?;
+                Ok(PostingKind::OpenChannel { number })
+            }),
+            Operation::Payment { account: index, amount_wh } => {
+                self.change_account(index, |this, account| this.pay(index, account, amount_wh))
+            }
+            Operation::Close { session_index, returned_wh, duration_minutes } => {
+                let session = self.state.open_sessions.get(session_index as usize).copied();
+                let session = session.filter(|session| returned_wh <= session.paid_wh);
+                let session = session.ok_or(Violation::MalformedClose { session_index, returned_wh })?;
+                self.state.open_sessions.remove(session_index as usize);
+                self.undo_log.push(Undo::CloseSession(session_index as usize, session));
+                let OpenSession { sequence: payment_sequence, account, paid_wh } = session;
+                self.earn_budget((paid_wh - returned_wh) / DELIVERED_WH_PER_BUDGET_UNIT);
+                self.change_account(account, |_, account| {
+                    // This cannot fail: an honest charger must always be able to close.
+                    account.escrow_wh = account.escrow_wh.saturating_add(returned_wh);
+                    Ok(PostingKind::Close { payment_sequence, paid_wh, returned_wh, duration_minutes })
+                })
+            }
+            Operation::TransferOut { account, destination, amount_wh, limit_wh, nonce } => {
+                self.change_account(account, |this, account| {
+                    let (driver, source) = (account.driver, this.state.log);
+                    this.transfer_out(
+                        account,
+                        TransferOrder { driver, source, destination, limit_wh, nonce },
+                        amount_wh,
+                    )
+                })
+            }
+            Operation::TransferIn { account, source, sequence } => {
+                self.change_account(account, |this, account| this.transfer_in(account, source, sequence))
+            }
+            Operation::TransferRequest(ref order) => {
+                // The source checks the signature, because it alone acts on the order.
+                self.spend_budget(SIGNED_OPERATION_COST)?;
+                Ok(Posting { driver: order.value.driver, kind: PostingKind::TransferRequest(order.clone()) })
+            }
+        }
+    }
+
+    fn change_account(
+        &mut self,
+        index: u32,
+        change: impl FnOnce(&mut Self, &mut Account) -> Result<PostingKind, Rejection>,
+    ) -> Result<Posting, Rejection> {
+        let mut account = *self.state.accounts.get(index as usize).ok_or(Violation::UnknownAccount(index))?;
+        let kind = change(self, &mut account)?;
+        let previous = std::mem::replace(&mut self.state.accounts[index as usize], account);
+        self.undo_log.push(Undo::ChangeAccount(index as usize, previous));
+        Ok(Posting { driver: account.driver, kind })
+    }
+
+    fn open_account(&mut self, driver: DriverId) -> Result<Posting, Rejection> {
+        self.spend_budget(ACCOUNT_COST)?;
+        if self.state.find_account(driver).is_some() {
+            return Err(Violation::DuplicateAccount(driver).into());
+        }
+        let opening = self.citations.get_openings().find_opening(driver, self.state.log);
+        let opening_wh = opening.map_or(0, |opening| opening.amount_wh);
+        let channel = opening.map(|opening| Channel::new(1, opening.root)).unwrap_or_default();
+        let accounts = &mut self.state.accounts;
+        if accounts.len() == accounts.capacity() {
+            // Doubling would waste a third of the largest structure in memory.
+            accounts.reserve_exact(8 + accounts.len() / 8);
+        }
+        accounts.push(Account {
+            driver,
+            escrow_wh: opening_wh,
+            deposited_wh: opening_wh,
+            channel,
+            ..Account::default()
+        });
+        self.undo_log.push(Undo::OpenAccount);
+        Ok(Posting { driver, kind: PostingKind::OpenAccount { opening_wh } })
+    }
+
+    fn pay(&mut self, index: u32, account: &mut Account, amount_wh: u32) -> Result<PostingKind, Rejection> {
+        if std::mem::replace(&mut self.has_payment, true) {
+            return Err(Violation::RepeatedOperation.into());
+        }
+        if self.state.open_sessions.len() >= MAX_OPEN_SESSION_COUNT {
+            return Err(Violation::TooManyOpenSessions.into());
+        }
+        self.spend_budget(PAYMENT_COST)?;
+        debit_account(account, amount_wh)?;
+        let position = u32::from(account.channel.position) + count_steps(amount_wh);
+        if account.channel.number == 0 || position > CHANNEL_STEP_COUNT {
+            return Err(Violation::ChannelExhausted(account.driver).into());
+        }
+        let (channel_id, channel) = (self.get_channel_id(account), &mut account.channel);
+        channel.position = position as u16;
+        if let Some(reader) = &mut self.authorizations {
+            let link = reader.read_array().map_err(|_| Violation::Unauthorized(account.driver))?;
+            if self.verifies_authorizations
+                && channel_id.rewind_link(link, position, channel.verified_position.into()) != channel.verified_link
+            {
+                return Err(Violation::Unauthorized(account.driver).into());
+            }
+            (channel.verified_position, channel.verified_link) = (channel.position, link);
+        }
+        account.payment_end = self.state.length + 1;
+        self.state.open_sessions.push(OpenSession { sequence: self.state.length, account: index, paid_wh: amount_wh });
+        self.undo_log.push(Undo::OpenSession);
+        Ok(PostingKind::Payment { amount_wh })
+    }
+
+    fn transfer_out(
+        &mut self,
+        account: &mut Account,
+        order: TransferOrder,
+        amount_wh: u32,
+    ) -> Result<PostingKind, Rejection> {
+        if std::mem::replace(&mut self.has_transfer_out, true) {
+            return Err(Violation::RepeatedOperation.into());
+        }
+        self.spend_budget(SIGNED_OPERATION_COST)?;
+        if order.destination == order.source || amount_wh > order.limit_wh {
+            return Err(Violation::MalformedTransfer.into());
+        }
+        if order.nonce <= account.order_nonce {
+            return Err(Violation::OrderReused { nonce: order.nonce, previous_nonce: account.order_nonce }.into());
+        }
+        account.order_nonce = order.nonce;
+        debit_account(account, amount_wh)?;
+        self.check_signature(account, &order)?;
+        Ok(PostingKind::TransferOut { destination: order.destination, amount_wh })
+    }
+
+    fn transfer_in(
+        &mut self,
+        account: &mut Account,
+        source: ChargerId,
+        sequence: u32,
+    ) -> Result<PostingKind, Rejection> {
+        if source == self.state.log {
+            return Err(Violation::MalformedTransfer.into());
+        }
+        if self.state.has_passed_transfer(source, sequence) {
+            return Err(Violation::TransferReused { log: source, sequence }.into());
+        }
+        let transfer = self
+            .citations
+            .get_final_transfer(source, sequence)
+            .filter(|transfer| (transfer.driver, transfer.destination) == (account.driver, self.state.log))
+            .ok_or(Dependency::Transfer { log: source, sequence })?;
+        credit_account(account, transfer.amount_wh)?;
+        self.undo_log.push(Undo::TakeTransfer(source, self.state.transfer_ends.insert(source, sequence + 1)));
+        Ok(PostingKind::TransferIn { source, sequence, amount_wh: transfer.amount_wh })
+    }
+
+    fn get_channel_id(&self, account: &Account) -> ChannelId {
+        ChannelId { driver: account.driver, charger: self.state.log, number: account.channel.number }
+    }
+
+    /// Consumes the next authorization as the driver's signature of `value`.
+    fn check_signature(&mut self, account: &Account, value: &impl Signable) -> Result<(), Rejection> {
+        let Some(reader) = &mut self.authorizations else { return Ok(()) };
+        let unauthorized = Violation::Unauthorized(account.driver);
+        let signature = Signature::from_bytes(reader.read_array().map_err(|_| unauthorized.clone())?);
+        let is_valid = !self.verifies_authorizations
+            || self.find_key(account)?.is_some_and(|key| key.verify(self.citations.get_network(), value, &signature));
+        if is_valid { Ok(()) } else { Err(unauthorized.into()) }
+    }
+
+    fn find_key(&self, account: &Account) -> Result<Option<PublicKey>, Dependency> {
+        let Some(record) = account.get_key_record() else {
+            return Ok(self.citations.get_openings().get_member(account.driver).map(|member| member.key));
+        };
+        match self.citations.get_record(record) {
+            Some(PrivateRecord::DriverKey { key, .. }) => Ok(key),
+            _ => Err(Dependency::Record(record)),
+        }
+    }
+
+    fn spend_budget(&mut self, cost: u32) -> Result<(), Violation> {
+        self.write_budget = self.write_budget.checked_sub(cost).ok_or(Violation::WriteBudgetExhausted)?;
+        Ok(())
+    }
+
+    fn earn_budget(&mut self, amount: u32) {
+        self.write_budget = (self.write_budget + amount).min(WRITE_BUDGET_CAPACITY);
+    }
+}
+
+fn credit_account(account: &mut Account, amount_wh: u32) -> Result<(), Violation> {
+    let escrow_wh = account.escrow_wh.checked_add(amount_wh).filter(|&escrow_wh| escrow_wh <= MAX_AMOUNT_WH);
+    account.escrow_wh = escrow_wh.ok_or(Violation::Overflow(account.driver))?;
+    Ok(())
+}
+
+fn debit_account(account: &mut Account, amount_wh: u32) -> Result<(), Violation> {
+    if !(1..=account.escrow_wh).contains(&amount_wh) {
+        return Err(Violation::Overdraft { driver: account.driver, amount_wh, escrow_wh: account.escrow_wh });
+    }
+    account.escrow_wh -= amount_wh;
+    Ok(())
+}

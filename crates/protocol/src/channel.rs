@@ -1,0 +1,60 @@
+//! Driver authorizations: one hash chain per (driver, charger), as in PayWord.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::truncate_hash;
+use crate::{ChargerId, DriverId, SecretKey, Signable};
+
+/// Energy authorized by one link.
+pub const STEP_WH: u32 = 100;
+
+/// Links in one channel. A wallet opens the next channel when too few are left.
+pub const CHANNEL_STEP_COUNT: u32 = 4_096;
+
+/// The value of a chain at one position. Position 0 is the root; revealing position `n` authorizes `n` steps in all.
+pub type ChannelLink = [u8; 16];
+
+pub fn count_steps(amount_wh: u32) -> u32 {
+    amount_wh.div_ceil(STEP_WH)
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ChannelId {
+    pub driver: DriverId,
+    pub charger: ChargerId,
+    /// Rises with each channel of this driver at this charger.
+    pub number: u32,
+}
+
+impl ChannelId {
+    /// Returns the link at `position`. Only the holder of the wallet's key can compute it.
+    pub fn compute_link(&self, wallet_key: &SecretKey, position: u32) -> ChannelLink {
+        self.rewind_link(wallet_key.derive("channel", self), CHANNEL_STEP_COUNT, position)
+    }
+
+    /// Hashes `link` from `position` down to `earlier_position`. Each step hashes the channel and the position too, so
+    /// a preimage search gains nothing from having many targets.
+    pub fn rewind_link(&self, mut link: ChannelLink, position: u32, earlier_position: u32) -> ChannelLink {
+        let mut input = [b'L'; 33];
+        for (field, value) in input[1..13].chunks_exact_mut(4).zip([self.driver, self.charger, self.number]) {
+            field.copy_from_slice(&value.to_le_bytes());
+        }
+        for step in (earlier_position..position).rev() {
+            input[13..17].copy_from_slice(&step.to_le_bytes());
+            input[17..].copy_from_slice(&link);
+            link = truncate_hash(blake3::hash(&input));
+        }
+        link
+    }
+}
+
+/// What a driver signs to open a channel.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ChannelOpening {
+    pub channel: ChannelId,
+    pub root: ChannelLink,
+}
+
+impl Signable for ChannelOpening {
+    const DOMAIN: &'static str = "cowbridge channel v1";
+}

@@ -1,0 +1,140 @@
+//! Hashes, signatures and the length-preserving cipher. BLAKE3 and Ed25519 (ZIP 215 rules) throughout.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::encode;
+
+pub type Hash = [u8; 32];
+
+#[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+impl Signature {
+    pub fn from_bytes(bytes: [u8; 64]) -> Self {
+        let (halves, _) = bytes.as_chunks();
+        Self([halves[0], halves[1]])
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
+    pub(crate) fn to_ed25519(self) -> ed25519_zebra::Signature {
+        ed25519_zebra::Signature::from_components(self.0[0], self.0[1])
+    }
+}
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Signature({})", hex::encode(&self.0[0][..8]))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+impl PublicKey {
+    pub(crate) fn verify_digest(&self, digest: &Hash, signature: &Signature) -> bool {
+        ed25519_zebra::VerificationKey::try_from(self.0)
+            .is_ok_and(|key| key.verify(&signature.to_ed25519(), digest).is_ok())
+    }
+
+    pub fn verify<T: Signable>(&self, network: &Hash, value: &T, signature: &Signature) -> bool {
+        self.verify_digest(&value.compute_digest(network), signature)
+    }
+}
+
+/// The root secret of one party. Its signing key and all of its other secrets derive from it.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(from = "[u8; 32]", into = "[u8; 32]")]
+pub struct SecretKey {
+    seed: [u8; 32],
+    signing_key: ed25519_zebra::SigningKey,
+}
+
+impl From<[u8; 32]> for SecretKey {
+    fn from(seed: [u8; 32]) -> Self {
+        Self { seed, signing_key: blake3::derive_key("cowbridge signing key v1", &seed).into() }
+    }
+}
+
+impl From<SecretKey> for [u8; 32] {
+    fn from(key: SecretKey) -> Self {
+        key.seed
+    }
+}
+
+impl SecretKey {
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(ed25519_zebra::VerificationKeyBytes::from(&self.signing_key).into())
+    }
+
+    pub(crate) fn sign_digest(&self, digest: &Hash) -> Signature {
+        Signature::from_bytes(self.signing_key.sign(digest).into())
+    }
+
+    pub fn sign<T: Signable>(&self, network: &Hash, value: T) -> Signed<T> {
+        Signed { signature: self.sign_digest(&value.compute_digest(network)), value }
+    }
+
+    /// A pseudorandom function of `purpose` and `input`, of at most 32 bytes. The cores take all randomness from here,
+    /// so that a replay is deterministic.
+    pub fn derive<const N: usize>(&self, purpose: &str, input: &impl Serialize) -> [u8; N] {
+        truncate_hash(blake3::keyed_hash(&self.seed, &encode(&(purpose, input))))
+    }
+}
+
+#[inline]
+pub(crate) fn truncate_hash<const N: usize>(hash: blake3::Hash) -> [u8; N] {
+    *hash.as_bytes().first_chunk().expect("N is at most 32")
+}
+
+/// A type with its own signature domain. The domain carries the version of the type.
+pub trait Signable: Serialize {
+    const DOMAIN: &'static str;
+
+    /// Returns what is signed: a hash of the domain, the cooperative's network identifier and the value.
+    fn compute_digest(&self, network: &Hash) -> Hash {
+        blake3::hash(&encode(&(Self::DOMAIN, network, self))).into()
+    }
+}
+
+/// A value and a signature. Holding one says nothing about whether the signature is valid.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Signed<T> {
+    pub value: T,
+    pub signature: Signature,
+}
+
+/// Separates the keystreams of [`LedgerKey`].
+#[derive(Clone, Copy)]
+pub enum Stream {
+    Operations = 0,
+    Authorizations = 1,
+    Record = 2,
+    Openings = 3,
+    Accusation = 4,
+}
+
+/// The key that hides drivers' movements from phones. Only chargers and the office hold it.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct LedgerKey(pub [u8; 32]);
+
+impl LedgerKey {
+    /// Encrypts or decrypts `bytes` in place. `(stream, scope, number, context)` is the nonce, and must name one
+    /// plaintext. Integrity comes from the signature over the ciphertext.
+    pub fn apply_keystream(&self, stream: Stream, scope: u32, number: u32, context: &Hash, bytes: &mut [u8]) {
+        let mut nonce = [0; 45];
+        nonce[0] = stream as u8;
+        nonce[1..5].copy_from_slice(&scope.to_le_bytes());
+        nonce[5..9].copy_from_slice(&number.to_le_bytes());
+        nonce[9..41].copy_from_slice(context);
+        for (counter, chunk) in (0_u32..).zip(bytes.chunks_mut(32)) {
+            nonce[41..].copy_from_slice(&counter.to_le_bytes());
+            let keystream = blake3::keyed_hash(&self.0, &nonce);
+            chunk.iter_mut().zip(keystream.as_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        }
+    }
+}

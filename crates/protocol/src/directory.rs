@@ -1,0 +1,138 @@
+//! Who holds which key: the genesis roster, extended by the office's public records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::{
+    ChargerId, ChargerInfo, DecodeError, Hash, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record, RecordNumber,
+    Roster, SharedCache, Signable, Signed,
+};
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum VerifyError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// The charger may have joined lately, so this is no sign of hostility.
+    #[error("charger={0} is not in the roster")]
+    UnknownCharger(ChargerId),
+    #[error("the signature of a {0} is invalid")]
+    Signature(&'static str),
+    #[error("the evidence proves nothing: {0}")]
+    Unfounded(&'static str),
+}
+
+/// Cheap to clone: the roster is shared.
+#[derive(Clone)]
+pub struct Directory {
+    network: Hash,
+    roster: Arc<Roster>,
+    joined: BTreeMap<ChargerId, (ChargerInfo, RecordNumber)>,
+    retired: BTreeSet<ChargerId>,
+    public_records: BTreeMap<RecordNumber, Arc<Record>>,
+    pub(crate) cache: Option<Arc<SharedCache>>,
+}
+
+impl Directory {
+    pub fn new(roster: Roster) -> Self {
+        Self {
+            network: roster.compute_network_id(),
+            roster: Arc::new(roster),
+            joined: BTreeMap::new(),
+            retired: BTreeSet::new(),
+            public_records: BTreeMap::new(),
+            cache: None,
+        }
+    }
+
+    /// Shares verified values with every other directory of this cooperative that uses `cache`.
+    pub fn with_cache(self, cache: Arc<SharedCache>) -> Self {
+        Self { cache: Some(cache), ..self }
+    }
+
+    pub fn get_network(&self) -> &Hash {
+        &self.network
+    }
+
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Returns one more than the greatest known charger index. Records arrive in any order, so lower ones may be unknown.
+    pub fn count_logs(&self) -> usize {
+        self.joined.last_key_value().map_or(self.roster.chargers.len(), |(&charger, _)| charger as usize + 1)
+    }
+
+    pub fn get_charger(&self, charger: ChargerId) -> Option<&ChargerInfo> {
+        self.roster.chargers.get(charger as usize).or_else(|| self.joined.get(&charger).map(|(info, _)| info))
+    }
+
+    pub fn find_charger(&self, name: &str) -> Option<ChargerId> {
+        (0..self.count_logs() as ChargerId).find(|&id| self.get_charger(id).is_some_and(|info| info.name == name))
+    }
+
+    /// Returns the charger's name, or its index if its enrolment has not arrived.
+    pub fn format_charger(&self, charger: ChargerId) -> String {
+        self.get_charger(charger).map_or_else(|| format!("#{charger}"), |info| info.name.clone())
+    }
+
+    pub fn get_key(&self, charger: ChargerId) -> Result<&PublicKey, VerifyError> {
+        self.get_charger(charger).map(|info| &info.key).ok_or(VerifyError::UnknownCharger(charger))
+    }
+
+    pub fn is_retired(&self, charger: ChargerId) -> bool {
+        self.retired.contains(&charger)
+    }
+
+    pub fn list_public_records(&self) -> impl Iterator<Item = &Arc<Record>> {
+        self.public_records.values()
+    }
+
+    /// Returns the record that enrolled a charger that is not in the genesis roster.
+    pub fn get_enrolment(&self, charger: ChargerId) -> Option<&Arc<Record>> {
+        self.public_records.get(&self.joined.get(&charger)?.1)
+    }
+
+    /// Returns the hash of a log of length 0.
+    pub fn compute_initial_hash(&self, log: ChargerId) -> Hash {
+        blake3::keyed_hash(&self.network, &log.to_le_bytes()).into()
+    }
+
+    pub fn verify_charger_signature<T: Signable>(
+        &self,
+        charger: ChargerId,
+        signed: &Signed<T>,
+    ) -> Result<(), VerifyError> {
+        let is_valid = self.get_key(charger)?.verify(&self.network, &signed.value, &signed.signature);
+        is_valid.then_some(()).ok_or(VerifyError::Signature(T::DOMAIN))
+    }
+
+    pub fn verify_record(&self, record: Record) -> Result<Arc<Record>, VerifyError> {
+        let cached = self.cache.as_ref().and_then(|cache| cache.records.get(&record.signature));
+        if let Some(cached) = cached.filter(|cached| **cached == record) {
+            return Ok(cached);
+        }
+        if !self.roster.office_key.verify(&self.network, &record.value, &record.signature) {
+            return Err(VerifyError::Signature("record"));
+        }
+        let record = Arc::new(record);
+        if let Some(cache) = &self.cache {
+            cache.records.insert(record.signature, &record);
+        }
+        Ok(record)
+    }
+
+    /// Applies a verified record if it is public, and returns what it says.
+    pub fn apply_record(&mut self, record: &Arc<Record>) -> Option<PublicRecord> {
+        let public = record.value.read_public()?;
+        match &public {
+            PublicRecord::EnrolCharger { charger, info } => {
+                if (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&(*charger as usize)) {
+                    self.joined.insert(*charger, (info.clone(), record.value.number));
+                }
+            }
+            PublicRecord::RetireCharger { charger } => _ = self.retired.insert(*charger),
+        }
+        self.public_records.insert(record.value.number, record.clone());
+        Some(public)
+    }
+}

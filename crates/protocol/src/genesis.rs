@@ -1,0 +1,104 @@
+//! The file that every charger is installed with: the roster and the opening balances.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode, encode};
+use crate::{ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, PublicKey, Signable, Stream};
+
+/// What is public about a charger.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct ChargerInfo {
+    pub name: String,
+    pub key: PublicKey,
+    pub valley: String,
+    /// Latitude and longitude in degrees.
+    pub position: Option<(f32, f32)>,
+    /// Past traffic, from which wallets forecast. 0 if unknown.
+    pub daily_sessions: f32,
+}
+
+/// The public part of the genesis file, which phones hold too. Its hash identifies the cooperative's network.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Roster {
+    pub office_key: PublicKey,
+    /// Unix time in seconds from which entries and counters count minutes.
+    pub start_time: i64,
+    pub chargers: Vec<ChargerInfo>,
+    pub openings_hash: Hash,
+}
+
+impl Signable for Roster {
+    const DOMAIN: &'static str = "cowbridge roster v1";
+}
+
+impl Roster {
+    pub fn compute_network_id(&self) -> Hash {
+        self.compute_digest(&[0; 32])
+    }
+
+    /// Returns the whole minutes from `start_time` to `time`, or 0 for an earlier `time`.
+    pub fn count_minutes(&self, time: i64) -> u32 {
+        (time.saturating_sub(self.start_time) / 60).clamp(0, i64::from(i32::MAX)) as u32
+    }
+}
+
+/// A founding member's escrow at one charger.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Opening {
+    pub charger: ChargerId,
+    pub amount_wh: u32,
+    /// Root of channel 1, which is open from the start. This spares the network a burst of openings on its first days.
+    pub root: ChannelLink,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct OpeningMember {
+    pub key: PublicKey,
+    pub openings: Vec<Opening>,
+}
+
+/// The founding members. A member's index is their driver number.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Openings(pub Vec<OpeningMember>);
+
+impl Openings {
+    pub fn get_member(&self, driver: DriverId) -> Option<&OpeningMember> {
+        self.0.get(driver as usize)
+    }
+
+    pub fn find_opening(&self, driver: DriverId, charger: ChargerId) -> Option<&Opening> {
+        self.get_member(driver)?.openings.iter().find(|opening| opening.charger == charger)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Genesis {
+    pub roster: Roster,
+    #[serde(with = "serde_bytes")]
+    sealed_openings: Vec<u8>,
+}
+
+impl Genesis {
+    pub fn new(
+        office_key: PublicKey,
+        start_time: i64,
+        chargers: Vec<ChargerInfo>,
+        openings: &Openings,
+        ledger_key: &LedgerKey,
+    ) -> Self {
+        let mut sealed_openings = encode(openings);
+        let openings_hash = blake3::keyed_hash(&ledger_key.0, &sealed_openings).into();
+        ledger_key.apply_keystream(Stream::Openings, 0, 0, &openings_hash, &mut sealed_openings);
+        Self { roster: Roster { office_key, start_time, chargers, openings_hash }, sealed_openings }
+    }
+
+    /// Decrypts the opening balances, and checks them against the roster.
+    pub fn unseal_openings(&self, ledger_key: &LedgerKey) -> Result<Openings, DecodeError> {
+        let mut bytes = self.sealed_openings.clone();
+        ledger_key.apply_keystream(Stream::Openings, 0, 0, &self.roster.openings_hash, &mut bytes);
+        if blake3::keyed_hash(&ledger_key.0, &bytes) != self.roster.openings_hash {
+            return Err(DecodeError::Malformed("the genesis file does not belong to this ledger key".into()));
+        }
+        decode(&bytes)
+    }
+}

@@ -1,0 +1,46 @@
+//! The signed types of cowbridge and their encoding. `docs/protocol.md` specifies the bytes.
+//!
+//! Every decoder here is bounded by the length of its input and returns an error on anything malformed.
+
+mod cache;
+mod channel;
+pub mod codec;
+mod crypto;
+mod directory;
+mod genesis;
+mod operation;
+mod proof;
+mod receipt;
+mod record;
+mod segment;
+mod segment_wire;
+mod statement;
+
+pub use cache::SharedCache;
+pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, count_steps};
+pub use codec::DecodeError;
+pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
+pub use directory::{Directory, VerifyError};
+pub use genesis::{ChargerInfo, Genesis, Opening, OpeningMember, Openings, Roster};
+pub use operation::{Entry, MAX_ENTRY_BYTES, Operation, TransferOrder};
+pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
+pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
+pub use record::{Grant, GrantKind, PrivateRecord, PublicRecord, Record, RecordContent};
+pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment, hash_entry};
+pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
+pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
+
+/// Index of a charger in the roster. It also names the charger's log.
+pub type ChargerId = u32;
+
+/// Number of a driver. Names stay at the office.
+pub type DriverId = u32;
+
+/// Number of an office record. Records are numbered from 0 without gaps.
+pub type RecordNumber = u32;
+
+/// The greatest number of chargers that a cooperative can ever enrol.
+pub const MAX_CHARGER_COUNT: usize = 8_192;
+
+/// The greatest energy of any single amount, escrow or running total, in watt-hours.
+pub const MAX_AMOUNT_WH: u32 = u32::MAX / 2;

@@ -1,0 +1,166 @@
+//! Evidence of misbehaviour. None of it can be built against an honest charger.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Reader, decode, encode};
+use crate::{
+    ChargerId, Claim, Directory, Hash, Head, LedgerKey, Receipt, ReceiptCommitment, Segment, Side, Signed, Statement,
+    Stream, VerifyError, hash_entry,
+};
+
+/// The capacity in which a charger signed. Within one role, all that an honest charger signs lies on one branch.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Role {
+    Origin,
+    Voter(Side),
+}
+
+/// A signature that names a prefix of a log.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Attestation {
+    Head(Signed<Head>),
+    Receipt(Signed<ReceiptCommitment>),
+    Statement {
+        #[serde(with = "serde_bytes")]
+        statement: Vec<u8>,
+        log: ChargerId,
+        side: Side,
+        /// The hashes under the digest of the log's group; empty if the log is listed singly.
+        opening: Vec<Hash>,
+    },
+}
+
+impl Attestation {
+    /// Verifies the signature, and returns the signer, its role, the log and the prefix.
+    pub fn verify(&self, directory: &Directory) -> Result<(ChargerId, Role, ChargerId, Claim), VerifyError> {
+        match self {
+            Self::Head(signed) => {
+                let Head { log, length, hash, .. } = signed.value;
+                directory.verify_charger_signature(log, signed)?;
+                Ok((log, Role::Origin, log, Claim { length, hash }))
+            }
+            Self::Receipt(signed) => {
+                let ReceiptCommitment { charger, sequence, entry_hash, .. } = signed.value;
+                directory.verify_charger_signature(charger, signed)?;
+                Ok((charger, Role::Origin, charger, Claim { length: sequence.saturating_add(1), hash: entry_hash }))
+            }
+            Self::Statement { statement, log, side, opening } => {
+                let statement = Statement::verify(directory, statement)?;
+                let claim = statement.open_claim(*log, *side, opening);
+                let claim = claim.ok_or(VerifyError::Unfounded("the statement makes no such claim"))?;
+                Ok((statement.signer, Role::Voter(*side), *log, claim))
+            }
+        }
+    }
+}
+
+/// Encrypted entries that lead from one hash of a log to a later one.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Path {
+    pub start_hash: Hash,
+    /// `[length byte, ciphertext]` per entry.
+    #[serde(with = "serde_bytes")]
+    pub operations: Vec<u8>,
+}
+
+impl Path {
+    /// Returns the path from `length` to the end of `segment`, if the segment reaches back that far.
+    pub fn from_segment(segment: &Segment, length: u32) -> Option<Self> {
+        let start_hash = *segment.get_hash(length)?;
+        Some(Self { start_hash, operations: segment.get_operations(length, segment.get_end()).to_vec() })
+    }
+
+    fn follow_from(&self, mut length: u32) -> Result<Claim, VerifyError> {
+        let (mut reader, mut hash) = (Reader::new(&self.operations), self.start_hash);
+        while !reader.is_empty() {
+            let byte_count = reader.read_byte()?;
+            hash = hash_entry(&hash, reader.read_bytes(byte_count.into())?);
+            length = length.checked_add(1).ok_or(VerifyError::Unfounded("the path is too long"))?;
+        }
+        Ok(Claim { length, hash })
+    }
+}
+
+/// Evidence that anyone can check with the roster alone.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Proof {
+    /// `path` shows that the prefix named by `longer` has, at the length of `shorter`, another hash than `shorter`.
+    Conflict { shorter: Box<Attestation>, longer: Box<Attestation>, path: Path },
+    /// Two different statements with one counter.
+    ReusedCounter(#[serde(with = "serde_bytes")] Vec<u8>, #[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Proof {
+    /// Returns the proof that two segments of one log conflict, if they do.
+    pub fn from_segments(first: &Segment, second: &Segment) -> Option<Self> {
+        let (shorter, longer) = if first.get_end() <= second.get_end() { (first, second) } else { (second, first) };
+        let attestation = shorter.conflicts_with(longer).then(|| Attestation::Head(shorter.get_head().clone()))?;
+        Self::against_segment(attestation, shorter.get_end(), longer)
+    }
+
+    /// Returns the proof that sets `shorter`, which names a prefix of `length`, against the head of `segment`.
+    pub fn against_segment(shorter: Attestation, length: u32, segment: &Segment) -> Option<Self> {
+        let longer = Attestation::Head(segment.get_head().clone()).into();
+        Some(Self::Conflict { shorter: shorter.into(), longer, path: Path::from_segment(segment, length)? })
+    }
+
+    /// Returns the charger that this proof convicts.
+    pub fn verify(&self, directory: &Directory) -> Result<ChargerId, VerifyError> {
+        let require = |condition: bool, reason| condition.then_some(()).ok_or(VerifyError::Unfounded(reason));
+        match self {
+            Self::Conflict { shorter, longer, path } => {
+                let (signer, role, log, short) = shorter.verify(directory)?;
+                let (other_signer, other_role, other_log, long) = longer.verify(directory)?;
+                require((signer, role, log) == (other_signer, other_role, other_log), "signer, role or log differ")?;
+                require(path.follow_from(short.length)? == long, "the path does not lead to the longer prefix")?;
+                require(path.start_hash != short.hash, "one prefix extends the other")?;
+                Ok(signer)
+            }
+            Self::ReusedCounter(first, second) => {
+                let (first, second) = (Statement::verify(directory, first)?, Statement::verify(directory, second)?);
+                require((first.signer, first.counter) == (second.signer, second.counter), "signer or counter differ")?;
+                require(first.get_body() != second.get_body(), "the statements are equal")?;
+                Ok(first.signer)
+            }
+        }
+    }
+}
+
+/// Evidence that takes the ledger key and a replica to check. A phone takes it from a charger on trust, and only
+/// relays it; a charger passes on only what it has checked.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Accusation {
+    /// The entry at `sequence` of an encoded segment breaks a validity rule.
+    InvalidEntry {
+        sequence: u32,
+        #[serde(with = "serde_bytes")]
+        segment: Vec<u8>,
+    },
+    /// A receipt names an entry that does not hold that payment.
+    FalseReceipt {
+        nonce: Hash,
+        #[serde(with = "serde_bytes")]
+        sealed_receipt: Vec<u8>,
+    },
+}
+
+impl Accusation {
+    pub fn seal_receipt(receipt: &Receipt, key: &LedgerKey) -> Self {
+        let mut sealed_receipt = encode(receipt);
+        let nonce = blake3::keyed_hash(&key.0, &sealed_receipt).into();
+        key.apply_keystream(Stream::Accusation, 0, 0, &nonce, &mut sealed_receipt);
+        Self::FalseReceipt { nonce, sealed_receipt }
+    }
+
+    pub fn unseal_receipt(nonce: &Hash, sealed_receipt: &[u8], key: &LedgerKey) -> Result<Receipt, VerifyError> {
+        let mut bytes = sealed_receipt.to_vec();
+        key.apply_keystream(Stream::Accusation, 0, 0, nonce, &mut bytes);
+        Ok(decode(&bytes)?)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Evidence {
+    Proof(Proof),
+    Accusation(Accusation),
+}

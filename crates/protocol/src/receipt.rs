@@ -1,0 +1,58 @@
+//! What a driver gets for a payment.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::encode;
+use crate::{ChargerId, Directory, DriverId, Hash, SecretKey, Signable, Signature, Signed, VerifyError};
+
+/// What a receipt says about an entry.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ReceiptTerms {
+    pub charger: ChargerId,
+    pub sequence: u32,
+    /// The hash of the log at length `sequence + 1`.
+    pub entry_hash: Hash,
+    pub driver: DriverId,
+    pub paid_wh: u32,
+}
+
+/// What the charger signs. It hides the driver and the amount, so that a receipt can travel in a fork proof.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ReceiptCommitment {
+    pub charger: ChargerId,
+    pub sequence: u32,
+    pub entry_hash: Hash,
+    pub sale_hash: Hash,
+}
+
+impl Signable for ReceiptCommitment {
+    const DOMAIN: &'static str = "cowbridge receipt v1";
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Receipt {
+    pub terms: ReceiptTerms,
+    blinding: [u8; 16],
+    signature: Signature,
+}
+
+fn commit_terms(terms: &ReceiptTerms, blinding: &[u8; 16]) -> ReceiptCommitment {
+    let sale_hash = blake3::hash(&encode(&(b'R', blinding, terms.driver, terms.paid_wh))).into();
+    ReceiptCommitment { charger: terms.charger, sequence: terms.sequence, entry_hash: terms.entry_hash, sale_hash }
+}
+
+impl Receipt {
+    /// Deterministic, so that a retry gets the same receipt.
+    pub fn sign(network: &Hash, key: &SecretKey, terms: ReceiptTerms) -> Self {
+        let blinding = key.derive("receipt blinding", &terms.entry_hash);
+        Self { terms, blinding, signature: key.sign(network, commit_terms(&terms, &blinding)).signature }
+    }
+
+    pub fn get_commitment(&self) -> Signed<ReceiptCommitment> {
+        Signed { value: commit_terms(&self.terms, &self.blinding), signature: self.signature }
+    }
+
+    pub fn verify(&self, directory: &Directory) -> Result<(), VerifyError> {
+        directory.verify_charger_signature(self.terms.charger, &self.get_commitment())
+    }
+}

@@ -1,0 +1,339 @@
+//! Verified, contiguous pieces of one log.
+//!
+//! A log is cut into blocks of [`BLOCK_LENGTH`] entries. The origin signs a head at the end of each block and at its
+//! tip. A [`Segment`] lies within one block and ends at a signed head, so it verifies and travels by itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::truncate_hash;
+use crate::{ChargerId, Directory, Hash, LedgerKey, MAX_ENTRY_BYTES, SecretKey, Signable, Signed, Stream};
+
+pub const BLOCK_LENGTH: u32 = 64;
+
+/// Chains the authorizations of one block. It needs only second-preimage resistance: the origin gains nothing from a
+/// collision, because it may sign two streams anyway.
+pub type AuthorizationHash = [u8; 16];
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Head {
+    pub log: ChargerId,
+    /// Number of entries covered: the last one has sequence number `length - 1`.
+    pub length: u32,
+    /// Covers the operations of the whole prefix. Votes, digests and receipts name this hash only.
+    pub hash: Hash,
+    pub authorization_hash: AuthorizationHash,
+}
+
+impl Signable for Head {
+    const DOMAIN: &'static str = "cowbridge head v1";
+}
+
+fn hash_linked(domain: u8, previous: &[u8], ciphertext: &[u8]) -> blake3::Hash {
+    let mut input = [domain; 1 + 32 + MAX_ENTRY_BYTES];
+    let ciphertext_offset = 1 + previous.len();
+    input[1..ciphertext_offset].copy_from_slice(previous);
+    input[ciphertext_offset..][..ciphertext.len()].copy_from_slice(ciphertext);
+    blake3::hash(&input[..ciphertext_offset + ciphertext.len()])
+}
+
+/// Returns the hash of a log after appending `ciphertext`, of at most [`MAX_ENTRY_BYTES`].
+pub fn hash_entry(previous: &Hash, ciphertext: &[u8]) -> Hash {
+    hash_linked(b'E', previous, ciphertext).into()
+}
+
+/// The state of both chains at one length, and the offsets of the next entry in both streams.
+#[derive(Clone, Copy)]
+pub(crate) struct Mark {
+    pub hash: Hash,
+    pub authorization_hash: AuthorizationHash,
+    pub operations_offset: u16,
+    pub authorizations_offset: u16,
+}
+
+/// The immutable data behind segments. Each stream holds `[length byte, ciphertext]` per entry.
+pub(crate) struct Run {
+    pub head: Signed<Head>,
+    pub start: u32,
+    pub authorized_start: u32,
+    pub operations: Box<[u8]>,
+    pub authorizations: Box<[u8]>,
+    /// One per length in `start..=head.length`.
+    pub marks: Box<[Mark]>,
+    /// Bit `sequence % 64` is set once that entry's authorizations have been found valid, which is a pure function of
+    /// the hashes in this run.
+    authorized_entries: AtomicU64,
+}
+
+/// Well-formed streams of one block, and the hashes that they continue from.
+pub(crate) struct Streams<'a> {
+    pub log: ChargerId,
+    pub start: u32,
+    pub authorized_start: u32,
+    pub start_hash: Hash,
+    pub start_authorization_hash: AuthorizationHash,
+    pub operations: &'a [u8],
+    pub authorizations: &'a [u8],
+}
+
+fn get_item(stream: &[u8], offset: u16) -> &[u8] {
+    &stream[usize::from(offset) + 1..][..usize::from(stream[usize::from(offset)])]
+}
+
+impl Run {
+    /// Hashes `streams`, and lets `sign` supply the signature of the resulting head.
+    pub(crate) fn build(streams: &Streams, sign: impl FnOnce(Head) -> Signed<Head>) -> Self {
+        let mut mark = Mark {
+            hash: streams.start_hash,
+            authorization_hash: streams.start_authorization_hash,
+            operations_offset: 0,
+            authorizations_offset: 0,
+        };
+        let mut marks = vec![mark];
+        let mut length = streams.start;
+        while usize::from(mark.operations_offset) < streams.operations.len() {
+            let operations = get_item(streams.operations, mark.operations_offset);
+            mark.hash = hash_entry(&mark.hash, operations);
+            mark.operations_offset += 1 + operations.len() as u16;
+            if length >= streams.authorized_start {
+                let authorizations = get_item(streams.authorizations, mark.authorizations_offset);
+                let mut previous = [0; 24];
+                previous[..16].copy_from_slice(&mark.authorization_hash);
+                previous[16..].copy_from_slice(&mark.hash[..8]);
+                mark.authorization_hash = truncate_hash(hash_linked(b'A', &previous, authorizations));
+                mark.authorizations_offset += 1 + authorizations.len() as u16;
+            }
+            marks.push(mark);
+            length += 1;
+        }
+        Self {
+            head: sign(Head { log: streams.log, length, hash: mark.hash, authorization_hash: mark.authorization_hash }),
+            start: streams.start,
+            authorized_start: streams.authorized_start,
+            operations: streams.operations.into(),
+            authorizations: streams.authorizations.into(),
+            marks: marks.into(),
+            authorized_entries: AtomicU64::new(0),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_mark(&self, length: u32) -> &Mark {
+        &self.marks[(length - self.start) as usize]
+    }
+
+    pub(crate) fn slice_operations(&self, start: u32, end: u32) -> &[u8] {
+        &self.operations[self.get_mark(start).operations_offset.into()..self.get_mark(end).operations_offset.into()]
+    }
+
+    pub(crate) fn slice_authorizations(&self, start: u32, end: u32) -> &[u8] {
+        let offsets = [start, end].map(|length| usize::from(self.get_mark(length).authorizations_offset));
+        &self.authorizations[offsets[0]..offsets[1]]
+    }
+}
+
+/// Entries `start..end` of one block, under a head whose signature has been verified. Authorizations are present for
+/// `authorized_start..end`.
+///
+/// A segment is a view: with a shared cache its run may hold more than this node has received, and that is never exposed.
+#[derive(Clone)]
+pub struct Segment {
+    pub(crate) run: Arc<Run>,
+    pub(crate) start: u32,
+    pub(crate) authorized_start: u32,
+    pub(crate) end: u32,
+}
+
+impl std::fmt::Debug for Segment {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "Segment(log={}, {}..{}..{})", self.get_log(), self.start, self.authorized_start, self.end)
+    }
+}
+
+impl Segment {
+    pub(crate) fn from_run(run: Run) -> Self {
+        Self { start: run.start, authorized_start: run.authorized_start, end: run.head.value.length, run: run.into() }
+    }
+
+    /// Encrypts and signs the entry that follows `tip`, or the first entry of `log`. The result covers what `tip` held
+    /// of the new entry's block. Both plaintexts have at most [`MAX_ENTRY_BYTES`].
+    pub fn append_entry(
+        directory: &Directory,
+        (secret_key, ledger_key): (&SecretKey, &LedgerKey),
+        log: ChargerId,
+        tip: Option<&Segment>,
+        plaintexts: [&[u8]; 2],
+    ) -> Self {
+        let start = tip.map_or(0, Self::get_end);
+        let start_hash = tip.map_or_else(|| directory.compute_initial_hash(log), |tip| tip.get_head().value.hash);
+        let [operations, authorizations] = [Stream::Operations, Stream::Authorizations].map(|stream| {
+            let plaintext = plaintexts[stream as usize];
+            let mut item = [&[u8::try_from(plaintext.len()).expect("at most MAX_ENTRY_BYTES")], plaintext].concat();
+            ledger_key.apply_keystream(stream, log, start, &start_hash, &mut item[1..]);
+            item
+        });
+        let same_block = tip.filter(|_| !start.is_multiple_of(BLOCK_LENGTH));
+        let streams = Streams {
+            log,
+            start,
+            authorized_start: start,
+            start_hash,
+            start_authorization_hash: same_block.map_or([0; 16], |tip| tip.get_head().value.authorization_hash),
+            operations: &operations,
+            authorizations: &authorizations,
+        };
+        let entry = Self::from_run(Run::build(&streams, |head| secret_key.sign(directory.get_network(), head)));
+        let segment = same_block.and_then(|tip| tip.merge(&entry)).unwrap_or(entry);
+        if let Some(cache) = &directory.cache {
+            cache.runs.insert(segment.get_head().signature, &segment.run);
+        }
+        segment
+    }
+
+    pub fn get_log(&self) -> ChargerId {
+        self.run.head.value.log
+    }
+
+    pub fn get_head(&self) -> &Signed<Head> {
+        &self.run.head
+    }
+
+    pub fn get_start(&self) -> u32 {
+        self.start
+    }
+
+    pub fn get_authorized_start(&self) -> u32 {
+        self.authorized_start
+    }
+
+    pub fn get_end(&self) -> u32 {
+        self.end
+    }
+
+    pub fn get_block_index(&self) -> u32 {
+        self.start / BLOCK_LENGTH
+    }
+
+    /// Returns the log's hash at `length`, if that is in `start..=end`.
+    #[inline]
+    pub fn get_hash(&self, length: u32) -> Option<&Hash> {
+        (self.start..=self.end).contains(&length).then(|| &self.run.get_mark(length).hash)
+    }
+
+    /// Returns the operations stream of entries `start..end`, which must lie in this segment.
+    pub fn get_operations(&self, start: u32, end: u32) -> &[u8] {
+        assert!(self.start <= start, "start={start} is outside {self:?}");
+        self.run.slice_operations(start, end)
+    }
+
+    /// Decrypts one stream of the entry at `sequence` into `buffer`. Returns `None` if this segment lacks it.
+    pub fn decrypt<'b>(
+        &self,
+        key: &LedgerKey,
+        stream: Stream,
+        sequence: u32,
+        buffer: &'b mut [u8; MAX_ENTRY_BYTES],
+    ) -> Option<&'b [u8]> {
+        let is_operations = matches!(stream, Stream::Operations);
+        let first = if is_operations { self.start } else { self.authorized_start };
+        let mark = (first..self.end).contains(&sequence).then(|| self.run.get_mark(sequence))?;
+        let ciphertext = match is_operations {
+            true => get_item(&self.run.operations, mark.operations_offset),
+            false => get_item(&self.run.authorizations, mark.authorizations_offset),
+        };
+        let plaintext = &mut buffer[..ciphertext.len()];
+        plaintext.copy_from_slice(ciphertext);
+        key.apply_keystream(stream, self.get_log(), sequence, &mark.hash, plaintext);
+        Some(plaintext)
+    }
+
+    pub fn is_known_authorized(&self, sequence: u32) -> bool {
+        self.run.authorized_entries.load(Ordering::Relaxed) >> (sequence % BLOCK_LENGTH) & 1 == 1
+    }
+
+    pub fn mark_authorized(&self, sequence: u32) {
+        self.run.authorized_entries.fetch_or(1 << (sequence % BLOCK_LENGTH), Ordering::Relaxed);
+    }
+
+    /// Returns the part from `start` on, with authorizations only from `authorized_start` on. Both are clamped to what
+    /// this segment holds; `start` must be below `end`.
+    pub fn narrow(&self, start: u32, authorized_start: u32) -> Self {
+        let (start, authorized_start) = self.clamp_bounds(start, authorized_start);
+        Self { run: self.run.clone(), start, authorized_start, end: self.end }
+    }
+
+    #[inline]
+    pub(crate) fn clamp_bounds(&self, start: u32, authorized_start: u32) -> (u32, u32) {
+        let start = start.max(self.start);
+        assert!(start < self.end, "start={start} is beyond {self:?}");
+        (start, authorized_start.max(start).max(self.authorized_start).min(self.end))
+    }
+
+    /// Returns the bytes of both streams of `self.narrow(start, authorized_start)`.
+    #[inline]
+    pub fn measure_streams(&self, start: u32, authorized_start: u32) -> usize {
+        let (start, authorized_start) = self.clamp_bounds(start, authorized_start);
+        let run = &*self.run;
+        run.operations.len() - usize::from(run.get_mark(start).operations_offset) + run.authorizations.len()
+            - usize::from(run.get_mark(authorized_start).authorizations_offset)
+    }
+
+    /// Returns whether the two segments of one log overlap or touch, and disagree there.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let (shorter, longer) = if self.end <= other.end { (self, other) } else { (other, self) };
+        longer.get_hash(shorter.end).is_some_and(|hash| *hash != shorter.get_head().value.hash)
+    }
+
+    /// Returns the union of two segments of one block, or `None` if there is a gap or a conflict between them.
+    pub fn merge(&self, other: &Self) -> Option<Self> {
+        let is_upper = (self.end, other.authorized_start) >= (other.end, self.authorized_start);
+        let (lower, upper) = if is_upper { (other, self) } else { (self, other) };
+        if *upper.get_hash(lower.end)? != lower.get_head().value.hash {
+            return None;
+        }
+        let joins_authorizations = lower.authorized_start < upper.authorized_start
+            && upper.authorized_start <= lower.end
+            && upper.run.get_mark(lower.end).authorization_hash == lower.get_head().value.authorization_hash;
+        let first_authorized = if joins_authorizations { lower } else { upper };
+        let (start, authorized_start) = (lower.start.min(upper.start), first_authorized.authorized_start);
+        // Equal hashes at `lower.end` mean that the upper run, if it reaches back far enough, holds `lower`'s bytes.
+        if upper.run.start <= start && upper.run.authorized_start <= authorized_start {
+            return Some(Self { run: upper.run.clone(), start, authorized_start, end: upper.end });
+        }
+        let first = if lower.start < upper.start { lower } else { upper };
+        let operations =
+            [first.run.slice_operations(start, lower.end), upper.run.slice_operations(lower.end, upper.end)];
+        let junction = first_authorized.end;
+        let authorizations = [
+            first_authorized.run.slice_authorizations(authorized_start, junction),
+            upper.run.slice_authorizations(junction, upper.end),
+        ];
+        // The marks of both parts are already computed: only their offsets change.
+        let mut marks = Vec::with_capacity((upper.end - start + 1) as usize);
+        let (operations, authorizations) = (operations.concat(), authorizations.concat());
+        let (mut operations_offset, mut authorizations_offset) = (0, 0);
+        for length in start..=upper.end {
+            let hash = if length < lower.end { first } else { upper }.run.get_mark(length).hash;
+            let authorized = if length < junction { first_authorized } else { upper };
+            let authorization_hash = authorized.run.get_mark(length.max(authorized_start)).authorization_hash;
+            marks.push(Mark { hash, authorization_hash, operations_offset, authorizations_offset });
+            if length < upper.end {
+                operations_offset += 1 + u16::from(operations[usize::from(operations_offset)]);
+                if length >= authorized_start {
+                    authorizations_offset += 1 + u16::from(authorizations[usize::from(authorizations_offset)]);
+                }
+            }
+        }
+        Some(Self::from_run(Run {
+            head: upper.run.head.clone(),
+            start,
+            authorized_start,
+            operations: operations.into(),
+            authorizations: authorizations.into(),
+            marks: marks.into(),
+            authorized_entries: AtomicU64::new(0),
+        }))
+    }
+}

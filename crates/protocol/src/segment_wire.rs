@@ -1,0 +1,250 @@
+//! The encoding of a list of segments, used on the link and on disk.
+//!
+//! Hashes that the receiver can compute are left out: a segment costs its streams, a signature and about 20 bytes.
+
+use std::sync::Arc;
+
+use crate::codec::{Reader, Writer, require_range};
+use crate::segment::{Run, Streams};
+use crate::{
+    AuthorizationHash, BLOCK_LENGTH, ChargerId, DecodeError, Directory, Hash, MAX_CHARGER_COUNT, Segment, Signable,
+    Signature, Signed, VerifyError,
+};
+
+/// The low six bits of the first byte hold `entry_count - 1`.
+const HAS_START_HASH: u8 = 0x40;
+const HAS_STRIPPED_ENTRIES: u8 = 0x80;
+
+/// Writes segments one after another.
+#[derive(Default)]
+pub struct SegmentWriter {
+    bytes: Vec<u8>,
+    previous_log: ChargerId,
+}
+
+impl SegmentWriter {
+    /// Returns an upper bound on the bytes that [`Self::write`] appends for the same arguments.
+    #[inline]
+    pub fn measure(segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) -> usize {
+        let (_, first_authorized) = segment.clamp_bounds(start, authorized_start);
+        let has_authorization_hash = first_authorized != segment.get_block_index() * BLOCK_LENGTH;
+        let optional_bytes = 32 * usize::from(has_start_hash) + 17 * usize::from(has_authorization_hash);
+        segment.measure_streams(start, authorized_start) + 64 + 7 + optional_bytes
+    }
+
+    /// Writes `segment.narrow(start, authorized_start)`. Without `has_start_hash` the reader must know the log's hash
+    /// at `start`, or have just read the segment that ends there.
+    pub fn write(&mut self, segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) {
+        let (start, authorized_start) = segment.clamp_bounds(start, authorized_start);
+        let (run, output) = (&*segment.run, &mut self.bytes);
+        let start_hash_flag = if has_start_hash { HAS_START_HASH } else { 0 };
+        let stripped_flag = if authorized_start > start { HAS_STRIPPED_ENTRIES } else { 0 };
+        output.push((segment.end - start - 1) as u8 | start_hash_flag | stripped_flag);
+        output.write_difference(segment.get_log(), self.previous_log);
+        self.previous_log = segment.get_log();
+        output.write_varint(start);
+        if authorized_start > start {
+            output.push((authorized_start - start) as u8);
+        }
+        if has_start_hash {
+            output.extend_from_slice(&run.get_mark(start).hash);
+        }
+        if authorized_start != segment.get_block_index() * BLOCK_LENGTH {
+            output.extend_from_slice(&run.get_mark(authorized_start).authorization_hash);
+        }
+        output.extend_from_slice(run.head.signature.as_bytes());
+        output.extend_from_slice(run.slice_operations(start, segment.end));
+        output.extend_from_slice(run.slice_authorizations(authorized_start, segment.end));
+    }
+
+    /// Returns the encoding of whole `segments`, each with its start hash.
+    pub fn encode_all<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Vec<u8> {
+        let mut writer = Self::default();
+        segments.into_iter().for_each(|segment| writer.write(segment, 0, 0, true));
+        writer.take_bytes()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the list written so far, and starts a new one.
+    pub fn take_bytes(&mut self) -> Vec<u8> {
+        std::mem::take(self).bytes
+    }
+}
+
+/// A decoded segment whose hashes and signature have not been checked.
+pub struct WireSegment<'a> {
+    pub log: ChargerId,
+    pub start: u32,
+    pub authorized_start: u32,
+    pub end: u32,
+    start_hash: Option<Hash>,
+    start_authorization_hash: AuthorizationHash,
+    signature: Signature,
+    operations: &'a [u8],
+    authorizations: &'a [u8],
+}
+
+fn read_stream<'a>(reader: &mut Reader<'a>, item_count: u32) -> Result<&'a [u8], DecodeError> {
+    let rest = reader.get_rest();
+    let mut offset = 0;
+    for _ in 0..item_count {
+        offset += 1 + usize::from(*rest.get(offset).ok_or(DecodeError::Truncated)?);
+    }
+    reader.read_bytes(offset)
+}
+
+impl<'a> WireSegment<'a> {
+    fn read(reader: &mut Reader<'a>, previous_log: ChargerId) -> Result<Self, DecodeError> {
+        let flags = reader.read_byte()?;
+        let entry_count = u32::from(flags) % BLOCK_LENGTH + 1;
+        let log = reader.read_difference(previous_log)?;
+        require_range((log as usize) < MAX_CHARGER_COUNT, "log", log)?;
+        let start = reader.read_bounded("start", i32::MAX as usize / 2)?;
+        require_range(start % BLOCK_LENGTH + entry_count <= BLOCK_LENGTH, "entry_count", entry_count)?;
+        let stripped_count = if flags & HAS_STRIPPED_ENTRIES == 0 { 0 } else { u32::from(reader.read_byte()?) };
+        require_range(stripped_count <= entry_count, "stripped_count", stripped_count)?;
+        let starts_block = start % BLOCK_LENGTH + stripped_count == 0;
+        Ok(Self {
+            log,
+            start,
+            authorized_start: start + stripped_count,
+            end: start + entry_count,
+            start_hash: if flags & HAS_START_HASH == 0 { None } else { Some(reader.read_array()?) },
+            start_authorization_hash: if starts_block { [0; 16] } else { reader.read_array()? },
+            signature: Signature::from_bytes(reader.read_array()?),
+            operations: read_stream(reader, entry_count)?,
+            authorizations: read_stream(reader, entry_count - stripped_count)?,
+        })
+    }
+
+    fn build_segment(&self, start_hash: Hash) -> Segment {
+        let streams = Streams {
+            log: self.log,
+            start: self.start,
+            authorized_start: self.authorized_start,
+            start_hash,
+            start_authorization_hash: self.start_authorization_hash,
+            operations: self.operations,
+            authorizations: self.authorizations,
+        };
+        Segment::from_run(Run::build(&streams, |value| Signed { value, signature: self.signature }))
+    }
+
+    /// Returns a view of `run` if it holds exactly these bytes.
+    fn match_run(&self, start_hash: &Hash, run: Arc<Run>) -> Option<Segment> {
+        let is_equal = (run.head.value.log, run.head.value.length) == (self.log, self.end)
+            && run.start <= self.start
+            && run.authorized_start <= self.authorized_start
+            && run.get_mark(self.start).hash == *start_hash
+            && run.get_mark(self.authorized_start).authorization_hash == self.start_authorization_hash
+            && run.slice_operations(self.start, self.end) == self.operations
+            && run.slice_authorizations(self.authorized_start, self.end) == self.authorizations;
+        is_equal.then_some(Segment { run, start: self.start, authorized_start: self.authorized_start, end: self.end })
+    }
+}
+
+/// Reads the lists that [`SegmentWriter`] writes.
+pub struct SegmentReader<'a> {
+    directory: &'a Directory,
+}
+
+impl<'a> SegmentReader<'a> {
+    pub fn new(directory: &'a Directory) -> Self {
+        Self { directory }
+    }
+
+    /// Decodes a list without hashing it.
+    pub fn decode(bytes: &[u8]) -> Result<Vec<WireSegment<'_>>, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let mut segments: Vec<WireSegment> = Vec::new();
+        while !reader.is_empty() {
+            segments.push(WireSegment::read(&mut reader, segments.last().map_or(0, |previous| previous.log))?);
+        }
+        Ok(segments)
+    }
+
+    /// Verifies a list from an untrusted peer, with one batch for all signatures. `get_hash` gives the receiver's own
+    /// hash of a log at a length.
+    ///
+    /// Returns the valid segments and the number of invalid signatures. An honest peer causes one when it continues
+    /// from a hash that is on the other side of an undiscovered fork. Segments of unknown chargers, and those that
+    /// continue from an unknown hash, are skipped.
+    pub fn read_verified(
+        &self,
+        bytes: &[u8],
+        get_hash: impl Fn(ChargerId, u32) -> Option<Hash>,
+    ) -> Result<(Vec<Segment>, usize), DecodeError> {
+        let mut segments = self.resolve(bytes, get_hash)?;
+        let network = self.directory.get_network();
+        let get_key =
+            |segment: &Segment| self.directory.get_key(segment.get_log()).expect("resolve skips unknown logs");
+        let unverified = || segments.iter().filter(|(_, is_verified)| !is_verified).map(|(segment, _)| segment);
+        let mut invalid_count = 0;
+        if unverified().next().is_some() {
+            let mut batch = ed25519_zebra::batch::Verifier::new();
+            for segment in unverified() {
+                let (head, key) = (segment.get_head(), ed25519_zebra::VerificationKeyBytes::from(get_key(segment).0));
+                batch.queue((key, head.signature.to_ed25519(), &head.value.compute_digest(network)));
+            }
+            if batch.verify(rand_core::OsRng).is_err() {
+                let count_before = segments.len();
+                segments.retain(|(segment, is_verified)| {
+                    let head = segment.get_head();
+                    *is_verified || get_key(segment).verify(network, &head.value, &head.signature)
+                });
+                invalid_count = count_before - segments.len();
+            }
+        }
+        if let Some(cache) = &self.directory.cache {
+            for (segment, _) in segments.iter().filter(|(_, is_verified)| !is_verified) {
+                cache.runs.insert(segment.get_head().signature, &segment.run);
+            }
+        }
+        Ok((segments.into_iter().map(|(segment, _)| segment).collect(), invalid_count))
+    }
+
+    /// Verifies a list of exactly one segment that has its start hash.
+    pub fn read_single(&self, bytes: &[u8]) -> Result<Segment, VerifyError> {
+        let (mut segments, _) = self.read_verified(bytes, |_, _| None)?;
+        segments.pop().filter(|_| segments.is_empty()).ok_or(VerifyError::Signature("segment"))
+    }
+
+    /// Reads a list that this node verified before it stored it under a checksum.
+    pub fn read_stored(
+        &self,
+        bytes: &[u8],
+        get_hash: impl Fn(ChargerId, u32) -> Option<Hash>,
+    ) -> Result<Vec<Segment>, DecodeError> {
+        Ok(self.resolve(bytes, get_hash)?.into_iter().map(|(segment, _)| segment).collect())
+    }
+
+    /// Returns each segment that has a key and a start hash, and whether the cache vouches for its signature.
+    fn resolve(
+        &self,
+        bytes: &[u8],
+        get_hash: impl Fn(ChargerId, u32) -> Option<Hash>,
+    ) -> Result<Vec<(Segment, bool)>, DecodeError> {
+        let wire_segments = Self::decode(bytes)?;
+        let mut segments: Vec<(Segment, bool)> = Vec::with_capacity(wire_segments.len());
+        for wire in wire_segments.iter().filter(|wire| self.directory.get_charger(wire.log).is_some()) {
+            let previous = segments.last().map(|(segment, _)| &segment.get_head().value);
+            let start_hash = wire
+                .start_hash
+                .or_else(|| {
+                    previous.filter(|head| (head.log, head.length) == (wire.log, wire.start)).map(|head| head.hash)
+                })
+                .or_else(|| (wire.start == 0).then(|| self.directory.compute_initial_hash(wire.log)))
+                .or_else(|| get_hash(wire.log, wire.start));
+            let Some(start_hash) = start_hash else { continue };
+            let cached = self.directory.cache.as_ref().and_then(|cache| cache.runs.get(&wire.signature));
+            segments.push(match cached.and_then(|run| wire.match_run(&start_hash, run)) {
+                Some(segment) => (segment, true),
+                None => (wire.build_segment(start_hash), false),
+            });
+        }
+        Ok(segments)
+    }
+}

@@ -1,0 +1,138 @@
+//! The latest statement of each signer that some charger wants to hear from.
+//!
+//! A charger wants the members of its possible quorums. That interest spreads through summaries, ageing as it goes,
+//! and statements flow back along it. Chargers that nobody trusts publish nothing.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Statement};
+use serde::{Deserialize, Serialize};
+
+use crate::Salt;
+
+const HOUR_S: i64 = 3_600;
+/// Longer than news needs to cross the sparsest known network.
+const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
+/// The signers that a phone's recent chargers want themselves come before those that are only relayed.
+const NEARBY_INTEREST_AGE_HOURS: u16 = 0;
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct StatementPosition {
+    pub signer: ChargerId,
+    /// 0 if no statement is held.
+    pub counter: u32,
+    pub fingerprint: u8,
+    /// Since a charger last wanted this signer; 0 if the charger of this contact does.
+    pub interest_age_hours: u16,
+}
+
+#[derive(Clone)]
+struct Slot {
+    statement: Option<Arc<Statement>>,
+    interest_time: i64,
+}
+
+pub enum Insertion {
+    New,
+    /// Stale, a duplicate, or wanted by nobody.
+    Ignored,
+    Conflict(Proof),
+}
+
+#[derive(Clone, Default)]
+pub struct Board {
+    slots: BTreeMap<ChargerId, Slot>,
+}
+
+fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
+    salt.compute_fingerprint(&statement.as_bytes()[statement.get_body().len()..])
+}
+
+impl Board {
+    pub fn get_statement(&self, signer: ChargerId) -> Option<&Arc<Statement>> {
+        self.slots.get(&signer)?.statement.as_ref()
+    }
+
+    pub fn list_statements(&self) -> impl Iterator<Item = &Arc<Statement>> {
+        self.slots.values().filter_map(|slot| slot.statement.as_ref())
+    }
+
+    pub fn is_wanted(&self, signer: ChargerId) -> bool {
+        self.slots.contains_key(&signer)
+    }
+
+    pub fn note_interest(&mut self, signer: ChargerId, time: i64) {
+        let slot = self.slots.entry(signer).or_insert(Slot { statement: None, interest_time: time });
+        slot.interest_time = slot.interest_time.max(time);
+    }
+
+    /// Adopts the interest in a peer's summary.
+    pub fn merge_interest(&mut self, positions: &[StatementPosition], time: i64) {
+        for position in positions.iter().filter(|position| (position.signer as usize) < MAX_CHARGER_COUNT) {
+            self.note_interest(position.signer, time - i64::from(position.interest_age_hours) * HOUR_S);
+        }
+    }
+
+    /// Forgets signers that nobody has wanted for long, and lists the others.
+    pub fn summarize(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+        self.slots.retain(|_, slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
+        let summarize_slot = |(&signer, slot): (&ChargerId, &Slot)| StatementPosition {
+            signer,
+            counter: slot.statement.as_ref().map_or(0, |statement| statement.counter),
+            fingerprint: slot.statement.as_ref().map_or(0, |statement| compute_fingerprint(statement, salt)),
+            interest_age_hours: ((time - slot.interest_time).max(0) as u64).div_ceil(HOUR_S as u64) as u16,
+        };
+        self.slots.iter().map(summarize_slot).collect()
+    }
+
+    pub fn insert(&mut self, statement: &Arc<Statement>) -> Insertion {
+        let Some(slot) = self.slots.get_mut(&statement.signer) else { return Insertion::Ignored };
+        match &slot.statement {
+            Some(held) if held.counter == statement.counter && held.get_body() != statement.get_body() => {
+                Insertion::Conflict(Proof::ReusedCounter(held.as_bytes().to_vec(), statement.as_bytes().to_vec()))
+            }
+            Some(held) if held.counter >= statement.counter => Insertion::Ignored,
+            _ => {
+                slot.statement = Some(statement.clone());
+                Insertion::New
+            }
+        }
+    }
+
+    /// Returns the statements that a peer with `positions` lacks, within `budget_bytes`: the most wanted first, and of
+    /// those the stalest. Signers that are only relayed get a third of the budget, so that a liar who claims to want
+    /// every charger cannot crowd out entries.
+    pub fn select_statements(
+        &self,
+        positions: &[StatementPosition],
+        salt: &Salt,
+        budget_bytes: usize,
+    ) -> Vec<&Arc<Statement>> {
+        let mut candidates: Vec<_> = positions
+            .iter()
+            .filter_map(|position| {
+                let statement = self.get_statement(position.signer)?;
+                let staleness = statement.counter.checked_sub(position.counter)?;
+                let is_news = staleness > 0 || compute_fingerprint(statement, salt) != position.fingerprint;
+                is_news.then_some((position.interest_age_hours, staleness, statement))
+            })
+            .collect();
+        candidates.sort_by_key(|&(age_hours, staleness, _)| (age_hours.div_ceil(24), Reverse(staleness)));
+        let (mut total_bytes, mut relayed_bytes) = (0, 0);
+        let mut selected = Vec::new();
+        for (age_hours, _, statement) in candidates {
+            let byte_count = statement.as_bytes().len();
+            let is_relayed = age_hours > NEARBY_INTEREST_AGE_HOURS;
+            let fits = total_bytes + byte_count <= budget_bytes && !(is_relayed && relayed_bytes > budget_bytes / 3);
+            // One statement always goes, or a small window would never finalize anything.
+            if fits || selected.is_empty() {
+                total_bytes += byte_count;
+                relayed_bytes += if is_relayed { byte_count } else { 0 };
+                selected.push(statement);
+            }
+        }
+        selected
+    }
+}

@@ -1,0 +1,30 @@
+//! One contact between a phone and a charger: the link, its messages, and the parts of the gossip that both ends share.
+//!
+//! The ends take turns. After the handshake:
+//!
+//! | Phone | Charger |
+//! | --- | --- |
+//! | `Records`, `Customer` | `Offer` or `Refusal` |
+//! | `Payment` | `Segments` and `Receipt`, or `Refusal` |
+//! | `Orders`, `Begin` | `OrderResults`, `Evidence`, `ReceiptStatuses`, `Summary` |
+//! | `Evidence`, `Receipts`, `Statement`, `Records`, `Branches`, `Segments`, `Summary` | the same, then `End` |
+//!
+//! A phone that buys nothing starts at `Begin`.
+
+mod board;
+mod branch;
+mod link;
+mod message;
+mod sale;
+mod sender;
+mod summary;
+mod traffic;
+
+pub use board::{Board, Insertion, StatementPosition};
+pub use branch::{MAX_WANTED_HEAD_COUNT, WantedHead, trace_branch};
+pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link, WIRE_VERSION};
+pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};
+pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
+pub use sender::Sender;
+pub use summary::{LogPosition, Need, RecordSet, Salt, Summary, WireSummary};
+pub use traffic::{Item, Traffic};

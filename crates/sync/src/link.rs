@@ -1,0 +1,235 @@
+//! An encrypted message stream with a byte budget. It performs no I/O: bytes go in and bytes come out.
+//!
+//! The Noise handshake is anonymous, so that a relaying phone reveals no identity. The charger, and a paying driver,
+//! then sign the handshake hash.
+
+use cowbridge_protocol::codec::{Reader, decode, encode};
+use cowbridge_protocol::{DecodeError, Hash, VerifyError};
+
+use crate::{Item, Message, Traffic};
+
+/// The newest and, so far, the only version of the messages.
+pub const WIRE_VERSION: u32 = 1;
+pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
+
+const NOISE_PROTOCOL: &str = "Noise_NN_25519_AESGCM_SHA256";
+/// A cut loses at most the incomplete frame and the incomplete message.
+const FRAME_PLAINTEXT_BYTES: usize = 16 * 1_024;
+const TAG_BYTES: usize = 16;
+const FRAME_OVERHEAD: usize = 2 + TAG_BYTES;
+const MESSAGE_HEADER_BYTES: usize = 3;
+const MAX_MESSAGE_BYTES: usize = 256 * 1_024;
+
+/// Ends a contact. What was received and verified before it stays.
+#[derive(Debug, thiserror::Error)]
+pub enum ContactError {
+    #[error("the peer failed the handshake or sent a corrupt frame; it may belong to another cooperative: {0}")]
+    Noise(#[from] snow::Error),
+    #[error("the peer speaks wire versions {0}..={1}, and this release speaks {WIRE_VERSION}")]
+    Version(u32, u32),
+    #[error("the contact needs more than window_bytes={0}")]
+    WindowExhausted(usize),
+    #[error("the peer sent a malformed message: {0}")]
+    Decode(#[from] DecodeError),
+    #[error("the peer sent invalid data: {0}")]
+    Verify(#[from] VerifyError),
+    #[error("the peer broke the protocol: {0}")]
+    Protocol(&'static str),
+    #[error("local storage failed: {0}")]
+    Storage(String),
+}
+
+enum Cipher {
+    Handshake(Box<snow::HandshakeState>),
+    Transport(Box<snow::TransportState>),
+    Failed,
+}
+
+pub struct Link {
+    cipher: Cipher,
+    handshake_hash: Hash,
+    /// Both directions together, framing included.
+    window_bytes: usize,
+    /// Bytes pushed, and bytes of sealed frames.
+    used_bytes: usize,
+    received_frames: Buffer,
+    received_plaintext: Buffer,
+    unsealed_plaintext: Vec<u8>,
+    output: Vec<u8>,
+    pub sent: Traffic,
+    pub received: Traffic,
+}
+
+#[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    offset: usize,
+}
+
+impl Buffer {
+    /// Removes the next item with a little-endian length prefix of `N` bytes, if it is complete.
+    fn take_item<const N: usize>(&mut self) -> Result<Option<&[u8]>, ContactError> {
+        let Some((prefix, rest)) = self.bytes[self.offset..].split_first_chunk::<N>() else { return Ok(None) };
+        let length = prefix.iter().rev().fold(0, |length, &byte| length << 8 | usize::from(byte));
+        if length > MAX_MESSAGE_BYTES {
+            return Err(ContactError::Protocol("a message exceeds 256 KiB"));
+        }
+        Ok(rest.get(..length).inspect(|_| self.offset += N + length))
+    }
+
+    fn compact(&mut self) -> &mut Vec<u8> {
+        self.bytes.drain(..std::mem::take(&mut self.offset));
+        &mut self.bytes
+    }
+}
+
+impl Link {
+    /// The phone's end. Its output starts with the first handshake message.
+    pub fn initiate(network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
+        let mut link = Self::new(Self::configure_noise(network)?.build_initiator()?, window_bytes);
+        link.write_handshake()?;
+        Ok(link)
+    }
+
+    /// The charger's end.
+    pub fn respond(network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
+        Ok(Self::new(Self::configure_noise(network)?.build_responder()?, window_bytes))
+    }
+
+    fn configure_noise(network: &Hash) -> Result<snow::Builder<'_>, snow::Error> {
+        snow::Builder::new(NOISE_PROTOCOL.parse()?).prologue(network)
+    }
+
+    fn new(handshake: snow::HandshakeState, window_bytes: u32) -> Self {
+        Self {
+            cipher: Cipher::Handshake(handshake.into()),
+            handshake_hash: [0; 32],
+            window_bytes: window_bytes as usize,
+            used_bytes: 0,
+            received_frames: Buffer::default(),
+            received_plaintext: Buffer::default(),
+            unsealed_plaintext: Vec::new(),
+            output: Vec::new(),
+            sent: Traffic::default(),
+            received: Traffic::default(),
+        }
+    }
+
+    /// Returns the hash that identifies this contact, once the handshake is complete.
+    pub fn get_handshake_hash(&self) -> Option<&Hash> {
+        matches!(self.cipher, Cipher::Transport(_)).then_some(&self.handshake_hash)
+    }
+
+    /// Returns the smaller of the two ends' windows.
+    pub fn get_window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    /// Returns how many more bytes of messages fit into the window.
+    pub fn count_remaining_bytes(&self) -> usize {
+        let link_bytes = self.window_bytes.saturating_sub(self.used_bytes);
+        let overhead = link_bytes.div_ceil(FRAME_PLAINTEXT_BYTES) * FRAME_OVERHEAD;
+        link_bytes.saturating_sub(overhead + self.unsealed_plaintext.len())
+    }
+
+    /// Takes bytes from the peer, in any fragmentation, and advances the handshake.
+    pub fn push(&mut self, bytes: &[u8]) -> Result<(), ContactError> {
+        self.used_bytes += bytes.len();
+        if self.used_bytes > self.window_bytes {
+            return Err(ContactError::WindowExhausted(self.window_bytes));
+        }
+        self.received_frames.compact().extend_from_slice(bytes);
+        let Cipher::Handshake(handshake) = &mut self.cipher else { return Ok(()) };
+        let Some(frame) = self.received_frames.take_item::<2>()? else { return Ok(()) };
+        self.received.add(Item::Link, 2 + frame.len());
+        let mut payload = [0; 256];
+        let payload_length = handshake.read_message(frame, &mut payload)?;
+        // A later release may append fields.
+        let (oldest, newest, window_bytes): (u32, u32, [u8; 4]) =
+            Reader::new(&payload[..payload_length]).read_value()?;
+        self.window_bytes = self.window_bytes.min(u32::from_le_bytes(window_bytes) as usize);
+        if !handshake.is_handshake_finished() {
+            self.write_handshake()?;
+        }
+        if !(oldest..=newest).contains(&WIRE_VERSION) {
+            return Err(ContactError::Version(oldest, newest));
+        }
+        if let Cipher::Handshake(handshake) = std::mem::replace(&mut self.cipher, Cipher::Failed) {
+            self.handshake_hash.copy_from_slice(handshake.get_handshake_hash());
+            self.cipher = Cipher::Transport(handshake.into_transport_mode()?.into());
+        }
+        Ok(())
+    }
+
+    fn write_handshake(&mut self) -> Result<(), ContactError> {
+        let Cipher::Handshake(handshake) = &mut self.cipher else { unreachable!("called during the handshake") };
+        let payload = encode(&(WIRE_VERSION, WIRE_VERSION, (self.window_bytes as u32).to_le_bytes()));
+        let mut frame = [0; 128];
+        let length = handshake.write_message(&payload, &mut frame)?;
+        if self.used_bytes + 2 + length > self.window_bytes {
+            return Err(ContactError::WindowExhausted(self.window_bytes));
+        }
+        self.output.extend((length as u16).to_le_bytes().iter().chain(&frame[..length]));
+        self.used_bytes += 2 + length;
+        self.sent.add(Item::Link, 2 + length);
+        Ok(())
+    }
+
+    /// Returns the next complete message.
+    pub fn receive(&mut self) -> Result<Option<Message>, ContactError> {
+        let Cipher::Transport(transport) = &mut self.cipher else { return Ok(None) };
+        loop {
+            if let Some(bytes) = self.received_plaintext.take_item::<MESSAGE_HEADER_BYTES>()? {
+                let message: Message = decode(bytes)?;
+                self.received.add(message.get_item(), MESSAGE_HEADER_BYTES + bytes.len());
+                return Ok(Some(message));
+            }
+            let Some(frame) = self.received_frames.take_item::<2>()? else { return Ok(None) };
+            let plaintext = self.received_plaintext.compact();
+            let offset = plaintext.len();
+            plaintext.resize(offset + frame.len(), 0);
+            let result = transport.read_message(frame, &mut plaintext[offset..]);
+            plaintext.truncate(offset + result.as_ref().map_or(0, |&length| length));
+            result?;
+            self.received.add(Item::Link, FRAME_OVERHEAD);
+        }
+    }
+
+    /// Queues a message that the contact cannot do without.
+    pub fn send(&mut self, message: &Message) -> Result<(), ContactError> {
+        self.try_send(message, 0).then_some(()).ok_or(ContactError::WindowExhausted(self.window_bytes))
+    }
+
+    /// Queues `message` if that leaves `reserved_bytes` of the window.
+    pub fn try_send(&mut self, message: &Message, reserved_bytes: usize) -> bool {
+        let bytes = encode(message);
+        let byte_count = MESSAGE_HEADER_BYTES + bytes.len();
+        let fits = bytes.len() <= MAX_MESSAGE_BYTES && byte_count + reserved_bytes <= self.count_remaining_bytes();
+        if fits {
+            self.unsealed_plaintext.extend_from_slice(&bytes.len().to_le_bytes()[..MESSAGE_HEADER_BYTES]);
+            self.unsealed_plaintext.extend_from_slice(&bytes);
+            self.sent.add(message.get_item(), byte_count);
+        }
+        fits
+    }
+
+    /// Encrypts the queued messages, and returns the bytes for the peer.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        if let Cipher::Transport(transport) = &mut self.cipher {
+            let frame_count = self.unsealed_plaintext.len().div_ceil(FRAME_PLAINTEXT_BYTES);
+            let mut offset = self.output.len();
+            let byte_count = self.unsealed_plaintext.len() + frame_count * FRAME_OVERHEAD;
+            self.output.resize(offset + byte_count, 0);
+            for plaintext in self.unsealed_plaintext.chunks(FRAME_PLAINTEXT_BYTES) {
+                let (prefix, frame) = self.output[offset..].split_at_mut(2);
+                let length = transport.write_message(plaintext, frame).expect("the frame has room for the tag");
+                prefix.copy_from_slice(&(length as u16).to_le_bytes());
+                offset += 2 + length;
+            }
+            self.used_bytes += byte_count;
+            self.sent.add(Item::Link, frame_count * FRAME_OVERHEAD);
+            self.unsealed_plaintext.clear();
+        }
+        std::mem::take(&mut self.output)
+    }
+}

@@ -1,0 +1,96 @@
+//! Everything that crosses the link.
+
+use std::sync::Arc;
+
+use cowbridge_protocol::{
+    ChargerId, Evidence, Hash, Receipt, ReceiptTerms, Record, Signable, Signature, Signed, TransferOrder,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Customer, Item, Offer, OrderResult, Payment, Refusal, Salt, WireSummary};
+
+pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
+
+/// Who answers a phone.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Peer {
+    Charger(ChargerId),
+    Office,
+}
+
+/// Ties a key to one contact. `peer` keeps a driver's signature from being relayed to another charger.
+#[derive(Serialize)]
+pub struct LinkBinding {
+    pub handshake_hash: Hash,
+    pub peer: Peer,
+}
+
+impl Signable for LinkBinding {
+    const DOMAIN: &'static str = "cowbridge link v1";
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Hello {
+    pub peer: Peer,
+    /// The enrolment of a charger that joined after genesis, for phones that have not heard of it.
+    pub enrolment: Option<Arc<Record>>,
+    pub signature: Signature,
+    pub salt: Salt,
+}
+
+/// A charger's word on a receipt.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum ReceiptStatus {
+    Pending,
+    Final,
+    /// The replica disagrees with the receipt, and the charger asks for it as evidence.
+    Disputed,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Message {
+    Hello(Hello),
+    Customer(Customer),
+    Offer(Offer),
+    Payment(Payment),
+    Receipt(Receipt),
+    Refusal(Refusal),
+    Orders(Vec<Signed<TransferOrder>>),
+    OrderResults(Vec<OrderResult>),
+    /// Starts the gossip. `accused` are the chargers against which the phone has evidence.
+    Begin {
+        accused: Vec<ChargerId>,
+        receipts: Vec<ReceiptTerms>,
+    },
+    ReceiptStatuses(Vec<ReceiptStatus>),
+    Receipts(Vec<Receipt>),
+    Evidence(ChargerId, Arc<Evidence>),
+    Summary(Box<WireSummary>),
+    Statement(#[serde(with = "serde_bytes")] Vec<u8>),
+    Records(Vec<Arc<Record>>),
+    /// Segments of the branch that the sender follows.
+    Segments(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Segments that answer a [`WantedHead`](crate::WantedHead).
+    Branches(#[serde(with = "serde_bytes")] Vec<u8>),
+    End,
+}
+
+impl Message {
+    pub fn get_item(&self) -> Item {
+        match self {
+            Self::Hello(_) | Self::End => Item::Link,
+            Self::Customer(_)
+            | Self::Offer(_)
+            | Self::Payment(_)
+            | Self::Receipt(_)
+            | Self::Refusal(_)
+            | Self::Orders(_)
+            | Self::OrderResults(_) => Item::Sale,
+            Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
+            Self::Begin { .. } | Self::ReceiptStatuses(_) | Self::Summary(_) => Item::Summary,
+            Self::Statement(_) => Item::Statements,
+            Self::Records(_) => Item::Records,
+            Self::Segments(_) => Item::Segments,
+        }
+    }
+}

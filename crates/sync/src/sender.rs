@@ -1,0 +1,104 @@
+//! Packs news into messages until the budget is used up.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use cowbridge_protocol::{ChargerId, Evidence, Record, Segment, SegmentWriter, Signature};
+
+use crate::{Board, Link, Message, Salt, StatementPosition};
+
+/// Large enough for batched signature checks, small enough that a cut loses little and no lock is held for long.
+const BATCH_BYTES: usize = 32 * 1_024;
+/// Upper bound on a message's length prefix, tag and item count.
+const ENVELOPE_BYTES: usize = 8;
+
+/// One end's turn to send news. Call [`Sender::finish`] at its end.
+pub struct Sender<'a> {
+    link: &'a mut Link,
+    /// What must be left of the window after this turn.
+    reserved_bytes: usize,
+    segments: SegmentWriter,
+    sent_branch_heads: HashSet<Signature>,
+}
+
+impl<'a> Sender<'a> {
+    pub fn new(link: &'a mut Link, reserved_bytes: usize) -> Self {
+        Self { link, reserved_bytes, segments: SegmentWriter::default(), sent_branch_heads: HashSet::new() }
+    }
+
+    pub fn count_remaining_bytes(&self) -> usize {
+        let claimed_bytes = self.reserved_bytes + self.segments.count_bytes() + ENVELOPE_BYTES;
+        self.link.count_remaining_bytes().saturating_sub(claimed_bytes)
+    }
+
+    /// Sends `message` if it fits.
+    pub fn send_message(&mut self, message: &Message) -> bool {
+        self.flush_segments();
+        self.link.try_send(message, self.reserved_bytes)
+    }
+
+    pub fn send_evidence<'e>(&mut self, items: impl IntoIterator<Item = (ChargerId, &'e Arc<Evidence>)>) {
+        for (accused, evidence) in items {
+            self.send_message(&Message::Evidence(accused, evidence.clone()));
+        }
+    }
+
+    /// Sends the statements that a peer with `positions` lacks, within a third of what is left.
+    pub fn send_statements(&mut self, board: &Board, positions: &[StatementPosition], salt: &Salt) {
+        for statement in board.select_statements(positions, salt, self.count_remaining_bytes() / 3) {
+            self.send_message(&Message::Statement(statement.as_bytes().to_vec()));
+        }
+    }
+
+    /// Sends `records` in order, until they exceed `budget_bytes`.
+    pub fn send_records(&mut self, records: impl IntoIterator<Item = Arc<Record>>, budget_bytes: usize) {
+        let mut bytes_left = budget_bytes.min(self.count_remaining_bytes());
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        for record in records {
+            let byte_count = record.value.measure_wire_bytes();
+            let Some(rest) = bytes_left.checked_sub(byte_count) else { break };
+            (bytes_left, batch_bytes) = (rest, batch_bytes + byte_count);
+            batch.push(record);
+            if batch_bytes >= BATCH_BYTES {
+                self.send_message(&Message::Records(std::mem::take(&mut batch)));
+                batch_bytes = 0;
+            }
+        }
+        if !batch.is_empty() {
+            self.send_message(&Message::Records(batch));
+        }
+    }
+
+    /// Sends `segment.narrow(start, authorized_start)` if it fits.
+    pub fn send_segment(&mut self, segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) -> bool {
+        if SegmentWriter::measure(segment, start, authorized_start, has_start_hash) > self.count_remaining_bytes() {
+            return false;
+        }
+        self.segments.write(segment, start, authorized_start, has_start_hash);
+        if self.segments.count_bytes() >= BATCH_BYTES {
+            self.flush_segments();
+        }
+        true
+    }
+
+    /// Sends the whole blocks of a wanted branch, each once per contact, as long as `floor_bytes` stay available.
+    pub fn send_branch<'s>(&mut self, segments: impl IntoIterator<Item = &'s Segment>, floor_bytes: usize) {
+        for segment in segments {
+            if self.count_remaining_bytes() > floor_bytes && self.sent_branch_heads.insert(segment.get_head().signature)
+            {
+                self.send_message(&Message::Branches(SegmentWriter::encode_all([segment])));
+            }
+        }
+    }
+
+    fn flush_segments(&mut self) {
+        if self.segments.count_bytes() > 0 {
+            let is_sent = self.link.try_send(&Message::Segments(self.segments.take_bytes()), self.reserved_bytes);
+            debug_assert!(is_sent, "send_segment measured these bytes");
+        }
+    }
+
+    pub fn finish(mut self) {
+        self.flush_segments();
+    }
+}

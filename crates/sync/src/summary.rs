@@ -1,0 +1,166 @@
+//! What each end tells the other that it holds and lacks. Logs are gapless, so a length describes one.
+
+use std::ops::Range;
+
+use cowbridge_protocol::codec::{Reader, Writer, require_range};
+use cowbridge_protocol::{ChargerId, DecodeError, MAX_CHARGER_COUNT, RecordNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_WANTED_HEAD_COUNT, StatementPosition, WantedHead};
+
+pub type RecordSet = rangemap::RangeSet<RecordNumber>;
+
+/// A summary with more runs of records names only the first ones, and costs its sender some duplicates.
+const MAX_RECORD_RUN_COUNT: usize = 4_096;
+
+/// Chosen by the charger for one contact.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Salt(pub [u8; 16]);
+
+impl Salt {
+    /// Returns one byte that tells two different hashes or signatures apart at 255 of 256 contacts. Safety never
+    /// depends on it: a miss only delays the discovery of a fork until the next contact.
+    #[inline]
+    pub fn compute_fingerprint(&self, bytes: &[u8]) -> u8 {
+        let value = u128::from_le_bytes(*bytes.first_chunk().expect("at least 16 bytes"));
+        (value.wrapping_mul(u128::from_le_bytes(self.0) | 1) >> 120) as u8
+    }
+
+    /// Returns a pseudorandom index below `count`, or 0.
+    pub fn select_index(&self, count: usize) -> usize {
+        (u128::from_le_bytes(self.0) >> 64) as usize % count.max(1)
+    }
+}
+
+/// The contiguous entries of a log that end at a party's tip.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct LogPosition {
+    /// Always 0 for a charger.
+    pub start: u32,
+    pub end: u32,
+    /// Of the hash at `end`.
+    pub fingerprint: u8,
+    /// A charger takes no more of this log: it is convicted, or far ahead of its votes.
+    pub is_closed: bool,
+}
+
+/// Entries that a phone fetches for a charger that lagged at an earlier visit.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Need {
+    pub log: ChargerId,
+    pub start: u32,
+    pub entry_count: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    pub logs: Vec<LogPosition>,
+    pub records: RecordSet,
+    pub statements: Vec<StatementPosition>,
+    pub wanted_heads: Vec<WantedHead>,
+    /// From a charger: those against which it has evidence.
+    pub convicted: Vec<ChargerId>,
+    /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old news.
+    pub lag_entry_count: u32,
+    /// From a phone, most urgent first.
+    pub needs: Vec<Need>,
+    /// From a phone.
+    pub needed_records: RecordSet,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct WireSummary {
+    #[serde(with = "serde_bytes")]
+    pub logs: Vec<u8>,
+    /// (gap, length) per run.
+    pub records: Vec<(u32, u32)>,
+    pub statements: Vec<StatementPosition>,
+    pub wanted_heads: Vec<WantedHead>,
+    pub convicted: Vec<ChargerId>,
+    pub lag_entry_count: u32,
+    pub needs: Vec<Need>,
+    pub needed_records: Vec<(u32, u32)>,
+}
+
+fn encode_runs(set: &RecordSet) -> Vec<(u32, u32)> {
+    let mut end = 0;
+    let encode_run = |run: &Range<u32>| (run.start - std::mem::replace(&mut end, run.end), run.end - run.start);
+    set.iter().take(MAX_RECORD_RUN_COUNT).map(encode_run).collect()
+}
+
+fn decode_runs(runs: &[(u32, u32)]) -> Result<RecordSet, DecodeError> {
+    require_range(runs.len() <= MAX_RECORD_RUN_COUNT, "record_run_count", runs.len())?;
+    let (mut set, mut end) = (RecordSet::new(), 0_u32);
+    for &(gap, length) in runs {
+        let start = end.saturating_add(gap);
+        end = start.saturating_add(length);
+        require_range(start < end, "record_run_length", length)?;
+        set.insert(start..end);
+    }
+    Ok(set)
+}
+
+impl Summary {
+    /// Returns the position of `log`. A party that has not heard of a charger holds nothing of its log.
+    pub fn get_log(&self, log: ChargerId) -> LogPosition {
+        self.logs.get(log as usize).copied().unwrap_or_default()
+    }
+
+    /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
+    pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
+        let mut logs = Vec::with_capacity(4 * self.logs.len());
+        for (log, position) in (0..).zip(&self.logs) {
+            match reference {
+                None => logs.write_varint(position.end << 1 | u32::from(position.is_closed)),
+                Some(reference) => {
+                    logs.write_difference(position.end, reference.get_log(log).end);
+                    logs.write_varint(position.end - position.start);
+                }
+            }
+            logs.push(position.fingerprint);
+        }
+        Box::new(WireSummary {
+            logs,
+            records: encode_runs(&self.records),
+            statements: self.statements.clone(),
+            wanted_heads: self.wanted_heads.clone(),
+            convicted: self.convicted.clone(),
+            lag_entry_count: self.lag_entry_count,
+            needs: self.needs.clone(),
+            needed_records: encode_runs(&self.needed_records),
+        })
+    }
+
+    pub fn decode(wire: WireSummary, reference: Option<&Summary>) -> Result<Self, DecodeError> {
+        let (mut reader, mut logs) = (Reader::new(&wire.logs), Vec::new());
+        while !reader.is_empty() {
+            require_range(logs.len() < MAX_CHARGER_COUNT, "log_count", logs.len())?;
+            let (start, end, is_closed) = match reference {
+                None => reader.read_varint().map(|field| (0, field >> 1, field & 1 == 1))?,
+                Some(reference) => {
+                    let end = reader.read_difference(reference.get_log(logs.len() as ChargerId).end)?;
+                    (end - reader.read_bounded("run_length", end as usize)?, end, false)
+                }
+            };
+            logs.push(LogPosition { start, end, fingerprint: reader.read_byte()?, is_closed });
+        }
+        for (field, count, maximum) in [
+            ("statement_count", wire.statements.len(), MAX_CHARGER_COUNT),
+            ("wanted_head_count", wire.wanted_heads.len(), MAX_WANTED_HEAD_COUNT),
+            ("convicted_count", wire.convicted.len(), MAX_CHARGER_COUNT),
+            ("need_count", wire.needs.len(), MAX_CHARGER_COUNT),
+        ] {
+            require_range(count <= maximum, field, count)?;
+        }
+        Ok(Self {
+            logs,
+            records: decode_runs(&wire.records)?,
+            statements: wire.statements,
+            wanted_heads: wire.wanted_heads,
+            convicted: wire.convicted,
+            lag_entry_count: wire.lag_entry_count,
+            needs: wire.needs,
+            needed_records: decode_runs(&wire.needed_records)?,
+        })
+    }
+}
