@@ -48,7 +48,7 @@ impl Ballot {
         self.accepted = self.accepted.max(acceptable_length);
     }
 
-    /// Finalizes a prefix that a quorum has accepted, as far as this node has accepted it too.
+    /// Finalizes a prefix allowed by `Federation::find_final_lengths`, as far as this node has accepted it too.
     pub fn finalize(&mut self, quorum_length: u32) {
         self.finalized = self.finalized.max(quorum_length.min(self.accepted));
     }

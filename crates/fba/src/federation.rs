@@ -13,12 +13,15 @@ pub struct Federation {
     /// `None` for an observer, which is in no slice and never votes.
     own_node: Option<NodeIndex>,
     own_set: QuorumSet,
+    /// The fast set of `own_set`, if one-exchange finality is enabled and `own_set` has one.
+    fast_set: Option<QuorumSet>,
     declared_sets: BTreeMap<NodeIndex, QuorumSet>,
     /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included.
     members: Vec<NodeIndex>,
     /// Each distinct quorum set of `members`, with the indexes into `members` of the nodes that declared it.
     distinct_sets: Vec<(QuorumSet, Vec<usize>)>,
-    /// Maps a node to its index in `members`.
+    /// Maps each member with a declared set to its index in `members`. Other members have no slot: a liar's quorum set
+    /// can name any `NodeIndex`, which must not size an allocation.
     member_indexes: Vec<Option<u32>>,
 }
 
@@ -28,6 +31,7 @@ impl Federation {
         let mut federation = Self {
             own_node,
             own_set,
+            fast_set: None,
             declared_sets,
             members: Vec::new(),
             distinct_sets: Vec::new(),
@@ -35,6 +39,15 @@ impl Federation {
         };
         federation.rebuild_members();
         federation
+    }
+
+    /// Also accepts and finalizes what a fast quorum has voted for. The quorum sets of all nodes must have passed
+    /// [`check_one_exchange`](crate::check_one_exchange). Has no effect on a node that also requires a local set.
+    ///
+    /// This saves one exchange whenever a fast quorum answers, and changes no statement. It is off by default because it
+    /// restricts every owner's choice of quorum set; turn it on where all follow one backbone (`journal/one-exchange.md`).
+    pub fn enable_one_exchange(&mut self) {
+        self.fast_set = self.own_set.derive_fast_set().ok();
     }
 
     pub fn get_own_set(&self) -> &QuorumSet {
@@ -47,7 +60,7 @@ impl Federation {
     }
 
     pub fn is_member(&self, node: NodeIndex) -> bool {
-        self.get_member_index(node).is_some()
+        self.members.binary_search(&node).is_ok()
     }
 
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
@@ -62,18 +75,31 @@ impl Federation {
         true
     }
 
-    /// The accept rule: a quorum has voted for or accepted the length, or a blocking set has accepted it.
+    /// The accept rule: a quorum has voted for or accepted the length, or a blocking set has accepted it. A fast
+    /// quorum, if enabled, counts even without this node's own vote.
     pub fn find_acceptable_lengths<const N: usize>(
         &self,
         get_voted: impl Fn(NodeIndex) -> [u32; N],
         get_accepted: impl Fn(NodeIndex) -> [u32; N],
     ) -> [u32; N] {
         let get_backed = |node| combine_lanes(get_voted(node), get_accepted(node), u32::max);
-        combine_lanes(self.find_quorum_lengths(get_backed), self.own_set.find_blocking_lengths(&get_accepted), u32::max)
+        let quorum_lengths =
+            combine_lanes(self.find_quorum_lengths(get_backed), self.find_fast_lengths(get_backed), u32::max);
+        combine_lanes(quorum_lengths, self.own_set.find_blocking_lengths(&get_accepted), u32::max)
+    }
+
+    /// The finality rule: a quorum has accepted the length or, if enabled, a fast quorum has voted for or accepted it.
+    pub fn find_final_lengths<const N: usize>(
+        &self,
+        get_voted: impl Fn(NodeIndex) -> [u32; N],
+        get_accepted: impl Fn(NodeIndex) -> [u32; N],
+    ) -> [u32; N] {
+        let get_backed = |node| combine_lanes(get_voted(node), get_accepted(node), u32::max);
+        combine_lanes(self.find_quorum_lengths(&get_accepted), self.find_fast_lengths(get_backed), u32::max)
     }
 
     /// Returns the greatest lengths that a whole quorum of this node reaches. With accepted lengths as the input, this
-    /// is the finality rule.
+    /// is the finality rule of two exchanges.
     ///
     /// A quorum contains a slice of each of its members. So each member's length is lowered to what one of its slices
     /// reaches, until nothing changes: the greatest fixed point. A member with an unknown quorum set counts as 0.
@@ -101,12 +127,16 @@ impl Federation {
         }
     }
 
-    fn look_up<const N: usize>(&self, lengths: &[[u32; N]], node: NodeIndex) -> [u32; N] {
-        lengths[self.get_member_index(node).expect("members is closed under declared quorum sets")]
+    /// Counts only nodes that declared `own_set`: with any other set, the honest voters need not be a quorum.
+    fn find_fast_lengths<const N: usize>(&self, get_backed: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+        let Some(fast_set) = &self.fast_set else { return [0; N] };
+        fast_set.find_satisfied_lengths(&|node| {
+            if self.declared_sets.get(&node) == Some(&self.own_set) { get_backed(node) } else { [0; N] }
+        })
     }
 
-    fn get_member_index(&self, node: NodeIndex) -> Option<usize> {
-        self.member_indexes.get(node as usize).copied().flatten().map(|index| index as usize)
+    fn look_up<const N: usize>(&self, lengths: &[[u32; N]], node: NodeIndex) -> [u32; N] {
+        self.member_indexes.get(node as usize).copied().flatten().map_or([0; N], |index| lengths[index as usize])
     }
 
     fn rebuild_members(&mut self) {
@@ -122,11 +152,12 @@ impl Federation {
             }
         }
         self.members = members.into_iter().collect();
-        self.member_indexes = vec![None; self.members.last().map_or(0, |&node| node as usize + 1)];
+        self.member_indexes.clear();
         let mut distinct_sets: BTreeMap<&QuorumSet, Vec<usize>> = BTreeMap::new();
         for (index, &node) in self.members.iter().enumerate() {
-            self.member_indexes[node as usize] = Some(index as u32);
             if let Some(quorum_set) = self.declared_sets.get(&node) {
+                self.member_indexes.resize(node as usize, None);
+                self.member_indexes.push(Some(index as u32));
                 distinct_sets.entry(quorum_set).or_default().push(index);
             }
         }

@@ -6,11 +6,14 @@
 //! - [`QuorumSet`] is one node's choice of slices.
 //! - [`Federation`] computes the lengths that a quorum, or a blocking set, backs.
 //! - [`Ballot`] is the durable state of one node for one log, and enforces the transitions that are legal.
+//! - [`check_one_exchange`] tells whether a configuration may finalize after one exchange instead of two.
 
 mod ballot;
 mod federation;
+mod one_exchange;
 mod quorum_set;
 
 pub use ballot::Ballot;
 pub use federation::Federation;
+pub use one_exchange::{OneExchangeError, check_one_exchange};
 pub use quorum_set::{MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError};
