@@ -3,14 +3,21 @@
 //! In memory, `charger` is an index into `Scenario::chargers` and `driver` an index into `Scenario::driver_ids`.
 //! `time` is seconds from the start of the replay. Every table is sorted by `time`.
 
+mod demo;
+mod derive;
 mod fault;
+mod generate;
 mod identifiers;
+mod import;
 mod load;
 mod write;
 
 pub use cowbridge_tables::TableError;
+pub use demo::build_demo_scenario;
 pub use fault::{Fault, FaultKind};
+pub use generate::{GeneratorError, GeneratorOptions, generate_scenario};
 pub use identifiers::Identifiers;
+pub use import::{ImportError, ImportOptions, import_session_log};
 pub use load::{Traffic, load_roster, load_traffic, parse_seconds};
 
 pub const DAY_S: i64 = 86_400;

@@ -4,6 +4,8 @@
 mod check;
 #[cfg(feature = "testbed")]
 mod limit;
+#[cfg(feature = "testbed")]
+mod scenario;
 
 use std::process::ExitCode;
 
@@ -12,6 +14,9 @@ pub enum Command {
     /// Compute the time to finality with unlimited bandwidth
     #[cfg(feature = "testbed")]
     Limit(limit::Arguments),
+    /// Import or generate a scenario
+    #[cfg(feature = "testbed")]
+    Scenario(scenario::Arguments),
     /// Judge a run record against each promise
     #[cfg(feature = "testbed")]
     Check(check::Arguments),
@@ -21,6 +26,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         #[cfg(feature = "testbed")]
         Command::Limit(arguments) => limit::run_command(arguments),
+        #[cfg(feature = "testbed")]
+        Command::Scenario(arguments) => scenario::run_command(arguments),
         #[cfg(feature = "testbed")]
         Command::Check(arguments) => check::run_command(arguments),
     }
