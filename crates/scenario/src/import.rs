@@ -1,9 +1,11 @@
 //! Turns a cooperative's own session log into a scenario.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use cowbridge_tables::{Cell, Row, Table, TableError};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{Charger, Contact, DAY_S, DEFAULT_WINDOW_BYTES, Identifiers, Scenario, Visit, load_roster};
 
@@ -72,6 +74,9 @@ pub enum ImportError {
 pub fn import_session_log(path: &Path, options: &ImportOptions) -> Result<Scenario, ImportError> {
     let columns = [&options.time_column, &options.driver_column, &options.charger_column, &options.energy_column];
     let table = Table::open(path, &columns.map(String::as_str))?;
+    for column in [&options.driver_column, &options.charger_column] {
+        check_spellings(&table, column)?;
+    }
     let chargers = match &options.roster_path {
         Some(roster_path) => load_roster(roster_path)?,
         None => derive_roster(&table, &options.charger_column)?,
@@ -112,6 +117,24 @@ pub fn import_session_log(path: &Path, options: &ImportOptions) -> Result<Scenar
     scenario.derive_topups(options.topup_wh);
     append_drain(&mut scenario.contacts, day_count - i64::from(history_day_count), options.drain_day_count)?;
     Ok(scenario)
+}
+
+/// Rejects identifiers that differ only in case, Unicode form or a final period. In a log that people type they are
+/// probably one driver or charger, but in one that a machine writes they may be two.
+fn check_spellings(table: &Table, column: &str) -> Result<(), TableError> {
+    let mut first_uses: HashMap<String, (String, usize)> = HashMap::new();
+    table.visit_rows(|row| {
+        let cell = row.get_cell(column);
+        let id = cell.require_text()?;
+        let key = id.trim_end_matches('.').nfkc().flat_map(char::to_lowercase).collect();
+        let (first_id, first_row) = first_uses.entry(key).or_insert_with(|| (id.to_owned(), row.get_number()));
+        if first_id != id {
+            return Err(
+                cell.reject(format!("resembles {first_id:?} in row {first_row}; make them equal or clearly distinct"))
+            );
+        }
+        Ok(())
+    })
 }
 
 fn parse_energy(cell: Cell) -> Result<u32, TableError> {

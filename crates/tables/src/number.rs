@@ -4,8 +4,10 @@ const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '\u{2019}', '\u{a0}', 
 
 #[derive(Debug, thiserror::Error)]
 pub enum NumberError {
-    #[error("is not a number; write digits with an optional decimal mark, without a unit or exponent")]
+    #[error("is not a number; write digits with an optional decimal mark, without a unit")]
     Syntax,
+    #[error("has an exponent and may have lost digits to rounding; save the column with all digits")]
+    Abbreviated,
     #[error("is ambiguous: the mark may separate thousands or decimals; save the column without thousands separators")]
     Ambiguous,
     #[error("is not a whole number")]
@@ -42,6 +44,9 @@ pub fn parse_decimal(text: &str, get_decimal_mark: impl FnOnce() -> Option<char>
     if let Ok(integer) = text.parse::<i64>() {
         return Ok(Decimal { digits: integer.into(), decimal_places: 0 });
     }
+    if let Some((mantissa, exponent)) = text.split_once(['e', 'E']) {
+        return parse_scientific(mantissa, exponent);
+    }
     match (parse_with_mark(text, '.'), parse_with_mark(text, ',')) {
         (Some(point), Some(comma)) if text.contains(['.', ',']) => match get_decimal_mark() {
             Some('.') => Ok(point),
@@ -50,6 +55,14 @@ pub fn parse_decimal(text: &str, get_decimal_mark: impl FnOnce() -> Option<char>
         },
         (point, comma) => point.or(comma).ok_or(NumberError::Syntax),
     }
+}
+
+/// A spreadsheet saves 1234567 as `1.23E+06`, so the digits must reach down to the units.
+fn parse_scientific(mantissa: &str, exponent: &str) -> Result<Decimal, NumberError> {
+    let mantissa = parse_with_mark(&mantissa.replace(',', "."), '.').ok_or(NumberError::Syntax)?;
+    let exponent: i32 = exponent.parse().map_err(|_| NumberError::Syntax)?;
+    let decimal_places = i64::from(mantissa.decimal_places) - i64::from(exponent);
+    Ok(Decimal { decimal_places: decimal_places.try_into().map_err(|_| NumberError::Abbreviated)?, ..mantissa })
 }
 
 /// Returns the decimal mark if `text` is a number under exactly one of the two.

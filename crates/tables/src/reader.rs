@@ -1,6 +1,6 @@
 //! Finds the header of a file and iterates over the rows below it.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, Ref, RefCell};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -20,6 +20,7 @@ pub struct Table {
     pub(crate) separator: u8,
     header_index: usize,
     columns: Vec<Column>,
+    lookups: RefCell<Vec<(String, Vec<usize>)>>,
 }
 
 pub(crate) struct Column {
@@ -92,12 +93,19 @@ impl Table {
             .enumerate()
             .map(|(index, name)| Column { name, index, decimal_mark: OnceCell::new(), date_order: OnceCell::new() })
             .collect();
-        Ok(Self { path: path.into(), text: text.into_owned(), separator, header_index, columns })
+        Ok(Self {
+            path: path.into(),
+            text: text.into_owned(),
+            separator,
+            header_index,
+            columns,
+            lookups: RefCell::default(),
+        })
     }
 
     /// Returns whether the header names the column.
     pub fn has_column(&self, name: &str) -> bool {
-        self.find_columns(name).next().is_some()
+        !self.find_columns(name).is_empty()
     }
 
     /// Converts every row with `convert`, stopping at the first error.
@@ -143,14 +151,17 @@ impl Table {
         conventions.all(|other| other == first).then_some(first)
     }
 
-    fn find_columns(&self, name: &str) -> impl Iterator<Item = &Column> {
-        // Callers pass snake_case literals once per cell, so that case avoids the allocation.
-        let is_snake_case = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_');
-        let normalized = (!is_snake_case).then(|| normalize_name(name));
-        self.columns.iter().filter(move |column| match &normalized {
-            Some(normalized) => column.name == *normalized,
-            None => column.name.bytes().eq(name.bytes().filter(|&byte| byte != b'_')),
-        })
+    /// Returns the indexes of the columns called `name`. It runs once per cell, so results are memoized.
+    fn find_columns(&self, name: &str) -> Ref<'_, [usize]> {
+        let position = self.lookups.borrow().iter().position(|(known, _)| known == name);
+        let position = position.unwrap_or_else(|| {
+            let normalized = normalize_name(name);
+            let matches = self.columns.iter().filter(|column| column.name == normalized);
+            let mut lookups = self.lookups.borrow_mut();
+            lookups.push((name.to_owned(), matches.map(|column| column.index).collect()));
+            lookups.len() - 1
+        });
+        Ref::map(self.lookups.borrow(), |lookups| lookups[position].1.as_slice())
     }
 }
 
@@ -162,11 +173,11 @@ impl<'a> Row<'a> {
 
     /// Returns the cell in the column `name`. It is empty if the file has no such column.
     pub fn get_cell(&'a self, name: &'a str) -> Cell<'a> {
-        let mut columns = self.table.find_columns(name);
-        let column = columns.next();
-        let get_text = |column: &Column| writer::unescape_formula(self.record.get(column.index).unwrap_or("").trim());
-        let text = column.map_or("", get_text);
-        let is_contradicted = columns.any(|duplicate| get_text(duplicate) != text);
+        let indexes = self.table.find_columns(name);
+        let column = indexes.first().map(|&index| &self.table.columns[index]);
+        let get_text = |index| writer::unescape_formula(self.record.get(index).unwrap_or("").trim());
+        let text = column.map_or("", |column| get_text(column.index));
+        let is_contradicted = indexes.iter().skip(1).any(|&duplicate| get_text(duplicate) != text);
         Cell { row: self, column, name, text, is_contradicted }
     }
 

@@ -60,9 +60,11 @@ impl Report {
         );
         let faults = figures::list_fault_activity(run);
         let mut warnings = liars_tolerated.list_warnings();
-        warnings.extend(faults.iter().filter(|fault| fault.attempt_count == Some(0)).map(|fault| {
-            format!("Fault kind {} is scheduled (count={}) but was never attempted.", fault.kind, fault.scheduled_count)
-        }));
+        let idle_kinds: Vec<&str> =
+            faults.iter().filter(|fault| fault.attempt_count == Some(0)).map(|fault| fault.kind).collect();
+        if !idle_kinds.is_empty() {
+            warnings.push(format!("Fault kinds that were scheduled but never attempted: {}.", idle_kinds.join(", ")));
+        }
         if time_to_finality.limit_hours.infinite_count > 0 {
             let Distribution { infinite_count, count, .. } = time_to_finality.limit_hours;
             warnings.push(format!(

@@ -49,7 +49,7 @@ fn averages_totals_but_not_maxima() {
 #[test]
 fn warns_of_a_scheduled_fault_kind_without_attempts() {
     let summary = build_report().to_string();
-    assert!(summary.contains("Fault kind destroy is scheduled") && !summary.contains("kind equivocate"), "{summary}");
+    assert!(summary.contains("never attempted: destroy."), "{summary}");
 }
 
 #[test]

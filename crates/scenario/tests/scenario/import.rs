@@ -42,6 +42,7 @@ fn gives_the_same_scenario_for_a_german_spreadsheet() {
 fn explains_implausible_logs() {
     for (from, to, expected) in [
         ("7.25", "7250", "row 2, column energy_kwh: value \"7250\" is outside 0 to 1500 kWh"),
+        ("bob", "ANN", "row 3, column driver_id: value \"ANN\" resembles \"ann\" in row 2"),
         ("2026-03-03", "2206-03-03", "rows 3 and 2 are"),
         ("3.0004,south", "3,north", "row 4, column valley: value \"north\" differs"),
         (LOG, "start_time,driver_id,charger_id,energy_kwh\n2026-03-01,a,A,1", "shorten the history"),

@@ -1,0 +1,126 @@
+use cowbridge_tables::{Cell, Table, TableError, TableWriter};
+
+fn read_pairs(bytes: &[u8]) -> Result<Vec<(String, i64)>, TableError> {
+    Table::decode("input.csv".as_ref(), bytes, &["driver_id", "amount_wh"])?.map_rows(|row| {
+        Ok((row.get_cell("driver_id").require_text()?.to_owned(), row.get_cell("amount_wh").parse_integer()?))
+    })
+}
+
+/// Parses `cells` as one column of a semicolon-separated file.
+fn parse_column<T>(cells: &[&str], parse: fn(Cell) -> Result<T, TableError>) -> Result<Vec<T>, String> {
+    let text = format!("value;other\n{}", cells.join("\n"));
+    let table = Table::decode("input.csv".as_ref(), text.as_bytes(), &["value"]).unwrap();
+    table.map_rows(|row| parse(row.get_cell("value"))).map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_rejected<T: std::fmt::Debug>(result: Result<T, impl ToString>, expected: &str) {
+    let message = result.map_err(|error| error.to_string()).unwrap_err();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn reads_every_ordinary_variant_alike() {
+    let expected = [("Zoë".to_owned(), 2_500), ("b".to_owned(), -7)];
+    for text in [
+        "driver_id,amount_wh\nZoë,2500\nb,-7\n",
+        "\u{feff}driver_id;amount_wh\r\nZoë;2500,0\r\nb;-7",
+        "Amount (Wh)\tnote\t Driver ID \r2 500\tx\tZoë\r\u{2212}7\t\t b \r",
+        "sep=;\nTop-ups, March;;\n\ndriverId;AMOUNT_WH;\n;;\n\"Zoë\";2'500;\n\nb;-7;\n;;\n",
+        "driver_id,amount_wh,amount_wh\nZoë,\"2,500.00\",\"2,500.00\"\nb,-7,-7\n",
+    ] {
+        assert_eq!(read_pairs(text.as_bytes()).unwrap(), expected, "{text:?}");
+        let units = format!("\u{feff}{}", text.trim_start_matches('\u{feff}'));
+        let utf16: Vec<u8> = units.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(read_pairs(&utf16).unwrap(), expected, "{text:?}");
+    }
+}
+
+#[test]
+fn numbers_rows_as_the_lines_of_the_file() {
+    for terminator in ["\n", "\r\n", "\r"] {
+        let text = ["title", "", "driver_id,amount_wh,note", "a,1,\"two", "lines\"", "", "b,x"].join(terminator);
+        assert_rejected(read_pairs(text.as_bytes()), "input.csv: row 7, column amount_wh: value \"x\" is not a number");
+    }
+}
+
+#[test]
+fn rejects_files_that_would_be_misread() {
+    assert_rejected(read_pairs(b""), "missing: driver_id, amount_wh");
+    assert_rejected(read_pairs(b"driver_id;amount\na;1"), "missing: amount_wh");
+    assert_rejected(read_pairs(b"driver_id,amount_wh\nZo\xeb,1"), "row 2 is not valid UTF-8");
+    assert_rejected(read_pairs(b"driver_id,amount_wh\na,2,500"), "row 2: value \"500\" lies beyond");
+    assert_rejected(read_pairs(b"driver_id,amount_wh,Amount Wh\na,1,2"), "second column of the same name");
+    assert_rejected(read_pairs(b"amount_wh,driver_id\n1,\"a\n2,b\n"), "unclosed quote");
+    assert_rejected(read_pairs(b"driver_id,amount_wh\na,2.000"), "is ambiguous");
+}
+
+#[test]
+fn resolves_an_ambiguous_number_only_from_its_column() {
+    let parse: fn(Cell) -> _ = |cell| cell.parse_fixed_point::<i64>(3);
+    assert_eq!(parse_column(&["1,250", "0,5"], parse).unwrap(), [1_250, 500]);
+    assert_eq!(parse_column(&["1,250", "0.5"], parse).unwrap(), [1_250_000, 500]);
+    assert_eq!(parse_column(&["1.250", "1.000.000"], parse).unwrap(), [1_250_000, 1_000_000_000]);
+    assert_rejected(parse_column(&["1,250", "3"], parse), "is ambiguous");
+    assert_rejected(parse_column(&["1,250", "0,5", "0.5"], parse), "is ambiguous");
+}
+
+#[test]
+fn parses_numbers_exactly_or_not_at_all() {
+    assert_eq!(
+        parse_column(&["0.125", "-0.125", "1.24E-01"], |cell| cell.parse_rounded::<i64>(2)).unwrap(),
+        [13, -13, 12]
+    );
+    assert_rejected(parse_column(&["0.125"], |cell| cell.parse_fixed_point::<i64>(2)), "more than 2 decimal places");
+    for (text, expected) in [
+        ("2.5", "not a whole number"),
+        ("-1", "out of range for u32"),
+        ("1.23E+06", "may have lost digits"),
+        ("one", "not a number"),
+        ("1,23,4", "not a number"),
+        ("-", "not a number"),
+    ] {
+        assert_rejected(parse_column(&[text], |cell| cell.parse_integer::<u32>()), expected);
+    }
+    assert_rejected(parse_column(&["NaN"], |cell| cell.parse_float()), "not a number");
+}
+
+#[test]
+fn parses_date_spellings_alike() {
+    // 2026-03-31 14:05:00 UTC.
+    let expected = 1_774_965_900;
+    for text in [
+        "2026-03-31T16:05:00+02:00",
+        "2026-03-31 14:05",
+        "2026/3/31 14:05:00",
+        "31.03.2026 14:05",
+        "31/03/2026 14:05",
+        "3/31/2026 2:05 PM",
+        "31 Mar 2026 14:05",
+        "March 31, 2026, 2:05:00 pm",
+    ] {
+        assert_eq!(parse_column(&[text], |cell| cell.parse_date_time()).unwrap(), [expected], "{text}");
+    }
+}
+
+#[test]
+fn resolves_an_ambiguous_date_only_from_its_column() {
+    let parse: fn(Cell) -> _ = |cell| cell.parse_date_time();
+    assert_eq!(parse_column(&["02/01/1970", "13/01/1970"], parse).unwrap()[0], 86_400);
+    assert_eq!(parse_column(&["02/01/1970", "01/13/1970"], parse).unwrap()[0], 31 * 86_400);
+    assert_rejected(parse_column(&["02/01/1970"], parse), "is ambiguous");
+    assert_rejected(parse_column(&["13.01.26"], parse), "four-digit year");
+}
+
+#[test]
+fn writes_formulas_as_text_and_reads_them_back() {
+    let values = ["=1+1", "+x", "-x", "@x", "'=x", "'x", "-5", "a,\"b\""];
+    let mut writer = TableWriter::new(Vec::new(), &["driver_id", "amount_wh"]).unwrap();
+    values.iter().for_each(|value| writer.write_row(&[value, &-1]).unwrap());
+    let text = String::from_utf8(writer.finish().unwrap()).unwrap();
+    assert!(
+        text.starts_with("driver_id,amount_wh\n'=1+1,-1\n'+x,-1\n'-x,-1\n'@x,-1\n''=x,-1\n'x,-1\n-5,-1\n"),
+        "{text}"
+    );
+    assert_eq!(read_pairs(text.as_bytes()).unwrap(), values.map(|value| (value.to_owned(), -1)));
+}
