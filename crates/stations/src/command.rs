@@ -1,0 +1,164 @@
+//! Calls to a station, and their encoding in each version.
+
+use serde_json::{Value, json};
+
+use crate::config::{Config, ConnectorConfig, StationConfig};
+use crate::frame::Version;
+
+pub(crate) enum Command {
+    /// `component` is empty in OCPP 1.6.
+    Configure {
+        component: &'static str,
+        name: &'static str,
+        value: String,
+    },
+    TriggerStatus {
+        ocpp_id: u32,
+    },
+    Start {
+        sequence: u32,
+        ocpp_id: u32,
+        tag: String,
+        profile: Option<Profile>,
+    },
+    RenewProfile {
+        sequence: u32,
+        transaction_id: String,
+        profile: Profile,
+    },
+    Stop {
+        transaction_id: String,
+    },
+}
+
+/// A transaction profile that allows full power until `cutoff_s`, and none afterwards.
+///
+/// `cutoff_s` is relative to the start of the transaction, so the profile does not depend on the station's clock.
+pub(crate) struct Profile {
+    pub connector: ConnectorConfig,
+    pub cutoff_s: u64,
+}
+
+/// Returns the commands that prepare a station. Each setting has its own call, so a rejection affects no other.
+pub(crate) fn list_setup_commands(config: &Config, station: &StationConfig, version: Version) -> Vec<Command> {
+    const REGISTER: &str = "Energy.Active.Import.Register";
+    let sample_interval = config.sample_interval_s.to_string();
+    // The station abandons a remote start before the session's timeout returns the payment.
+    let plug_timeout = (config.report_timeout_s * 2 / 3).to_string();
+    // OCPP 1.6 key, OCPP 2.0.1 component, OCPP 2.0.1 variable, value.
+    let settings = [
+        (Some("MeterValueSampleInterval"), "SampledDataCtrlr", "TxUpdatedInterval", sample_interval.as_str()),
+        (Some("MeterValuesSampledData"), "SampledDataCtrlr", "TxUpdatedMeasurands", REGISTER),
+        (None, "SampledDataCtrlr", "TxStartedMeasurands", REGISTER),
+        (None, "SampledDataCtrlr", "TxEndedMeasurands", REGISTER),
+        (Some("TransactionMessageAttempts"), "OCPPCommCtrlr", "MessageAttempts", "10"),
+        (Some("TransactionMessageRetryInterval"), "OCPPCommCtrlr", "MessageAttemptInterval", "10"),
+        (Some("AllowOfflineTxForUnknownId"), "AuthCtrlr", "OfflineTxForUnknownIdEnabled", "false"),
+        (Some("LocalAuthorizeOffline"), "AuthCtrlr", "LocalAuthorizeOffline", "false"),
+        (Some("LocalPreAuthorize"), "AuthCtrlr", "LocalPreAuthorize", "false"),
+        (Some("StopTransactionOnInvalidId"), "TxCtrlr", "StopTxOnInvalidId", "true"),
+        (Some("ConnectionTimeOut"), "TxCtrlr", "EVConnectionTimeOut", plug_timeout.as_str()),
+    ];
+    let configure = settings.into_iter().filter_map(|(key, component, variable, value)| {
+        let (component, name) = if version == Version::V16 { ("", key?) } else { (component, variable) };
+        Some(Command::Configure { component, name, value: value.to_owned() })
+    });
+    let trigger = station.connectors.iter().map(|connector| Command::TriggerStatus { ocpp_id: connector.ocpp_id });
+    configure.chain(trigger).collect()
+}
+
+/// Returns true if the response to any command reports success.
+pub(crate) fn is_accepted(payload: &Value) -> bool {
+    payload["status"] == "Accepted" || payload["setVariableResult"][0]["attributeStatus"] == "Accepted"
+}
+
+impl Command {
+    /// Returns the action and the payload.
+    pub fn encode(&self, version: Version) -> (&'static str, Value) {
+        let (action, mut payload) = match version {
+            Version::V16 => self.encode_v16(),
+            Version::V201 => self.encode_v201(),
+        };
+        if let Self::Start { profile: Some(profile), .. } = self {
+            payload["chargingProfile"] = profile.encode(version);
+        }
+        (action, payload)
+    }
+
+    fn encode_v16(&self) -> (&'static str, Value) {
+        match self {
+            Self::Configure { name, value, .. } => ("ChangeConfiguration", json!({"key": name, "value": value})),
+            Self::TriggerStatus { ocpp_id } => {
+                ("TriggerMessage", json!({"requestedMessage": "StatusNotification", "connectorId": ocpp_id}))
+            }
+            Self::Start { ocpp_id, tag, .. } => {
+                ("RemoteStartTransaction", json!({"connectorId": ocpp_id, "idTag": tag}))
+            }
+            Self::RenewProfile { transaction_id, profile, .. } => {
+                let mut encoded = profile.encode(Version::V16);
+                encoded["transactionId"] = encode_integer_id(transaction_id);
+                ("SetChargingProfile", json!({"connectorId": profile.connector.ocpp_id, "csChargingProfiles": encoded}))
+            }
+            Self::Stop { transaction_id } => {
+                ("RemoteStopTransaction", json!({"transactionId": encode_integer_id(transaction_id)}))
+            }
+        }
+    }
+
+    fn encode_v201(&self) -> (&'static str, Value) {
+        match self {
+            Self::Configure { component, name, value } => {
+                let mut data =
+                    json!({"component": {"name": component}, "variable": {"name": name}, "attributeValue": value});
+                // The retry variables have one instance per message type.
+                if name.starts_with("MessageAttempt") {
+                    data["variable"]["instance"] = json!("TransactionEvent");
+                }
+                ("SetVariables", json!({"setVariableData": [data]}))
+            }
+            Self::TriggerStatus { ocpp_id } => (
+                "TriggerMessage",
+                json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": 1}}),
+            ),
+            Self::Start { sequence, ocpp_id, tag, .. } => (
+                "RequestStartTransaction",
+                json!({"evseId": ocpp_id, "remoteStartId": sequence, "idToken": {"idToken": tag, "type": "Central"}}),
+            ),
+            Self::RenewProfile { transaction_id, profile, .. } => {
+                let mut encoded = profile.encode(Version::V201);
+                encoded["transactionId"] = json!(transaction_id);
+                ("SetChargingProfile", json!({"evseId": profile.connector.ocpp_id, "chargingProfile": encoded}))
+            }
+            Self::Stop { transaction_id } => ("RequestStopTransaction", json!({"transactionId": transaction_id})),
+        }
+    }
+}
+
+impl Profile {
+    fn encode(&self, version: Version) -> Value {
+        let ConnectorConfig { ocpp_id, maximum_power_w, maximum_current_a, .. } = self.connector;
+        let (unit, limit) = maximum_current_a.map_or(("W", maximum_power_w), |current_a| ("A", current_a));
+        let periods = json!([{"startPeriod": 0, "limit": limit}, {"startPeriod": self.cutoff_s, "limit": 0}]);
+        let mut schedule = json!({"chargingRateUnit": unit, "chargingSchedulePeriod": periods});
+        let mut profile =
+            json!({"stackLevel": 0, "chargingProfilePurpose": "TxProfile", "chargingProfileKind": "Relative"});
+        // One profile ID per connector, so that a renewal replaces its predecessor.
+        match version {
+            Version::V16 => {
+                profile["chargingProfileId"] = json!(ocpp_id);
+                profile["chargingSchedule"] = schedule;
+            }
+            Version::V201 => {
+                profile["id"] = json!(ocpp_id);
+                schedule["id"] = json!(ocpp_id);
+                profile["chargingSchedule"] = json!([schedule]);
+            }
+        }
+        profile
+    }
+}
+
+/// The ID is not an integer only if the station changed its version in mid-transaction. It then rejects -1.
+fn encode_integer_id(transaction_id: &str) -> Value {
+    json!(transaction_id.parse::<i64>().unwrap_or(-1))
+}

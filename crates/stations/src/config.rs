@@ -1,0 +1,149 @@
+//! The `[ocpp]` section of the charger's configuration file.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// It has no default, because only the installer knows which interface faces the stations.
+    pub listen: SocketAddr,
+    #[serde(default = "get_default::<10>")]
+    pub sample_interval_s: u32,
+    /// Time from a remote stop until the station opens its contactor.
+    #[serde(default = "get_default::<5>")]
+    pub stop_latency_s: u32,
+    /// Time that a connected station has to report a start, or the stop of a transaction that it no longer runs.
+    #[serde(default = "get_default::<180>")]
+    pub report_timeout_s: u32,
+    /// Time without a message about a session after which it is closed at its last reading.
+    #[serde(default = "get_default::<86_400>")]
+    pub offline_timeout_s: u32,
+    pub stations: Vec<StationConfig>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StationConfig {
+    /// The last segment of the station's URL, and its Basic authentication user name.
+    pub id: String,
+    pub password: Password,
+    pub connectors: Vec<ConnectorConfig>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConnectorConfig {
+    /// Site-wide number, which the driver chooses.
+    pub number: u16,
+    /// `connectorId` in OCPP 1.6, `evseId` in OCPP 2.0.1.
+    pub ocpp_id: u32,
+    pub maximum_power_w: u32,
+    /// If set, charging profiles are in amperes per phase, for stations that accept no limit in watts.
+    pub maximum_current_a: Option<u32>,
+}
+
+/// A station's password, which `Debug` does not print.
+#[derive(Clone, Deserialize)]
+pub struct Password(String);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("{field}={value} is outside the range {range:?}")]
+    OutOfRange { field: String, value: u32, range: RangeInclusive<u32> },
+    #[error("{field}={value} occurs more than once")]
+    Duplicate { field: String, value: String },
+    #[error("station id={id:?} must have 1 to 48 ASCII letters, digits, '-', '_' or '.'")]
+    InvalidStationId { id: String },
+    #[error("password of station id={id:?} has {length} characters, expected at least 16")]
+    ShortPassword { id: String, length: usize },
+}
+
+impl Config {
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        check_range("sample_interval_s", self.sample_interval_s, 1..=900)?;
+        check_range("stop_latency_s", self.stop_latency_s, 0..=300)?;
+        check_range("report_timeout_s", self.report_timeout_s, self.sample_interval_s + 1..=3_600)?;
+        check_range("offline_timeout_s", self.offline_timeout_s, self.report_timeout_s..=u32::MAX)?;
+        check_range("number of stations", self.stations.len() as u32, 0..=32)?;
+        check_unique("station id", self.stations.iter().map(|station| &station.id))?;
+        check_unique("connector number", self.list_connectors().map(|(_, connector)| connector.number))?;
+        self.stations.iter().try_for_each(StationConfig::validate)
+    }
+
+    pub(crate) fn find_station(&self, id: &str) -> Option<&StationConfig> {
+        self.stations.iter().find(|station| station.id == id)
+    }
+
+    pub(crate) fn find_connector(&self, number: u16) -> Option<(&StationConfig, &ConnectorConfig)> {
+        self.list_connectors().find(|(_, connector)| connector.number == number)
+    }
+
+    fn list_connectors(&self) -> impl Iterator<Item = (&StationConfig, &ConnectorConfig)> {
+        self.stations.iter().flat_map(|station| station.connectors.iter().map(move |connector| (station, connector)))
+    }
+}
+
+impl StationConfig {
+    fn validate(&self) -> Result<(), ConfigError> {
+        let id = &self.id;
+        if !(1..=48).contains(&id.len()) || !id.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)) {
+            return Err(ConfigError::InvalidStationId { id: id.clone() });
+        }
+        let length = self.password.0.chars().count();
+        if length < 16 {
+            return Err(ConfigError::ShortPassword { id: id.clone(), length });
+        }
+        check_unique(&format!("station {id}: ocpp_id"), self.connectors.iter().map(|connector| connector.ocpp_id))?;
+        for connector in &self.connectors {
+            let format_field = |name| format!("connector {}: {name}", connector.number);
+            check_range(&format_field("ocpp_id"), connector.ocpp_id, 1..=255)?;
+            check_range(&format_field("maximum_power_w"), connector.maximum_power_w, 1_000..=4_000_000)?;
+            if let Some(current_a) = connector.maximum_current_a {
+                check_range(&format_field("maximum_current_a"), current_a, 6..=3_000)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Password {
+    /// Compares in constant time. OCPP 1.6 stations hold the key in hexadecimal and may send the decoded bytes.
+    pub(crate) fn matches(&self, candidate: &[u8]) -> bool {
+        let candidate = blake3::hash(candidate);
+        candidate == blake3::hash(self.0.as_bytes())
+            || hex::decode(&self.0).is_ok_and(|key| candidate == blake3::hash(&key))
+    }
+
+    /// Returns the session's `idTag`: 16 upper-case characters that nobody can predict without the password.
+    pub(crate) fn derive_tag(&self, sequence: u32) -> String {
+        let key = blake3::derive_key("cowbridge OCPP idTag", self.0.as_bytes());
+        hex::encode_upper(&blake3::keyed_hash(&key, &sequence.to_le_bytes()).as_bytes()[..8])
+    }
+}
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+fn get_default<const VALUE: u32>() -> u32 {
+    VALUE
+}
+
+fn check_range(field: &str, value: u32, range: RangeInclusive<u32>) -> Result<(), ConfigError> {
+    if range.contains(&value) { Ok(()) } else { Err(ConfigError::OutOfRange { field: field.into(), value, range }) }
+}
+
+fn check_unique<T: Copy + Ord + ToString>(field: &str, mut values: impl Iterator<Item = T>) -> Result<(), ConfigError> {
+    let mut seen = BTreeSet::new();
+    match values.find(|value| !seen.insert(*value)) {
+        Some(value) => Err(ConfigError::Duplicate { field: field.into(), value: value.to_string() }),
+        None => Ok(()),
+    }
+}

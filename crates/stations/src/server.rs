@@ -1,0 +1,158 @@
+//! The event loop that connects the state machine to sockets, the disk and the ledger.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use parking_lot::Mutex;
+
+use crate::central_system::{CentralSystem, Time};
+use crate::config::{Config, ConfigError};
+use crate::ledger::SessionLedger;
+use crate::state::State;
+use crate::status::Status;
+use crate::websocket::{Event, EventKind, accept_connections};
+
+const STATE_FILE: &str = "stations";
+const STATE_VERSION: u16 = 1;
+/// The longest delay between a sale and its remote start.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const EVENT_QUEUE_LENGTH: usize = 8;
+
+pub struct Server {
+    config: Config,
+    listener: TcpListener,
+    disk: Box<dyn Disk>,
+    central_system: CentralSystem,
+    status: StatusHandle,
+    /// The current connection of each station, by station ID.
+    connections: BTreeMap<String, Connection>,
+}
+
+/// The latest [`Status`]. Its lock is never held during other work, so the charger may read it under its own lock.
+#[derive(Clone)]
+pub struct StatusHandle(Arc<Mutex<Status>>);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("invalid OCPP configuration")]
+    Config(#[from] ConfigError),
+    #[error("cannot listen for stations on listen={address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot load or save the state of the stations")]
+    Storage(#[from] StorageError),
+}
+
+struct Connection {
+    id: u64,
+    outgoing: SyncSender<String>,
+}
+
+impl StatusHandle {
+    pub fn get_status(&self) -> Status {
+        self.0.lock().clone()
+    }
+
+    /// The result lags a sale by up to one poll, so the charger must also refuse a connector with an open session.
+    pub fn is_connector_available(&self, connector: u16) -> bool {
+        self.0.lock().is_connector_available(connector)
+    }
+}
+
+impl Server {
+    /// Validates `config`, loads the state from `disk` and binds the listening socket.
+    pub fn bind(config: Config, disk: Box<dyn Disk>) -> Result<Self, ServerError> {
+        let state = load_value(&*disk, STATE_FILE, STATE_VERSION)?.unwrap_or_else(|| State::new(get_unix_s()));
+        let central_system = CentralSystem::new(config.clone(), state)?;
+        let address = config.listen;
+        let listener = TcpListener::bind(address).map_err(|source| ServerError::Listen { address, source })?;
+        let status = StatusHandle(Arc::new(Mutex::new(central_system.get_status())));
+        Ok(Self { config, listener, disk, central_system, status, connections: BTreeMap::new() })
+    }
+
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    pub fn get_status_handle(&self) -> StatusHandle {
+        self.status.clone()
+    }
+
+    /// Serves stations until the state cannot be saved. Every connector is then offline and the process should exit.
+    pub fn run(mut self, ledger: &impl SessionLedger) -> Result<Infallible, ServerError> {
+        let config = self.config.clone();
+        let listener =
+            self.listener.try_clone().map_err(|source| ServerError::Listen { address: config.listen, source })?;
+        let (sender, events) = sync_channel(EVENT_QUEUE_LENGTH);
+        thread::spawn(move || accept_connections(&listener, config, &sender));
+        let started_at = Instant::now();
+        loop {
+            let event = events.recv_timeout(POLL_INTERVAL);
+            let now = Time { unix_s: get_unix_s(), monotonic_s: started_at.elapsed().as_secs() };
+            if let Ok(event) = event {
+                self.handle_event(event, now);
+            }
+            let result = self.apply_output(ledger, now);
+            if result.is_err() {
+                self.config.stations.iter().for_each(|station| self.central_system.handle_disconnect(&station.id));
+            }
+            let status = self.central_system.get_status();
+            *self.status.0.lock() = status;
+            result?;
+        }
+    }
+
+    fn handle_event(&mut self, Event { station_id, connection_id, kind }: Event, now: Time) {
+        let is_current = self.connections.get(&station_id).is_some_and(|connection| connection.id == connection_id);
+        match kind {
+            EventKind::Connected { version, outgoing } => {
+                tracing::info!(station_id, subprotocol = version.get_subprotocol(), "station connected");
+                self.central_system.handle_connect(&station_id, version, now);
+                self.connections.insert(station_id, Connection { id: connection_id, outgoing });
+            }
+            _ if !is_current => {}
+            EventKind::Frame(text) => {
+                if !self.central_system.handle_frame(&station_id, &text, now) {
+                    tracing::warn!(station_id, length = text.len(), "ignored a frame that is not OCPP-J");
+                }
+            }
+            EventKind::Disconnected => self.disconnect_station(&station_id),
+        }
+    }
+
+    fn apply_output(&mut self, ledger: &impl SessionLedger, now: Time) -> Result<(), StorageError> {
+        let output = self.central_system.poll(&ledger.list_open_sessions(), now);
+        if let Some(state) = &output.state {
+            save_value(&mut *self.disk, STATE_FILE, STATE_VERSION, state)?;
+        }
+        for close in output.closes {
+            match ledger.close_session(close.sequence, close.delivered_wh, close.time) {
+                Ok(()) => tracing::info!(close.sequence, close.delivered_wh, "session closed"),
+                Err(error) => tracing::warn!(close.sequence, %error, "cannot close the session; retrying"),
+            }
+        }
+        for (station_id, frame) in output.frames {
+            // A full queue means that the station does not read. It must not block the other stations.
+            if self.connections.get(&station_id).is_some_and(|connection| connection.outgoing.try_send(frame).is_err())
+            {
+                self.disconnect_station(&station_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn disconnect_station(&mut self, station_id: &str) {
+        tracing::info!(station_id, "station disconnected");
+        self.connections.remove(station_id);
+        self.central_system.handle_disconnect(station_id);
+    }
+}
+
+fn get_unix_s() -> i64 {
+    jiff::Timestamp::now().as_second()
+}

@@ -1,0 +1,163 @@
+//! Accepts and authenticates WebSocket connections, one thread each, and relays their frames.
+
+use std::io::ErrorKind;
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use tungstenite::handshake::server::{ErrorResponse, Request, Response};
+use tungstenite::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL, WWW_AUTHENTICATE};
+use tungstenite::http::{HeaderValue, StatusCode};
+use tungstenite::protocol::WebSocketConfig;
+use tungstenite::{Message, WebSocket};
+
+use crate::config::Config;
+use crate::frame::Version;
+
+/// A stop may carry every sample of its transaction.
+const MAXIMUM_MESSAGE_BYTES: usize = 1 << 20;
+const MAXIMUM_CONNECTION_COUNT: usize = 128;
+const OUTGOING_QUEUE_LENGTH: usize = 64;
+const IO_TIMEOUT: Duration = Duration::from_secs(10);
+/// The read timeout, which bounds how long an outgoing frame waits.
+const READ_INTERVAL: Duration = Duration::from_millis(20);
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct Event {
+    pub station_id: String,
+    /// Distinguishes a station's current connection from those that it replaced.
+    pub connection_id: u64,
+    pub kind: EventKind,
+}
+
+pub(crate) enum EventKind {
+    /// Dropping `outgoing` closes the connection.
+    Connected {
+        version: Version,
+        outgoing: SyncSender<String>,
+    },
+    Frame(String),
+    Disconnected,
+}
+
+type ConnectionResult<T> = Result<T, Box<dyn std::error::Error>>;
+
+pub(crate) fn accept_connections(listener: &TcpListener, config: Config, events: &SyncSender<Event>) {
+    // Each connection thread holds one clone, so the reference count is the connection count plus one.
+    let config = Arc::new(config);
+    for connection_id in 0.. {
+        match listener.accept() {
+            Ok((_, peer)) if Arc::strong_count(&config) > MAXIMUM_CONNECTION_COUNT => {
+                tracing::warn!(%peer, limit = MAXIMUM_CONNECTION_COUNT, "too many station connections");
+            }
+            Ok((stream, peer)) => {
+                let (config, events) = (Arc::clone(&config), events.clone());
+                thread::spawn(move || {
+                    if let Err(error) = serve_connection(stream, connection_id, &config, &events) {
+                        tracing::warn!(%peer, %error, "station connection failed");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a station connection");
+                thread::sleep(Duration::from_secs(1));
+            }
+        }
+    }
+}
+
+fn serve_connection(
+    stream: TcpStream,
+    connection_id: u64,
+    config: &Config,
+    events: &SyncSender<Event>,
+) -> ConnectionResult<()> {
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(IO_TIMEOUT))?;
+    stream.set_write_timeout(Some(IO_TIMEOUT))?;
+    let limit = Some(MAXIMUM_MESSAGE_BYTES);
+    let limits = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
+    let mut identity = None;
+    let check_request = |request: &Request, mut response: Response| {
+        let station_id = authenticate_station(config, request)
+            .ok_or_else(|| create_rejection(StatusCode::UNAUTHORIZED, "unknown station id or wrong password"))?;
+        let version = select_version(request)
+            .ok_or_else(|| create_rejection(StatusCode::BAD_REQUEST, "expected subprotocol ocpp1.6 or ocpp2.0.1"))?;
+        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(version.get_subprotocol()));
+        identity = Some((station_id, version));
+        Ok(response)
+    };
+    let mut socket =
+        tungstenite::accept_hdr_with_config(stream, check_request, Some(limits)).map_err(|error| error.to_string())?;
+    let (station_id, version) = identity.expect("the handshake succeeds only after the callback");
+    socket.get_ref().set_read_timeout(Some(READ_INTERVAL))?;
+
+    let send_event = |kind| Ok(events.send(Event { station_id: station_id.clone(), connection_id, kind })?);
+    let (outgoing, frames) = sync_channel(OUTGOING_QUEUE_LENGTH);
+    send_event(EventKind::Connected { version, outgoing })?;
+    let result = relay_frames(&mut socket, &frames, send_event);
+    send_event(EventKind::Disconnected)?;
+    result
+}
+
+fn relay_frames(
+    socket: &mut WebSocket<TcpStream>,
+    frames: &Receiver<String>,
+    send_event: impl Fn(EventKind) -> ConnectionResult<()>,
+) -> ConnectionResult<()> {
+    let (mut received_at, mut pinged_at) = (Instant::now(), Instant::now());
+    while received_at.elapsed() < IDLE_TIMEOUT {
+        match frames.try_recv() {
+            Ok(frame) => {
+                socket.send(Message::text(frame))?;
+                continue;
+            }
+            Err(TryRecvError::Disconnected) => return Ok(socket.close(None)?),
+            Err(TryRecvError::Empty) => {}
+        }
+        if pinged_at.elapsed() >= PING_INTERVAL {
+            pinged_at = Instant::now();
+            socket.send(Message::Ping(Default::default()))?;
+        }
+        match socket.read() {
+            Ok(message) => {
+                received_at = Instant::now();
+                if let Message::Text(text) = message {
+                    send_event(EventKind::Frame(text.as_str().to_owned()))?;
+                }
+            }
+            Err(tungstenite::Error::Io(error))
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+            Err(tungstenite::Error::ConnectionClosed) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Err(format!("no frame received for {IDLE_TIMEOUT:?}").into())
+}
+
+/// Security profile 1: the user name is the station ID, which is also the last segment of the path.
+fn authenticate_station(config: &Config, request: &Request) -> Option<String> {
+    let station = config.find_station(request.uri().path().trim_end_matches('/').rsplit('/').next()?)?;
+    let (scheme, encoded) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let credentials = BASE64_STANDARD.decode(encoded.trim()).ok()?;
+    let password = credentials.strip_prefix(station.id.as_bytes())?.strip_prefix(b":")?;
+    (scheme.eq_ignore_ascii_case("Basic") && station.password.matches(password)).then(|| station.id.clone())
+}
+
+/// Returns the first supported subprotocol in the station's order of preference.
+fn select_version(request: &Request) -> Option<Version> {
+    let headers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).into_iter();
+    let mut names = headers.filter_map(|header| header.to_str().ok()).flat_map(|header| header.split(','));
+    names.find_map(|name| [Version::V16, Version::V201].into_iter().find(|v| v.get_subprotocol() == name.trim()))
+}
+
+fn create_rejection(status: StatusCode, reason: &str) -> ErrorResponse {
+    let mut response = ErrorResponse::new(Some(reason.to_owned()));
+    *response.status_mut() = status;
+    response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"ocpp\""));
+    response
+}

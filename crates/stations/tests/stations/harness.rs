@@ -1,0 +1,186 @@
+//! One station with one connector, which accepts every call unless told otherwise.
+
+use cowbridge_stations::{CentralSystem, Close, Config, Flag, OpenSession, State, Time, Version};
+use serde_json::{Value, json};
+
+pub const VERSIONS: [Version; 2] = [Version::V16, Version::V201];
+
+/// 36 kW is 10 Wh per second.
+pub const CONFIG: &str = r#"
+listen = "127.0.0.1:0"
+[[stations]]
+id = "north"
+password = "0123456789abcdef"
+connectors = [{ number = 7, ocpp_id = 1, maximum_power_w = 36000 }]
+"#;
+
+pub struct Harness {
+    pub system: CentralSystem,
+    pub version: Version,
+    pub open_sessions: Vec<OpenSession>,
+    pub closes: Vec<Close>,
+    pub is_ledger_failing: bool,
+    pub rejects_call: fn(&str, &Value) -> bool,
+    pub transaction_id: Value,
+    calls: Vec<(String, Value)>,
+    saved_state: State,
+    elapsed_s: u64,
+    event_count: u32,
+}
+
+impl Harness {
+    /// Returns a connected station with an open payment of `paid_wh` that has not been polled yet.
+    pub fn new(version: Version, paid_wh: u32) -> Self {
+        let saved_state = State::new(0);
+        let mut harness = Self {
+            system: create_system(&saved_state),
+            version,
+            open_sessions: Vec::new(),
+            closes: Vec::new(),
+            is_ledger_failing: false,
+            rejects_call: |_, _| false,
+            transaction_id: json!("first"),
+            calls: Vec::new(),
+            saved_state,
+            elapsed_s: 0,
+            event_count: 0,
+        };
+        harness.connect();
+        harness.send_status("Available");
+        harness.open_sessions.push(OpenSession { sequence: 5, connector: 7, paid_wh, start_time: 0 });
+        harness
+    }
+
+    /// Returns a station whose transaction started with a register of 1,000 Wh.
+    pub fn new_started(version: Version, paid_wh: u32) -> Self {
+        let mut harness = Self::new(version, paid_wh);
+        harness.advance_time(1);
+        assert_eq!(harness.send_start(1_000), "Accepted");
+        harness
+    }
+
+    pub fn connect(&mut self) {
+        self.system.handle_connect("north", self.version, self.get_time());
+    }
+
+    pub fn restart(&mut self) {
+        self.system = create_system(&self.saved_state);
+        self.connect();
+    }
+
+    pub fn advance_time(&mut self, duration_s: u64) {
+        for _ in 0..duration_s {
+            self.elapsed_s += 1;
+            self.exchange_frames();
+        }
+    }
+
+    pub fn send_call(&mut self, action: &str, payload: Value) -> Value {
+        assert!(self.system.handle_frame("north", &json!([2, "id", action, payload]).to_string(), self.get_time()));
+        self.exchange_frames().expect("every call gets a CALLRESULT")
+    }
+
+    pub fn send_status(&mut self, status: &str) {
+        self.send_call(
+            "StatusNotification",
+            json!({"evseId": 1, "connectorId": 1, "status": status, "connectorStatus": status}),
+        );
+    }
+
+    /// Returns the authorization status.
+    pub fn send_start(&mut self, register_wh: u64) -> Value {
+        let request = self.list_calls("Start").pop().expect("a remote start was sent");
+        if self.version == Version::V201 {
+            let fields = json!({"idToken": request["idToken"], "evse": {"id": 1}});
+            return self.send_event("Started", json!([{"value": register_wh}]), fields)["idTokenInfo"]["status"].take();
+        }
+        let payload = json!({"connectorId": 1, "idTag": request["idTag"], "meterStart": register_wh});
+        let mut response = self.send_call("StartTransaction", payload);
+        self.transaction_id = response["transactionId"].take();
+        response["idTagInfo"]["status"].take()
+    }
+
+    pub fn send_samples(&mut self, samples: Value) {
+        let payload =
+            json!({"connectorId": 1, "transactionId": self.transaction_id, "meterValue": [{"sampledValue": samples}]});
+        match self.version {
+            Version::V16 => self.send_call("MeterValues", payload),
+            Version::V201 => self.send_event("Updated", samples, json!({})),
+        };
+    }
+
+    pub fn send_reading(&mut self, register_wh: u64) {
+        self.send_samples(json!([{"value": register_wh}]));
+    }
+
+    pub fn send_stop(&mut self, register_wh: Value) {
+        let payload = json!({"transactionId": self.transaction_id, "meterStop": register_wh});
+        match self.version {
+            Version::V16 => self.send_call("StopTransaction", payload),
+            Version::V201 => self.send_event("Ended", json!([{"value": register_wh}]), json!({})),
+        };
+    }
+
+    pub fn send_event(&mut self, event_type: &str, samples: Value, mut fields: Value) -> Value {
+        self.event_count += 1;
+        fields["eventType"] = json!(event_type);
+        fields["seqNo"] = json!(self.event_count);
+        fields["transactionInfo"]["transactionId"] = self.transaction_id.clone();
+        fields["meterValue"] = json!([{"sampledValue": samples}]);
+        self.send_call("TransactionEvent", fields)
+    }
+
+    /// Returns the payloads of the received calls whose action contains `name`.
+    pub fn list_calls(&self, name: &str) -> Vec<Value> {
+        self.calls.iter().filter(|(action, _)| action.contains(name)).map(|(_, payload)| payload.clone()).collect()
+    }
+
+    pub fn list_billed_wh(&self) -> Vec<u32> {
+        self.closes.iter().map(|close| close.delivered_wh).collect()
+    }
+
+    pub fn list_flags(&self) -> Vec<Flag> {
+        self.system.get_status().sessions.into_iter().flat_map(|session| session.flags).collect()
+    }
+
+    /// Polls until no frame is due, and returns the payload of the CALLRESULT, if there was one.
+    fn exchange_frames(&mut self) -> Option<Value> {
+        let mut result = None;
+        loop {
+            let output = self.system.poll(&self.open_sessions, self.get_time());
+            if let Some(state) = output.state {
+                self.saved_state = state;
+            }
+            for close in output.closes.into_iter().filter(|_| !self.is_ledger_failing) {
+                self.open_sessions.retain(|session| session.sequence != close.sequence);
+                self.closes.push(close);
+            }
+            if output.frames.is_empty() {
+                return result;
+            }
+            for (_, text) in output.frames {
+                let frame: Value = serde_json::from_str(&text).unwrap();
+                if frame[0] == 3 {
+                    result = Some(frame[2].clone());
+                    continue;
+                }
+                let action = frame[2].as_str().unwrap();
+                let status = if (self.rejects_call)(action, &frame[3]) { "Rejected" } else { "Accepted" };
+                self.system.handle_frame(
+                    "north",
+                    &json!([3, frame[1], {"status": status}]).to_string(),
+                    self.get_time(),
+                );
+                self.calls.push((action.to_owned(), frame[3].clone()));
+            }
+        }
+    }
+
+    fn get_time(&self) -> Time {
+        Time { unix_s: 1_800_000_000 + self.elapsed_s as i64, monotonic_s: self.elapsed_s }
+    }
+}
+
+fn create_system(state: &State) -> CentralSystem {
+    CentralSystem::new(toml::from_str::<Config>(CONFIG).unwrap(), state.clone()).unwrap()
+}
