@@ -1,0 +1,13 @@
+//! Tests of federated voting. `MODEL_CHECK_LARGE=1` selects larger logs and more seeds (`journal/model-checking.md`).
+
+mod ballot;
+mod generators;
+mod lanes;
+mod model;
+mod one_exchange;
+mod random_runs;
+mod two_exchanges;
+
+fn is_large_run() -> bool {
+    std::env::var_os("MODEL_CHECK_LARGE").is_some()
+}

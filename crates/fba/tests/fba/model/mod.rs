@@ -1,0 +1,193 @@
+//! A network of honest nodes and liars that vote on one log of an equivocating origin.
+//!
+//! The state is the honest nodes' durable state only. At every step the adversary chooses a whole new view for one
+//! node: any claims that each honest peer has ever made, and any statement and quorum set for each liar. That covers
+//! delay, loss, reordering, retraction by liars, and the loss of all received statements with a data directory.
+
+mod checker;
+mod head;
+mod node;
+mod properties;
+mod trust;
+
+use cowbridge_fba::{Federation, NodeIndex, QuorumSet};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+pub use checker::{check_exhaustively, find_counterexample};
+pub use head::Head;
+pub use node::{CertificateStorage, Node, Rule, Statement};
+pub use properties::{
+    AGREEMENT, CONVERGENCE, Condition, EARLY_FINALITY, FINALITY, INVARIANTS, SINGLE_VOTE, SWITCH_THEN_FINALITY,
+};
+pub use trust::{NodeSet, contains_node};
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Action {
+    ReceiveEntries(Head),
+    ReceiveStatements {
+        federation_index: usize,
+        view: Vec<Statement>,
+    },
+    /// A proof or a retirement arrives.
+    Convict,
+    LoseDataDirectory,
+}
+
+/// Maps a node's index, state and view to its successors, each with the action that leads there.
+type DeliveryCache = FxHashMap<(usize, Node, Vec<Statement>), Vec<(Node, Action)>>;
+
+/// Honest nodes have the lowest indexes; the liars follow.
+pub struct System {
+    pub rule: Rule,
+    /// The non-empty logs that the origin signs.
+    pub heads: Vec<Head>,
+    /// Whether a node may stop voting at any step, and not only on a switch. Multiplies the states by up to 2 per node.
+    pub has_convictions: bool,
+    pub intertwined_pairs: Vec<(usize, usize)>,
+    pub intact_sets: Vec<Vec<usize>>,
+    /// Per honest node, one federation for each quorum set that the liars may declare to it.
+    pub federations: Vec<Vec<Federation>>,
+    liar_count: usize,
+    liar_statements: Vec<Statement>,
+    delivery_cache: Mutex<DeliveryCache>,
+    search: checker::Search,
+}
+
+impl System {
+    pub fn new(rule: Rule, honest_sets: &[QuorumSet], liar_count: usize, heads: &str) -> Self {
+        let heads = Head::parse_list(heads);
+        let claims = heads.iter().copied().chain([Head::EMPTY]);
+        let node_count = honest_sets.len() + liar_count;
+        Self {
+            rule,
+            has_convictions: true,
+            intertwined_pairs: trust::find_intertwined_pairs(honest_sets),
+            intact_sets: trust::find_intact_sets(honest_sets),
+            federations: (0..honest_sets.len())
+                .map(|node| build_federations(rule, honest_sets, node, node_count))
+                .collect(),
+            liar_count,
+            delivery_cache: Mutex::default(),
+            search: checker::Search::default(),
+            liar_statements: combine_claims(claims.clone(), claims).collect(),
+            heads,
+        }
+    }
+
+    /// Loses no other behaviour: a stopped node acts like one that is never given another entry to vote for.
+    pub fn without_convictions(self) -> Self {
+        Self { has_convictions: false, ..self }
+    }
+
+    pub fn create_nodes(&self) -> Vec<Node> {
+        vec![Node::new(); self.federations.len()]
+    }
+
+    pub fn apply_action(&self, index: usize, mut node: Node, action: &Action) -> Node {
+        match action {
+            Action::ReceiveEntries(head) => node.receive_entries(*head),
+            Action::ReceiveStatements { federation_index, view } => {
+                node.receive_statements(
+                    self.rule,
+                    index as NodeIndex,
+                    &self.federations[index][*federation_index],
+                    view,
+                );
+            }
+            Action::Convict => node.ballot.stop_voting(),
+            Action::LoseDataDirectory => node.lose_data_directory(self.rule),
+        }
+        node
+    }
+
+    pub fn list_local_actions(&self) -> impl Iterator<Item = Action> {
+        let conviction = self.has_convictions.then_some(Action::Convict);
+        self.heads.iter().copied().map(Action::ReceiveEntries).chain(conviction).chain([Action::LoseDataDirectory])
+    }
+
+    /// Returns, per sender, the statements that node `receiver` may hold: current, stale or none.
+    pub fn list_possible_statements(&self, nodes: &[Node], receiver: usize) -> Vec<Vec<Statement>> {
+        self.list_statements(nodes, receiver, |sender| {
+            let stale = combine_claims(sender.voted_history.iter(), sender.accepted_history.iter());
+            let stale = stale.filter(|statement| !statement.voted.conflicts_with(statement.accepted));
+            let current = sender.get_statement();
+            stale.filter(|statement| *statement != current).chain([current]).collect()
+        })
+    }
+
+    /// Returns, per sender, the statements that node `receiver` may hold once all honest news has arrived.
+    pub fn list_latest_statements(&self, nodes: &[Node], receiver: usize) -> Vec<Vec<Statement>> {
+        self.list_statements(nodes, receiver, |sender| vec![sender.get_statement()])
+    }
+
+    /// Returns whether `predicate` holds for the result of some delivery to node `index`: one of `statements` per
+    /// sender, under any quorum set of the liars.
+    pub fn search_deliveries(
+        &self,
+        index: usize,
+        node: Node,
+        statements: &[Vec<Statement>],
+        mut predicate: impl FnMut(Node, &Action) -> bool,
+    ) -> bool {
+        let mut delivery_cache = self.delivery_cache.lock();
+        statements.iter().map(|options| options.iter().copied()).multi_cartesian_product().any(|view| {
+            let results = delivery_cache.entry((index, node, view)).or_insert_with_key(|(_, _, view)| {
+                (0..self.federations[index].len())
+                    .map(|federation_index| Action::ReceiveStatements { federation_index, view: view.clone() })
+                    .map(|action| (self.apply_action(index, node, &action), action))
+                    .dedup_by(|left, right| left.0 == right.0)
+                    .collect()
+            });
+            results.iter().any(|(successor, action)| predicate(*successor, action))
+        })
+    }
+
+    fn list_statements(
+        &self,
+        nodes: &[Node],
+        receiver: usize,
+        list_honest: impl Fn(&Node) -> Vec<Statement>,
+    ) -> Vec<Vec<Statement>> {
+        let mut statements = nodes.iter().map(list_honest).collect_vec();
+        statements[receiver] = vec![Statement::EMPTY];
+        statements.extend(std::iter::repeat_n(self.liar_statements.clone(), self.liar_count));
+        statements
+    }
+}
+
+/// Pairs voted with accepted claims. A voted claim that the accepted one covers is omitted, as on the wire.
+fn combine_claims(
+    voted: impl Iterator<Item = Head>,
+    accepted: impl Iterator<Item = Head> + Clone,
+) -> impl Iterator<Item = Statement> {
+    voted
+        .cartesian_product(accepted)
+        .filter(|&(voted, accepted)| voted == Head::EMPTY || !voted.is_prefix_of(accepted))
+        .map(|(voted, accepted)| Statement { voted, accepted, ..Statement::EMPTY })
+}
+
+/// Liars declare the set that is easiest to satisfy (themselves), the hardest (everyone), or the receiver's own.
+fn build_federations(rule: Rule, honest_sets: &[QuorumSet], node: usize, node_count: usize) -> Vec<Federation> {
+    let own_set = &honest_sets[node];
+    let mut federation = Federation::new(Some(node as NodeIndex), own_set.clone());
+    if rule == Rule::OneExchange {
+        federation.enable_one_exchange();
+    }
+    for (peer, quorum_set) in (0..).zip(honest_sets) {
+        federation.declare_quorum_set(peer, quorum_set);
+    }
+    let node_count = node_count as NodeIndex;
+    let lies: [&dyn Fn(NodeIndex) -> QuorumSet; 3] =
+        [&|liar| QuorumSet::new_flat(1, [liar]), &|_| QuorumSet::new_flat(node_count, 0..node_count), &|_| {
+            own_set.clone()
+        }];
+    let declare_lie = |create_set: &dyn Fn(NodeIndex) -> QuorumSet| {
+        for liar in honest_sets.len() as NodeIndex..node_count {
+            federation.declare_quorum_set(liar, &create_set(liar));
+        }
+        federation.clone()
+    };
+    lies.into_iter().map(declare_lie).unique().collect()
+}
