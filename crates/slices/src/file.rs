@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use cowbridge_fba::{NodeIndex, QuorumSet};
+use cowbridge_scenario::Identifiers;
 use serde::{Deserialize, Serialize};
 
 use crate::{NamedQuorumSet, ResolveError};
@@ -60,13 +61,13 @@ impl From<JsonQuorumSet> for NamedQuorumSet {
 
 /// The contents of a `slices.json`, not yet matched to a roster.
 #[derive(Clone, Debug)]
-pub struct SlicesFile {
+struct SlicesFile {
     path: PathBuf,
     nodes: Vec<(String, Option<NamedQuorumSet>)>,
 }
 
 impl SlicesFile {
-    pub fn read(path: &Path) -> Result<Self, SlicesFileError> {
+    fn read(path: &Path) -> Result<Self, SlicesFileError> {
         let bytes = fs::read(path).map_err(|source| SlicesFileError::Io { path: path.into(), source })?;
         let nodes: Vec<JsonNode> =
             serde_json::from_slice(&bytes).map_err(|source| SlicesFileError::Json { path: path.into(), source })?;
@@ -79,7 +80,7 @@ impl SlicesFile {
     }
 
     /// Returns one validated quorum set for each of `charger_ids`, in that order. The file must list exactly those.
-    pub fn resolve_roster(&self, charger_ids: &[impl AsRef<str>]) -> Result<Vec<QuorumSet>, SlicesFileError> {
+    fn resolve_roster(&self, charger_ids: &[impl AsRef<str>]) -> Result<Vec<QuorumSet>, SlicesFileError> {
         let indexes: HashMap<&str, NodeIndex> = charger_ids.iter().map(AsRef::as_ref).zip(0..).collect();
         let mut quorum_sets = vec![None; charger_ids.len()];
         for (name, named_set) in &self.nodes {
@@ -98,6 +99,19 @@ impl SlicesFile {
             .collect()
     }
 
+    /// Returns the nodes that have a quorum set, with that set. Adds every new name to `names`.
+    fn intern_names(&self, names: &mut Identifiers) -> Result<Vec<(NodeIndex, QuorumSet)>, SlicesFileError> {
+        let nodes: Vec<NodeIndex> = self.nodes.iter().map(|(name, _)| names.intern(name)).collect();
+        let mut quorum_sets = Vec::new();
+        for (node, (name, named_set)) in nodes.into_iter().zip(&self.nodes) {
+            let Some(named_set) = named_set else { continue };
+            let resolved = named_set.map_names(&mut |validator| Some(names.intern(validator)));
+            let quorum_set = resolved.map_err(|source| self.wrap_error(name, source))?;
+            quorum_sets.push((node, quorum_set));
+        }
+        Ok(quorum_sets)
+    }
+
     fn wrap_error(&self, name: &str, source: ResolveError) -> SlicesFileError {
         SlicesFileError::InvalidQuorumSet { path: self.path.clone(), name: name.into(), source }
     }
@@ -106,6 +120,24 @@ impl SlicesFile {
 /// Reads one validated quorum set for each of `charger_ids`, in that order.
 pub fn read_slices(path: &Path, charger_ids: &[impl AsRef<str>]) -> Result<Vec<QuorumSet>, SlicesFileError> {
     SlicesFile::read(path)?.resolve_roster(charger_ids)
+}
+
+/// Reads files without a roster. Returns every name in any of them, and each file's quorum sets, indexed by those names.
+///
+/// Crawled files name nodes that they do not describe, and have thresholds above the member count. Both give an
+/// unsatisfiable set, so the result is for analysis only.
+pub fn read_slices_for_analysis(paths: &[&Path]) -> Result<(Vec<String>, Vec<Vec<QuorumSet>>), SlicesFileError> {
+    let mut names = Identifiers::default();
+    let files: Vec<_> =
+        paths.iter().map(|path| SlicesFile::read(path)?.intern_names(&mut names)).collect::<Result<_, _>>()?;
+    let names = names.into_ids();
+    let index_by_node = |described: Vec<(NodeIndex, QuorumSet)>| {
+        let mut quorum_sets = vec![QuorumSet::new_flat(1, []); names.len()];
+        described.into_iter().for_each(|(node, quorum_set)| quorum_sets[node as usize] = quorum_set);
+        quorum_sets
+    };
+    let configurations = files.into_iter().map(index_by_node).collect();
+    Ok((names, configurations))
 }
 
 /// Writes `quorum_sets`, which is indexed like `charger_ids`, with one charger per line.

@@ -2,14 +2,21 @@
 //!
 //! A configuration is a `Vec<QuorumSet>` indexed by charger.
 
+mod analysis;
 mod file;
 mod limit;
 mod named;
 mod plan;
 mod traffic;
 
-pub use file::{SlicesFile, SlicesFileError, read_slices, write_slices};
+pub use analysis::{
+    Analysis, FaultImpact, SmallestSet, Tolerance, analyze_quorum_sets, assess_faults, compute_tolerance,
+    find_change_splitting_set,
+};
+pub use file::{SlicesFileError, read_slices, read_slices_for_analysis, write_slices};
 pub use limit::{FINALITY_EXCHANGE_COUNT, Limit, LimitSummary, SCP_EXCHANGE_COUNT, compute_limit};
 pub use named::{NamedQuorumSet, ResolveError};
-pub use plan::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse};
+pub use plan::{
+    TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse, plan_search,
+};
 pub use traffic::{PlugIn, TrafficHistory};

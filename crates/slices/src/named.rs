@@ -42,11 +42,15 @@ impl NamedQuorumSet {
         Ok(quorum_set)
     }
 
-    /// Replaces each name with `find_index(name)`. Leaves thresholds and depth unchecked.
+    /// Replaces each name with `find_index(name)`. Allows any depth, and a threshold above the member count.
     pub(crate) fn map_names(
         &self,
         find_index: &mut impl FnMut(&str) -> Option<NodeIndex>,
     ) -> Result<QuorumSet, ResolveError> {
+        if self.threshold == 0 {
+            let member_count = self.validators.len() + self.inner_sets.len();
+            return Err(QuorumSetError::Threshold { threshold: 0, member_count }.into());
+        }
         let mut seen = std::collections::HashSet::new();
         let mut validators = Vec::with_capacity(self.validators.len());
         for name in &self.validators {

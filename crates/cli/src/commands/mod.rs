@@ -6,6 +6,7 @@ mod check;
 mod limit;
 #[cfg(feature = "testbed")]
 mod scenario;
+mod slices;
 
 use std::process::ExitCode;
 
@@ -20,6 +21,9 @@ pub enum Command {
     /// Judge a run record against each promise
     #[cfg(feature = "testbed")]
     Check(check::Arguments),
+    /// Plan and check quorum sets
+    #[command(subcommand)]
+    Slices(slices::Command),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -30,5 +34,6 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Scenario(arguments) => scenario::run_command(arguments),
         #[cfg(feature = "testbed")]
         Command::Check(arguments) => check::run_command(arguments),
+        Command::Slices(command) => slices::run_command(command),
     }
 }

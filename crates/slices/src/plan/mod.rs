@@ -2,7 +2,9 @@
 
 mod backbone;
 mod diverse;
+mod latency_model;
 mod ranking;
+mod search;
 
 use cowbridge_fba::QuorumSet;
 
@@ -24,4 +26,12 @@ pub fn plan_backbone(traffic: &TrafficHistory) -> Vec<QuorumSet> {
 /// Gives the chargers different, intersecting quorum sets. With three chargers or more, no validator is in all of them.
 pub fn plan_diverse(traffic: &TrafficHistory) -> Vec<QuorumSet> {
     diverse::build_diverse_sets(&ranking::rank_candidates(traffic), traffic.valleys.len())
+}
+
+/// Searches for a shared backbone with a lower limit on past traffic than `plan_backbone`, and no less tolerance.
+/// Returns that of `plan_backbone` if it finds none, or has less than a week of history.
+pub fn plan_search(traffic: &TrafficHistory) -> Vec<QuorumSet> {
+    let valleys = ranking::rank_candidates(traffic);
+    let baseline = backbone::choose_backbone(&valleys);
+    vec![search::search_backbone(traffic, &valleys, &baseline).unwrap_or(baseline); traffic.valleys.len()]
 }

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use cowbridge_fba::NodeIndex;
 use cowbridge_scenario::DAY_S;
 
+use super::backbone::GROUP_SIZE;
 use crate::traffic::{TrafficHistory, count_drivers};
 
 /// Chargers that stay candidates however sparse the traffic is. Seven tolerate two liars.
@@ -17,8 +18,8 @@ struct VisitCounts {
     total: u64,
 }
 
-/// Returns the candidates of each valley that has any. Valleys and chargers are ordered by cross-valley visits, then
-/// by all visits, then by index.
+/// Returns the candidates of each valley that has any. Chargers are ordered by cross-valley visits, then by all visits,
+/// then by index. Valleys are ordered likewise, by the sums over their best four chargers.
 ///
 /// A candidate averages a visit a day or more: a voter that phones seldom reach delays every quorum that needs it.
 pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
@@ -34,8 +35,10 @@ pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
     let mut valleys = vec![(VisitCounts::default(), Vec::new()); valley_count];
     for charger in chargers {
         let (valley_counts, members) = &mut valleys[traffic.valleys[charger as usize] as usize];
-        valley_counts.cross_valley += counts[charger as usize].cross_valley;
-        valley_counts.total += counts[charger as usize].total;
+        if members.len() < GROUP_SIZE {
+            valley_counts.cross_valley += counts[charger as usize].cross_valley;
+            valley_counts.total += counts[charger as usize].total;
+        }
         members.push(charger);
     }
     valleys.sort_by_key(|&(valley_counts, _)| Reverse(valley_counts));

@@ -1,0 +1,5 @@
+mod analysis;
+mod files;
+mod limit;
+mod plans;
+mod random_systems;
