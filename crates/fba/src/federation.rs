@@ -44,8 +44,8 @@ impl Federation {
     /// Also accepts and finalizes what a fast quorum has voted for. The quorum sets of all nodes must have passed
     /// [`check_one_exchange`](crate::check_one_exchange). Has no effect on a node that also requires a local set.
     ///
-    /// This saves one exchange whenever a fast quorum answers, and changes no statement. It is off by default because it
-    /// restricts every owner's choice of quorum set; turn it on where all follow one backbone (`journal/one-exchange.md`).
+    /// This changes no statement, and lowers the limit's p99 by up to 20 h. It is off by default because it restricts
+    /// every owner's quorum set. Turn it on where all follow one wide, flat backbone (`journal/one-exchange.md`).
     pub fn enable_one_exchange(&mut self) {
         self.fast_set = self.own_set.derive_fast_set().ok();
     }
