@@ -14,7 +14,7 @@ pub use faults::FaultActivity;
 pub use finality::{Backlog, SessionDelays, TimeToFinality};
 pub use proofs::{ProofSpread, TimeToProof};
 pub use served::{ServedShare, Service};
-pub use tolerance::Tolerance;
+pub use tolerance::{SetSize, Tolerance};
 
 pub(crate) use cost::{measure_cost, measure_receipt_latency};
 pub(crate) use faults::list_fault_activity;

@@ -3,67 +3,58 @@
 use std::collections::BTreeSet;
 
 use cowbridge_fba::QuorumSet;
+use cowbridge_slices::{SmallestSet, analyze_quorum_sets, assess_faults};
 use serde::Serialize;
 
 use crate::run::Run;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Tolerance {
+    /// Liars that can make any two honest chargers finalize conflicting entries.
+    pub smallest_splitting_set: SetSize,
+    /// Chargers whose silence leaves no quorum.
+    pub smallest_blocking_set: SetSize,
     /// Chargers that another charger's quorum set names.
     pub backbone_size: usize,
     pub tampered_backbone_count: usize,
     pub destroyed_backbone_count: usize,
+    /// Whether this scenario's tampered chargers are a splitting set; `None` if the solver's budget ran out.
+    pub faults_can_split: Option<bool>,
     /// Surviving honest chargers that have no quorum of surviving honest chargers.
     pub blocked_charger_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+pub struct SetSize {
+    /// `None` if no such set exists.
+    pub size: Option<usize>,
+    /// The solver's budget ran out before it proved `size` exact.
+    pub is_lower_bound: bool,
+}
+
+impl From<SmallestSet> for SetSize {
+    fn from(set: SmallestSet) -> Self {
+        Self { size: set.get_min_size(), is_lower_bound: matches!(set, SmallestSet::Bounded { .. }) }
+    }
 }
 
 pub fn measure_tolerance(run: &Run, quorum_sets: &[QuorumSet]) -> Tolerance {
     let backbone: BTreeSet<u32> = (quorum_sets.iter().zip(0..))
         .flat_map(|(set, owner)| set.collect_nodes().into_iter().filter(move |&node| node != owner))
         .collect();
-    let tampered_backbone_count = backbone.iter().filter(|&&charger| run.is_tampered[charger as usize]).count();
-    let faulty_count = backbone.iter().filter(|&&charger| !run.is_survivor[charger as usize]).count();
+    let count_in_backbone = |chargers: &[u32]| chargers.iter().filter(|charger| backbone.contains(charger)).count();
+    let (tampered, destroyed): (Vec<u32>, Vec<u32>) = (0..quorum_sets.len() as u32)
+        .filter(|&charger| !run.is_survivor[charger as usize])
+        .partition(|&charger| run.is_tampered[charger as usize]);
+    let (analysis, impact) =
+        rayon::join(|| analyze_quorum_sets(quorum_sets), || assess_faults(quorum_sets, &tampered, &destroyed));
     Tolerance {
+        smallest_splitting_set: analysis.splitting_set_of_any_nodes.into(),
+        smallest_blocking_set: analysis.blocking_set.into(),
         backbone_size: backbone.len(),
-        tampered_backbone_count,
-        destroyed_backbone_count: faulty_count - tampered_backbone_count,
-        blocked_charger_count: count_blocked_chargers(run, quorum_sets),
-    }
-}
-
-/// Shrinks the surviving honest chargers to the greatest quorum among them, and counts those removed.
-fn count_blocked_chargers(run: &Run, quorum_sets: &[QuorumSet]) -> usize {
-    let mut members = run.survivors.clone();
-    loop {
-        let previous = members.clone();
-        members.retain(|&charger| {
-            quorum_sets[charger as usize].is_satisfied_by(&|node| previous.binary_search(&node).is_ok())
-        });
-        if members.len() == previous.len() {
-            return run.survivors.len() - members.len();
-        }
-    }
-}
-
-impl Tolerance {
-    pub(crate) fn list_warnings(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
-        if self.blocked_charger_count > 0 {
-            warnings.push(format!(
-                "The faults exceed what the quorum sets tolerate: {} honest chargers have no quorum without tampered \
-                 or destroyed chargers, so their finality is not guaranteed.",
-                self.blocked_charger_count
-            ));
-        }
-        warnings
-    }
-
-    pub(crate) fn list_rows(&self) -> Vec<(&'static str, String)> {
-        vec![
-            ("Backbone chargers", self.backbone_size.to_string()),
-            ("Tampered with, in the backbone", self.tampered_backbone_count.to_string()),
-            ("Destroyed, in the backbone", self.destroyed_backbone_count.to_string()),
-            ("Honest chargers left without an honest quorum", self.blocked_charger_count.to_string()),
-        ]
+        tampered_backbone_count: count_in_backbone(&tampered),
+        destroyed_backbone_count: count_in_backbone(&destroyed),
+        faults_can_split: impact.can_split,
+        blocked_charger_count: impact.blocked_chargers.len(),
     }
 }

@@ -1,5 +1,7 @@
 //! Numbers for display.
 
+use crate::figures::SetSize;
+
 /// Formats with at least three significant digits above 1, and with thousands separators.
 pub fn format_number(value: f64) -> String {
     match value.abs() {
@@ -21,6 +23,10 @@ pub fn format_count(count: u64) -> String {
 
 pub fn format_optional(value: Option<f64>) -> String {
     format_number(value.unwrap_or(f64::NAN))
+}
+
+pub fn format_set_size(set: SetSize) -> String {
+    set.size.map_or("none".into(), |size| format!("{}{size}", if set.is_lower_bound { "≥ " } else { "" }))
 }
 
 pub fn format_share(share: Option<f64>) -> String {

@@ -6,7 +6,7 @@ use cowbridge_scenario::DAY_S;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::Report;
-use super::format::{format_count, format_number, format_optional, format_share};
+use super::format::{format_count, format_number, format_optional, format_set_size, format_share};
 use super::plot::{Plot, render_bar};
 use crate::check::{Status, Verdicts};
 use crate::figures::{Cost, Counter, DailyBytes, Distribution, ServedShare, SessionDelays, TimeToFinality};
@@ -173,10 +173,18 @@ fn render_service(served: &ServedShare) -> Markup {
 }
 
 fn render_faults(report: &Report) -> Markup {
+    let tolerance = &report.liars_tolerated;
+    let can_split = tolerance.faults_can_split.map_or("unknown", |can_split| if can_split { "yes" } else { "no" });
+    let tolerance_rows = [
+        ("Smallest splitting set", format_set_size(tolerance.smallest_splitting_set)),
+        ("Smallest blocking set", format_set_size(tolerance.smallest_blocking_set)),
+        ("This scenario's liars can split the network", can_split.to_owned()),
+        ("Honest chargers left without an honest quorum", tolerance.blocked_charger_count.to_string()),
+    ];
     html! {
         h2 { "Faults and tolerance" }
         .grid {
-            (render_pairs("Quorum sets", &report.liars_tolerated.list_rows()))
+            (render_pairs("Quorum sets", &tolerance_rows))
             @if !report.faults.is_empty() {
                 table {
                     tr { th { "Fault kind" } th { "Scheduled" } th { "Attempts" } }

@@ -16,7 +16,7 @@ use crate::error::{AuditError, write_file, write_json};
 use crate::figures::{self, Cost, Distribution, FaultActivity, ServedShare, TimeToFinality, TimeToProof, Tolerance};
 use crate::record::RunRecord;
 use crate::run::Run;
-use format::{format_number, format_optional, format_share};
+use format::{format_number, format_optional, format_set_size, format_share};
 
 /// The verdicts and figures of one run. `Display` gives the summary for a terminal.
 #[derive(Clone, Debug, Serialize)]
@@ -59,18 +59,7 @@ impl Report {
             || (figures::measure_tolerance(run, quorum_sets), figures::measure_service(run)),
         );
         let faults = figures::list_fault_activity(run);
-        let mut warnings = liars_tolerated.list_warnings();
-        let idle_kinds: Vec<&str> =
-            faults.iter().filter(|fault| fault.attempt_count == Some(0)).map(|fault| fault.kind).collect();
-        if !idle_kinds.is_empty() {
-            warnings.push(format!("Fault kinds that were scheduled but never attempted: {}.", idle_kinds.join(", ")));
-        }
-        if time_to_finality.limit_hours.infinite_count > 0 {
-            let Distribution { infinite_count, count, .. } = time_to_finality.limit_hours;
-            warnings.push(format!(
-                "{infinite_count} of {count} sampled pairs cannot become final in this trace, even with unlimited bandwidth."
-            ));
-        }
+        let warnings = list_warnings(&liars_tolerated, &faults, &time_to_finality.limit_hours);
         Self {
             charger_count: scenario.chargers.len(),
             surviving_honest_charger_count: run.survivors.len(),
@@ -93,6 +82,7 @@ impl Report {
     /// Returns (label, value, detail) for the figures that lead both the page and the terminal summary.
     fn list_headlines(&self) -> Vec<(&'static str, String, String)> {
         let (finality, served, cost) = (&self.time_to_finality, &self.served_share, &self.cost);
+        let tolerance = &self.liars_tolerated;
         let format_hours =
             |hours: &Distribution| format!("{} / {} h", format_number(hours.p50), format_number(hours.p99));
         let format_ratios = |p50, p99| format!("{} / {}", format_optional(p50), format_optional(p99));
@@ -122,6 +112,14 @@ impl Report {
                 format!("p50 {} ms", format_number(self.receipt_latency_ms.p50)),
             ),
             (
+                "Splitting / blocking set",
+                [tolerance.smallest_splitting_set, tolerance.smallest_blocking_set].map(format_set_size).join(" / "),
+                format!(
+                    "backbone of {}: {} tampered with, {} destroyed",
+                    tolerance.backbone_size, tolerance.tampered_backbone_count, tolerance.destroyed_backbone_count
+                ),
+            ),
+            (
                 "Time to proof, slowest",
                 format!("{} h", format_number(self.time_to_proof.total_hours.max)),
                 format!("chargers convicted: {}", self.time_to_proof.proofs.len()),
@@ -138,6 +136,40 @@ impl Report {
             ),
         ]
     }
+}
+
+fn list_warnings(tolerance: &Tolerance, faults: &[FaultActivity], limit_hours: &Distribution) -> Vec<String> {
+    let mut warnings = Vec::new();
+    match tolerance.faults_can_split {
+        Some(false) => {}
+        Some(true) => warnings.push(format!(
+            "The quorum sets do not tolerate this scenario's {} liars in the backbone: honest chargers may finalize \
+             conflicting entries.",
+            tolerance.tampered_backbone_count
+        )),
+        None => {
+            warnings.push("The solver could not decide whether this scenario's liars can split the network.".into())
+        }
+    }
+    if tolerance.blocked_charger_count > 0 {
+        warnings.push(format!(
+            "The quorum sets do not tolerate this scenario's faults: {} honest chargers have no quorum without \
+             tampered or destroyed chargers, so their finality is not guaranteed.",
+            tolerance.blocked_charger_count
+        ));
+    }
+    let idle_kinds: Vec<&str> =
+        faults.iter().filter(|fault| fault.attempt_count == Some(0)).map(|fault| fault.kind).collect();
+    if !idle_kinds.is_empty() {
+        warnings.push(format!("Fault kinds that were scheduled but never attempted: {}.", idle_kinds.join(", ")));
+    }
+    if limit_hours.infinite_count > 0 {
+        warnings.push(format!(
+            "{} of {} sampled pairs cannot become final in this trace, even with unlimited bandwidth.",
+            limit_hours.infinite_count, limit_hours.count
+        ));
+    }
+    warnings
 }
 
 impl fmt::Display for Report {

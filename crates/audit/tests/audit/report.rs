@@ -62,6 +62,16 @@ fn warns_when_the_faults_block_a_quorum() {
 }
 
 #[test]
+fn warns_when_the_liars_can_split_the_network() {
+    let tolerance = build_report().liars_tolerated;
+    assert_eq!((tolerance.smallest_splitting_set.size, tolerance.smallest_blocking_set.size), (Some(2), Some(2)));
+    assert_eq!((tolerance.tampered_backbone_count, tolerance.faults_can_split), (1, Some(false)));
+    let (scenario, record) = build_run();
+    let report = Report::new(&scenario, &record, &vec![QuorumSet::new_flat(2, [0, 1, TAMPERED]); 5]);
+    assert!(report.to_string().contains("may finalize conflicting entries"), "{report}");
+}
+
+#[test]
 fn writes_both_files_and_keeps_identifiers_as_text() {
     let (directory, (mut scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
     scenario.chargers[TAMPERED as usize].id = "<script>".into();
