@@ -6,12 +6,14 @@
 //!
 //! With demand `D`, an escrow `x` serves `E[min(D, x)]`, whose derivative is `P(D > x)`.
 
-use crate::{Prediction, round_up_to_step};
+use crate::{Candidate, Prediction, STEP_WH, round_up_to_step};
 
 const CELLS_PER_SESSION: f64 = 3.0;
 const MAX_SESSION_CELLS: usize = 10;
 /// Bounds the work for any balance: a larger one is modelled as fewer, larger sessions.
 const MAX_BALANCE_SESSIONS: f64 = 128.0;
+/// Approximates the Poisson limit with a finite shape.
+const MIN_RELATIVE_VARIANCE: f64 = 1e-3;
 
 /// The grid and the session size distribution that all of one driver's curves share.
 pub(crate) struct DemandModel {
@@ -20,12 +22,11 @@ pub(crate) struct DemandModel {
     /// Element `i` is the probability that a session takes `i + 1` cells.
     size_probabilities: [f64; MAX_SESSION_CELLS],
     mean_session_wh: f64,
-    evidence: f64,
 }
 
 impl DemandModel {
     pub fn new(prediction: &Prediction, balance_wh: f64) -> Self {
-        let session_wh = prediction.mean_session_wh.max(balance_wh / MAX_BALANCE_SESSIONS).max(100.0);
+        let session_wh = prediction.mean_session_wh.max(balance_wh / MAX_BALANCE_SESSIONS).max(f64::from(STEP_WH));
         let cell_wh = round_up_to_step((session_wh / CELLS_PER_SESSION) as u32);
         let shape = (1.0 / prediction.session_relative_variance).clamp(0.5, 20.0);
         let mut size_probabilities: [f64; MAX_SESSION_CELLS] = std::array::from_fn(|index| {
@@ -36,19 +37,13 @@ impl DemandModel {
         size_probabilities.iter_mut().for_each(|probability| *probability /= total);
         let mean_cells: f64 =
             size_probabilities.iter().zip(1..).map(|(probability, cells)| probability * f64::from(cells)).sum();
-        Self {
-            cell_wh,
-            size_probabilities,
-            mean_session_wh: mean_cells * f64::from(cell_wh),
-            evidence: prediction.evidence,
-        }
+        Self { cell_wh, size_probabilities, mean_session_wh: mean_cells * f64::from(cell_wh) }
     }
 
-    /// Returns the demand at a charger of the given `probability` while the driver buys
-    /// `horizon_wh` at all chargers together.
-    pub fn build_curve(&self, probability: f64, horizon_wh: f64) -> DemandCurve<'_> {
-        let shape = probability * self.evidence;
-        let scale = horizon_wh / self.mean_session_wh / self.evidence;
+    /// Returns the demand at `candidate` while the driver buys `horizon_wh` at all chargers together.
+    pub fn build_curve(&self, candidate: &Candidate, horizon_wh: f64) -> DemandCurve<'_> {
+        let shape = 1.0 / candidate.relative_variance.max(MIN_RELATIVE_VARIANCE);
+        let scale = candidate.probability * horizon_wh / self.mean_session_wh / shape;
         let zero_mass = libm::exp(-shape * libm::log1p(scale));
         let ratio = scale / (1.0 + scale);
         let mut recent_masses = [0.0; MAX_SESSION_CELLS];

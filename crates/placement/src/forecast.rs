@@ -8,14 +8,19 @@ use crate::{Atlas, Holding, Policy, Transfer, round_up_to_step};
 pub const PLAN_LIFETIME_S: i64 = 14 * 86_400;
 const MAX_PLANS: usize = 16;
 const MAX_VISITED_CHARGERS: usize = 64;
-/// Weight that an observation keeps at each later visit: a half-life of 69 visits. Decay by visit
+/// Weight that an observation keeps at each later visit: a half-life of 231 visits. Decay by visit
 /// rather than by time keeps the habits of a driver who was away, and tolerates a wrong clock.
-const RETENTION: f32 = 0.99;
+const RETENTION: f32 = 0.997;
+/// Probability, at each visit anywhere, that the driver stops using a given charger.
+const ABANDONMENT_RATE: f64 = 0.002;
+/// Keeps an abandoned charger's valley at a positive weight.
+const MIN_ACTIVE_COUNT: f64 = 1e-3;
 
 /// Exponentially decayed statistics of one driver. It holds at most 64 chargers and 16 plans.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct Forecast {
-    pub(crate) visits: Vec<VisitCount>,
+    /// By descending count.
+    visits: Vec<VisitCount>,
     /// Oldest first.
     pub(crate) plans: Vec<Plan>,
     pub(crate) home_valley: Option<u32>,
@@ -25,9 +30,11 @@ pub struct Forecast {
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
-pub(crate) struct VisitCount {
-    pub charger: u32,
-    pub count: f32,
+struct VisitCount {
+    charger: u32,
+    count: f32,
+    /// Visits to other chargers since the last one here.
+    absence_count: u16,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -136,15 +143,34 @@ impl Forecast {
         Policy::default().propose_transfers(&prediction, current_charger, is_purchase, holdings, is_usable)
     }
 
+    /// Returns `(charger, count)` by descending count, each count multiplied by the probability that
+    /// the driver still uses the charger. A long absence from a frequent charger is strong evidence
+    /// against that, so a driver who relocates is followed within days despite the slow decay.
+    pub(crate) fn estimate_active_counts(&self) -> Vec<(u32, f64)> {
+        let total_count: f64 = self.visits.iter().map(|visit| f64::from(visit.count)).sum();
+        let estimate_count = |visit: &VisitCount| {
+            let count = f64::from(visit.count).max(MIN_ACTIVE_COUNT);
+            let share = count / (total_count + 1.0);
+            // Likelihoods of the absence: by chance, or by abandonment at any visit within it.
+            let active = libm::pow(1.0 - share, f64::from(visit.absence_count));
+            let abandoned = ABANDONMENT_RATE * (1.0 - active) / share;
+            (visit.charger, (count * active / (active + abandoned)).max(MIN_ACTIVE_COUNT))
+        };
+        let mut counts: Vec<_> = self.visits.iter().map(estimate_count).collect();
+        counts.sort_by(|a, b| b.1.total_cmp(&a.1));
+        counts
+    }
+
     fn count_visit(&mut self, charger: u32) {
         for visit in &mut self.visits {
             visit.count *= RETENTION;
+            visit.absence_count = if visit.charger == charger { 0 } else { visit.absence_count.saturating_add(1) };
         }
         match self.visits.iter_mut().find(|visit| visit.charger == charger) {
             Some(visit) => visit.count += 1.0,
             None => {
                 self.visits.truncate(MAX_VISITED_CHARGERS - 1);
-                self.visits.push(VisitCount { charger, count: 1.0 });
+                self.visits.push(VisitCount { charger, count: 1.0, absence_count: 0 });
             }
         }
         // Descending order makes the truncation above evict the least visited charger.

@@ -6,6 +6,7 @@
 use std::collections::BinaryHeap;
 
 use crate::demand::{DemandCurve, DemandModel};
+use crate::policy::HORIZON_SHARE;
 use crate::{GRANT_PART_BYTES, Holding, Policy, Prediction, round_down_to_step, round_up_to_step, sum_usable_wh};
 
 pub const MAX_GRANT_PARTS: usize = 64;
@@ -42,7 +43,7 @@ impl Policy {
             unassigned_wh -= shortfall_wh;
             parts.push(Part {
                 charger: candidate.charger,
-                curve: model.build_curve(candidate.probability, balance_wh * self.horizon_share),
+                curve: model.build_curve(candidate, balance_wh * HORIZON_SHARE),
                 escrow_wh: held_wh.saturating_sub(candidate.planned_wh),
                 amount_wh: shortfall_wh,
                 gain_wh: if shortfall_wh > 0 { f64::INFINITY } else { 0.0 },

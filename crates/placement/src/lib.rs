@@ -13,6 +13,7 @@ mod atlas;
 mod demand;
 mod forecast;
 mod grant;
+mod habit;
 mod policy;
 mod prediction;
 mod transfer;

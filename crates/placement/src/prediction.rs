@@ -1,25 +1,23 @@
-//! The posterior over a driver's next sessions.
+//! A driver's next sessions, predicted from that driver's visits and the atlas.
 //!
-//! Visits follow a Pitman-Yor process. Each visited charger keeps its count less a discount; the
-//! discounts and a constant make up the exploration mass, so a driver who has used many chargers is
-//! expected to try more. That mass is spread over the driver's valleys by traffic and distance.
+//! The prior weight of a charger is its valley's share of the driver's visits, divided within the
+//! valley by traffic and distance. [`crate::habit`] combines it with the driver's visit counts.
 
-use std::collections::BTreeMap;
-
+use crate::habit::{Observation, estimate_shares};
 use crate::{Atlas, Forecast, MAX_GRANT_PARTS};
 
-const DISCOUNT: f64 = 0.5;
-/// Exploration mass of a driver with no history, in visits.
-const CONCENTRATION: f64 = 1.0;
 /// Weight of the declared home valley, in visits.
 const HOME_VALLEY_VISITS: f64 = 3.0;
 /// Weight of the valleys that the driver has never visited, in visits.
 const NEW_VALLEY_VISITS: f64 = 0.5;
-/// Lower bound on the evidence behind a probability, in visits.
-const MIN_EVIDENCE: f64 = 10.0;
+/// Bounds the work per prediction: unvisited chargers of further valleys are not candidates.
+const MAX_VALLEYS: usize = 4;
+/// Added to the weight of a visited charger, which may be outside those valleys or the atlas.
+const VISITED_WEIGHT: f64 = 1e-4;
 const PRIOR_SESSION_WH: f64 = 8_000.0;
 const PRIOR_SESSION_RELATIVE_VARIANCE: f64 = 0.4;
-const PRIOR_SESSION_VARIANCE_COUNT: f64 = 8.0;
+/// Weight of [`PRIOR_SESSION_RELATIVE_VARIANCE`], in sessions.
+const PRIOR_SESSION_COUNT: f64 = 8.0;
 const PRIOR_INTERVAL_S: f64 = 86_400.0;
 
 /// A usable charger that the driver may visit.
@@ -28,6 +26,8 @@ pub struct Candidate {
     pub charger: u32,
     /// Probability that an unplanned session is at this charger.
     pub probability: f64,
+    /// Posterior variance of `probability` divided by its square; 0 if it is known exactly.
+    pub relative_variance: f64,
     /// Energy of the active plans for this charger.
     pub planned_wh: u32,
 }
@@ -37,8 +37,6 @@ pub struct Candidate {
 pub struct Prediction {
     /// Names each charger at most once.
     pub candidates: Vec<Candidate>,
-    /// Number of visits behind the probabilities; positive. A lower value spreads credit wider.
-    pub evidence: f64,
     pub mean_session_wh: f64,
     /// Variance of the session energy divided by the square of its mean; positive.
     pub session_relative_variance: f64,
@@ -47,88 +45,120 @@ pub struct Prediction {
 }
 
 impl Forecast {
-    /// Returns the posterior at `time`. It has no candidate only if no charger is usable.
+    /// Returns the prediction at `time`. It has a candidate if any charger of `atlas` is usable.
     pub fn predict_demand(&self, atlas: &Atlas, time: i64, is_usable: &dyn Fn(u32) -> bool) -> Prediction {
-        let mut masses = Vec::new();
-        let mut exploration_mass = CONCENTRATION;
-        let mut visit_count = 0.0;
-        for visit in &self.visits {
-            let count = f64::from(visit.count);
-            let discount = DISCOUNT * count.min(1.0);
-            masses.push((visit.charger, count - discount));
-            exploration_mass += discount;
-            visit_count += count;
-        }
-        self.spread_exploration(atlas, exploration_mass, &mut masses);
-        masses.retain(|&(charger, mass)| mass > 0.0 && is_usable(charger));
-        if masses.is_empty() {
-            let busiest = atlas.get_busiest().iter().copied().filter(|&charger| is_usable(charger));
-            let busiest: Vec<u32> = busiest.take(MAX_GRANT_PARTS).collect();
-            spread_mass(atlas, None, &busiest, 1.0, &mut masses);
-        }
-
+        let observations = self.collect_observations(atlas, is_usable);
+        let shares = estimate_shares(&observations);
         // Demand at an unusable charger moves to the others, hence the normalization.
-        let total_mass: f64 = masses.iter().map(|&(_, mass)| mass).sum();
-        let unplanned =
-            masses.iter().map(|&(charger, mass)| Candidate { charger, probability: mass / total_mass, planned_wh: 0 });
-        let plans = self.plans.iter().filter(|plan| plan.is_active(time) && is_usable(plan.charger));
-        let planned =
-            plans.map(|plan| Candidate { charger: plan.charger, probability: 0.0, planned_wh: plan.amount_wh });
+        let total_share: f64 = shares.iter().map(|share| share.mean).sum();
+        let candidates = observations.iter().zip(shares).map(|(observation, share)| Candidate {
+            charger: observation.charger,
+            probability: share.mean / total_share,
+            relative_variance: share.relative_variance,
+            planned_wh: 0,
+        });
+        let mut candidates: Vec<Candidate> = candidates.collect();
+        for plan in self.plans.iter().filter(|plan| plan.is_active(time) && is_usable(plan.charger)) {
+            match candidates.iter_mut().find(|candidate| candidate.charger == plan.charger) {
+                Some(candidate) => candidate.planned_wh = candidate.planned_wh.saturating_add(plan.amount_wh),
+                None => candidates.push(Candidate {
+                    charger: plan.charger,
+                    planned_wh: plan.amount_wh,
+                    ..Candidate::default()
+                }),
+            }
+        }
         Prediction {
-            candidates: merge_candidates(unplanned.chain(planned).collect()),
-            evidence: visit_count + MIN_EVIDENCE,
+            candidates,
             mean_session_wh: self.session_wh.estimate_mean(PRIOR_SESSION_WH),
             session_relative_variance: self
                 .session_wh
-                .estimate_relative_variance(PRIOR_SESSION_RELATIVE_VARIANCE, PRIOR_SESSION_VARIANCE_COUNT),
+                .estimate_relative_variance(PRIOR_SESSION_RELATIVE_VARIANCE, PRIOR_SESSION_COUNT),
             mean_interval_s: self.interval_s.estimate_mean(PRIOR_INTERVAL_S),
         }
     }
 
-    /// Spreads `mass` over the driver's valleys in proportion to their visits, and a small share
-    /// over the chargers near the most visited valley.
-    fn spread_exploration(&self, atlas: &Atlas, mass: f64, masses: &mut Vec<(u32, f64)>) {
-        // Per valley: the visit count and the most visited charger (`visits` is sorted by count).
-        let mut valleys: BTreeMap<u32, (f64, Option<u32>)> = BTreeMap::new();
-        for visit in &self.visits {
-            if let Some(valley) = atlas.get_valley_id(visit.charger) {
-                valleys.entry(valley).or_insert((0.0, Some(visit.charger))).0 += f64::from(visit.count);
+    /// Returns one observation per usable charger that the driver has visited or may visit. Without
+    /// any, as for a tourist who names no valley, it returns the busiest usable chargers.
+    fn collect_observations(&self, atlas: &Atlas, is_usable: &dyn Fn(u32) -> bool) -> Vec<Observation> {
+        let visits = self.estimate_active_counts();
+        let mut observations = build_prior(atlas, &visits, self.home_valley);
+        observations.extend(visits.iter().map(|&(charger, count)| Observation {
+            charger,
+            weight: VISITED_WEIGHT,
+            count,
+        }));
+        observations.retain(|observation| is_usable(observation.charger));
+        if observations.is_empty() {
+            let busiest = atlas.get_busiest().iter().copied().filter(|&charger| is_usable(charger));
+            let busiest: Vec<u32> = busiest.take(MAX_GRANT_PARTS).collect();
+            observations.extend(divide_weight(atlas, None, &busiest, 1.0));
+        }
+        observations.sort_by_key(|observation| observation.charger);
+        observations.dedup_by(|duplicate, kept| {
+            let is_duplicate = duplicate.charger == kept.charger;
+            if is_duplicate {
+                kept.weight += duplicate.weight;
+                kept.count += duplicate.count;
             }
-        }
-        if let Some(valley) = self.home_valley {
-            valleys.entry(valley).or_default().0 += HOME_VALLEY_VISITS;
-        }
-        let valleys = valleys.iter().filter_map(|(&id, &(count, anchor))| Some((atlas.get_valley(id)?, count, anchor)));
-        let mass_per_visit = mass / (valleys.clone().map(|(_, count, _)| count).sum::<f64>() + NEW_VALLEY_VISITS);
-        for (valley, count, anchor) in valleys.clone() {
-            spread_mass(atlas, anchor, &valley.members, mass_per_visit * count, masses);
-        }
-        if let Some((valley, _, anchor)) = valleys.max_by(|a, b| a.1.total_cmp(&b.1)) {
-            let anchor = anchor.or(Some(valley.members[0]));
-            spread_mass(atlas, anchor, &valley.nearby, mass_per_visit * NEW_VALLEY_VISITS, masses);
-        }
+            is_duplicate
+        });
+        observations
     }
 }
 
-/// Appends `chargers` to `masses`, with `mass` divided among them by their attraction.
-fn spread_mass(atlas: &Atlas, anchor: Option<u32>, chargers: &[u32], mass: f64, masses: &mut Vec<(u32, f64)>) {
-    let start = masses.len();
-    masses.extend(chargers.iter().map(|&charger| (charger, atlas.get_attraction(anchor, charger))));
-    let total: f64 = masses[start..].iter().map(|&(_, attraction)| attraction).sum();
-    for (_, attraction) in &mut masses[start..] {
-        *attraction *= mass / total;
-    }
+/// A valley that the driver uses.
+struct ValleyUse {
+    valley: u32,
+    visit_count: f64,
+    /// The most visited charger, from which distances are measured.
+    anchor: Option<u32>,
 }
 
-fn merge_candidates(mut candidates: Vec<Candidate>) -> Vec<Candidate> {
-    candidates.sort_by_key(|candidate| candidate.charger);
-    candidates.dedup_by(|duplicate, kept| {
-        let is_duplicate = duplicate.charger == kept.charger;
-        if is_duplicate {
-            kept.probability += duplicate.probability;
-            kept.planned_wh = kept.planned_wh.saturating_add(duplicate.planned_wh);
-        }
-        is_duplicate
+/// Returns the prior weights in the driver's valleys and near the most visited one. `visits` holds
+/// `(charger, count)` by descending count.
+fn build_prior(atlas: &Atlas, visits: &[(u32, f64)], home_valley: Option<u32>) -> Vec<Observation> {
+    let visited = visits.iter().filter_map(|&(charger, visit_count)| {
+        Some(ValleyUse { valley: atlas.get_valley_id(charger)?, visit_count, anchor: Some(charger) })
     });
-    candidates
+    let home = home_valley.map(|valley| ValleyUse { valley, visit_count: HOME_VALLEY_VISITS, anchor: None });
+    let mut uses: Vec<ValleyUse> = Vec::new();
+    for addition in visited.chain(home) {
+        match uses.iter_mut().find(|existing| existing.valley == addition.valley) {
+            Some(existing) => existing.visit_count += addition.visit_count,
+            None => uses.push(addition),
+        }
+    }
+    uses.sort_by(|a, b| b.visit_count.total_cmp(&a.visit_count));
+    let total_count = uses.iter().map(|valley_use| valley_use.visit_count).sum::<f64>() + NEW_VALLEY_VISITS;
+    let known = uses.iter().filter_map(|valley_use| Some((valley_use, atlas.get_valley(valley_use.valley)?)));
+    let mut prior = Vec::new();
+    for (rank, (valley_use, valley)) in known.take(MAX_VALLEYS).enumerate() {
+        prior.extend(divide_weight(atlas, valley_use.anchor, &valley.members, valley_use.visit_count / total_count));
+        if rank == 0 {
+            prior.extend(divide_weight(
+                atlas,
+                Some(valley.members[0]),
+                &valley.nearby,
+                NEW_VALLEY_VISITS / total_count,
+            ));
+        }
+    }
+    prior
+}
+
+/// Divides `weight` among `chargers` in proportion to their attraction.
+fn divide_weight(
+    atlas: &Atlas,
+    anchor: Option<u32>,
+    chargers: &[u32],
+    weight: f64,
+) -> impl Iterator<Item = Observation> {
+    let attractions: Vec<f64> = chargers.iter().map(|&charger| atlas.get_attraction(anchor, charger)).collect();
+    let scale = weight / attractions.iter().sum::<f64>();
+    chargers.iter().zip(attractions).map(move |(&charger, attraction)| Observation {
+        charger,
+        weight: attraction * scale,
+        count: 0.0,
+    })
 }

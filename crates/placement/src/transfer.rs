@@ -1,6 +1,7 @@
 //! Moving credit between chargers: for planned stops, from a surplus, and out of disused chargers.
 
 use crate::demand::{DemandCurve, DemandModel};
+use crate::policy::HORIZON_SHARE;
 use crate::{
     Candidate, DIRECT_TRANSFER, Holding, Policy, Prediction, REQUESTED_TRANSFER, TransferCost, round_down_to_step,
     round_up_to_step, sum_usable_wh,
@@ -9,6 +10,9 @@ use crate::{
 pub const MAX_TRANSFERS: usize = 4;
 /// Only this many chargers, those with the highest marginal value, are tried as destinations.
 const MAX_DESTINATIONS: usize = 4;
+/// Share of a transfer's computed gain that counts. The computation overstates it: it bounds a joint
+/// probability from above, and ignores that unsold credit would still serve after the next top-up.
+const GAIN_SHARE: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Transfer {
@@ -70,7 +74,7 @@ impl Policy {
         is_usable: &dyn Fn(u32) -> bool,
     ) -> Vec<Transfer> {
         let balance_wh = sum_usable_wh(holdings, is_usable);
-        let horizon_wh = balance_wh * self.horizon_share;
+        let horizon_wh = balance_wh * HORIZON_SHARE;
         let model = DemandModel::new(prediction, balance_wh);
         let is_disused =
             |charger| is_usable(charger) && prediction.candidates.iter().all(|candidate| candidate.charger != charger);
@@ -79,7 +83,7 @@ impl Policy {
         let accounts = prediction.candidates.iter().copied().chain(disused).map(|candidate| Account {
             candidate,
             holding: Holding::find(holdings, candidate.charger),
-            curve: model.build_curve(candidate.probability, horizon_wh),
+            curve: model.build_curve(&candidate, horizon_wh),
         });
         let mut planner = Planner {
             prediction,
@@ -97,19 +101,22 @@ impl Policy {
     }
 }
 
-impl Planner<'_> {
-    /// Funds a plan from the current charger if possible, which is fastest. Otherwise it asks the
-    /// charger that the driver is likely to reach first, where the wallet can deliver the request.
+impl<'a> Planner<'a> {
+    /// Funds a plan from the current charger, in part if need be. It sends a request only if that
+    /// is expected to reach a source before the driver does.
     fn find_plan_move(&self) -> Option<Move> {
         let destination = self.accounts.iter().position(|account| account.get_plan_shortfall_wh() > 0)?;
         let shortfall_wh = self.accounts[destination].get_plan_shortfall_wh();
-        let get_rank = |account: &Account| {
-            let is_current = account.holding.charger == self.current_charger;
-            (account.get_movable_wh().min(shortfall_wh), is_current, account.candidate.probability.to_bits())
-        };
-        let (source, account) = self.accounts.iter().enumerate().max_by_key(|(_, account)| get_rank(account))?;
-        let amount_wh = account.get_movable_wh().min(shortfall_wh);
-        (amount_wh > 0).then_some(Move { source, destination, amount_wh })
+        let sources = self.accounts.iter().enumerate().filter(|(_, account)| account.get_movable_wh() > 0);
+        let current = sources.clone().find(|(_, account)| account.holding.charger == self.current_charger);
+        let (source, account) = current.or_else(|| {
+            let source_probability: f64 = sources.clone().map(|(_, account)| account.candidate.probability).sum();
+            let travel_s = (REQUESTED_TRANSFER.delay_s - DIRECT_TRANSFER.delay_s) as f64;
+            let is_request_faster = self.prediction.mean_interval_s > travel_s * source_probability;
+            let largest = sources.max_by_key(|(_, account)| account.get_movable_wh());
+            largest.filter(|_| is_request_faster)
+        })?;
+        Some(Move { source, destination, amount_wh: account.get_movable_wh().min(shortfall_wh) })
     }
 
     /// Returns the move with the highest expected gain net of its bytes, if that is positive.
@@ -127,7 +134,11 @@ impl Planner<'_> {
                 let mut late_curve = self.build_late_curve(destination, cost);
                 for source in 0..self.accounts.len() {
                     let account = &self.accounts[source];
-                    let max_gain_wh = f64::from(account.get_movable_wh()) * marginal_value - cost_wh;
+                    // A request gains only if the driver does not reach the source within two
+                    // horizons; otherwise a direct transfer does the same for half the bytes.
+                    let absence_probability = if is_direct { 1.0 } else { 1.0 - account.curve.get_visit_probability() };
+                    let gain_share = GAIN_SHARE * absence_probability * absence_probability;
+                    let max_gain_wh = f64::from(account.get_movable_wh()) * marginal_value * gain_share - cost_wh;
                     if source == destination
                         || (account.holding.charger == self.current_charger) != is_direct
                         || max_gain_wh <= best_gain_wh
@@ -135,8 +146,9 @@ impl Planner<'_> {
                         continue;
                     }
                     let (amount_wh, gain_wh) = self.optimize_amount(source, destination, &mut late_curve);
-                    if gain_wh - cost_wh > best_gain_wh {
-                        best_gain_wh = gain_wh - cost_wh;
+                    let net_gain_wh = gain_wh * gain_share - cost_wh;
+                    if net_gain_wh > best_gain_wh {
+                        best_gain_wh = net_gain_wh;
                         best = Some(Move { source, destination, amount_wh });
                     }
                 }
@@ -166,6 +178,12 @@ impl Planner<'_> {
         (amount_wh, gain_wh)
     }
 
+    /// Returns the demand at `destination` between the transfer's arrival and the next top-up.
+    fn build_late_curve(&self, destination: usize, cost: TransferCost) -> DemandCurve<'a> {
+        let early_wh = cost.delay_s as f64 / self.prediction.mean_interval_s * self.prediction.mean_session_wh;
+        self.model.build_curve(&self.accounts[destination].candidate, (self.horizon_wh - early_wh).max(0.0))
+    }
+
     fn apply_move(&mut self, Move { source, destination, amount_wh }: Move) -> Transfer {
         self.accounts[source].holding.available_wh -= amount_wh;
         let incoming_wh = &mut self.accounts[destination].holding.incoming_wh;
@@ -175,13 +193,5 @@ impl Planner<'_> {
             destination: self.accounts[destination].holding.charger,
             amount_wh,
         }
-    }
-}
-
-impl<'a> Planner<'a> {
-    /// Returns the demand at `destination` between the transfer's arrival and the next top-up.
-    fn build_late_curve(&self, destination: usize, cost: TransferCost) -> DemandCurve<'a> {
-        let early_wh = cost.delay_s as f64 / self.prediction.mean_interval_s * self.prediction.mean_session_wh;
-        self.model.build_curve(self.accounts[destination].candidate.probability, (self.horizon_wh - early_wh).max(0.0))
     }
 }

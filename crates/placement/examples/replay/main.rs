@@ -60,7 +60,7 @@ fn main() -> anyhow::Result<()> {
                 byte_price.is_finite() && byte_price >= 0.0,
                 "byte_price={byte_price} must be finite and non-negative"
             );
-            let policy = Policy { byte_price, ..Policy::default() };
+            let policy = Policy { byte_price };
             let report = (events.par_iter().enumerate())
                 .map(|(driver, events)| Wallet::new(&atlas, policy, &arguments, driver as u64).replay_events(events))
                 .reduce(Report::default, Report::merge);

@@ -16,8 +16,6 @@ use crate::{Arguments, Event};
 
 /// Three uniform terms of this half-width give a delay with a p99 about 20 h above its median.
 const DELAY_JITTER_S: i64 = 9 * 3_600;
-/// Large enough that the oracle's probabilities count as exact.
-const ORACLE_EVIDENCE: f64 = 1_000.0;
 
 struct PendingTransfer {
     transfer: Transfer,
@@ -104,15 +102,26 @@ impl<'a> Wallet<'a> {
 
     fn plug_in(&mut self, contact: Contact) {
         let Contact { time, charger, requested_wh, .. } = contact;
-        if requested_wh == 0 && self.plan_times.is_empty() {
-            return self.record_visit(time, charger, 0);
-        }
         // Energy that the meter returns later is not available to a transfer in this contact.
         let returned_wh = if requested_wh > 0 { self.buy_energy(contact) } else { 0 };
         self.record_visit(time, charger, requested_wh);
 
-        let holdings = self.list_holdings();
         let is_purchase = requested_wh > 0 && !self.arguments.no_surplus_transfers;
+        if is_purchase || !self.plan_times.is_empty() {
+            self.start_transfers(time, charger, is_purchase);
+        }
+        // The phone delivers every request for this charger itself.
+        for pending in
+            self.pending.iter_mut().filter(|pending| !pending.is_debited && pending.transfer.source == charger)
+        {
+            pending.due_time = time;
+        }
+        self.settle_transfers(time);
+        *self.escrow_wh.entry(charger).or_default() += returned_wh;
+    }
+
+    fn start_transfers(&mut self, time: i64, charger: u32, is_purchase: bool) {
+        let holdings = self.list_holdings();
         let start = Instant::now();
         let transfers =
             self.policy.propose_transfers(&self.predict_demand(time), charger, is_purchase, &holdings, &|_| true);
@@ -127,14 +136,6 @@ impl<'a> Wallet<'a> {
             let due_time = time + draw_delay_s(&mut self.rng);
             self.pending.push(PendingTransfer { transfer, is_debited: false, due_time });
         }
-        // The phone delivers every request for this charger itself.
-        for pending in
-            self.pending.iter_mut().filter(|pending| !pending.is_debited && pending.transfer.source == charger)
-        {
-            pending.due_time = time;
-        }
-        self.settle_transfers(time);
-        *self.escrow_wh.entry(charger).or_default() += returned_wh;
     }
 
     /// Debits the sale and returns its undelivered part.
@@ -220,14 +221,14 @@ impl<'a> Wallet<'a> {
             let mut probabilities = self.oracle.clone();
             for candidate in &mut prediction.candidates {
                 candidate.probability = probabilities.remove(&candidate.charger).unwrap_or(0.0);
+                candidate.relative_variance = 0.0;
             }
             let others = probabilities.into_iter().map(|(charger, probability)| Candidate {
                 charger,
                 probability,
-                planned_wh: 0,
+                ..Candidate::default()
             });
             prediction.candidates.extend(others);
-            prediction.evidence = ORACLE_EVIDENCE;
         }
         prediction
     }

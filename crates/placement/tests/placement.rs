@@ -1,0 +1,279 @@
+//! The policy's contract for any input, and its decisions for typical drivers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_placement::{
+    Atlas, Forecast, Holding, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, STEP_WH, Site, Transfer,
+};
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed};
+
+const HOUR_S: i64 = 3_600;
+const DAY_S: i64 = 24 * HOUR_S;
+const VALLEY_SIZE: u32 = 10;
+const SESSION_WH: u32 = 5_000;
+const ALL_USABLE: &dyn Fn(u32) -> bool = &|_| true;
+
+/// Returns three valleys 55 km apart. In each, traffic falls with the charger number.
+fn build_atlas() -> Atlas {
+    let build_site = |charger: u32| {
+        let (valley, rank) = (charger / VALLEY_SIZE, (charger % VALLEY_SIZE) as f32);
+        Site {
+            valley,
+            position: Some((46.0 + 0.5 * valley as f32, 8.0 + 0.01 * rank)),
+            daily_sessions: 100.0 / (1.0 + rank),
+        }
+    };
+    Atlas::new((0..3 * VALLEY_SIZE).map(build_site).collect())
+}
+
+/// Records `visit_count` visits, 8 h apart, that cycle through `chargers` and end at time 0.
+fn build_forecast(chargers: impl IntoIterator<Item = u32, IntoIter: Clone>, visit_count: usize) -> Forecast {
+    let mut forecast = Forecast::default();
+    for (index, charger) in (1 - visit_count as i64..=0).zip(chargers.into_iter().cycle()) {
+        forecast.record_visit(index * 8 * HOUR_S, charger, SESSION_WH);
+    }
+    forecast
+}
+
+fn build_holdings(amounts: &[(u32, u32)]) -> Vec<Holding> {
+    amounts.iter().map(|&(charger, available_wh)| Holding { charger, available_wh, incoming_wh: 0 }).collect()
+}
+
+/// Returns the amount per charger of a 200 kWh grant on day 1.
+fn split_standard_grant(forecast: &Forecast, holdings: &[Holding]) -> BTreeMap<u32, u32> {
+    forecast.split_grant(&build_atlas(), DAY_S, 200_000, holdings, ALL_USABLE).into_iter().collect()
+}
+
+fn sum_valley_wh(parts: &BTreeMap<u32, u32>, valley: u32) -> u32 {
+    parts.range(valley * VALLEY_SIZE..(valley + 1) * VALLEY_SIZE).map(|(_, amount_wh)| amount_wh).sum()
+}
+
+#[test]
+fn grant_follows_visits_and_covers_exploration() {
+    let parts = split_standard_grant(&build_forecast([4, 4, 4, 5], 60), &[]);
+    assert!(parts[&4] > parts[&5] && parts[&5] > parts[&0], "parts={parts:?}");
+    assert_eq!(sum_valley_wh(&parts, 0), 200_000);
+}
+
+#[test]
+fn grant_accounts_for_available_and_incoming_credit() {
+    let holdings = [Holding { charger: 4, available_wh: 100_000, incoming_wh: 100_000 }];
+    let parts = split_standard_grant(&build_forecast([4, 5], 60), &holdings);
+    assert!(!parts.contains_key(&4) && parts[&5] > 100_000, "parts={parts:?}");
+}
+
+#[test]
+fn exploring_driver_gets_more_credit_at_unvisited_chargers() {
+    let sum_unvisited_wh = |forecast: &Forecast| {
+        split_standard_grant(forecast, &[]).range(7..).map(|(_, amount_wh)| amount_wh).sum::<u32>()
+    };
+    let regular = build_forecast([0, 1], 45);
+    let exploring = build_forecast([0, 1].repeat(20).into_iter().chain(2..7), 45);
+    assert!(sum_unvisited_wh(&exploring) > sum_unvisited_wh(&regular));
+}
+
+#[test]
+fn newcomer_gets_credit_in_home_valley_by_traffic() {
+    let mut forecast = Forecast::default();
+    forecast.set_home_valley(1);
+    let parts = split_standard_grant(&forecast, &[]);
+    assert!(sum_valley_wh(&parts, 1) > 150_000 && parts[&10] > parts[&15], "parts={parts:?}");
+}
+
+#[test]
+fn tourist_gets_credit_at_busiest_charger_of_every_valley() {
+    let parts = split_standard_grant(&Forecast::default(), &[]);
+    assert!([0, 10, 20].iter().all(|charger| parts[charger] >= 10_000), "parts={parts:?}");
+}
+
+#[test]
+fn grant_follows_relocated_driver_within_30_visits() {
+    let forecast = build_forecast([3, 4].repeat(150).into_iter().chain([23, 24].repeat(15)), 330);
+    let parts = split_standard_grant(&forecast, &[]);
+    assert!(sum_valley_wh(&parts, 2) > 180_000, "parts={parts:?}");
+}
+
+#[test]
+fn grant_funds_plan_first() {
+    let mut forecast = build_forecast([4, 5], 60);
+    forecast.add_plan(0, 29, 7_050);
+    assert_eq!(forecast.split_grant(&build_atlas(), DAY_S, 7_100, &[], ALL_USABLE), [(29, 7_100)]);
+}
+
+#[test]
+fn grant_has_no_parts_without_usable_charger() {
+    assert_eq!(build_forecast([4], 5).split_grant(&build_atlas(), DAY_S, 1_000, &[], &|_| false), []);
+}
+
+#[test]
+fn balanced_holdings_cause_no_transfer() {
+    let forecast = build_forecast([4, 4, 5, 6], 60);
+    let holdings = build_holdings(&Vec::from_iter(split_standard_grant(&forecast, &[])));
+    assert_eq!(forecast.propose_transfers(&build_atlas(), DAY_S, 4, true, &holdings, ALL_USABLE), []);
+}
+
+#[test]
+fn surplus_moves_to_empty_charger_only_at_purchase() {
+    let (atlas, forecast) = (build_atlas(), build_forecast([4, 5], 60));
+    let holdings = build_holdings(&[(4, 300_000)]);
+    let transfers = forecast.propose_transfers(&atlas, 0, 4, true, &holdings, ALL_USABLE);
+    assert!(
+        matches!(transfers[0], Transfer { source: 4, destination: 5, amount_wh: 50_000..=150_000 }),
+        "transfers={transfers:?}"
+    );
+    assert_eq!(forecast.propose_transfers(&atlas, 0, 4, false, &holdings, ALL_USABLE), []);
+}
+
+#[test]
+fn credit_is_recalled_from_disused_charger_unless_it_is_unusable() {
+    let (atlas, forecast) = (build_atlas(), build_forecast([4, 5], 60));
+    let holdings = build_holdings(&[(4, 40_000), (5, 40_000), (29, 200_000)]);
+    let transfers = forecast.propose_transfers(&atlas, 0, 4, true, &holdings, ALL_USABLE);
+    assert!(matches!(transfers[0], Transfer { source: 29, destination: 4 | 5, .. }), "transfers={transfers:?}");
+    assert_eq!(forecast.propose_transfers(&atlas, 0, 4, true, &holdings, &|charger| charger != 29), []);
+}
+
+#[test]
+fn plan_is_funded_once_until_it_is_fulfilled_or_expires() {
+    let (atlas, mut forecast) = (build_atlas(), build_forecast([4, 5], 60));
+    forecast.add_plan(0, 29, 7_000);
+    let propose_transfers = |forecast: &Forecast, time, incoming_wh| {
+        let holdings = [
+            Holding { charger: 4, available_wh: 50_000, incoming_wh: 0 },
+            Holding { charger: 29, available_wh: 0, incoming_wh },
+        ];
+        forecast.propose_transfers(&atlas, time, 4, false, &holdings, ALL_USABLE)
+    };
+    assert_eq!(
+        propose_transfers(&forecast, HOUR_S, 2_000),
+        [Transfer { source: 4, destination: 29, amount_wh: 5_000 }]
+    );
+    assert_eq!(propose_transfers(&forecast, HOUR_S, 7_000), []);
+    assert_eq!(propose_transfers(&forecast, PLAN_LIFETIME_S, 0), []);
+    forecast.record_visit(HOUR_S, 29, SESSION_WH);
+    assert_eq!(propose_transfers(&forecast, 2 * HOUR_S, 0), []);
+}
+
+#[test]
+fn plan_uses_request_only_if_no_source_is_visited_soon() {
+    let (atlas, mut forecast) = (build_atlas(), build_forecast([4, 5], 60));
+    forecast.add_plan(0, 29, 7_000);
+    let propose_transfers =
+        |source| forecast.propose_transfers(&atlas, 0, 4, false, &build_holdings(&[(source, 50_000)]), ALL_USABLE);
+    assert_eq!(propose_transfers(5), []);
+    assert_eq!(propose_transfers(19), [Transfer { source: 19, destination: 29, amount_wh: 7_000 }]);
+}
+
+#[test]
+fn planned_credit_is_not_recalled() {
+    let mut forecast = build_forecast([4, 5], 60);
+    forecast.add_plan(0, 29, 200_000);
+    let holdings = build_holdings(&[(4, 40_000), (5, 40_000), (29, 200_000)]);
+    let transfers = forecast.propose_transfers(&build_atlas(), 0, 4, true, &holdings, ALL_USABLE);
+    assert!(transfers.iter().all(|transfer| transfer.source != 29), "transfers={transfers:?}");
+}
+
+#[test]
+fn forecast_is_bounded_and_survives_serialization() {
+    let mut forecast = build_forecast(0..5_000, 5_000);
+    (0..5_000).for_each(|charger| forecast.add_plan(0, charger, SESSION_WH));
+    let json = serde_json::to_string(&forecast).unwrap();
+    assert!(json.len() < 6_000, "length={}", json.len());
+    assert_eq!(serde_json::from_str::<Forecast>(&json).unwrap(), forecast);
+}
+
+#[test]
+fn find_nearest_sorts_by_distance_then_valley() {
+    let build_site = |valley, position| Site { valley, position, daily_sessions: 0.0 };
+    let positions = [(0, Some((46.0, 8.0))), (1, None), (0, None), (0, Some((47.0, 8.0))), (1, Some((46.0, 9.0)))];
+    let atlas = Atlas::new(positions.map(|(valley, position)| build_site(valley, position)).to_vec());
+    assert_eq!(atlas.find_nearest(0, [99, 1, 2, 3, 4]), [4, 3, 2, 1, 99]);
+    assert!((atlas.get_distance_km(0, 3).unwrap() - 111.2).abs() < 0.1);
+}
+
+/// Inputs with extreme values, and with chargers beyond the atlas. Charger 0 is always usable.
+#[derive(Debug)]
+struct Case {
+    atlas: Atlas,
+    forecast: Forecast,
+    holdings: Vec<Holding>,
+    unusable: BTreeSet<u32>,
+    time: i64,
+}
+
+fn generate_energy_wh() -> impl Strategy<Value = u32> {
+    prop_oneof![6 => 0..60_000u32, 2 => 0..300u32, 1 => any::<u32>(), 1 => Just(u32::MAX)]
+}
+
+fn generate_case() -> impl Strategy<Value = Case> {
+    use proptest::collection::{btree_map, btree_set, vec};
+    let time = || prop_oneof![9 => -20 * DAY_S..20 * DAY_S, 1 => any::<i64>()];
+    let number = || prop_oneof![0.0..90.0f32, proptest::num::f32::ANY];
+    let site = (0..6u32, proptest::option::of((number(), number())), number())
+        .prop_map(|(valley, position, daily_sessions)| Site { valley, position, daily_sessions });
+    let rows = |max_count| vec((time(), prop_oneof![0..4u32, 0..160u32], generate_energy_wh()), 0..max_count);
+    let holdings = btree_map(0..160u32, (generate_energy_wh(), generate_energy_wh()), 0..12);
+    (
+        vec(site, 1..150),
+        rows(200),
+        rows(4),
+        proptest::option::of(0..8u32),
+        holdings,
+        btree_set(1..160u32, 0..100),
+        time(),
+    )
+        .prop_map(|(sites, visits, plans, home_valley, holdings, unusable, time)| {
+            let mut forecast = Forecast::default();
+            home_valley.into_iter().for_each(|valley| forecast.set_home_valley(valley));
+            visits
+                .into_iter()
+                .for_each(|(time, charger, requested_wh)| forecast.record_visit(time, charger, requested_wh));
+            plans.into_iter().for_each(|(time, charger, amount_wh)| forecast.add_plan(time, charger, amount_wh));
+            let holdings = holdings.into_iter().map(|(charger, (available_wh, incoming_wh))| Holding {
+                charger,
+                available_wh,
+                incoming_wh,
+            });
+            Case { atlas: Atlas::new(sites), forecast, holdings: holdings.collect(), unusable, time }
+        })
+}
+
+proptest! {
+    #![proptest_config(Config { cases: 1_000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() })]
+
+    #[test]
+    fn prediction_is_a_distribution(case in generate_case()) {
+        let candidates = case.forecast.predict_demand(&case.atlas, case.time, &|charger| !case.unusable.contains(&charger)).candidates;
+        prop_assert!((candidates.iter().map(|candidate| candidate.probability).sum::<f64>() - 1.0).abs() < 1e-9);
+        prop_assert!(candidates.iter().all(|candidate| candidate.probability >= 0.0));
+        prop_assert!(candidates.iter().all(|candidate| (0.0..f64::INFINITY).contains(&candidate.relative_variance)));
+    }
+
+    #[test]
+    fn grant_parts_are_valid_and_sum_to_amount(case in generate_case(), amount_wh in generate_energy_wh()) {
+        let is_usable = |charger| !case.unusable.contains(&charger);
+        let parts = case.forecast.split_grant(&case.atlas, case.time, amount_wh, &case.holdings, &is_usable);
+        prop_assert_eq!(parts.iter().map(|&(_, part_wh)| u64::from(part_wh)).sum::<u64>(), u64::from(amount_wh));
+        prop_assert!(parts.len() <= MAX_GRANT_PARTS);
+        prop_assert!(parts.is_sorted_by(|a, b| a.0 < b.0));
+        prop_assert!(parts.iter().all(|&(charger, part_wh)| part_wh > 0 && is_usable(charger)));
+        prop_assert!(parts.iter().filter(|(_, part_wh)| part_wh % STEP_WH != 0).count() <= 1);
+    }
+
+    #[test]
+    fn transfers_are_valid_and_covered_by_available_credit(case in generate_case(), index: usize, is_purchase: bool) {
+        let is_usable = |charger| !case.unusable.contains(&charger);
+        let current_charger = case.holdings.get(index % 12).map_or(0, |holding| holding.charger);
+        let transfers = case.forecast.propose_transfers(&case.atlas, case.time, current_charger, is_purchase, &case.holdings, &is_usable);
+        prop_assert!(transfers.len() <= MAX_TRANSFERS);
+        let mut remaining_wh: BTreeMap<u32, i64> =
+            case.holdings.iter().map(|holding| (holding.charger, i64::from(holding.available_wh))).collect();
+        for Transfer { source, destination, amount_wh } in transfers {
+            prop_assert!(source != destination && is_usable(source) && is_usable(destination));
+            prop_assert!(amount_wh > 0 && amount_wh % STEP_WH == 0);
+            *remaining_wh.entry(source).or_default() -= i64::from(amount_wh);
+            prop_assert!(remaining_wh[&source] >= 0);
+        }
+    }
+}
