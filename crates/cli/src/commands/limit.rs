@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{
-    FINALITY_EXCHANGE_COUNT, SCP_EXCHANGE_COUNT, TrafficHistory, compute_limit, plan_default, read_slices,
+    FINALITY_EXCHANGE_COUNT, SCP_EXCHANGE_COUNT, TrafficHistory, compute_limit, plan_backbone, read_slices,
 };
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -23,7 +23,7 @@ const ROWS: [(usize, &str, &str); 4] = [
 pub struct Arguments {
     /// Scenario directory
     scenario: PathBuf,
-    /// Quorum sets in the form of slices.json [default: the default plan for the scenario's history]
+    /// Quorum sets in the form of slices.json [default: the reference plan, `slices plan --style backbone`]
     #[arg(long, value_name = "FILE")]
     slices: Option<PathBuf>,
     /// Print the result as JSON
@@ -38,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let charger_ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
     let quorum_sets = match &arguments.slices {
         Some(path) => read_slices(path, &charger_ids)?,
-        None => plan_default(&TrafficHistory::from_scenario(&scenario)),
+        None => plan_backbone(&TrafficHistory::from_scenario(&scenario)),
     };
     let limit = compute_limit(&scenario, &quorum_sets, &scenario.select_sampled_contacts(), SCP_EXCHANGE_COUNT);
     progress.finish_and_clear();

@@ -14,7 +14,7 @@ use crate::TrafficHistory;
 
 /// Returns the quorum sets to use where the operator supplies none.
 pub fn plan_default(traffic: &TrafficHistory) -> Vec<QuorumSet> {
-    plan_backbone(traffic)
+    plan_search(traffic)
 }
 
 /// Gives every charger the same backbone: the 4 chargers with the most cross-valley visits in each of the 13

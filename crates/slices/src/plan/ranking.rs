@@ -8,8 +8,8 @@ use cowbridge_scenario::DAY_S;
 use super::backbone::GROUP_SIZE;
 use crate::traffic::{TrafficHistory, count_drivers};
 
-/// Chargers that stay candidates however sparse the traffic is. Seven tolerate two liars.
-const MIN_CANDIDATE_COUNT: usize = 7;
+/// Chargers that stay candidates however sparse the traffic is. Ten tolerate three liars.
+const MIN_CANDIDATE_COUNT: usize = 10;
 
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 struct VisitCounts {
@@ -24,8 +24,7 @@ struct VisitCounts {
 /// A candidate averages a visit a day or more: a voter that phones seldom reach delays every quorum that needs it.
 pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
     let counts = count_visits(traffic);
-    let mut chargers: Vec<NodeIndex> = (0..counts.len() as NodeIndex).collect();
-    chargers.sort_by_key(|&charger| Reverse(counts[charger as usize].total));
+    let mut chargers = rank_by_visit_count(traffic);
     let day_count = (traffic.get_duration_s() / DAY_S) as u64;
     let daily_count = chargers.partition_point(|&charger| counts[charger as usize].total >= day_count);
     chargers.truncate(daily_count.max(MIN_CANDIDATE_COUNT));
@@ -43,6 +42,14 @@ pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
     }
     valleys.sort_by_key(|&(valley_counts, _)| Reverse(valley_counts));
     valleys.into_iter().map(|(_, members)| members).filter(|members| !members.is_empty()).collect()
+}
+
+/// Returns all chargers, the busiest first.
+pub(super) fn rank_by_visit_count(traffic: &TrafficHistory) -> Vec<NodeIndex> {
+    let counts = count_visits(traffic);
+    let mut chargers: Vec<NodeIndex> = (0..counts.len() as NodeIndex).collect();
+    chargers.sort_by_key(|&charger| Reverse(counts[charger as usize].total));
+    chargers
 }
 
 fn count_visits(traffic: &TrafficHistory) -> Vec<VisitCounts> {

@@ -3,20 +3,70 @@
 //! The result is flat. Groups wait for the third of four chargers in each of nine valleys; a flat set takes the fastest
 //! chargers wherever they are, and a cap on the members per valley keeps the tolerance of whole valleys.
 
+use std::collections::BTreeSet;
+
 use cowbridge_fba::{NodeIndex, QuorumSet};
 use rayon::prelude::*;
 
 use super::backbone::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE};
 use super::latency_model::LatencyModel;
-use crate::{TrafficHistory, compute_tolerance};
+use super::ranking::rank_by_visit_count;
+use crate::{TrafficHistory, assess_faults, compute_tolerance};
 
 const CANDIDATES_PER_VALLEY: usize = 7;
 const MAX_MEMBERS_PER_VALLEY: usize = 3;
-/// 37 members would give the same proven tolerance against splitting. Six more let quorums go around silent members.
+/// 37 members would give the same tolerance against splitting. Six more let quorums do without silent members.
 const MAX_MEMBER_COUNT: usize = 43;
 /// Only the best-connected valleys are searched, which bounds the time for very large rosters.
 const MAX_VALLEY_COUNT: usize = 48;
 const MAX_SWEEP_COUNT: usize = 2;
+/// The share of the roster that the system is designed to have lying.
+const LIAR_PERCENT: usize = 5;
+
+/// What a flat backbone must satisfy to tolerate as much as the baseline, up to the targets.
+struct Constraints<'a> {
+    valleys: &'a [u32],
+    /// The faulty members that the threshold must tolerate.
+    faulty_count: usize,
+    /// The busiest chargers, as many as the baseline tolerates as liars. Speed alone would make them all members.
+    busiest_chargers: BTreeSet<NodeIndex>,
+}
+
+impl<'a> Constraints<'a> {
+    /// Returns `None` if `baseline` tolerates no whole valley.
+    fn from_baseline(traffic: &'a TrafficHistory, baseline: &QuorumSet) -> Option<Self> {
+        let charger_count = traffic.valleys.len();
+        let sets = vec![baseline.clone(); charger_count];
+        let count_tolerated = |domains: &[u32], target: usize| {
+            compute_tolerance(&sets, domains).map(|tolerance| tolerance.splitting.min(tolerance.blocking).min(target))
+        };
+        let liar_count = count_tolerated(&Vec::from_iter(0..charger_count as u32), TARGET_LIAR_TOLERANCE)?;
+        let valley_count = count_tolerated(&traffic.valleys, TARGET_VALLEY_TOLERANCE).filter(|&count| count > 0)?;
+        let chargers = rank_by_visit_count(traffic);
+        let busiest_count = Vec::from_iter(1..=charger_count * LIAR_PERCENT / 100)
+            .partition_point(|&count| assess_faults(&sets, &chargers[..count], &[]).is_tolerated());
+        Some(Self {
+            valleys: &traffic.valleys,
+            faulty_count: liar_count.max(valley_count * MAX_MEMBERS_PER_VALLEY),
+            busiest_chargers: chargers[..busiest_count].iter().copied().collect(),
+        })
+    }
+
+    fn can_add_member(&self, members: &[NodeIndex], charger: NodeIndex) -> bool {
+        let shares_valley = |member: &&NodeIndex| self.valleys[**member as usize] == self.valleys[charger as usize];
+        let is_busiest = |member: &&NodeIndex| self.busiest_chargers.contains(member);
+        !members.contains(&charger)
+            && members.iter().filter(shares_valley).count() < MAX_MEMBERS_PER_VALLEY
+            && members.iter().chain([&charger]).filter(is_busiest).count() <= self.faulty_count
+    }
+
+    /// Two slices share `2 * threshold - member_count` members, which must exceed `faulty_count`. Returns `None` if the
+    /// members that are not faulty could not meet that threshold.
+    fn compute_threshold(&self, member_count: usize) -> Option<u32> {
+        let threshold = (member_count + self.faulty_count + 1).div_ceil(2);
+        (threshold + self.faulty_count <= member_count).then_some(threshold as u32)
+    }
+}
 
 /// Returns a backbone that is faster than `baseline` on past traffic and tolerates as much, up to the targets. Returns
 /// `None` if the search finds none, or if the roster or the history is too small for a search.
@@ -25,60 +75,32 @@ pub(super) fn search_backbone(
     valleys: &[Vec<NodeIndex>],
     baseline: &QuorumSet,
 ) -> Option<QuorumSet> {
-    let valleys = truncate_valleys(valleys, CANDIDATES_PER_VALLEY);
-    let mut best = build_initial_set(traffic, &valleys, baseline)?;
-    let candidates = valleys.concat();
+    let constraints = Constraints::from_baseline(traffic, baseline)?;
+    let searched_valleys = valleys.iter().take(MAX_VALLEY_COUNT);
+    let candidates: Vec<NodeIndex> =
+        searched_valleys.flat_map(|members| members.iter().copied().take(CANDIDATES_PER_VALLEY)).collect();
+    let mut members = Vec::new();
+    for &charger in &candidates {
+        if members.len() < MAX_MEMBER_COUNT && constraints.can_add_member(&members, charger) {
+            members.push(charger);
+        }
+    }
+    let threshold = constraints.compute_threshold(members.len())?;
+
     let mut modelled_chargers = baseline.collect_nodes();
     modelled_chargers.extend(&candidates);
     let model = LatencyModel::new(traffic, &Vec::from_iter(modelled_chargers))?;
-    let mut best_cost = model.estimate_cost(&best);
-    for _ in 0..MAX_SWEEP_COUNT {
-        // The initial set lists its weakest members last.
-        for position in (0..best.validators.len()).rev() {
-            let neighbors =
-                candidates.par_iter().filter_map(|&charger| replace_member(traffic, &best, position, charger));
-            // Ties are broken by the sets themselves, so the result does not depend on the thread count.
-            if let Some((cost, set)) = neighbors.map(|set| (model.estimate_cost(&set), set)).min()
-                && cost < best_cost
-            {
-                (best_cost, best) = (cost, set);
-            }
-        }
+    // Each step removes the last member and puts the best possible one first, which may be the same charger.
+    for _ in 0..MAX_SWEEP_COUNT * members.len() {
+        members.pop();
+        let estimate_cost =
+            |charger| model.estimate_cost(&QuorumSet::new_flat(threshold, members.iter().copied().chain([charger])));
+        let allowed = candidates.par_iter().copied().filter(|&charger| constraints.can_add_member(&members, charger));
+        // Ties are broken by index, so the result does not depend on the thread count.
+        let best = allowed.min_by_key(|&charger| (estimate_cost(charger), charger));
+        members.insert(0, best.expect("the removed member is allowed"));
     }
-    best.validators.sort_unstable();
-    (best_cost < model.estimate_cost(baseline)).then_some(best)
-}
-
-fn truncate_valleys(valleys: &[Vec<NodeIndex>], max_size: usize) -> Vec<Vec<NodeIndex>> {
-    valleys.iter().take(MAX_VALLEY_COUNT).map(|members| members.iter().copied().take(max_size).collect()).collect()
-}
-
-/// With `n` members and threshold `t`, two slices share `2t - n` members and `n - t` may be silent. The first must
-/// exceed, and the second reach, the members that the tolerated liars or valleys can hold.
-fn build_initial_set(traffic: &TrafficHistory, valleys: &[Vec<NodeIndex>], baseline: &QuorumSet) -> Option<QuorumSet> {
-    let baseline_sets = vec![baseline.clone(); traffic.valleys.len()];
-    let count_tolerated = |domains: &[u32], target: usize| {
-        compute_tolerance(&baseline_sets, domains)
-            .map(|tolerance| tolerance.splitting.min(tolerance.blocking).min(target))
-    };
-    let liar_count = count_tolerated(&Vec::from_iter(0..traffic.valleys.len() as u32), TARGET_LIAR_TOLERANCE)?;
-    let valley_count = count_tolerated(&traffic.valleys, TARGET_VALLEY_TOLERANCE).filter(|&count| count > 0)?;
-    let faulty_count = liar_count.max(valley_count * MAX_MEMBERS_PER_VALLEY);
-
-    let capped_valleys = truncate_valleys(valleys, MAX_MEMBERS_PER_VALLEY);
-    let members: Vec<NodeIndex> = capped_valleys.into_iter().flatten().take(MAX_MEMBER_COUNT).collect();
-    let threshold = (members.len() + faulty_count + 1).div_ceil(2);
-    (threshold + faulty_count <= members.len()).then(|| QuorumSet::new_flat(threshold as u32, members))
-}
-
-/// Returns `set` with `charger` at `position`, unless `charger` is a member already or its valley is full.
-fn replace_member(traffic: &TrafficHistory, set: &QuorumSet, position: usize, charger: NodeIndex) -> Option<QuorumSet> {
-    if set.validators.contains(&charger) {
-        return None;
-    }
-    let mut neighbor = set.clone();
-    neighbor.validators[position] = charger;
-    let valley = traffic.valleys[charger as usize];
-    let member_count = neighbor.validators.iter().filter(|&&member| traffic.valleys[member as usize] == valley).count();
-    (member_count <= MAX_MEMBERS_PER_VALLEY).then_some(neighbor)
+    members.sort_unstable();
+    let backbone = QuorumSet::new_flat(threshold, members);
+    (model.estimate_cost(&backbone) < model.estimate_cost(baseline)).then_some(backbone)
 }

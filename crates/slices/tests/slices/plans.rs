@@ -1,8 +1,10 @@
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_slices::{
-    Limit, PlugIn, Tolerance, TrafficHistory, compute_tolerance, plan_backbone, plan_default, plan_diverse, plan_search,
+    Limit, PlugIn, Tolerance, TrafficHistory, assess_faults, compute_tolerance, plan_backbone, plan_default,
+    plan_diverse, plan_search,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -81,11 +83,11 @@ fn backbone_takes_the_four_best_connected_chargers_of_thirteen_valleys() {
 #[test]
 fn sparse_history_keeps_rarely_visited_chargers_out_of_the_backbone() {
     let mut traffic = build_roster(&[5; 8]);
-    let regular_chargers = [3, 8, 13, 18, 23, 28, 33];
+    let regular_chargers = [3, 4, 8, 9, 13, 18, 23, 28, 33, 38];
     let chargers = (0..40).chain(regular_chargers.into_iter().cycle().take(70));
     traffic.visits =
         (0..).zip(chargers).map(|(day, charger)| PlugIn { time_s: day * DAY_S, driver: 0, charger }).collect();
-    assert_eq!(plan_default(&traffic)[0], QuorumSet::new_flat(5, regular_chargers));
+    assert_eq!(plan_default(&traffic)[0], QuorumSet::new_flat(7, regular_chargers));
 }
 
 #[test]
@@ -110,4 +112,19 @@ fn search_lowers_the_limit_on_other_traffic_without_losing_tolerance() {
     assert!(searched_hours < backbone_hours, "searched_hours={searched_hours} backbone_hours={backbone_hours}");
     let single_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     assert_eq!(single_thread.install(|| plan_search(&past)), searched);
+}
+
+#[test]
+fn search_tolerates_the_busiest_twentieth_lying_where_the_backbone_does() {
+    // The busiest charger of each valley is also the fastest. Idle chargers raise a twentieth of the roster to 14.
+    let mut traffic = generate_traffic(16, 1);
+    traffic.valleys.resize(280, 0);
+    let mut chargers = Vec::from_iter(0..80);
+    chargers
+        .sort_by_cached_key(|&charger| Reverse(traffic.visits.iter().filter(|visit| visit.charger == charger).count()));
+    let (backbone, searched) = (plan_backbone(&traffic), plan_search(&traffic));
+    assert_ne!(searched, backbone);
+    for plan in [backbone, searched] {
+        assert!(assess_faults(&plan, &chargers[..14], &[]).is_tolerated(), "{:?}", plan[0]);
+    }
 }
