@@ -12,7 +12,7 @@ const MAX_VISITED_CHARGERS: usize = 64;
 /// rather than by time keeps the habits of a driver who was away, and tolerates a wrong clock.
 const RETENTION: f32 = 0.997;
 /// Probability, at each visit anywhere, that the driver stops using a given charger.
-const ABANDONMENT_RATE: f64 = 0.002;
+const ABANDONMENT_RATE: f64 = 0.001;
 /// Keeps an abandoned charger's valley at a positive weight.
 const MIN_ACTIVE_COUNT: f64 = 1e-3;
 

@@ -9,11 +9,11 @@
 //! the habit density, which grows with the number of habitual chargers.
 
 const ITERATION_COUNT: usize = 4;
-const HABITUAL_SHAPE: f64 = 2.0;
-const OCCASIONAL_SHAPE: f64 = 1.0;
-const PRIOR_HABIT_DENSITY: f64 = 15.0;
+const HABITUAL_SHAPE: f64 = 1.5;
+const OCCASIONAL_SHAPE: f64 = 2.5;
+const PRIOR_HABIT_DENSITY: f64 = 20.0;
 /// Weight of [`PRIOR_HABIT_DENSITY`], in habitual chargers.
-const PRIOR_HABIT_COUNT: f64 = 2.0;
+const PRIOR_HABIT_COUNT: f64 = 5.0;
 const PRIOR_EXPLORATION_RATE: f64 = 0.15;
 /// Weight of [`PRIOR_EXPLORATION_RATE`], in visits.
 const PRIOR_VISIT_COUNT: f64 = 8.0;

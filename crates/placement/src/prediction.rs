@@ -9,7 +9,7 @@ use crate::{Atlas, Forecast, MAX_GRANT_PARTS};
 /// Weight of the declared home valley, in visits.
 const HOME_VALLEY_VISITS: f64 = 3.0;
 /// Weight of the valleys that the driver has never visited, in visits.
-const NEW_VALLEY_VISITS: f64 = 0.5;
+const NEW_VALLEY_VISITS: f64 = 0.25;
 /// Bounds the work per prediction: unvisited chargers of further valleys are not candidates.
 const MAX_VALLEYS: usize = 4;
 /// Added to the weight of a visited charger, which may be outside those valleys or the atlas.
