@@ -1,0 +1,95 @@
+//! Checks receipts and accusations against the replica.
+
+use cowbridge_ledger::{LogState, Rejection, Violation};
+use cowbridge_protocol::{
+    Accusation, Attestation, ChargerId, Claim, Evidence, Proof, Receipt, ReceiptTerms, Segment, SegmentReader,
+    VerifyError,
+};
+use cowbridge_sync::ReceiptStatus;
+
+use crate::Node;
+
+impl Node {
+    pub fn get_receipt_status(&self, terms: &ReceiptTerms) -> ReceiptStatus {
+        match self.compare_receipt(terms) {
+            Some(false) => ReceiptStatus::Disputed,
+            Some(true) if terms.sequence < self.replica.get_final_length(terms.charger) => ReceiptStatus::Final,
+            _ => ReceiptStatus::Pending,
+        }
+    }
+
+    /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if it cannot tell yet.
+    fn compare_receipt(&self, terms: &ReceiptTerms) -> Option<bool> {
+        if self.replica.get_hash(terms.charger, terms.sequence.checked_add(1)?)? != terms.entry_hash {
+            return Some(false);
+        }
+        let state =
+            self.replica.get_checked_state(terms.charger).filter(|state| terms.sequence < state.get_length())?;
+        let entry = self.replica.read_entry(terms.charger, terms.sequence)?;
+        Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh)))
+    }
+
+    /// Convicts the signer of a receipt that names another branch, or that misstates its entry.
+    pub fn receive_receipt(&mut self, receipt: &Receipt) -> Result<(), VerifyError> {
+        let ReceiptTerms { charger, sequence, entry_hash, .. } = receipt.terms;
+        if self.evidence.contains_key(&charger) || self.compare_receipt(&receipt.terms) != Some(false) {
+            return Ok(());
+        }
+        receipt.verify(&self.replica.directory)?;
+        let length = sequence + 1;
+        let evidence = match self.replica.holds_claim(charger, &Claim { length, hash: entry_hash }) {
+            true => Some(Evidence::Accusation(Accusation::seal_receipt(receipt, &self.identity.ledger_key))),
+            false => self.replica.read_segment(charger, sequence).and_then(|segment| {
+                Proof::against_segment(Attestation::Receipt(receipt.get_commitment()), length, &segment)
+                    .map(Evidence::Proof)
+            }),
+        };
+        evidence.into_iter().for_each(|evidence| self.convict(charger, evidence));
+        Ok(())
+    }
+
+    /// Convicts the accused if the replica confirms `accusation`. If it lacks the entries to tell, nothing happens:
+    /// phones offer an accusation until the summary lists the conviction.
+    ///
+    /// Checking an entry that has already been applied replays its whole log, so it happens only while `replay_count`
+    /// is positive, and lowers it.
+    pub fn receive_accusation(&mut self, accusation: &Accusation, replay_count: &mut u32) -> Result<(), VerifyError> {
+        match accusation {
+            Accusation::FalseReceipt { nonce, sealed_receipt } => {
+                self.receive_receipt(&Accusation::unseal_receipt(nonce, sealed_receipt, &self.identity.ledger_key)?)
+            }
+            Accusation::InvalidEntry { sequence, segment } => {
+                let segment = SegmentReader::new(&self.replica.directory).read_single(segment)?;
+                self.insert_segment(&segment);
+                let id = segment.get_log();
+                if !self.evidence.contains_key(&id) && self.find_violation(&segment, *sequence, replay_count).is_some()
+                {
+                    self.convict(id, Evidence::Accusation(accusation.clone()));
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns the rule that the entry at `sequence` of `segment` breaks, if the replica holds its prefix.
+    pub fn find_violation(&self, segment: &Segment, sequence: u32, replay_count: &mut u32) -> Option<Violation> {
+        let id: ChargerId = segment.get_log();
+        let is_held = sequence < segment.get_end()
+            && self.replica.holds_claim(id, &Claim { length: sequence, hash: *segment.get_hash(sequence)? });
+        let log = self.replica.logs.get(id as usize).filter(|_| is_held)?;
+        let mut state = match log.get_checked() <= sequence {
+            true => log.state.clone(),
+            false => {
+                *replay_count = replay_count.checked_sub(1)?;
+                LogState::new(id)
+            }
+        };
+        self.replica.advance_state(&mut state, &log.chain, (sequence, sequence), |_| {}).ok()?;
+        (state.get_length() == sequence).then_some(())?;
+        let trusted_length = segment.get_authorized_start().min(sequence + 1);
+        match self.replica.apply_segment(&mut state, segment, (trusted_length, sequence + 1), &mut |_| {}) {
+            Err(Rejection::Invalid(violation)) => Some(violation),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! The answering end of a contact.
+
+use cowbridge_protocol::{Accusation, ChargerId, Evidence, VerifyError};
+use cowbridge_sync::{
+    ContactError, Hello, Link, LinkBinding, LogPosition, MAX_RECEIPT_QUERY_COUNT, MAX_WANTED_HEAD_COUNT, Message, Salt,
+    Sender, Summary,
+};
+
+use crate::Node;
+
+/// An honest phone causes an invalid signature only at a fork whose fingerprints collide.
+const MAX_INVALID_SIGNATURE_COUNT: usize = 8;
+const MAX_ACCUSATION_COUNT: usize = 64;
+
+/// What the owner of the node has to handle.
+pub enum Event {
+    /// A message of the sale. The office refuses these.
+    Sale(Message),
+    /// The phone has delivered its news. Entries appended now still leave with it.
+    NewsReceived,
+}
+
+enum Phase {
+    Handshake,
+    Sale,
+    Upload(Box<Summary>),
+    Download(Box<Summary>),
+    Done,
+}
+
+pub struct Contact {
+    link: Link,
+    phase: Phase,
+    salt: Salt,
+    /// Those against which the phone has evidence.
+    accused: Vec<ChargerId>,
+    /// Checked after the entries that come with them.
+    accusations: Vec<Accusation>,
+    invalid_signature_count: usize,
+}
+
+/// A charger that joined lately is unknown until its record arrives, which is no fault of the phone.
+fn tolerate_unknown_charger(result: Result<(), VerifyError>) -> Result<(), VerifyError> {
+    result.or_else(|error| if matches!(error, VerifyError::UnknownCharger(_)) { Ok(()) } else { Err(error) })
+}
+
+impl Contact {
+    pub fn new(node: &mut Node, window_bytes: u32, time: i64) -> Result<Self, ContactError> {
+        node.require_storage().map_err(crate::NodeError::from)?;
+        node.statistics.contact_count += 1;
+        Ok(Self {
+            link: Link::respond(&node.identity.network, window_bytes)?,
+            phase: Phase::Handshake,
+            salt: Salt(node.identity.secret_key.derive("contact salt", &(time, node.statistics.contact_count))),
+            accused: Vec::new(),
+            accusations: Vec::new(),
+            invalid_signature_count: 0,
+        })
+    }
+
+    pub fn get_link(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.phase, Phase::Done)
+    }
+
+    /// Handles the messages pushed into the link, until one needs the caller or none is left.
+    ///
+    /// After an error, and when the link closes early, call [`Node::commit`] to keep what was complete.
+    pub fn poll_event(&mut self, node: &mut Node, time: i64) -> Result<Option<Event>, ContactError> {
+        node.require_storage().map_err(crate::NodeError::from)?;
+        match (&self.phase, self.link.get_handshake_hash()) {
+            (Phase::Handshake, Some(&handshake_hash)) => {
+                let identity = &node.identity;
+                let binding =
+                    identity.secret_key.sign(&identity.network, LinkBinding { handshake_hash, peer: identity.peer });
+                let enrolment = identity.enrolment.clone();
+                self.link.send(&Message::Hello(Hello {
+                    peer: identity.peer,
+                    enrolment,
+                    signature: binding.signature,
+                    salt: self.salt,
+                }))?;
+                self.phase = Phase::Sale;
+            }
+            (Phase::Download(summary), _) => {
+                node.commit(time)?;
+                // Room for `End`.
+                node.send_news(Sender::new(&mut self.link, 4), summary, &self.accused, &self.salt);
+                self.link.send(&Message::End)?;
+                self.phase = Phase::Done;
+            }
+            _ => {}
+        }
+        while let Some(message) = self.link.receive()? {
+            if let Some(event) = self.handle_message(node, message, time)? {
+                return Ok(Some(event));
+            }
+            if self.invalid_signature_count > MAX_INVALID_SIGNATURE_COUNT {
+                return Err(VerifyError::Signature("segment").into());
+            }
+        }
+        Ok(None)
+    }
+
+    fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
+        match (&self.phase, message) {
+            (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
+                records.into_iter().try_for_each(|record| node.receive_record(record, time))?;
+            }
+            (Phase::Sale, message @ (Message::Customer(_) | Message::Payment(_) | Message::Orders(_))) => {
+                return Ok(Some(Event::Sale(message)));
+            }
+            (Phase::Sale, Message::Begin { accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
+                // Own entries must be durable before a summary or a status mentions them.
+                node.persist_own_log()?;
+                self.accused = accused;
+                self.accused.sort_unstable();
+                let statuses = receipts.iter().map(|terms| node.get_receipt_status(terms)).collect();
+                self.link.send(&Message::ReceiptStatuses(statuses))?;
+                let reserved_bytes = self.link.count_remaining_bytes() / 4;
+                let mut sender = Sender::new(&mut self.link, reserved_bytes);
+                self.accused.extend(node.send_evidence(&mut sender, &self.accused));
+                self.accused.sort_unstable();
+                sender.finish();
+                let summary = node.summarize(&self.salt, time);
+                self.link.send(&Message::Summary(summary.encode(None)))?;
+                self.phase = Phase::Upload(summary.into());
+            }
+            (Phase::Upload(_), Message::Evidence(accused, evidence)) => match &*evidence {
+                Evidence::Proof(proof) => tolerate_unknown_charger(node.receive_proof(accused, proof))?,
+                Evidence::Accusation(accusation) if self.accusations.len() < MAX_ACCUSATION_COUNT => {
+                    self.accusations.push(accusation.clone());
+                }
+                Evidence::Accusation(_) => {}
+            },
+            (Phase::Upload(_), Message::Receipts(receipts)) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
+                receipts.iter().try_for_each(|receipt| node.receive_receipt(receipt))?;
+            }
+            (Phase::Upload(_), Message::Statement(bytes)) => {
+                tolerate_unknown_charger(node.receive_statement(&bytes, time))?
+            }
+            (Phase::Upload(_), Message::Segments(bytes)) => {
+                self.invalid_signature_count += node.receive_segments(&bytes)?
+            }
+            (Phase::Upload(_), Message::Branches(bytes)) => {
+                self.invalid_signature_count += node.receive_branches(&bytes)?
+            }
+            (Phase::Upload(own_summary), Message::Summary(wire)) => {
+                let summary = Summary::decode(*wire, Some(own_summary))?;
+                node.board.merge_interest(&summary.statements, time);
+                node.check_accusations(std::mem::take(&mut self.accusations));
+                self.phase = Phase::Download(summary.into());
+                return Ok(Some(Event::NewsReceived));
+            }
+            _ => return Err(ContactError::Protocol("a message is out of order or oversized")),
+        }
+        Ok(None)
+    }
+}
+
+impl Node {
+    fn check_accusations(&mut self, accusations: Vec<Accusation>) {
+        let mut replay_count = 1;
+        for accusation in accusations {
+            // The phone could not check it, so a false one is the fault of the charger that gave it to the phone.
+            if let Err(error) = self.receive_accusation(&accusation, &mut replay_count) {
+                tracing::debug!(%error, "ignoring an accusation");
+            }
+        }
+    }
+
+    /// Notes that this node wants to hear from the members of its possible quorums.
+    pub(crate) fn note_own_interest(&mut self, time: i64) {
+        let is_self_named = |own_log| self.federation.get_own_set().collect_nodes().contains(&own_log);
+        for &member in self.federation.get_members() {
+            if Some(member) != self.replica.own_log || is_self_named(member) {
+                self.board.note_interest(member, time);
+            }
+        }
+    }
+
+    fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
+        self.note_own_interest(time);
+        let logs = &self.replica.logs;
+        let describe_log = |id: ChargerId| LogPosition {
+            start: 0,
+            end: logs[id as usize].held,
+            fingerprint: logs[id as usize]
+                .chain
+                .get_tip()
+                .map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash)),
+            is_closed: self.is_log_closed(id),
+        };
+        let mut wanted_heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.wanted).copied());
+        let rotation = salt.select_index(wanted_heads.len());
+        wanted_heads.rotate_left(rotation);
+        wanted_heads.sort_by_key(|&(side, _)| side);
+        Summary {
+            logs: (0..self.replica.count_logs()).map(describe_log).collect(),
+            records: self.replica.records.held.clone(),
+            wanted_heads: wanted_heads.into_iter().map(|(_, wanted)| wanted).take(MAX_WANTED_HEAD_COUNT).collect(),
+            convicted: self.evidence.keys().copied().collect(),
+            lag_entry_count: self.count_lag_entries(),
+            statements: self.board.summarize(time, salt),
+            ..Summary::default()
+        }
+    }
+
+    /// Counts the entries that this node lacks although it, or a blocking set, has accepted them.
+    pub(crate) fn count_lag_entries(&self) -> u32 {
+        let lags =
+            self.replica.logs.iter().map(|log| log.settled.max(log.ballot.get_accepted()).saturating_sub(log.held));
+        lags.fold(0, u32::saturating_add)
+    }
+}

@@ -1,0 +1,216 @@
+//! What a phone takes away. Its download is the bottleneck of the whole system; `journal/carry-policy.md` has the
+//! measurements behind this order.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, GROUP_SIZE, Segment, SegmentWriter};
+use cowbridge_sync::{LogPosition, Salt, Sender, Summary, WantedHead, trace_branch};
+
+use crate::Node;
+
+/// One log gets at most this fraction of a download, so a flood cannot starve the others.
+const LOG_SHARE_DIVISOR: usize = 8;
+const TYPICAL_ENTRY_BYTES: usize = 28;
+/// A phone takes the own log back at least this far: no other charger has it first.
+const OWN_LOG_AGE_S: i64 = 24 * 3_600;
+
+/// The entries of one log to send.
+#[derive(Clone, Default)]
+struct Piece {
+    entries: Range<u32>,
+    /// The phone does not hold the hash at `entries.start`.
+    has_start_hash: bool,
+    byte_count: usize,
+}
+
+impl Node {
+    /// Sends the evidence against chargers that are not in the sorted `accused`, and returns those chargers.
+    pub(crate) fn send_evidence(&self, sender: &mut Sender, accused: &[ChargerId]) -> Vec<ChargerId> {
+        let missing = self.evidence.iter().filter(|(id, _)| accused.binary_search(id).is_err());
+        sender.send_evidence(missing.clone().map(|(&id, evidence)| (id, evidence)));
+        missing.map(|(&id, _)| id).collect()
+    }
+
+    pub(crate) fn send_news(&mut self, mut sender: Sender, phone: &Summary, accused: &[ChargerId], salt: &Salt) {
+        self.send_evidence(&mut sender, accused);
+        sender.send_statements(&self.board, &phone.statements, salt);
+        self.send_records(&mut sender, phone, salt);
+        let floor_bytes = sender.count_remaining_bytes() * 3 / 4;
+        for wanted in &phone.wanted_heads {
+            self.send_wanted_branch(&mut sender, wanted, floor_bytes);
+        }
+        let has_needs = !phone.needs.is_empty();
+        let budget_bytes = sender.count_remaining_bytes() / if has_needs { 2 } else { 1 };
+        let mut order = self.order_logs(salt);
+        let pieces = self.plan_latest_arrivals(phone, salt, &order, budget_bytes);
+        let need_bytes = sender.count_remaining_bytes()
+            - pieces.iter().map(|piece| piece.byte_count).sum::<usize>().min(budget_bytes);
+        order.retain(|&id| !pieces[id as usize].entries.is_empty());
+        for &id in &order {
+            let Piece { entries, has_start_hash, .. } = &pieces[id as usize];
+            let is_sent = self.send_entries(&mut sender, id, entries.clone(), *has_start_hash);
+            if is_sent && Some(id) == self.replica.own_log {
+                self.taken_length = self.replica.get_held_length(id);
+            }
+        }
+        let max_entry_count = (need_bytes / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
+        for need in phone.needs.iter().filter(|need| need.log < self.replica.count_logs()) {
+            let planned = &pieces[need.log as usize].entries;
+            let end = need.start.saturating_add(need.entry_count.min(max_entry_count));
+            let end = if planned.contains(&end.saturating_sub(1)) { end.min(planned.start) } else { end };
+            if !self.send_entries(&mut sender, need.log, need.start..end, true) {
+                break;
+            }
+        }
+        sender.finish();
+    }
+
+    /// Returns the own log, then the others from a random group on, so that groups arrive whole and phones differ.
+    fn order_logs(&self, salt: &Salt) -> Vec<ChargerId> {
+        let (own_log, log_count) = (self.replica.own_log, self.replica.count_logs());
+        let first = (salt.select_index(self.replica.dirty_groups.len()) * GROUP_SIZE) as ChargerId;
+        own_log.into_iter().chain((first..log_count).chain(0..first).filter(|&id| Some(id) != own_log)).collect()
+    }
+
+    /// Sends the records that arrived last, then those that a lagging charger needs.
+    fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt) {
+        let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / 6);
+        let latest = records.arrivals.iter().rev().map(|&(_, number)| number);
+        let mut sent = HashSet::new();
+        let missing =
+            latest.filter(|number| !phone.records.contains(number)).inspect(|&number| _ = sent.insert(number));
+        sender.send_records(missing.filter_map(|number| self.replica.read_record(number)), budget_bytes);
+        let mut needed = Vec::from_iter(phone.needed_records.intersection(&records.held));
+        let rotation = salt.select_index(needed.len());
+        needed.rotate_left(rotation);
+        let needed = needed.into_iter().flatten().filter(|number| !sent.contains(number));
+        sender.send_records(needed.filter_map(|number| self.replica.read_record(number)), budget_bytes);
+    }
+
+    fn send_wanted_branch(&self, sender: &mut Sender, wanted: &WantedHead, floor_bytes: usize) {
+        let id = wanted.log;
+        let is_known = |claim: &Claim| claim.length <= wanted.floor || self.replica.holds_claim(id, claim);
+        let candidates = self.forks.get(&id).map_or(&[][..], |fork| &fork.segments);
+        let (segments, base) = trace_branch(candidates.iter(), wanted.claim, is_known);
+        sender.send_branch(segments, floor_bytes);
+        if base.length > wanted.floor && self.replica.holds_claim(id, &base) {
+            for block in (wanted.floor / BLOCK_LENGTH..base.length.div_ceil(BLOCK_LENGTH)).rev() {
+                if sender.count_remaining_bytes() <= floor_bytes {
+                    break;
+                }
+                let segment = self.replica.read_segment(id, block * BLOCK_LENGTH);
+                let stripped = segment.map(|segment| segment.narrow(0, self.replica.get_final_length(id)));
+                sender.send_branch(&stripped, floor_bytes);
+            }
+        }
+    }
+
+    /// Chooses, per log, the entries that reached this node last and that the phone lacks, as far back as the budget allows.
+    fn plan_latest_arrivals(
+        &self,
+        phone: &Summary,
+        salt: &Salt,
+        order: &[ChargerId],
+        budget_bytes: usize,
+    ) -> Vec<Piece> {
+        let max_entry_count =
+            (budget_bytes / LOG_SHARE_DIVISOR / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
+        let positions =
+            Vec::from_iter((0..self.replica.count_logs()).map(|id| self.check_position(id, phone.get_log(id), salt)));
+        let plan_log = |id: ChargerId, snapshot: &[u32]| {
+            let held = self.replica.get_held_length(id);
+            let start =
+                snapshot.get(id as usize).copied().unwrap_or(0).clamp(held.saturating_sub(max_entry_count), held);
+            self.plan_piece(id, start, positions[id as usize])
+        };
+        let snapshots = Vec::from_iter(self.arrivals.list_snapshots());
+        let own_index = snapshots.partition_point(|&(age_s, _)| age_s < OWN_LOG_AGE_S).min(snapshots.len() - 1);
+        let plan_all = |index: usize| {
+            let select = |id| snapshots[if Some(id) == self.replica.own_log { index.max(own_index) } else { index }].1;
+            Vec::from_iter((0..self.replica.count_logs()).map(|id| plan_log(id, select(id))))
+        };
+        let sum_bytes = |pieces: &[Piece]| pieces.iter().map(|piece| piece.byte_count).sum::<usize>();
+        // Bisect for the oldest snapshot that fits. In most contacts the very oldest does.
+        let (mut fitting, mut excessive) = (vec![Piece::default(); positions.len()], plan_all(snapshots.len() - 1));
+        if sum_bytes(&excessive) <= budget_bytes {
+            return excessive;
+        }
+        let mut untested = 0..snapshots.len() - 1;
+        while !untested.is_empty() {
+            let index = untested.start.midpoint(untested.end);
+            let pieces = plan_all(index);
+            match sum_bytes(&pieces) <= budget_bytes {
+                true => (fitting, untested.start) = (pieces, index + 1),
+                false => (excessive, untested.end) = (pieces, index),
+            }
+        }
+        let mut total_bytes = sum_bytes(&fitting);
+        for &id in order {
+            let (piece, larger) = (&mut fitting[id as usize], &excessive[id as usize]);
+            if total_bytes - piece.byte_count + larger.byte_count <= budget_bytes {
+                total_bytes = total_bytes - piece.byte_count + larger.byte_count;
+                *piece = larger.clone();
+            }
+        }
+        fitting
+    }
+
+    /// Returns the phone's position, and whether its tip is on the other side of a fork that nobody has proved yet.
+    fn check_position(&self, id: ChargerId, position: LogPosition, salt: &Salt) -> (LogPosition, bool) {
+        let log = &self.replica.logs[id as usize];
+        let hash = log.chain.get_hash(position.end).filter(|_| position.end > position.start);
+        match hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint) {
+            true if self.evidence.contains_key(&id) => (LogPosition::default(), false),
+            is_forked => (position, is_forked),
+        }
+    }
+
+    /// Plans the entries from `start` on that a phone at `position` lacks.
+    fn plan_piece(&self, id: ChargerId, start: u32, (position, is_forked): (LogPosition, bool)) -> Piece {
+        let held = self.replica.get_held_length(id);
+        // Sending a few more entries is cheaper than a start hash, and leaves the phone without a gap.
+        let continues_tip = position.end > position.start && start <= position.end.saturating_add(2);
+        let (entries, has_start_hash) = if is_forked {
+            // With this block and its own head, the phone builds the proof.
+            (position.end - 1..position.end, true)
+        } else if start >= held {
+            return Piece::default();
+        } else if continues_tip && start < position.start && Some(id) == self.replica.own_log {
+            (start..held, true)
+        } else if continues_tip {
+            (position.end..held, false)
+        } else {
+            (start..held, start > 0)
+        };
+        let byte_count = self.measure_entries(id, entries.clone(), has_start_hash);
+        Piece { entries, has_start_hash, byte_count }
+    }
+
+    fn measure_entries(&self, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> usize {
+        if entries.is_empty() {
+            return 0;
+        }
+        let log = &self.replica.logs[id as usize];
+        let archived = log
+            .archived
+            .iter()
+            .take(entries.end.div_ceil(BLOCK_LENGTH) as usize)
+            .skip((entries.start / BLOCK_LENGTH) as usize);
+        let in_memory =
+            log.chain.list_after(entries.start).iter().take_while(|segment| segment.get_start() < entries.end);
+        let measure = |segment: &Segment| SegmentWriter::measure(segment, entries.start, log.get_finalized(), false);
+        archived.map(|location| location.get_byte_count()).chain(in_memory.map(measure)).sum::<usize>()
+            + 32 * usize::from(has_start_hash)
+    }
+
+    /// Sends `entries`, continued to the next signed head. Final entries go without their authorizations. Returns
+    /// whether all of them fit.
+    fn send_entries(&self, sender: &mut Sender, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> bool {
+        let final_length = self.replica.get_final_length(id);
+        let mut segments = self.replica.read_segments(id, entries.start, entries.end).enumerate();
+        segments.all(|(index, segment)| {
+            sender.send_segment(&segment, entries.start, final_length, has_start_hash && index == 0)
+        })
+    }
+}

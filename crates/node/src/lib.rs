@@ -1,0 +1,35 @@
+//! What a charger and the office have in common: a replica of every log, federated voting on it, its storage, and the
+//! answering end of a contact. The only I/O is through [`cowbridge_storage::Disk`]; time is an argument.
+//!
+//! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first. See `docs/architecture.md`.
+
+mod accusation;
+mod agreement;
+mod archive;
+mod arrivals;
+mod contact;
+mod double_vote;
+mod download;
+mod error;
+mod fork;
+mod guard;
+mod ingest;
+mod log;
+mod node;
+mod own_log;
+mod peers;
+mod records;
+mod replica;
+mod status;
+mod store;
+mod validation;
+
+pub use contact::{Contact, Event};
+pub use error::{NodeError, Unavailable};
+pub use guard::{Identity, load_identity, provision_identity};
+pub use log::{Notice, NoticeKind};
+pub use node::{Disks, Network, Node, Statistics};
+pub use replica::Replica;
+pub use status::{LogStatus, MemberStatus, NodeStatus};
+pub use store::WRITE_ONLY_FILES;
+pub use validation::AppliedEntry;

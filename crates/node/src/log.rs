@@ -1,0 +1,96 @@
+//! One log in a replica.
+
+use cowbridge_fba::Ballot;
+use cowbridge_ledger::{Chain, LogState, Rejection};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Signed, TransferOrder};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::Location;
+use crate::guard::Fingerprint;
+
+/// Something in another log that this node's own charger has to act on.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Notice {
+    pub sequence: u32,
+    pub driver: DriverId,
+    pub kind: NoticeKind,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum NoticeKind {
+    IncomingTransfer { amount_wh: u32 },
+    TransferRequest(Box<Signed<TransferOrder>>),
+}
+
+pub(crate) struct Log {
+    /// The followed branch, from the end of `archived` to the tip, without gaps. Empty only if the log is.
+    pub chain: Chain,
+    /// The end of `chain`, without the pointer chase.
+    pub held: u32,
+    /// One per final block from the start of the log.
+    pub archived: Vec<Location>,
+    /// The state after the checked prefix. An entry beyond the ballot is checked only with its authorizations, so this
+    /// length is always safe to vote for.
+    pub state: LogState,
+    /// Why the entry after the checked prefix is not applied.
+    pub obstacle: Option<Rejection>,
+    pub notices: Vec<Notice>,
+    /// As in the guard. After a restart it may be ahead of the data: use the `get_*` methods to read it.
+    pub ballot: Ballot,
+    /// Set until the data is known to hold the branch that the ballot accepted.
+    pub unrecovered_accept: Option<Fingerprint>,
+    /// Set until the data is known to hold the branch that the ballot voted for.
+    pub unrecovered_vote: Option<Fingerprint>,
+    /// The length that a blocking set claims to have accepted, on whatever branch.
+    pub settled: u32,
+}
+
+impl Log {
+    pub fn new(log: ChargerId) -> Self {
+        Self {
+            chain: Chain::default(),
+            held: 0,
+            archived: Vec::new(),
+            state: LogState::new(log),
+            obstacle: None,
+            notices: Vec::new(),
+            ballot: Ballot::default(),
+            unrecovered_accept: None,
+            unrecovered_vote: None,
+            settled: 0,
+        }
+    }
+
+    pub fn get_checked(&self) -> u32 {
+        self.state.get_length()
+    }
+
+    pub fn get_archived_length(&self) -> u32 {
+        self.archived.len() as u32 * BLOCK_LENGTH
+    }
+
+    pub fn get_accepted(&self) -> u32 {
+        if self.unrecovered_accept.is_some() { 0 } else { self.ballot.get_accepted() }
+    }
+
+    pub fn get_voted(&self) -> u32 {
+        if self.can_claim_vote() { self.ballot.get_voted() } else { 0 }
+    }
+
+    pub fn get_finalized(&self) -> u32 {
+        self.ballot.get_finalized().min(self.get_accepted()).min(self.get_checked())
+    }
+
+    pub fn can_claim_vote(&self) -> bool {
+        self.unrecovered_accept.is_none() && self.unrecovered_vote.is_none()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.get_finalized() < self.ballot.get_finalized() || self.unrecovered_accept.is_some()
+    }
+
+    /// Returns the length below which no other branch can matter.
+    pub fn get_floor(&self) -> u32 {
+        self.get_finalized().max(self.get_archived_length())
+    }
+}

@@ -1,0 +1,270 @@
+//! The node's state, how it starts, and how it makes its conclusions durable.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_fba::{Federation, QuorumSet};
+use cowbridge_protocol::{ChargerId, Directory, Evidence, Openings, Statement, StatementDraft};
+use cowbridge_storage::Disk;
+use cowbridge_sync::{Board, Peer};
+
+use crate::archive::{Archive, Damage};
+use crate::arrivals::Arrivals;
+use crate::fork::Fork;
+use crate::guard::{GuardFile, GuardedBallot, OwnGuard, VoteGuard};
+use crate::log::Log;
+use crate::peers::Peers;
+use crate::store::Store;
+use crate::{Identity, NodeError, Replica, Unavailable};
+
+/// A log with this many entries voted but not accepted is listed singly in statements, so that a flood or an unusually
+/// busy charger does not delay the other logs of its group.
+const SINGLE_VOTE_LEAD: u32 = 512;
+
+/// What the genesis file says. Cheap to clone.
+#[derive(Clone)]
+pub struct Network {
+    pub directory: Directory,
+    pub openings: Arc<Openings>,
+}
+
+pub struct Disks {
+    /// May be lost, damaged or rolled back.
+    pub data: Box<dyn Disk>,
+    pub secure: Box<dyn Disk>,
+}
+
+/// Counters since the node was opened.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct Statistics {
+    pub contact_count: u64,
+    /// Wire bytes of the segments, records and statements that were news.
+    pub learned_segment_bytes: u64,
+    pub learned_record_bytes: u64,
+    pub learned_statement_bytes: u64,
+    pub written_bytes: u64,
+}
+
+pub struct Node {
+    pub(crate) identity: Identity,
+    pub(crate) replica: Replica,
+    pub(crate) federation: Federation,
+    pub(crate) board: Board,
+    pub(crate) peers: Peers,
+    pub(crate) forks: BTreeMap<ChargerId, Fork>,
+    pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
+    pub(crate) arrivals: Arrivals,
+    pub(crate) store: Store,
+    pub(crate) secure_disk: Box<dyn Disk>,
+    pub(crate) own_guard: OwnGuard,
+    pub(crate) is_own_guard_dirty: bool,
+    pub(crate) vote_guard: VoteGuard,
+    is_vote_guard_dirty: bool,
+    /// What this node claims has changed since its last statement.
+    pub(crate) is_statement_stale: bool,
+    /// Own entries below this length have left with a phone.
+    pub(crate) taken_length: u32,
+    pub(crate) has_failed: bool,
+    pub(crate) statistics: Statistics,
+}
+
+impl Node {
+    /// Starts a node from whatever its data directory holds. Where that is behind the guard, the node recovers log by
+    /// log from phones. It writes nothing before the first commit, so read-only disks do for inspection.
+    pub fn open(network: Network, quorum_set: QuorumSet, disks: Disks) -> Result<Self, NodeError> {
+        let identity = Identity::load(&*disks.secure)?;
+        if identity.network != *network.directory.get_network() {
+            return Err(NodeError::ForeignNetwork("secure directory"));
+        }
+        Statement::check_quorum_set(&quorum_set).map_err(NodeError::QuorumSet)?;
+        let own_log = match identity.peer {
+            Peer::Charger(charger) => Some(charger),
+            Peer::Office => None,
+        };
+        let mut node = Self {
+            replica: Replica {
+                directory: network.directory,
+                openings: network.openings,
+                ledger_key: identity.ledger_key.clone(),
+                own_log,
+                logs: Vec::new(),
+                records: Default::default(),
+                archive: Archive { disk: disks.data, damage: Default::default() },
+                dirty_groups: Vec::new(),
+            },
+            identity,
+            federation: Federation::new(own_log, quorum_set),
+            board: Board::default(),
+            peers: Peers::default(),
+            forks: BTreeMap::new(),
+            evidence: BTreeMap::new(),
+            arrivals: Arrivals::default(),
+            store: Store::default(),
+            own_guard: OwnGuard::load(&*disks.secure)?,
+            is_own_guard_dirty: false,
+            vote_guard: VoteGuard::load(&*disks.secure)?,
+            is_vote_guard_dirty: false,
+            secure_disk: disks.secure,
+            is_statement_stale: true,
+            taken_length: 0,
+            has_failed: false,
+            statistics: Statistics::default(),
+        };
+        node.replica.extend_logs(node.replica.directory.count_logs().max(node.vote_guard.ballots.len()));
+        if let Some(enrolment) = node.identity.enrolment.clone() {
+            node.replica.apply_public_record(&enrolment);
+        }
+        node.peers.update_members(&node.federation, &node.board, own_log);
+        node.load_store()?;
+        for (log, guarded) in node.replica.logs.iter_mut().zip(&node.vote_guard.ballots) {
+            begin_recovery(log, guarded);
+        }
+        node.settle();
+        node.taken_length = own_log.map_or(0, |log| node.replica.logs[log as usize].get_accepted());
+        Ok(node)
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn get_federation(&self) -> &Federation {
+        &self.federation
+    }
+
+    pub fn get_board(&self) -> &Board {
+        &self.board
+    }
+
+    /// Returns the checked evidence against each convicted charger.
+    pub fn get_evidence(&self) -> &BTreeMap<ChargerId, Arc<Evidence>> {
+        &self.evidence
+    }
+
+    /// Returns whether `charger` is neither convicted nor retired.
+    pub fn is_in_good_standing(&self, charger: ChargerId) -> bool {
+        !self.evidence.contains_key(&charger) && !self.replica.directory.is_retired(charger)
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let written_bytes = self.replica.archive.disk.get_written_bytes() + self.secure_disk.get_written_bytes();
+        Statistics { written_bytes, ..self.statistics }
+    }
+
+    /// Fails for good once a write has failed. What is in memory may then be ahead of the disk, so it must not be used.
+    pub fn require_storage(&self) -> Result<(), Unavailable> {
+        if self.has_failed { Err(Unavailable::StorageFailed) } else { Ok(()) }
+    }
+
+    /// Draws all conclusions from what has been received, makes them durable, and signs a statement if they changed.
+    pub fn commit(&mut self, time: i64) -> Result<(), NodeError> {
+        self.require_storage()?;
+        self.repair_damage();
+        self.settle();
+        self.arrivals.record(&self.replica, time);
+        let signer = self.replica.own_log.filter(|_| self.is_statement_stale && self.is_voter());
+        if signer.is_some() {
+            let minute = self.replica.directory.get_roster().count_minutes(time);
+            self.vote_guard.statement_counter = minute.max(self.vote_guard.statement_counter + 1);
+            self.is_vote_guard_dirty = true;
+        }
+        self.update_vote_guard();
+        self.write_durably(|node| {
+            node.write_own_guard()?;
+            node.write_journal()?;
+            if std::mem::take(&mut node.is_vote_guard_dirty) {
+                node.vote_guard.save(&mut *node.secure_disk)?;
+            }
+            node.compact_store(time)
+        })?;
+        if let Some(signer) = signer {
+            self.sign_statement(signer);
+        }
+        Ok(())
+    }
+
+    /// Runs `write`, and takes the node out of service if it fails: after a failed fsync nothing is known about the file.
+    pub(crate) fn write_durably(
+        &mut self,
+        write: impl FnOnce(&mut Self) -> Result<(), NodeError>,
+    ) -> Result<(), NodeError> {
+        self.require_storage()?;
+        write(self).inspect_err(|error| {
+            tracing::error!(%error, "storage failed; refusing all contacts until restarted");
+            self.has_failed = true;
+        })
+    }
+
+    /// Returns whether some charger's quorums can contain this one.
+    pub(crate) fn is_voter(&self) -> bool {
+        !self.own_guard.is_halted && self.replica.own_log.is_some_and(|log| self.board.is_wanted(log))
+    }
+
+    /// Copies changed ballots into the in-memory guard.
+    fn update_vote_guard(&mut self) {
+        self.vote_guard.ballots.resize(self.replica.logs.len(), GuardedBallot::default());
+        for (log, guarded) in self.replica.logs.iter().zip(&mut self.vote_guard.ballots) {
+            let (old, new) = (guarded.ballot, log.ballot);
+            if old == new {
+                continue;
+            }
+            let compute_fingerprint = |length| {
+                self.identity.compute_fingerprint(log.chain.get_hash(length).expect("a new ballot is on the chain"))
+            };
+            if new.get_accepted() != old.get_accepted() {
+                guarded.accepted = compute_fingerprint(new.get_accepted());
+            }
+            if new.get_voted() <= new.get_accepted() {
+                guarded.voted = None;
+            } else if new.get_voted() != old.get_voted() {
+                guarded.voted = Some(compute_fingerprint(new.get_voted()));
+            }
+            (guarded.ballot, self.is_vote_guard_dirty) = (new, true);
+        }
+    }
+
+    fn sign_statement(&mut self, signer: ChargerId) {
+        let (mut claims, mut singles) = (Vec::with_capacity(self.replica.logs.len()), Vec::new());
+        for (id, log) in (0..).zip(&self.replica.logs) {
+            let lengths = [log.get_voted(), log.get_accepted()];
+            claims.push(lengths.map(|length| if length == 0 { None } else { self.replica.get_claim(id, length) }));
+            if log.ballot.is_stopped() || log.get_voted() > log.get_accepted() + SINGLE_VOTE_LEAD {
+                // "Stopped" tells the office that the vote in this statement is the last one, so it needs that vote.
+                singles.push((id, log.ballot.is_stopped() && log.can_claim_vote()));
+            }
+        }
+        let (counter, quorum_set) = (self.vote_guard.statement_counter, self.federation.get_own_set());
+        let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &singles };
+        self.board.insert(&Statement::sign(&self.replica.directory, &self.identity.secret_key, &draft));
+        self.is_statement_stale = false;
+    }
+
+    /// Forgets whatever the archive could not return, so that the summary asks phones for it.
+    fn repair_damage(&mut self) {
+        for damage in self.replica.archive.damage.take() {
+            tracing::warn!(?damage, "the archive is damaged; fetching this again from phones");
+            self.store.is_snapshot_due = true;
+            match damage {
+                Damage::Record(number) => self.replica.records.forget(number),
+                Damage::Log(id) => {
+                    self.update_vote_guard();
+                    let mut log = Log::new(id);
+                    begin_recovery(&mut log, &self.vote_guard.ballots[id as usize]);
+                    self.replica.logs[id as usize] = log;
+                    self.peers.truncate_backing(id, 0);
+                    self.replica.mark_dirty(id);
+                }
+            }
+        }
+    }
+}
+
+fn begin_recovery(log: &mut Log, guarded: &GuardedBallot) {
+    log.ballot = guarded.ballot;
+    log.unrecovered_accept = Some(guarded.accepted).filter(|_| guarded.ballot.get_accepted() > 0);
+    log.unrecovered_vote = guarded.voted;
+}

@@ -1,0 +1,170 @@
+//! Every log and record that a node holds, in memory or in its archive.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use cowbridge_ledger::{Chain, Citations, LogState, Transfer};
+use cowbridge_protocol::{
+    BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, GROUP_SIZE, Hash, LedgerKey, MAX_ENTRY_BYTES, Openings,
+    PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream,
+};
+
+use crate::archive::{Archive, Damage};
+use crate::log::{Log, Notice};
+use crate::records::Records;
+
+pub struct Replica {
+    pub(crate) directory: Directory,
+    pub(crate) openings: Arc<Openings>,
+    pub(crate) ledger_key: LedgerKey,
+    pub(crate) own_log: Option<ChargerId>,
+    /// At least one per charger in the directory.
+    pub(crate) logs: Vec<Log>,
+    pub(crate) records: Records,
+    pub(crate) archive: Archive,
+    /// Per group of logs: something has changed since it was last tallied.
+    pub(crate) dirty_groups: Vec<bool>,
+}
+
+impl Replica {
+    pub fn get_directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn get_ledger_key(&self) -> &LedgerKey {
+        &self.ledger_key
+    }
+
+    pub fn count_logs(&self) -> u32 {
+        self.logs.len() as u32
+    }
+
+    pub fn get_held_length(&self, log: ChargerId) -> u32 {
+        self.logs.get(log as usize).map_or(0, |log| log.held)
+    }
+
+    pub fn get_final_length(&self, log: ChargerId) -> u32 {
+        self.logs.get(log as usize).map_or(0, Log::get_finalized)
+    }
+
+    /// Returns the final prefix of `log`.
+    pub fn get_final_claim(&self, log: ChargerId) -> Option<Claim> {
+        self.get_claim(log, self.get_final_length(log))
+    }
+
+    /// Returns the state after the checked prefix of `log`, which may be longer than the final one.
+    pub fn get_checked_state(&self, log: ChargerId) -> Option<&LogState> {
+        self.logs.get(log as usize).map(|log| &log.state)
+    }
+
+    /// Returns what the checked prefixes of other logs ask of this node's charger, with the log of each.
+    pub fn list_notices(&self) -> impl Iterator<Item = (ChargerId, &Notice)> {
+        (0..).zip(&self.logs).flat_map(|(id, log)| log.notices.iter().map(move |notice| (id, notice)))
+    }
+
+    /// Returns the hash of the followed branch of `log` at `length`.
+    #[inline]
+    pub fn get_hash(&self, log: ChargerId, length: u32) -> Option<Hash> {
+        let held = self.logs.get(log as usize)?;
+        match length {
+            0 => Some(self.directory.compute_initial_hash(log)),
+            _ if length >= held.get_archived_length() && held.held > 0 => held.chain.get_hash(length).copied(),
+            _ => self.read_segment(log, length - 1)?.get_hash(length).copied(),
+        }
+    }
+
+    pub(crate) fn get_claim(&self, log: ChargerId, length: u32) -> Option<Claim> {
+        Some(Claim { length, hash: self.get_hash(log, length)? })
+    }
+
+    pub(crate) fn holds_claim(&self, log: ChargerId, claim: &Claim) -> bool {
+        self.get_hash(log, claim.length) == Some(claim.hash)
+    }
+
+    /// Returns the segment of the followed branch that holds the entry at `sequence`.
+    pub fn read_segment(&self, log: ChargerId, sequence: u32) -> Option<Cow<'_, Segment>> {
+        self.read_branch_segment(log, &self.logs.get(log as usize)?.chain, sequence)
+    }
+
+    /// Like [`Self::read_segment`], for a branch that continues the archived blocks with `chain`.
+    #[inline]
+    pub(crate) fn read_branch_segment<'a>(
+        &self,
+        log: ChargerId,
+        chain: &'a Chain,
+        sequence: u32,
+    ) -> Option<Cow<'a, Segment>> {
+        let Some(&location) = self.logs[log as usize].archived.get((sequence / BLOCK_LENGTH) as usize) else {
+            return chain.find_segment(sequence).map(Cow::Borrowed);
+        };
+        let decode = |bytes: &[u8]| {
+            let segment = SegmentReader::new(&self.directory).read_stored(bytes, |_, _| None).ok()?.pop()?;
+            Some(segment)
+                .filter(|segment| (segment.get_log(), segment.get_block_index()) == (log, sequence / BLOCK_LENGTH))
+        };
+        self.archive.read(location, Damage::Log(log), decode).map(Cow::Owned)
+    }
+
+    /// Returns the segments of the followed branch that hold the entries `start..end`.
+    pub fn read_segments(&self, log: ChargerId, start: u32, end: u32) -> impl Iterator<Item = Cow<'_, Segment>> {
+        let end = end.min(self.get_held_length(log));
+        let blocks = if start < end { start / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH) } else { 0..0 };
+        blocks.map_while(move |block| self.read_segment(log, block * BLOCK_LENGTH))
+    }
+
+    /// Decrypts and decodes the operations of one entry.
+    pub fn read_entry(&self, log: ChargerId, sequence: u32) -> Option<Entry> {
+        let (mut entry, mut buffer) = (Entry::default(), [0; MAX_ENTRY_BYTES]);
+        let segment = self.read_segment(log, sequence)?;
+        entry.decode_from(segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer)?).ok()?;
+        Some(entry)
+    }
+
+    pub(crate) fn mark_dirty(&mut self, log: ChargerId) {
+        self.dirty_groups[log as usize / GROUP_SIZE] = true;
+    }
+
+    pub(crate) fn extend_logs(&mut self, log_count: usize) {
+        self.logs.extend((self.logs.len()..log_count).map(|log| Log::new(log as ChargerId)));
+        self.dirty_groups.resize(self.logs.len().div_ceil(GROUP_SIZE), true);
+    }
+
+    pub(crate) fn apply_public_record(&mut self, record: &Arc<Record>) {
+        match self.directory.apply_record(record) {
+            Some(PublicRecord::EnrolCharger { charger, .. }) if self.directory.get_charger(charger).is_some() => {
+                self.extend_logs(self.directory.count_logs());
+                self.mark_dirty(charger);
+            }
+            Some(PublicRecord::RetireCharger { charger }) if charger < self.count_logs() => self.mark_dirty(charger),
+            _ => {}
+        }
+    }
+
+    /// Appends to the followed branch a segment that continues it.
+    pub(crate) fn extend_chain(&mut self, segment: Segment) {
+        let id = segment.get_log();
+        let log = &mut self.logs[id as usize];
+        log.chain.insert(segment);
+        log.held = log.chain.get_end();
+        self.mark_dirty(id);
+    }
+}
+
+impl Citations for Replica {
+    fn get_network(&self) -> &Hash {
+        self.directory.get_network()
+    }
+
+    fn get_openings(&self) -> &Openings {
+        &self.openings
+    }
+
+    fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
+        self.read_private_record(number)
+    }
+
+    fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {
+        let log = self.logs.get(source as usize).filter(|log| sequence < log.get_finalized())?;
+        log.state.find_transfer(&self.read_entry(source, sequence)?)
+    }
+}

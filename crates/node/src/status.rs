@@ -1,0 +1,108 @@
+//! What a technician or the treasurer needs to know about a node.
+
+use cowbridge_protocol::{ChargerId, Side};
+use serde::Serialize;
+
+use crate::{Node, Statistics, Unavailable};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LogStatus {
+    pub held: u32,
+    pub voted: u32,
+    pub accepted: u32,
+    pub finalized: u32,
+    /// Entries that a blocking set has accepted and that this node lacks.
+    pub missing_count: u32,
+    pub is_stopped: bool,
+    pub is_recovering: bool,
+    /// The time of the last checked entry, by its origin's clock.
+    pub last_entry_time: Option<i64>,
+    /// Why the next entry is not applied.
+    pub obstacle: Option<String>,
+}
+
+/// A member of this node's possible quorums.
+#[derive(Clone, Debug, Serialize)]
+pub struct MemberStatus {
+    pub charger: ChargerId,
+    /// When its latest statement was signed, by its own clock.
+    pub statement_time: Option<i64>,
+    /// Entries that are held here and not final, and that the member is not known to have accepted.
+    pub unaccepted_entry_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    /// Why the own log cannot be extended.
+    pub unavailable: Option<Unavailable>,
+    /// Whether some charger's quorums can contain this one, so that it publishes statements.
+    pub is_voter: bool,
+    pub held_entry_count: u64,
+    pub final_entry_count: u64,
+    /// If this stays above 0, the node gets fewer windows than the news needs.
+    pub missing_entry_count: u32,
+    pub recovering_log_count: usize,
+    pub record_count: u32,
+    pub convicted: Vec<ChargerId>,
+    /// Those that hold up finality most come first.
+    pub members: Vec<MemberStatus>,
+    pub data_bytes: u64,
+    pub statistics: Statistics,
+}
+
+impl Node {
+    fn convert_minute(&self, minute: u32) -> i64 {
+        self.replica.directory.get_roster().start_time + 60 * i64::from(minute)
+    }
+
+    pub fn get_log_status(&self, id: ChargerId) -> Option<LogStatus> {
+        let log = self.replica.logs.get(id as usize)?;
+        Some(LogStatus {
+            held: log.held,
+            voted: log.get_voted(),
+            accepted: log.get_accepted(),
+            finalized: log.get_finalized(),
+            missing_count: log.settled.saturating_sub(log.held),
+            is_stopped: log.ballot.is_stopped(),
+            is_recovering: log.is_recovering(),
+            last_entry_time: (log.get_checked() > 0).then(|| self.convert_minute(log.state.get_minute())),
+            obstacle: log.obstacle.as_ref().map(ToString::to_string),
+        })
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let logs = &self.replica.logs;
+        let describe_member = |&charger: &ChargerId| MemberStatus {
+            charger,
+            statement_time: self.peers.get_latest(charger).map(|statement| self.convert_minute(statement.counter)),
+            unaccepted_entry_count: (0..)
+                .zip(logs)
+                .filter(|(_, log)| !log.ballot.is_stopped())
+                .map(|(id, log)| {
+                    log.held.saturating_sub(log.get_finalized().max(self.peers.get_backed_length(
+                        charger,
+                        Side::Accepted,
+                        id,
+                    )))
+                })
+                .map(u64::from)
+                .sum(),
+        };
+        let others = self.federation.get_members().iter().filter(|&&member| Some(member) != self.replica.own_log);
+        let mut members: Vec<_> = others.map(describe_member).collect();
+        members.sort_by_key(|member| std::cmp::Reverse(member.unaccepted_entry_count));
+        NodeStatus {
+            unavailable: self.get_own_state().err(),
+            is_voter: self.is_voter(),
+            held_entry_count: logs.iter().map(|log| u64::from(log.held)).sum(),
+            final_entry_count: logs.iter().map(|log| u64::from(log.get_finalized())).sum(),
+            missing_entry_count: self.count_lag_entries(),
+            recovering_log_count: logs.iter().filter(|log| log.is_recovering()).count(),
+            record_count: self.replica.records.held.iter().map(|run| run.end - run.start).sum(),
+            convicted: self.evidence.keys().copied().collect(),
+            members,
+            data_bytes: self.measure_store(),
+            statistics: self.get_statistics(),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Runs the ledger's validity rules over stored entries.
+
+use cowbridge_ledger::{Authorizations, Chain, LogState, Posting, PostingKind, Rejection};
+use cowbridge_protocol::{ChargerId, Entry, Hash, MAX_ENTRY_BYTES, Segment, Stream};
+
+use crate::Replica;
+use crate::log::{Notice, NoticeKind};
+
+/// An entry that has just been applied.
+pub struct AppliedEntry<'a> {
+    pub sequence: u32,
+    pub hash: &'a Hash,
+    pub postings: &'a [Posting],
+    /// The log's state after the entry.
+    pub state: &'a LogState,
+}
+
+impl Replica {
+    /// Applies the entries of a branch to `state`, up to `end` or the first one that cannot be applied.
+    ///
+    /// Entries below `trusted_length` need no authorizations. A later one without them ends the run without an error.
+    pub(crate) fn advance_state(
+        &self,
+        state: &mut LogState,
+        chain: &Chain,
+        (trusted_length, end): (u32, u32),
+        mut visit: impl FnMut(AppliedEntry),
+    ) -> Result<(), Rejection> {
+        while state.get_length() < end
+            && let Some(segment) = self.read_branch_segment(state.get_log(), chain, state.get_length())
+        {
+            self.apply_segment(state, &segment, (trusted_length, end), &mut visit)?;
+            if state.get_length() < segment.get_end() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::advance_state`], within one segment that holds the state's next entry.
+    pub(crate) fn apply_segment(
+        &self,
+        state: &mut LogState,
+        segment: &Segment,
+        (trusted_length, end): (u32, u32),
+        visit: &mut impl FnMut(AppliedEntry),
+    ) -> Result<(), Rejection> {
+        let (mut entry, mut postings, mut buffer) = (Entry::default(), Vec::new(), [0; MAX_ENTRY_BYTES]);
+        for sequence in state.get_length()..end.min(segment.get_end()) {
+            if (trusted_length..segment.get_authorized_start()).contains(&sequence) {
+                break;
+            }
+            let operations = segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer);
+            entry.decode_from(operations.expect("the segment holds this sequence number"))?;
+            let is_known = segment.is_known_authorized(sequence);
+            let authorizations = (sequence >= trusted_length)
+                .then(|| segment.decrypt(&self.ledger_key, Stream::Authorizations, sequence, &mut buffer))
+                .flatten()
+                .map_or(Authorizations::Absent, if is_known { Authorizations::Known } else { Authorizations::Verify });
+            postings.clear();
+            state.apply(&entry, authorizations, self, &mut postings)?;
+            if matches!(authorizations, Authorizations::Verify(_)) {
+                segment.mark_authorized(sequence);
+            }
+            let hash = segment.get_hash(sequence + 1).expect("the segment holds this sequence number");
+            visit(AppliedEntry { sequence, hash, postings: &postings, state });
+        }
+        Ok(())
+    }
+
+    /// Replays the final entries of a log that `state` has not applied yet. Start with `LogState::new(log)` to read the
+    /// whole log. Returns whether it reached the final length; if not, the archive is damaged.
+    pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
+        let Some(log) = self.logs.get(state.get_log() as usize) else { return true };
+        let length = log.get_finalized();
+        self.advance_state(state, &log.chain, (length, length), visit).is_ok() && state.get_length() >= length
+    }
+
+    /// Extends the checked prefix of `log`. Returns whether it grew.
+    pub(crate) fn check_entries(&mut self, id: ChargerId, trusted_length: u32) -> bool {
+        let log = &mut self.logs[id as usize];
+        let checked = log.get_checked();
+        let is_known_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && trusted_length <= checked;
+        if checked >= log.held || is_known_invalid {
+            return false;
+        }
+        // No entry cites its own log, so nothing reads the placeholder.
+        let mut state = std::mem::replace(&mut log.state, LogState::new(id));
+        let mut notices = std::mem::take(&mut log.notices);
+        let log = &self.logs[id as usize];
+        let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
+        let obstacle = self.advance_state(&mut state, &log.chain, (trusted_length, log.held), visit).err();
+        let log = &mut self.logs[id as usize];
+        (log.state, log.notices, log.obstacle) = (state, notices, obstacle);
+        log.get_checked() > checked
+    }
+
+    pub(crate) fn collect_notices(&self, entry: &AppliedEntry, notices: &mut Vec<Notice>) {
+        for Posting { driver, kind } in entry.postings {
+            let kind = match kind {
+                &PostingKind::TransferOut { destination, amount_wh } if Some(destination) == self.own_log => {
+                    NoticeKind::IncomingTransfer { amount_wh }
+                }
+                PostingKind::TransferRequest(order) if Some(order.value.source) == self.own_log => {
+                    NoticeKind::TransferRequest(order.clone())
+                }
+                _ => continue,
+            };
+            notices.push(Notice { sequence: entry.sequence, driver: *driver, kind });
+        }
+    }
+}
