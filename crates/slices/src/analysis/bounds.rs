@@ -12,14 +12,19 @@ const MAX_COMPARED_SET_COUNT: usize = 512;
 
 /// Returns a lower bound on the liars that split `system`: the least overlap of two slices.
 pub(super) fn compute_splitting_bound(system: &Subsystem) -> usize {
-    let sets: Vec<&QuorumSet> = system.groups.keys().flat_map(list_alternatives).collect();
-    if sets.len() > MAX_COMPARED_SET_COUNT || sets.iter().any(|set| has_repeated_validator(set)) {
+    let sets: Vec<Vec<&QuorumSet>> = system.groups.keys().flat_map(list_alternatives).map(list_requirements).collect();
+    if sets.iter().map(Vec::len).sum::<usize>() > MAX_COMPARED_SET_COUNT {
         return 0;
     }
-    let compare_with_rest = |(index, left): (usize, &&QuorumSet)| {
-        sets[index..].iter().map(|right| compute_overlap_bound(left, right)).min().unwrap_or(usize::MAX)
+    let compare_pair = |left: &[&QuorumSet], right: &[&QuorumSet]| {
+        let bounds = left.iter().flat_map(|left| right.iter().map(|right| compute_overlap_bound(left, right)));
+        bounds.max().unwrap_or(0)
     };
-    sets.par_iter().enumerate().map(compare_with_rest).min().unwrap_or(0)
+    let indexes = (0..sets.len()).into_par_iter();
+    indexes
+        .filter_map(|index| sets[index..].iter().map(|right| compare_pair(&sets[index], right)).min())
+        .min()
+        .unwrap_or(0)
 }
 
 /// Returns a lower bound on the nodes that must fail before one of the others in `system` has no slice left, or none
@@ -35,6 +40,13 @@ pub(super) fn compute_blocking_bound(system: &Subsystem) -> usize {
 /// Returns sets whose slices together are those of `set`. During a change a charger has two.
 fn list_alternatives(set: &QuorumSet) -> Vec<&QuorumSet> {
     if set.threshold == 1 && set.validators.is_empty() { set.inner_sets.iter().collect() } else { vec![set] }
+}
+
+/// Returns sets without a repeated validator that every slice of `set` satisfies: `set` itself, and its inner sets if it
+/// requires them all, as a joint set during a change does.
+fn list_requirements(set: &QuorumSet) -> Vec<&QuorumSet> {
+    let required_sets = set.inner_sets.iter().filter(|_| set.threshold as usize == set.count_members());
+    required_sets.chain([set]).filter(|set| !has_repeated_validator(set)).collect()
 }
 
 /// Sizes add up over the members of a set only if no two members share a validator.
