@@ -1,6 +1,6 @@
 //! One driver's state at one charger.
 
-use cowbridge_protocol::{ChannelLink, DriverId, RecordNumber};
+use cowbridge_protocol::{ChannelLink, ChargerId, DriverId, Openings, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 /// Every charger holds one for each (driver, charger) pair that has ever traded, so it is kept small.
@@ -20,6 +20,13 @@ pub struct Account {
 }
 
 impl Account {
+    /// Returns a new account, with the opening balance and channel that the genesis file gives the driver there.
+    pub fn open(driver: DriverId, charger: ChargerId, openings: &Openings) -> Self {
+        let Some(opening) = openings.find_opening(driver, charger) else { return Self { driver, ..Self::default() } };
+        let channel = Channel::new(1, opening.root);
+        Self { driver, escrow_wh: opening.amount_wh, deposited_wh: opening.amount_wh, channel, ..Self::default() }
+    }
+
     pub fn get_key_record(&self) -> Option<RecordNumber> {
         self.key_record_end.checked_sub(1)
     }

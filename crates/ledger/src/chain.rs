@@ -9,6 +9,10 @@ pub struct Chain {
 }
 
 impl Chain {
+    pub const fn new() -> Self {
+        Self { segments: Vec::new() }
+    }
+
     pub fn list_segments(&self) -> &[Segment] {
         &self.segments
     }

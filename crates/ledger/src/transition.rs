@@ -185,23 +185,15 @@ impl<'a, C: Citations> Transition<'a, C> {
         if self.state.find_account(driver).is_some() {
             return Err(Violation::DuplicateAccount(driver).into());
         }
-        let opening = self.citations.get_openings().find_opening(driver, self.state.log);
-        let opening_wh = opening.map_or(0, |opening| opening.amount_wh);
-        let channel = opening.map(|opening| Channel::new(1, opening.root)).unwrap_or_default();
+        let account = Account::open(driver, self.state.log, self.citations.get_openings());
         let accounts = &mut self.state.accounts;
         if accounts.len() == accounts.capacity() {
             // Doubling would waste a third of the largest structure in memory.
             accounts.reserve_exact(8 + accounts.len() / 8);
         }
-        accounts.push(Account {
-            driver,
-            escrow_wh: opening_wh,
-            deposited_wh: opening_wh,
-            channel,
-            ..Account::default()
-        });
+        accounts.push(account);
         self.undo_log.push(Undo::OpenAccount);
-        Ok(Posting { driver, kind: PostingKind::OpenAccount { opening_wh } })
+        Ok(Posting { driver, kind: PostingKind::OpenAccount { opening_wh: account.escrow_wh } })
     }
 
     fn pay(&mut self, index: u32, account: &mut Account, amount_wh: u32) -> Result<PostingKind, Rejection> {

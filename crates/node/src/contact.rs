@@ -1,15 +1,13 @@
 //! The answering end of a contact.
 
-use cowbridge_protocol::{Accusation, ChargerId, Evidence, VerifyError};
+use cowbridge_protocol::{Accusation, ChargerId, Evidence};
 use cowbridge_sync::{
     ContactError, Hello, Link, LinkBinding, LogPosition, MAX_RECEIPT_QUERY_COUNT, MAX_WANTED_HEAD_COUNT, Message, Salt,
-    Sender, Summary,
+    Sender, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use crate::Node;
 
-/// An honest phone causes an invalid signature only at a fork whose fingerprints collide.
-const MAX_INVALID_SIGNATURE_COUNT: usize = 8;
 const MAX_ACCUSATION_COUNT: usize = 64;
 
 /// What the owner of the node has to handle.
@@ -37,11 +35,6 @@ pub struct Contact {
     /// Checked after the entries that come with them.
     accusations: Vec<Accusation>,
     invalid_signature_count: usize,
-}
-
-/// A charger that joined lately is unknown until its record arrives, which is no fault of the phone.
-fn tolerate_unknown_charger(result: Result<(), VerifyError>) -> Result<(), VerifyError> {
-    result.or_else(|error| if matches!(error, VerifyError::UnknownCharger(_)) { Ok(()) } else { Err(error) })
 }
 
 impl Contact {
@@ -98,9 +91,7 @@ impl Contact {
             if let Some(event) = self.handle_message(node, message, time)? {
                 return Ok(Some(event));
             }
-            if self.invalid_signature_count > MAX_INVALID_SIGNATURE_COUNT {
-                return Err(VerifyError::Signature("segment").into());
-            }
+            check_invalid_signature_count(self.invalid_signature_count)?;
         }
         Ok(None)
     }

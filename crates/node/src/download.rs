@@ -34,13 +34,13 @@ impl Node {
 
     pub(crate) fn send_news(&mut self, mut sender: Sender, phone: &Summary, accused: &[ChargerId], salt: &Salt) {
         self.send_evidence(&mut sender, accused);
-        sender.send_statements(&self.board, &phone.statements, salt);
         self.send_records(&mut sender, phone, salt);
+        sender.send_statements(&self.board, &phone.statements, salt);
         let floor_bytes = sender.count_remaining_bytes() * 3 / 4;
         for wanted in &phone.wanted_heads {
             self.send_wanted_branch(&mut sender, wanted, floor_bytes);
         }
-        let has_needs = !phone.needs.is_empty();
+        let has_needs = phone.lag_entry_count > 0;
         let budget_bytes = sender.count_remaining_bytes() / if has_needs { 2 } else { 1 };
         let mut order = self.order_logs(salt);
         let pieces = self.plan_latest_arrivals(phone, salt, &order, budget_bytes);
@@ -77,10 +77,9 @@ impl Node {
     fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt) {
         let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / 6);
         let latest = records.arrivals.iter().rev().map(|&(_, number)| number);
-        let mut sent = HashSet::new();
-        let missing =
-            latest.filter(|number| !phone.records.contains(number)).inspect(|&number| _ = sent.insert(number));
-        sender.send_records(missing.filter_map(|number| self.replica.read_record(number)), budget_bytes);
+        let missing = latest.filter(|number| !phone.records.contains(number));
+        let sent = sender.send_records(missing.filter_map(|number| self.replica.read_record(number)), budget_bytes);
+        let sent: HashSet<_> = sent.into_iter().collect();
         let mut needed = Vec::from_iter(phone.needed_records.intersection(&records.held));
         let rotation = salt.select_index(needed.len());
         needed.rotate_left(rotation);
@@ -124,8 +123,13 @@ impl Node {
                 snapshot.get(id as usize).copied().unwrap_or(0).clamp(held.saturating_sub(max_entry_count), held);
             self.plan_piece(id, start, positions[id as usize])
         };
-        let snapshots = Vec::from_iter(self.arrivals.list_snapshots());
-        let own_index = snapshots.partition_point(|&(age_s, _)| age_s < OWN_LOG_AGE_S).min(snapshots.len() - 1);
+        let mut snapshots = Vec::from_iter(self.arrivals.list_snapshots());
+        // With budget to spare, the phone also gets all that is missing after its tips.
+        let oldest = snapshots.last().map_or(&[][..], |&(_, lengths)| lengths);
+        let tips =
+            Vec::from_iter(positions.iter().zip(oldest).map(|((position, _), &length)| position.end.min(length)));
+        snapshots.push((i64::MAX, &tips));
+        let own_index = snapshots.partition_point(|&(age_s, _)| age_s < OWN_LOG_AGE_S).min(snapshots.len() - 2);
         let plan_all = |index: usize| {
             let select = |id| snapshots[if Some(id) == self.replica.own_log { index.max(own_index) } else { index }].1;
             Vec::from_iter((0..self.replica.count_logs()).map(|id| plan_log(id, select(id))))

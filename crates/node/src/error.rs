@@ -17,6 +17,8 @@ pub enum NodeError {
     ForeignNetwork(&'static str),
     #[error("the data directory belongs to another charger; start with an empty one and use `charger import`")]
     ForeignDataDirectory,
+    #[error("the rollback guard cannot be decoded: {0}")]
+    GuardedData(DecodeError),
     #[error("the quorum set is invalid: {0}")]
     QuorumSet(DecodeError),
     #[error(transparent)]

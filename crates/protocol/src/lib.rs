@@ -15,6 +15,7 @@ mod record;
 mod segment;
 mod segment_wire;
 mod statement;
+mod top_up;
 
 pub use cache::SharedCache;
 pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, count_steps};
@@ -29,6 +30,7 @@ pub use record::{Grant, GrantKind, PrivateRecord, PublicRecord, Record, RecordCo
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment, hash_entry};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
+pub use top_up::{GrantSlip, MAX_GRANT_PART_COUNT, TopUpRequest, WalletUpdate};
 
 /// Index of a charger in the roster. It also names the charger's log.
 pub type ChargerId = u32;

@@ -7,7 +7,7 @@
 //! | `Records`, `Customer` | `Offer` or `Refusal` |
 //! | `Payment` | `Segments` and `Receipt`, or `Refusal` |
 //! | `Orders`, `Begin` | `OrderResults`, `Evidence`, `ReceiptStatuses`, `Summary` |
-//! | `Evidence`, `Receipts`, `Statement`, `Records`, `Branches`, `Segments`, `Summary` | the same, then `End` |
+//! | `Evidence`, `Receipts`, `Records`, `Statement`, `Branches`, `Segments`, `Summary` | the same, then `End` |
 //!
 //! A phone that buys nothing starts at `Begin`.
 
@@ -18,6 +18,7 @@ mod message;
 mod sale;
 mod sender;
 mod summary;
+mod tolerance;
 mod traffic;
 
 pub use board::{Board, Insertion, StatementPosition};
@@ -27,4 +28,5 @@ pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, Re
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
 pub use sender::Sender;
 pub use summary::{LogPosition, Need, RecordSet, Salt, Summary, WireSummary};
+pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger};
 pub use traffic::{Item, Traffic};

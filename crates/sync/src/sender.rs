@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Evidence, Record, Segment, SegmentWriter, Signature};
+use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, Segment, SegmentWriter, Signature};
 
 use crate::{Board, Link, Message, Salt, StatementPosition};
 
@@ -50,14 +50,20 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// Sends `records` in order, until they exceed `budget_bytes`.
-    pub fn send_records(&mut self, records: impl IntoIterator<Item = Arc<Record>>, budget_bytes: usize) {
+    /// Sends `records` in order, until they exceed `budget_bytes`. Returns the numbers of those sent.
+    pub fn send_records(
+        &mut self,
+        records: impl IntoIterator<Item = Arc<Record>>,
+        budget_bytes: usize,
+    ) -> Vec<RecordNumber> {
+        let mut numbers = Vec::new();
         let mut bytes_left = budget_bytes.min(self.count_remaining_bytes());
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for record in records {
             let byte_count = record.value.measure_wire_bytes();
             let Some(rest) = bytes_left.checked_sub(byte_count) else { break };
             (bytes_left, batch_bytes) = (rest, batch_bytes + byte_count);
+            numbers.push(record.value.number);
             batch.push(record);
             if batch_bytes >= BATCH_BYTES {
                 self.send_message(&Message::Records(std::mem::take(&mut batch)));
@@ -67,6 +73,7 @@ impl<'a> Sender<'a> {
         if !batch.is_empty() {
             self.send_message(&Message::Records(batch));
         }
+        numbers
     }
 
     /// Sends `segment.narrow(start, authorized_start)` if it fits.

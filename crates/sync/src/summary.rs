@@ -61,6 +61,7 @@ pub struct Summary {
     /// From a charger: those against which it has evidence.
     pub convicted: Vec<ChargerId>,
     /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old news.
+    /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its needs are not urgent.
     pub lag_entry_count: u32,
     /// From a phone, most urgent first.
     pub needs: Vec<Need>,

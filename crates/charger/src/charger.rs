@@ -1,0 +1,107 @@
+//! The charger's state, and its sessions between payment and close.
+
+use std::collections::HashMap;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_ledger::WRITE_BUDGET_CAPACITY;
+use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable};
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_sync::{Peer, Refusal};
+use serde::{Deserialize, Serialize};
+
+const DAY_S: i64 = 86_400;
+/// Applies only while the log's write budget is low, so that one driver cannot use it up with empty sessions.
+const MAX_DAILY_WRITE_COUNT: u32 = 16;
+
+/// A payment whose close is not in the log yet.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Session {
+    /// The payment's entry.
+    pub sequence: u32,
+    /// 0 if the driver named none.
+    pub connector: u16,
+    pub paid_wh: u32,
+    pub start_time: i64,
+    /// Delivered energy and duration in minutes, once the meter has stopped. The close then waits in the guard for the
+    /// next entry: no phone could take it any earlier, and sharing an entry saves every charger its bytes.
+    pub(crate) stop: Option<(u32, u32)>,
+}
+
+pub struct Charger {
+    pub(crate) node: Node,
+    pub(crate) id: ChargerId,
+    pub(crate) sessions: Vec<Session>,
+    day: i64,
+    daily_write_counts: HashMap<DriverId, u32>,
+}
+
+impl Charger {
+    pub fn open(network: Network, quorum_set: QuorumSet, disks: Disks) -> Result<Self, NodeError> {
+        let node = Node::open(network, quorum_set, disks)?;
+        let Peer::Charger(id) = node.get_identity().peer else { return Err(Unavailable::NoLog.into()) };
+        let sessions = match node.get_guarded_data() {
+            [] => Vec::new(),
+            bytes => decode(bytes).map_err(NodeError::GuardedData)?,
+        };
+        Ok(Self { node, id, sessions, day: 0, daily_write_counts: HashMap::new() })
+    }
+
+    pub fn get_id(&self) -> ChargerId {
+        self.id
+    }
+
+    pub fn get_node(&self) -> &Node {
+        &self.node
+    }
+
+    pub fn get_node_mut(&mut self) -> &mut Node {
+        &mut self.node
+    }
+
+    /// Returns the sessions whose meter has not stopped.
+    pub fn list_open_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.sessions.iter().filter(|session| session.stop.is_none())
+    }
+
+    /// Durably records that the meter has stopped. The first stop of a session stands; `delivered_wh` is clamped to the
+    /// payment, and the rest returns to the driver's escrow.
+    pub fn close_session(&mut self, sequence: u32, delivered_wh: u32, time: i64) -> Result<(), NodeError> {
+        if let Some(session) = self.sessions.iter_mut().find(|session| session.sequence == sequence) {
+            let duration_minutes = (time.saturating_sub(session.start_time) / 60).clamp(0, u32::MAX.into()) as u32;
+            session.stop.get_or_insert((delivered_wh.min(session.paid_wh), duration_minutes));
+        }
+        self.guard_sessions();
+        self.node.persist_own_log()
+    }
+
+    /// Returns why the charger sells to nobody, if it does not.
+    pub fn find_outage(&self) -> Option<Refusal> {
+        match self.node.get_own_state() {
+            Err(Unavailable::Recovering) => Some(Refusal::Recovering),
+            Err(_) => Some(Refusal::OutOfService),
+            Ok(_) => (!self.node.is_in_good_standing(self.id)).then_some(Refusal::Untrusted),
+        }
+    }
+
+    /// Puts the sessions into the guard, where the next write stores them atomically with the head of the log.
+    pub(crate) fn guard_sessions(&mut self) {
+        if let Ok(state) = self.node.get_own_state() {
+            let open_sessions = state.list_open_sessions();
+            self.sessions.retain(|session| open_sessions.iter().any(|open| open.sequence == session.sequence));
+        }
+        self.node.set_guarded_data(encode(&self.sessions));
+    }
+
+    /// Counts a write on behalf of `driver`, or refuses it.
+    pub(crate) fn admit_write(&mut self, driver: DriverId, time: i64) -> Result<(), Refusal> {
+        if std::mem::replace(&mut self.day, time / DAY_S) != time / DAY_S {
+            self.daily_write_counts.clear();
+        }
+        let is_budget_low =
+            self.node.get_own_state().is_ok_and(|state| state.get_write_budget() < WRITE_BUDGET_CAPACITY / 2);
+        let write_count = self.daily_write_counts.entry(driver).or_default();
+        *write_count += 1;
+        if is_budget_low && *write_count > MAX_DAILY_WRITE_COUNT { Err(Refusal::RateLimited) } else { Ok(()) }
+    }
+}

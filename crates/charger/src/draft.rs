@@ -1,0 +1,151 @@
+//! The operations that bring a driver's account up to date before a payment or a transfer.
+//!
+//! Deposits and incoming transfers enter the log only when the driver uses them. Credit that is never touched costs the
+//! network nothing, and by then what an entry cites has long reached the voters.
+
+use std::collections::BTreeMap;
+
+use cowbridge_ledger::{Account, Channel, Citations, LogState};
+use cowbridge_node::{NodeError, NoticeKind};
+use cowbridge_protocol::{Claim, DriverId, Operation, PrivateRecord, PublicKey};
+use cowbridge_sync::Refusal;
+
+use crate::Charger;
+
+/// With the largest closing operations, this many of the largest preparatory ones still fit into one entry.
+const MAX_PREPARATORY_COUNT: usize = 12;
+
+pub(crate) struct Draft {
+    operations: Vec<Operation>,
+    pub account_index: u32,
+    /// The account as it will be after `operations`.
+    pub account: Account,
+    /// Transfers that have been seen but are not final.
+    pub incoming_wh: u32,
+}
+
+/// Finds or opens accounts while a draft grows.
+struct AccountIndexes<'a> {
+    state: &'a LogState,
+    opened: Vec<DriverId>,
+}
+
+impl AccountIndexes<'_> {
+    fn resolve(&mut self, driver: DriverId, operations: &mut Vec<Operation>) -> u32 {
+        self.state.find_account(driver).unwrap_or_else(|| {
+            let offset = self.opened.iter().position(|&opened| opened == driver).unwrap_or_else(|| {
+                operations.push(Operation::OpenAccount { driver });
+                self.opened.push(driver);
+                self.opened.len() - 1
+            });
+            (self.state.list_accounts().len() + offset) as u32
+        })
+    }
+}
+
+impl Charger {
+    /// Returns the newest key that this charger knows for `driver`.
+    pub(crate) fn find_driver_key(&self, driver: DriverId) -> Result<PublicKey, Refusal> {
+        let replica = self.node.get_replica();
+        match replica.find_key_record(driver).map(|record| replica.read_private_record(record)) {
+            None => replica.get_openings().get_member(driver).map(|member| member.key).ok_or(Refusal::UnknownKey),
+            Some(Some(PrivateRecord::DriverKey { key, .. })) => key.ok_or(Refusal::AccountBlocked),
+            Some(_) => Err(Refusal::Recovering),
+        }
+    }
+
+    /// Returns a close for each stopped session, the last first so that the indexes stay valid.
+    pub(crate) fn draft_closes(&self, state: &LogState) -> Vec<Operation> {
+        let close_session = |(index, open): (usize, &cowbridge_ledger::OpenSession)| {
+            let (delivered_wh, duration_minutes) =
+                self.sessions.iter().find(|session| session.sequence == open.sequence)?.stop?;
+            Some(Operation::Close {
+                session_index: index as u32,
+                returned_wh: open.paid_wh - delivered_wh,
+                duration_minutes,
+            })
+        };
+        state.list_open_sessions().iter().enumerate().rev().filter_map(close_session).collect()
+    }
+
+    pub(crate) fn draft_account(&self, driver: DriverId) -> Result<Draft, Refusal> {
+        self.find_outage().map_or(Ok(()), Err)?;
+        let (replica, state) = (self.node.get_replica(), self.node.get_own_state().map_err(|_| Refusal::OutOfService)?);
+        let mut operations = self.draft_closes(state);
+        let mut indexes = AccountIndexes { state, opened: Vec::new() };
+        let account_index = indexes.resolve(driver, &mut operations);
+        let existing = state.list_accounts().get(account_index as usize).copied();
+        let mut account = existing.unwrap_or_else(|| Account::open(driver, self.id, replica.get_openings()));
+        for operation in &operations {
+            if let &Operation::Close { session_index, returned_wh, .. } = operation
+                && state.list_open_sessions()[session_index as usize].account == account_index
+            {
+                account.escrow_wh = account.escrow_wh.saturating_add(returned_wh);
+            }
+        }
+        if let Some(record) = replica.find_key_record(driver).filter(|&record| Some(record) > account.get_key_record())
+        {
+            operations.push(Operation::BindKey { account: account_index, record });
+            (account.channel, account.order_nonce) = (Channel::default(), 0);
+        }
+        if let Some(record) = replica.find_grant_record(driver)
+            && let Some(PrivateRecord::Grant(grant)) = replica.read_private_record(record)
+            && let Some(total_wh) = grant.find_total(self.id).filter(|&total_wh| total_wh > account.deposited_wh)
+        {
+            operations.push(Operation::Deposit { account: account_index, record });
+            account.escrow_wh = account.escrow_wh.saturating_add(total_wh - account.deposited_wh);
+        }
+        let transfers = Vec::from_iter(replica.list_notices().filter_map(|(source, notice)| match notice.kind {
+            NoticeKind::IncomingTransfer { amount_wh } if !state.has_passed_transfer(source, notice.sequence) => {
+                Some((source, notice.sequence, notice.driver, amount_wh))
+            }
+            _ => None,
+        }));
+        let (mut last_sequences, mut incoming_wh) = (BTreeMap::new(), 0_u32);
+        for &(source, sequence, _, amount_wh) in transfers.iter().filter(|transfer| transfer.2 == driver) {
+            if sequence < replica.get_final_length(source) {
+                last_sequences.insert(source, sequence);
+                account.escrow_wh = account.escrow_wh.saturating_add(amount_wh);
+            } else if self.node.is_in_good_standing(source) {
+                incoming_wh = incoming_wh.saturating_add(amount_wh);
+            }
+        }
+        // Transfers from one source are taken in order, so earlier ones of other drivers come along.
+        for &(source, sequence, owner, _) in &transfers {
+            if last_sequences.get(&source).is_some_and(|&last| sequence <= last) {
+                let account = indexes.resolve(owner, &mut operations);
+                operations.push(Operation::TransferIn { account, source, sequence });
+            }
+        }
+        Ok(Draft { operations, account_index, account, incoming_wh })
+    }
+
+    /// Appends the draft and then `closing`, in as few entries as they fit.
+    pub(crate) fn append_draft(
+        &mut self,
+        draft: Draft,
+        closing: Vec<Operation>,
+        authorizations: &[u8],
+        time: i64,
+    ) -> Result<Claim, NodeError> {
+        self.append_operations(draft.operations, closing, authorizations, time)
+    }
+
+    pub(crate) fn append_operations(
+        &mut self,
+        mut preparatory: Vec<Operation>,
+        closing: Vec<Operation>,
+        authorizations: &[u8],
+        time: i64,
+    ) -> Result<Claim, NodeError> {
+        let result = (|| {
+            while preparatory.len() > MAX_PREPARATORY_COUNT {
+                self.node.append_entry(preparatory.drain(..MAX_PREPARATORY_COUNT).collect(), &[], time)?;
+            }
+            preparatory.extend(closing);
+            self.node.append_entry(preparatory, authorizations, time)
+        })();
+        self.guard_sessions();
+        result
+    }
+}

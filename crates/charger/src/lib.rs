@@ -1,0 +1,12 @@
+//! A charger: a [`Node`](cowbridge_node::Node) that sells energy against escrow and writes its own log.
+//!
+//! A sale needs no news and no finality, so it goes on in a valley that is cut off.
+
+mod charger;
+mod contact;
+mod draft;
+mod sale;
+mod transfer;
+
+pub use charger::{Charger, Session};
+pub use contact::ChargerContact;

@@ -1,0 +1,64 @@
+//! Executes and forwards drivers' transfer orders.
+
+use cowbridge_node::NoticeKind;
+use cowbridge_protocol::{ChargerId, Operation, Signed, TransferOrder};
+use cowbridge_sync::OrderResult;
+
+use crate::Charger;
+
+/// Bounds the signatures that requests in other logs can make one contact verify.
+const MAX_REQUESTS_PER_CONTACT: usize = 32;
+
+impl Charger {
+    /// Executes an order whose source is this charger, or puts it into the log, where its source will find it.
+    pub(crate) fn take_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> OrderResult {
+        self.try_order(order, time).unwrap_or(OrderResult::Declined)
+    }
+
+    fn try_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> Option<OrderResult> {
+        let TransferOrder { driver, source, destination, limit_wh, nonce } = order.value;
+        let directory = self.node.get_replica().get_directory();
+        let is_usable =
+            |charger: ChargerId| directory.get_charger(charger).is_some() && self.node.is_in_good_standing(charger);
+        let is_signed = || {
+            self.find_driver_key(driver)
+                .is_ok_and(|key| key.verify(directory.get_network(), &order.value, &order.signature))
+        };
+        (is_usable(source) && is_usable(destination) && self.find_outage().is_none() && is_signed()).then_some(())?;
+        self.admit_write(driver, time).ok()?;
+        if source != self.id {
+            let request = Operation::TransferRequest(order.clone().into());
+            return self.append_operations(Vec::new(), vec![request], &[], time).ok().map(|_| OrderResult::Forwarded);
+        }
+        let draft = self.draft_account(driver).ok().filter(|draft| nonce > draft.account.order_nonce)?;
+        let amount_wh = Some(limit_wh.min(draft.account.escrow_wh)).filter(|&amount_wh| amount_wh > 0)?;
+        let transfer = Operation::TransferOut { account: draft.account_index, destination, amount_wh, limit_wh, nonce };
+        self.append_draft(draft, vec![transfer], order.signature.as_bytes(), time).ok()?;
+        Some(OrderResult::Executed { amount_wh })
+    }
+
+    /// Writes what has waited for a contact: closes, and the orders that have arrived in other logs. An order needs no
+    /// finality, because the driver's signature is all that it rests on.
+    pub(crate) fn write_pending_operations(&mut self, time: i64) {
+        if self.node.get_own_state().is_err() {
+            return;
+        }
+        let mut orders = Vec::new();
+        self.node.retain_notices(|state, source, notice| match &notice.kind {
+            NoticeKind::IncomingTransfer { .. } => !state.has_passed_transfer(source, notice.sequence),
+            NoticeKind::TransferRequest(_) if orders.len() == MAX_REQUESTS_PER_CONTACT => true,
+            NoticeKind::TransferRequest(order) => {
+                orders.push(order.clone());
+                false
+            }
+        });
+        orders.sort_by_key(|order| order.value.nonce);
+        orders.iter().for_each(|order| _ = self.take_order(order, time));
+        let closes = self.node.get_own_state().map(|state| self.draft_closes(state)).unwrap_or_default();
+        if !closes.is_empty()
+            && let Err(error) = self.append_operations(closes, Vec::new(), &[], time)
+        {
+            tracing::error!(%error, "cannot write the closes of stopped sessions");
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! The office's end of a contact. Any phone can bring it news and take its records away.
+
+use cowbridge_node::{Contact, Event};
+use cowbridge_sync::ContactError;
+
+use crate::Office;
+
+pub struct OfficeContact(Contact);
+
+impl OfficeContact {
+    pub fn new(office: &mut Office, window_bytes: u32, time: i64) -> Result<Self, ContactError> {
+        Contact::new(&mut office.node, window_bytes, time).map(Self)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.0.is_done()
+    }
+
+    /// Takes bytes from the phone and returns the bytes to send back. After an error, call [`Self::abort`].
+    pub fn receive(&mut self, office: &mut Office, bytes: &[u8], time: i64) -> Result<Vec<u8>, ContactError> {
+        self.0.get_link().push(bytes)?;
+        while let Some(event) = self.0.poll_event(&mut office.node, time)? {
+            match event {
+                Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
+                Event::NewsReceived => office.catch_up_registry(),
+            }
+        }
+        Ok(self.0.get_link().take_output())
+    }
+
+    /// Keeps what an incomplete contact has delivered.
+    pub fn abort(self, office: &mut Office, time: i64) -> Result<(), ContactError> {
+        office.catch_up_registry();
+        if self.is_done() { Ok(()) } else { Ok(office.node.commit(time)?) }
+    }
+}

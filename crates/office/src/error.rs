@@ -1,0 +1,32 @@
+use cowbridge_node::NodeError;
+use cowbridge_protocol::{ChargerId, DriverId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OfficeError {
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    #[error("the secure directory belongs to a charger, not to the office")]
+    NotOffice,
+    #[error(
+        "the data directory holds {held_count} of the {signed_count} records that the office has signed; restore a newer backup, or sync with a charger"
+    )]
+    Recovering { held_count: u32, signed_count: u32 },
+    #[error("another machine has signed with the office's key; this one signs nothing more")]
+    Halted,
+    #[error("driver={0} is not enrolled")]
+    UnknownDriver(DriverId),
+    #[error("this wallet's key is not the current key of any driver")]
+    UnknownKey,
+    #[error("this key has been enrolled before; create a new wallet")]
+    KeyReused,
+    #[error("charger={0} is unknown, retired or convicted")]
+    UnusableCharger(ChargerId),
+    #[error("a charger named {0:?} is already enrolled")]
+    DuplicateCharger(String),
+    #[error("the roster is full")]
+    RosterFull,
+    #[error("the grant is invalid: {0}")]
+    InvalidGrant(&'static str),
+    #[error("reference={reference:?} has already credited driver={driver} with amount_wh={amount_wh}")]
+    ReferenceReused { reference: String, driver: DriverId, amount_wh: u64 },
+}

@@ -1,0 +1,12 @@
+//! The office: a non-voting [`Node`](cowbridge_node::Node) that signs the cooperative's records. Chargers need it for
+//! neither sales nor finality.
+
+mod contact;
+mod error;
+mod office;
+mod registry;
+
+pub use contact::OfficeContact;
+pub use error::OfficeError;
+pub use office::{Office, create_genesis};
+pub use registry::{IssuedGrant, Member, Registry};

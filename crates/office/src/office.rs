@@ -1,0 +1,245 @@
+//! Signs records, each number once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_ledger::Citations;
+use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{
+    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, GrantSlip, LedgerKey, MAX_AMOUNT_WH,
+    MAX_CHARGER_COUNT, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicKey, PublicRecord, Record, RecordContent,
+    RecordNumber, SecretKey, TopUpRequest, WalletUpdate,
+};
+use cowbridge_sync::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::{OfficeError, Registry};
+
+/// The guard keeps the last records, up to this size, because one that never left the office cannot be fetched back.
+const MAX_TAIL_BYTES: usize = 64 * 1_024;
+
+#[derive(Default, Deserialize, Serialize)]
+struct RecordGuard {
+    signed_count: u32,
+    tail: VecDeque<Arc<Record>>,
+}
+
+pub struct Office {
+    pub(crate) node: Node,
+    pub(crate) registry: Registry,
+    guard: RecordGuard,
+}
+
+/// Founds a cooperative. Returns the genesis file, and the identity for the office's secure directory.
+pub fn create_genesis(
+    secret_key: SecretKey,
+    start_time: i64,
+    chargers: Vec<ChargerInfo>,
+    openings: &Openings,
+) -> (Genesis, Identity) {
+    let ledger_key = LedgerKey(secret_key.derive("ledger key", &()));
+    let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, openings, &ledger_key);
+    let network = genesis.roster.compute_network_id();
+    (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrolment: None })
+}
+
+impl Office {
+    pub fn open(network: Network, quorum_set: QuorumSet, disks: Disks, time: i64) -> Result<Self, OfficeError> {
+        let mut node = Node::open(network, quorum_set, disks)?;
+        if node.get_identity().peer != Peer::Office {
+            return Err(OfficeError::NotOffice);
+        }
+        let guard: RecordGuard = match node.get_guarded_data() {
+            [] => RecordGuard::default(),
+            bytes => decode(bytes).map_err(NodeError::GuardedData)?,
+        };
+        for record in &guard.tail {
+            node.receive_record(record.clone(), time).map_err(|_| NodeError::ForeignNetwork("rollback guard"))?;
+        }
+        let mut office = Self { registry: Registry::new(node.get_replica().get_openings()), node, guard };
+        office.catch_up_registry();
+        Ok(office)
+    }
+
+    pub fn get_node(&self) -> &Node {
+        &self.node
+    }
+
+    pub fn get_node_mut(&mut self) -> &mut Node {
+        &mut self.node
+    }
+
+    /// Returns the registry, if it includes every record that the office has signed.
+    pub fn get_registry(&self) -> Result<&Registry, OfficeError> {
+        self.node.require_storage().map_err(NodeError::from)?;
+        let (held_count, signed_count) = (self.registry.record_count, self.guard.signed_count);
+        if self.node.get_replica().get_held_records().last().is_some_and(|run| run.end > signed_count) {
+            return Err(OfficeError::Halted);
+        }
+        if held_count < signed_count {
+            Err(OfficeError::Recovering { held_count, signed_count })
+        } else {
+            Ok(&self.registry)
+        }
+    }
+
+    pub(crate) fn catch_up_registry(&mut self) {
+        let replica = self.node.get_replica();
+        while replica.read_record(self.registry.record_count).is_some() {
+            self.registry.apply(replica.read_private_record(self.registry.record_count));
+        }
+    }
+
+    /// Signs the next record, and returns it once the guard and the journal hold it.
+    fn sign_record(
+        &mut self,
+        build: impl FnOnce(RecordNumber, &Identity) -> RecordContent,
+        time: i64,
+    ) -> Result<Arc<Record>, OfficeError> {
+        self.get_registry()?;
+        let identity = self.node.get_identity();
+        let record = Arc::new(identity.secret_key.sign(&identity.network, build(self.guard.signed_count, identity)));
+        self.guard.signed_count += 1;
+        self.guard.tail.push_back(record.clone());
+        let mut tail_bytes: usize = self.guard.tail.iter().map(|record| record.value.measure_wire_bytes()).sum();
+        while tail_bytes > MAX_TAIL_BYTES && self.guard.tail.len() > 1 {
+            tail_bytes -= self.guard.tail.pop_front().map_or(0, |record| record.value.measure_wire_bytes());
+        }
+        self.node.set_guarded_data(encode(&self.guard));
+        self.node.receive_record(record.clone(), time).expect("the office's own signature is valid");
+        self.node.persist_own_log()?;
+        self.catch_up_registry();
+        Ok(record)
+    }
+
+    pub(crate) fn sign_public(&mut self, record: &PublicRecord, time: i64) -> Result<Arc<Record>, OfficeError> {
+        self.sign_record(|number, _| RecordContent::new_public(number, record), time)
+    }
+
+    pub(crate) fn sign_private(&mut self, record: &PrivateRecord, time: i64) -> Result<Arc<Record>, OfficeError> {
+        self.sign_record(
+            |number, identity| RecordContent::new_private(number, record, &identity.network, &identity.ledger_key),
+            time,
+        )
+    }
+
+    /// Enrols a charger after genesis. Returns its index and the record for its identity.
+    pub fn enroll_charger(&mut self, info: ChargerInfo, time: i64) -> Result<(ChargerId, Arc<Record>), OfficeError> {
+        let directory = self.node.get_replica().get_directory();
+        if directory.find_charger(&info.name).is_some() {
+            return Err(OfficeError::DuplicateCharger(info.name));
+        }
+        if directory.count_logs() >= MAX_CHARGER_COUNT {
+            return Err(OfficeError::RosterFull);
+        }
+        let charger = directory.count_logs() as ChargerId;
+        Ok((charger, self.sign_public(&PublicRecord::EnrolCharger { charger, info }, time)?))
+    }
+
+    /// Ends voting on a charger's log wherever the record arrives.
+    pub fn retire_charger(&mut self, charger: ChargerId, time: i64) -> Result<(), OfficeError> {
+        let directory = self.node.get_replica().get_directory();
+        directory.get_charger(charger).ok_or(OfficeError::UnusableCharger(charger))?;
+        if directory.is_retired(charger) {
+            Ok(())
+        } else {
+            self.sign_public(&PublicRecord::RetireCharger { charger }, time).map(drop)
+        }
+    }
+
+    /// Enrols a new driver. Enrolling a driver's current key again changes nothing.
+    pub fn enroll_driver(&mut self, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
+        let registry = self.get_registry()?;
+        self.assign_key(registry.find_driver(&key).unwrap_or(registry.members.len() as DriverId), key, time)
+    }
+
+    /// Gives a driver's account to a new wallet. The old key works at a charger until the record arrives there.
+    pub fn replace_key(&mut self, driver: DriverId, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
+        self.get_registry()?.members.get(driver as usize).ok_or(OfficeError::UnknownDriver(driver))?;
+        self.assign_key(driver, key, time)
+    }
+
+    fn assign_key(&mut self, driver: DriverId, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
+        if self.registry.find_driver(&key) != Some(driver) {
+            // A charger restarts channel numbers and nonces for each key, so an old key's authorizations would replay.
+            if self.registry.keys.contains_key(&key) {
+                return Err(OfficeError::KeyReused);
+            }
+            self.sign_private(&PrivateRecord::DriverKey { driver, key: Some(key) }, time)?;
+        }
+        Ok(self.build_update(driver, key, None))
+    }
+
+    /// Credits a payment once, however often it is repeated with the same `reference`.
+    pub fn top_up(&mut self, request: &TopUpRequest, reference: &str, time: i64) -> Result<WalletUpdate, OfficeError> {
+        let registry = self.get_registry()?;
+        let driver = registry.find_driver(&request.key).ok_or(OfficeError::UnknownKey)?;
+        let reference_hash = self.node.get_identity().secret_key.derive("payment reference", &reference);
+        let requested_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
+        match registry.references.get(&reference_hash) {
+            None => self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &request.parts_wh, time)?,
+            Some(&(credited, index)) => {
+                let amount_wh = registry.members[credited as usize].grants[index].sum_amount_wh();
+                if (credited, amount_wh) != (driver, requested_wh) {
+                    return Err(OfficeError::ReferenceReused {
+                        reference: reference.into(),
+                        driver: credited,
+                        amount_wh,
+                    });
+                }
+            }
+        }
+        Ok(self.build_update(driver, request.key, request.last_record))
+    }
+
+    pub(crate) fn sign_grant(
+        &mut self,
+        driver: DriverId,
+        kind: GrantKind,
+        parts_wh: &[(ChargerId, u32)],
+        time: i64,
+    ) -> Result<(), OfficeError> {
+        if !(1..=MAX_GRANT_PART_COUNT).contains(&parts_wh.len())
+            || parts_wh.iter().any(|&(_, amount_wh)| amount_wh == 0)
+        {
+            return Err(OfficeError::InvalidGrant("it must have 1 to 64 parts, none of them empty"));
+        }
+        let (directory, member) = (self.node.get_replica().get_directory(), &self.registry.members[driver as usize]);
+        let mut totals_wh = BTreeMap::new();
+        for &(charger, amount_wh) in parts_wh {
+            directory.get_charger(charger).ok_or(OfficeError::UnusableCharger(charger))?;
+            let total_wh = totals_wh.entry(charger).or_insert(member.totals_wh.get(&charger).copied().unwrap_or(0));
+            let sum_wh = u32::checked_add(*total_wh, amount_wh).filter(|&sum_wh| sum_wh <= MAX_AMOUNT_WH);
+            *total_wh =
+                sum_wh.ok_or(OfficeError::InvalidGrant("the driver's total at one charger would exceed 2.1 GWh"))?;
+        }
+        self.sign_private(
+            &PrivateRecord::Grant(Grant { driver, kind, totals_wh: totals_wh.into_iter().collect() }),
+            time,
+        )
+        .map(drop)
+    }
+
+    /// Returns the driver's key record, and their grants after it and after `last_record`.
+    fn build_update(&self, driver: DriverId, key: PublicKey, last_record: Option<RecordNumber>) -> WalletUpdate {
+        let (replica, member) = (self.node.get_replica(), &self.registry.members[driver as usize]);
+        let grants =
+            member.grants.iter().filter(|grant| Some(grant.record) > last_record.max(member.key_record)).filter_map(
+                |grant| {
+                    let stranded_at = match grant.kind {
+                        GrantKind::TopUp { .. } => None,
+                        GrantKind::Replacement { stranded_at } => Some(stranded_at),
+                    };
+                    Some(GrantSlip {
+                        record: replica.read_record(grant.record)?,
+                        parts_wh: grant.parts_wh.clone(),
+                        stranded_at,
+                    })
+                },
+            );
+        let key_record = member.key_record.and_then(|record| replica.read_record(record));
+        WalletUpdate { driver, key, key_record, holdings_wh: Vec::new(), grants: grants.collect() }
+    }
+}

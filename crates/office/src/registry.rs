@@ -1,0 +1,89 @@
+//! What the office has signed, folded into one state. It is rebuilt from the records, which chargers hold too, so a lost
+//! data directory loses none of it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use cowbridge_protocol::{ChargerId, DriverId, GrantKind, Openings, PrivateRecord, PublicKey, RecordNumber};
+
+/// One grant, with its parts instead of its running totals.
+#[derive(Clone, Debug)]
+pub struct IssuedGrant {
+    pub record: RecordNumber,
+    pub kind: GrantKind,
+    pub parts_wh: Vec<(ChargerId, u32)>,
+}
+
+impl IssuedGrant {
+    pub fn sum_amount_wh(&self) -> u64 {
+        self.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Member {
+    /// `None` while the account is blocked.
+    pub key: Option<PublicKey>,
+    pub key_record: Option<RecordNumber>,
+    /// The opening balance plus all parts of grants, per charger.
+    pub totals_wh: BTreeMap<ChargerId, u32>,
+    pub grants: Vec<IssuedGrant>,
+}
+
+#[derive(Default)]
+pub struct Registry {
+    /// Records below this number have been applied.
+    pub(crate) record_count: u32,
+    /// Indexed by driver.
+    pub(crate) members: Vec<Member>,
+    /// Every key ever enrolled.
+    pub(crate) keys: HashMap<PublicKey, DriverId>,
+    /// The driver, and the index into their grants.
+    pub(crate) references: HashMap<[u8; 8], (DriverId, usize)>,
+}
+
+impl Registry {
+    pub(crate) fn new(openings: &Openings) -> Self {
+        let mut registry = Self::default();
+        for (driver, member) in (0..).zip(&openings.0) {
+            let totals_wh = member.openings.iter().map(|opening| (opening.charger, opening.amount_wh)).collect();
+            registry.members.push(Member { key: Some(member.key), totals_wh, ..Member::default() });
+            registry.keys.insert(member.key, driver);
+        }
+        registry
+    }
+
+    pub fn list_members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Returns the driver whose current key is `key`.
+    pub fn find_driver(&self, key: &PublicKey) -> Option<DriverId> {
+        self.keys.get(key).copied().filter(|&driver| self.members[driver as usize].key == Some(*key))
+    }
+
+    /// Applies the next record. `private_record` is `None` for a public one.
+    pub(crate) fn apply(&mut self, private_record: Option<PrivateRecord>) {
+        let record = self.record_count;
+        self.record_count += 1;
+        match private_record {
+            Some(PrivateRecord::DriverKey { driver, key }) => {
+                self.members.resize(self.members.len().max(driver as usize + 1), Member::default());
+                let member = &mut self.members[driver as usize];
+                (member.key, member.key_record) = (key, Some(record));
+                self.keys.extend(key.map(|key| (key, driver)));
+            }
+            Some(PrivateRecord::Grant(grant)) => {
+                let member = &mut self.members[grant.driver as usize];
+                let mut raise_total = |&(charger, total_wh)| {
+                    (charger, total_wh - member.totals_wh.insert(charger, total_wh).unwrap_or(0))
+                };
+                let parts_wh = grant.totals_wh.iter().map(&mut raise_total).collect();
+                if let GrantKind::TopUp { reference } = grant.kind {
+                    self.references.insert(reference, (grant.driver, member.grants.len()));
+                }
+                member.grants.push(IssuedGrant { record, kind: grant.kind, parts_wh });
+            }
+            None => {}
+        }
+    }
+}

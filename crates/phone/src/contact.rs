@@ -1,0 +1,303 @@
+//! The phone's end of one contact.
+
+use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms, Signed, TransferOrder, VerifyError};
+use cowbridge_sync::{
+    ContactError, Customer, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Offer, Peer, ReceiptStatus,
+    Refusal, Salt, Summary, tolerate_unknown_charger,
+};
+
+use crate::Phone;
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlugIn {
+    pub time: i64,
+    /// 0 to exchange news only.
+    pub requested_wh: u32,
+    /// The site-wide connector number; 0 at a charger that controls no station.
+    pub connector: u16,
+    pub window_bytes: u32,
+}
+
+/// What has happened so far. It stays valid when the contact fails later.
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    pub peer: Option<Peer>,
+    /// A receipt is on the phone's disk by the time it appears here.
+    pub sale: Option<Result<Receipt, Refusal>>,
+    pub is_synced: bool,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Phase {
+    Hello,
+    Offer,
+    Receipt { amount_wh: u32 },
+    Summary,
+    Download,
+    Done,
+}
+
+pub struct PhoneContact {
+    link: Link,
+    plug_in: PlugIn,
+    phase: Phase,
+    salt: Salt,
+    outcome: Outcome,
+    /// The orders sent, each with whether it was already in transit.
+    orders: Vec<(Signed<TransferOrder>, bool)>,
+    queries: Vec<ReceiptTerms>,
+    disputed_receipts: Vec<Receipt>,
+    invalid_signature_count: usize,
+}
+
+impl PhoneContact {
+    /// Returns the contact, and the first bytes to send.
+    pub fn begin(phone: &mut Phone, plug_in: PlugIn) -> Result<(Self, Vec<u8>), ContactError> {
+        phone.wallet.settle_transfers(plug_in.time);
+        phone.relay.expire_accusations(plug_in.time);
+        let mut link = Link::initiate(&phone.wallet.network, plug_in.window_bytes)?;
+        let output = link.take_output();
+        let contact = Self {
+            link,
+            plug_in,
+            phase: Phase::Hello,
+            salt: Salt::default(),
+            outcome: Outcome::default(),
+            orders: Vec::new(),
+            queries: Vec::new(),
+            disputed_receipts: Vec::new(),
+            invalid_signature_count: 0,
+        };
+        Ok((contact, output))
+    }
+
+    pub fn get_link(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    pub fn get_outcome(&self) -> &Outcome {
+        &self.outcome
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.phase == Phase::Done
+    }
+
+    /// Takes bytes from the charger, in any fragmentation, and returns the bytes to send back. An error ends the
+    /// contact; the phone keeps what it had verified.
+    pub fn receive(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
+        self.link.push(bytes)?;
+        while let Some(message) = self.link.receive()? {
+            self.handle_message(phone, message)?;
+            cowbridge_sync::check_invalid_signature_count(self.invalid_signature_count)?;
+        }
+        Ok(self.link.take_output())
+    }
+
+    fn get_charger(&self) -> Option<ChargerId> {
+        match self.outcome.peer? {
+            Peer::Charger(charger) => Some(charger),
+            Peer::Office => None,
+        }
+    }
+
+    fn get_parties(&self, phone: &Phone) -> (DriverId, ChargerId) {
+        phone.wallet.driver.zip(self.get_charger()).expect("a sale starts only between a driver and a charger")
+    }
+
+    fn handle_message(&mut self, phone: &mut Phone, message: Message) -> Result<(), ContactError> {
+        let time = self.plug_in.time;
+        match (self.phase, message) {
+            (Phase::Hello, Message::Hello(hello)) => self.handle_hello(phone, hello)?,
+            (Phase::Offer, Message::Offer(offer)) => self.handle_offer(phone, &offer)?,
+            (Phase::Offer | Phase::Receipt { .. }, Message::Refusal(refusal)) => {
+                self.refuse_sale(refusal);
+                self.begin_gossip(phone, self.phase != Phase::Offer)?;
+            }
+            (Phase::Receipt { amount_wh }, Message::Receipt(receipt)) => {
+                if receipt.terms.paid_wh != amount_wh {
+                    return Err(ContactError::Protocol("the receipt is for another amount"));
+                }
+                self.keep_receipt(phone, &receipt)?;
+                let site = phone.wallet.sites.entry(receipt.terms.charger).or_default();
+                (site.available_wh, site.lacks_receipt) = (site.available_wh.saturating_sub(amount_wh), false);
+                self.outcome.sale = Some(Ok(receipt));
+                self.begin_gossip(phone, true)?;
+            }
+            (Phase::Summary, Message::OrderResults(results)) => {
+                for ((order, is_repeated), result) in std::mem::take(&mut self.orders).into_iter().zip(results) {
+                    phone.wallet.apply_order_result(&order, result, is_repeated, time);
+                }
+            }
+            (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
+            (Phase::Summary, Message::Summary(wire)) => {
+                let summary = Summary::decode(*wire, None)?;
+                let disputed = std::mem::take(&mut self.disputed_receipts);
+                let disputed = (!disputed.is_empty()).then_some(Message::Receipts(disputed));
+                phone.relay.evict_segments(self.link.get_window_bytes());
+                let peer = (self.get_charger(), &summary, &self.salt);
+                phone.relay.upload(&mut self.link, peer, disputed.as_slice(), time)?;
+                self.phase = Phase::Download;
+            }
+            (Phase::Summary | Phase::Download, Message::Evidence(accused, evidence)) => {
+                tolerate_unknown_charger(phone.receive_evidence(accused, evidence, time))?;
+            }
+            (Phase::Receipt { .. } | Phase::Download, Message::Segments(bytes)) => {
+                self.invalid_signature_count += phone.receive_segments(&bytes, time)?;
+            }
+            (Phase::Download, Message::Branches(bytes)) => {
+                self.invalid_signature_count += phone.receive_branches(&bytes)?
+            }
+            (Phase::Download, Message::Statement(bytes)) => {
+                tolerate_unknown_charger(phone.receive_statement(&bytes, time))?
+            }
+            (Phase::Download, Message::Records(records)) => {
+                records.into_iter().try_for_each(|record| phone.receive_record(record))?
+            }
+            (Phase::Download, Message::End) => (self.phase, self.outcome.is_synced) = (Phase::Done, true),
+            _ => return Err(ContactError::Protocol("a message is out of order")),
+        }
+        Ok(())
+    }
+
+    fn refuse_sale(&mut self, refusal: Refusal) {
+        if self.plug_in.requested_wh > 0 {
+            self.outcome.sale = Some(Err(refusal));
+        }
+    }
+
+    fn handle_hello(&mut self, phone: &mut Phone, hello: Hello) -> Result<(), ContactError> {
+        hello.enrolment.into_iter().try_for_each(|record| phone.receive_record(record))?;
+        let directory = &phone.region.directory;
+        let key = match hello.peer {
+            Peer::Charger(charger) => directory.get_key(charger)?,
+            Peer::Office => &directory.get_roster().office_key,
+        };
+        let handshake_hash = *self.link.get_handshake_hash().expect("messages follow the handshake");
+        let binding = LinkBinding { handshake_hash, peer: hello.peer };
+        if !key.verify(directory.get_network(), &binding, &hello.signature) {
+            return Err(VerifyError::Signature("hello").into());
+        }
+        (self.outcome.peer, self.salt) = (Some(hello.peer), hello.salt);
+        let Some((driver, charger)) = phone.wallet.driver.zip(self.get_charger()) else {
+            self.refuse_sale(Refusal::UnknownKey);
+            return self.begin_gossip(phone, false);
+        };
+        let (is_purchase, forecast_time) = (self.plug_in.requested_wh > 0, phone.convert_time(self.plug_in.time));
+        if is_purchase {
+            phone.wallet.forecast.record_visit(forecast_time, charger, self.plug_in.requested_wh);
+        }
+        let site = phone.wallet.sites.get(&charger).cloned().unwrap_or_default();
+        // A phone that only relays stays anonymous.
+        let has_business = is_purchase || site.lacks_receipt || !self.propose_transfers(phone, charger).is_empty();
+        if !has_business || !phone.is_usable(charger) {
+            self.refuse_sale(Refusal::Untrusted);
+            return self.begin_gossip(phone, false);
+        }
+        let wallet = &phone.wallet;
+        let records = Vec::from_iter(
+            wallet.key_record.iter().chain(site.unseen_grant.and_then(|number| wallet.grants.get(&number))).cloned(),
+        );
+        if !records.is_empty() {
+            self.link.send(&Message::Records(records))?;
+        }
+        let signature = wallet.key.sign(&wallet.network, binding).signature;
+        let connector = is_purchase.then_some(self.plug_in.connector);
+        self.phase = Phase::Offer;
+        self.link.send(&Message::Customer(Customer { driver, signature, connector, lacks_receipt: site.lacks_receipt }))
+    }
+
+    fn handle_offer(&mut self, phone: &mut Phone, offer: &Offer) -> Result<(), ContactError> {
+        let (driver, charger) = self.get_parties(phone);
+        let is_expecting_credit = offer.incoming_wh > 0 || phone.wallet.sum_incoming_wh(charger) > 0;
+        phone.wallet.apply_offer(charger, offer, self.plug_in.time);
+        let site = phone.wallet.sites.entry(charger).or_default();
+        // A running session whose receipt never arrived is the one that the driver is retrying.
+        let is_unseen = |receipt: &Receipt| site.lacks_receipt && site.last_sequence != Some(receipt.terms.sequence);
+        let retried = offer.last_receipt.clone().filter(|(receipt, is_running)| *is_running && is_unseen(receipt));
+        if let Some((receipt, _)) = &offer.last_receipt {
+            self.keep_receipt(phone, receipt)?;
+        }
+        phone.wallet.sites.entry(charger).or_default().lacks_receipt = false;
+        if let Some((receipt, _)) = retried.filter(|_| self.plug_in.requested_wh > 0) {
+            self.outcome.sale = Some(Ok(receipt));
+            return self.begin_gossip(phone, true);
+        }
+        let Some(payment) = phone.wallet.authorize_payment((driver, charger), offer, self.plug_in.requested_wh) else {
+            self.refuse_sale(if is_expecting_credit { Refusal::CreditInTransit } else { Refusal::NoEscrow });
+            return self.begin_gossip(phone, true);
+        };
+        phone.save_wallet()?;
+        self.phase = Phase::Receipt { amount_wh: payment.amount_wh };
+        self.link.send(&Message::Payment(payment))
+    }
+
+    fn keep_receipt(&self, phone: &mut Phone, receipt: &Receipt) -> Result<(), ContactError> {
+        if (receipt.terms.driver, receipt.terms.charger) != self.get_parties(phone) {
+            return Err(ContactError::Protocol("the receipt is for another driver or charger"));
+        }
+        receipt.verify(&phone.region.directory)?;
+        Ok(phone.store_receipt(receipt, self.plug_in.time)?)
+    }
+
+    fn propose_transfers(&self, phone: &Phone, charger: ChargerId) -> Vec<cowbridge_placement::Transfer> {
+        let (time, is_purchase) = (phone.convert_time(self.plug_in.time), self.plug_in.requested_wh > 0);
+        let (holdings, is_usable) = (phone.wallet.list_holdings(), |charger| phone.is_advisable(charger));
+        phone.wallet.forecast.propose_transfers(&phone.region.atlas, time, charger, is_purchase, &holdings, &is_usable)
+    }
+
+    fn send_orders(&mut self, phone: &mut Phone) -> Result<(), ContactError> {
+        let (driver, charger) = self.get_parties(phone);
+        let minute = phone.region.directory.get_roster().count_minutes(self.plug_in.time);
+        self.orders = phone.wallet.take_requests(charger).into_iter().take(4).map(|order| (order, true)).collect();
+        // The offer has not deducted a travelling order that is only now handed over, so new ones wait for the next stop.
+        for transfer in self.orders.is_empty().then(|| self.propose_transfers(phone, charger)).into_iter().flatten() {
+            let (source, destination, limit_wh) = (transfer.source, transfer.destination, transfer.amount_wh);
+            let order =
+                phone.wallet.sign_order(TransferOrder { driver, source, destination, limit_wh, nonce: 0 }, minute);
+            self.orders.push((order, false));
+        }
+        if self.orders.is_empty() {
+            return Ok(());
+        }
+        self.link.send(&Message::Orders(self.orders.iter().map(|(order, _)| order.clone()).collect()))
+    }
+
+    fn begin_gossip(&mut self, phone: &mut Phone, is_authenticated: bool) -> Result<(), ContactError> {
+        self.phase = Phase::Summary;
+        if is_authenticated {
+            self.send_orders(phone)?;
+        }
+        // The newest receipts, and a rotating share of any older ones that are stuck.
+        let mut terms = Vec::from_iter(phone.wallet.watched_receipts.iter().rev().map(|watched| watched.receipt.terms));
+        if let Some(older) = terms.get_mut(MAX_RECEIPT_QUERY_COUNT / 2..) {
+            older.rotate_left(self.salt.select_index(older.len()));
+        }
+        terms.truncate(MAX_RECEIPT_QUERY_COUNT);
+        self.queries = terms;
+        self.link.send(&Message::Begin {
+            accused: phone.relay.evidence.keys().copied().collect(),
+            receipts: self.queries.clone(),
+        })
+    }
+
+    fn handle_statuses(&mut self, phone: &mut Phone, statuses: &[ReceiptStatus]) -> Result<(), ContactError> {
+        let charger = self.get_charger();
+        let answers = Vec::from_iter(std::mem::take(&mut self.queries).into_iter().zip(statuses));
+        phone.wallet.watched_receipts.retain_mut(|watched| {
+            let terms = watched.receipt.terms;
+            match answers.iter().find(|(asked, _)| *asked == terms).map(|(_, status)| **status) {
+                Some(ReceiptStatus::Final) => (watched.is_final, watched.is_disputed) = (true, false),
+                Some(ReceiptStatus::Disputed) => {
+                    watched.is_disputed = true;
+                    self.disputed_receipts.push(watched.receipt.clone());
+                    return true;
+                }
+                _ => return true,
+            }
+            // The issuer's own word is not enough to stop asking.
+            charger == Some(terms.charger)
+        });
+        Ok(phone.save_wallet()?)
+    }
+}

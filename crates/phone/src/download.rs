@@ -1,0 +1,99 @@
+//! Verifies and caches what a charger sends.
+
+use std::sync::Arc;
+
+use cowbridge_protocol::{
+    ChargerId, Evidence, Proof, PublicRecord, Record, Segment, SegmentReader, Statement, VerifyError,
+};
+use cowbridge_sync::Insertion;
+
+use crate::relay::MAX_BRANCH_SEGMENT_COUNT;
+use crate::{Phone, Region};
+
+/// Accusations are taken on trust, so both their number and their size are bounded.
+const MAX_ACCUSATION_COUNT: usize = 128;
+const MAX_ACCUSATION_BYTES: usize = 34 * 1_024;
+
+impl Phone {
+    pub(crate) fn receive_record(&mut self, record: Arc<Record>) -> Result<(), VerifyError> {
+        if self.relay.records.get(&record.value.number).is_some_and(|held| *held == record) {
+            return Ok(());
+        }
+        let record = self.region.directory.verify_record(Arc::unwrap_or_clone(record))?;
+        if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
+            self.region = Region::new(self.region.directory.clone());
+        }
+        if !self.relay.records.contains_key(&record.value.number) {
+            self.relay.insert_record(record);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn receive_evidence(
+        &mut self,
+        accused: ChargerId,
+        evidence: Arc<Evidence>,
+        time: i64,
+    ) -> Result<(), VerifyError> {
+        match &*evidence {
+            Evidence::Proof(proof) => {
+                _ = self.relay.evidence.insert(proof.verify(&self.region.directory)?, (evidence, time))
+            }
+            Evidence::Accusation(accusation) => {
+                self.region.directory.get_key(accused)?;
+                let held = self.relay.evidence.values().filter(|(held, _)| matches!(**held, Evidence::Accusation(_)));
+                if held.count() < MAX_ACCUSATION_COUNT
+                    && cowbridge_protocol::codec::encode(accusation).len() <= MAX_ACCUSATION_BYTES
+                {
+                    self.relay.evidence.entry(accused).or_insert((evidence, time));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_proof(&mut self, accused: ChargerId, proof: Proof, time: i64) {
+        if self.relay.evidence.get(&accused).is_none_or(|(held, _)| matches!(**held, Evidence::Accusation(_))) {
+            self.relay.evidence.insert(accused, (Evidence::Proof(proof).into(), time));
+        }
+    }
+
+    pub(crate) fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
+        let statement = Statement::verify(&self.region.directory, bytes)?;
+        if let Insertion::Conflict(proof) = self.relay.board.insert(&statement) {
+            self.keep_proof(statement.signer, proof, time);
+        }
+        Ok(())
+    }
+
+    fn verify_segments(&self, bytes: &[u8]) -> Result<(Vec<Segment>, usize), VerifyError> {
+        let get_hash = |log, length| self.relay.get_chain(log).get_hash(length).copied();
+        Ok(SegmentReader::new(&self.region.directory).read_verified(bytes, get_hash)?)
+    }
+
+    /// Returns the number of invalid signatures.
+    pub(crate) fn receive_segments(&mut self, bytes: &[u8], time: i64) -> Result<usize, VerifyError> {
+        let (segments, invalid_count) = self.verify_segments(bytes)?;
+        // A cached segment has a start hash that the wire may have left out.
+        self.relay.chain_bytes += bytes.len() + 64 * segments.len();
+        for segment in segments {
+            let log = segment.get_log();
+            let chain = self.relay.get_chain_mut(log);
+            let proof = chain.find_conflict(&segment).and_then(|held| Proof::from_segments(held, &segment));
+            if proof.is_some() {
+                chain.drain_after(0);
+            }
+            chain.insert(segment);
+            proof.into_iter().for_each(|proof| self.keep_proof(log, proof, time));
+        }
+        Ok(invalid_count)
+    }
+
+    /// Returns the number of invalid signatures.
+    pub(crate) fn receive_branches(&mut self, bytes: &[u8]) -> Result<usize, VerifyError> {
+        let (segments, invalid_count) = self.verify_segments(bytes)?;
+        self.relay.branches.extend(segments);
+        self.relay.branches.drain(..self.relay.branches.len().saturating_sub(MAX_BRANCH_SEGMENT_COUNT));
+        Ok(invalid_count)
+    }
+}

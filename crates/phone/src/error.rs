@@ -1,0 +1,27 @@
+use cowbridge_protocol::{ChargerId, VerifyError};
+use cowbridge_storage::StorageError;
+use cowbridge_sync::ContactError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PhoneError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("there is no wallet here")]
+    NoWallet,
+    #[error("there is a wallet here already; refusing to overwrite its key")]
+    WalletExists,
+    #[error("the wallet belongs to another cooperative than the roster")]
+    ForeignNetwork,
+    #[error("the office's answer is for another wallet")]
+    ForeignUpdate,
+    #[error("the office's answer is invalid: {0}")]
+    InvalidUpdate(#[from] VerifyError),
+    #[error("charger={0} is unknown, retired or convicted")]
+    UnusableCharger(ChargerId),
+}
+
+impl From<PhoneError> for ContactError {
+    fn from(error: PhoneError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}

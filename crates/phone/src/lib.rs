@@ -1,0 +1,19 @@
+//! A driver's phone: a wallet, and a bounded cache of other people's news. It performs no I/O on the link: bytes go in
+//! and bytes come out.
+
+mod balance;
+mod contact;
+mod download;
+mod error;
+mod phone;
+mod relay;
+mod relay_store;
+mod upload;
+mod visits;
+mod wallet;
+
+pub use balance::{Balance, Credit, PlanOutlook, Transit};
+pub use contact::{Outcome, PhoneContact, PlugIn};
+pub use error::PhoneError;
+pub use phone::{Phone, Region, StoredReceipt};
+pub use relay::DEFAULT_CACHE_BYTES;

@@ -1,0 +1,104 @@
+//! The cache of news that a phone carries. All of it is verified, and all of it is disposable.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cowbridge_ledger::Chain;
+use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, Segment, SegmentWriter};
+use cowbridge_sync::{Board, RecordSet, WantedHead};
+
+use crate::visits::Visits;
+
+/// Bounds the segments. Records, statements, evidence and branches together may take as much again.
+pub const DEFAULT_CACHE_BYTES: usize = 16_000_000;
+
+const DAY_S: i64 = 86_400;
+/// A phone cannot check an accusation, so it must not keep a false one in place of a true one for long.
+const ACCUSATION_LIFETIME_S: i64 = 2 * DAY_S;
+const MAX_RECORD_BYTES: usize = 1_500_000;
+pub(crate) const MAX_BRANCH_SEGMENT_COUNT: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    /// Indexed by log.
+    pub chains: Vec<Chain>,
+    /// An upper bound on the bytes in `chains`.
+    pub chain_bytes: usize,
+    /// Blocks that some charger has asked for by hash, oldest first.
+    pub branches: VecDeque<Segment>,
+    /// Newest first.
+    pub wanted_heads: Vec<WantedHead>,
+    pub records: BTreeMap<RecordNumber, Arc<Record>>,
+    pub record_set: RecordSet,
+    /// The numbers in `records`, in order of arrival.
+    pub record_order: VecDeque<RecordNumber>,
+    record_bytes: usize,
+    pub board: Board,
+    /// With the time of arrival.
+    pub evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
+    pub visits: Visits,
+}
+
+fn measure_segment(segment: &Segment) -> usize {
+    SegmentWriter::measure(segment, 0, 0, true)
+}
+
+impl Relay {
+    pub fn get_chain(&self, log: ChargerId) -> &Chain {
+        static EMPTY: Chain = Chain::new();
+        self.chains.get(log as usize).unwrap_or(&EMPTY)
+    }
+
+    pub fn get_chain_mut(&mut self, log: ChargerId) -> &mut Chain {
+        if self.chains.len() <= log as usize {
+            self.chains.resize(log as usize + 1, Chain::new());
+        }
+        &mut self.chains[log as usize]
+    }
+
+    pub fn insert_record(&mut self, record: Arc<Record>) {
+        let number = record.value.number;
+        self.record_bytes += record.value.measure_wire_bytes();
+        self.record_set.insert(number..number + 1);
+        self.record_order.push_back(number);
+        self.records.insert(number, record);
+        while self.record_bytes > MAX_RECORD_BYTES
+            && let Some(number) = self.record_order.pop_front()
+        {
+            self.record_bytes -= self.records.remove(&number).map_or(0, |record| record.value.measure_wire_bytes());
+            self.record_set.remove(number..number + 1);
+        }
+    }
+
+    /// Returns the segments from which a wanted branch of `log` can be traced.
+    pub fn list_branch_candidates(&self, log: ChargerId) -> impl Iterator<Item = &Segment> + Clone {
+        self.branches.iter().filter(move |segment| segment.get_log() == log).chain(self.get_chain(log).list_segments())
+    }
+
+    pub fn expire_accusations(&mut self, time: i64) {
+        self.evidence.retain(|_, (evidence, arrival_time)| {
+            matches!(**evidence, Evidence::Proof(_)) || time.abs_diff(*arrival_time) < ACCUSATION_LIFETIME_S as u64
+        });
+    }
+
+    /// Makes room for `incoming_bytes`. Each log gives up its oldest blocks in proportion to its size; what a lagging
+    /// charger lacks goes last.
+    pub fn evict_segments(&mut self, incoming_bytes: usize) {
+        let target_bytes = DEFAULT_CACHE_BYTES.saturating_sub(incoming_bytes);
+        for round in 0.. {
+            if self.chain_bytes <= target_bytes {
+                return;
+            }
+            self.chain_bytes = 0;
+            for (log, chain) in (0..).zip(&mut self.chains) {
+                let segments = chain.list_segments();
+                // Round 0 only measures. Later rounds take more, and finally everything.
+                let evicted = &segments[..(segments.len() * round / 4).min(segments.len())];
+                let protected_length = self.visits.find_lagging_length(log).filter(|_| round < 3).unwrap_or(u32::MAX);
+                let end = evicted.last().map_or(0, Segment::get_end).min(protected_length);
+                chain.drain_until(end);
+                self.chain_bytes += chain.list_segments().iter().map(measure_segment).sum::<usize>();
+            }
+        }
+    }
+}

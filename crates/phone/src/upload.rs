@@ -1,0 +1,203 @@
+//! The phone's turn: what it gives a charger, and what it asks for.
+
+use cowbridge_protocol::{ChargerId, Claim, GROUP_SIZE, RecordNumber};
+use cowbridge_sync::{
+    ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, Summary,
+    WantedHead, trace_branch,
+};
+
+use crate::relay::Relay;
+use crate::visits::Visit;
+
+/// The upload leaves this fraction of the window, so that even a charger far behind gets its own news out.
+const DOWNLOAD_RESERVE_DIVISOR: usize = 8;
+/// One log gets at most this fraction of an upload until every other log has had its turn.
+const LOG_SHARE_DIVISOR: usize = 8;
+/// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
+const MIN_ENTRY_BYTES: usize = 8;
+
+/// Returns all logs from a random group on, so that groups arrive whole and phones differ.
+fn order_logs(log_count: usize, salt: &Salt) -> impl Iterator<Item = ChargerId> + Clone + use<> {
+    let first = salt.select_index(log_count.div_ceil(GROUP_SIZE)) * GROUP_SIZE;
+    (first..log_count).chain(0..first).map(|log| log as ChargerId)
+}
+
+impl Relay {
+    /// Sends what the peer with `summary` lacks, after `opening_messages`, and then the phone's own summary.
+    pub(crate) fn upload(
+        &mut self,
+        link: &mut Link,
+        (charger, summary, salt): (Option<ChargerId>, &Summary, &Salt),
+        opening_messages: &[Message],
+        time: i64,
+    ) -> Result<(), ContactError> {
+        self.board.merge_interest(&summary.statements, time);
+        self.merge_wanted_heads(&summary.wanted_heads);
+        let own_summary = Message::Summary(
+            self.summarize((charger, summary, salt), link.get_window_bytes(), time).encode(Some(summary)),
+        );
+        let reserved_bytes =
+            cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / DOWNLOAD_RESERVE_DIVISOR;
+        let mut sender = Sender::new(link, reserved_bytes);
+        let evidence = self.evidence.iter().filter(|(accused, _)| !summary.convicted.contains(accused));
+        sender.send_evidence(evidence.map(|(&accused, (evidence, _))| (accused, evidence)));
+        opening_messages.iter().for_each(|message| _ = sender.send_message(message));
+        let missing_runs = Vec::from_iter(summary.records.gaps(&(0..RecordNumber::MAX)));
+        let missing_records =
+            missing_runs.into_iter().flat_map(|run| self.records.range(run)).map(|(_, record)| record.clone());
+        let budget_bytes = sender.count_remaining_bytes() / 3;
+        let sent_numbers = sender.send_records(missing_records, budget_bytes);
+        let mut records = summary.records.clone();
+        records.extend(sent_numbers.into_iter().map(|number| number..number + 1));
+        sender.send_statements(&self.board, &summary.statements, salt);
+        let floor_bytes = sender.count_remaining_bytes() / 2;
+        for wanted in &summary.wanted_heads {
+            sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
+        }
+        let lengths = self.send_segments(&mut sender, charger, summary, salt);
+        sender.finish();
+        let sent_count = lengths
+            .iter()
+            .zip(&summary.logs)
+            .map(|(length, position)| length - position.end)
+            .fold(0, u32::saturating_add);
+        let lag_entry_count =
+            if sent_count >= summary.lag_entry_count.saturating_mul(4) { 0 } else { summary.lag_entry_count };
+        self.visits.record(charger, lengths, records, lag_entry_count);
+        link.send(&own_summary)
+    }
+
+    /// Sends each log oldest first, and returns the lengths that the charger then has.
+    fn send_segments(
+        &self,
+        sender: &mut Sender,
+        charger: Option<ChargerId>,
+        summary: &Summary,
+        salt: &Salt,
+    ) -> Box<[u32]> {
+        let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
+        let own_log = charger.filter(|&log| (log as usize) < lengths.len());
+        let mut queue = Vec::from_iter(
+            own_log.into_iter().chain(order_logs(lengths.len(), salt).filter(|&log| Some(log) != own_log)),
+        );
+        queue.retain(|&log| {
+            let (chain, position) = (self.get_chain(log), summary.logs[log as usize]);
+            if position.is_closed || chain.get_end() < position.end {
+                return false;
+            }
+            let hash = chain.get_hash(position.end).filter(|_| position.end > 0);
+            let is_forked = hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint);
+            if is_forked && !summary.convicted.contains(&log) {
+                // With this segment and its own head, the charger builds the proof.
+                let segment = chain.find_segment(position.end - 1).or(chain.find_segment(position.end));
+                segment.inspect(|segment| _ = sender.send_segment(segment, position.end - 1, 0, true));
+            }
+            !is_forked && chain.get_end() > position.end
+        });
+        for share_bytes in [sender.count_remaining_bytes() / LOG_SHARE_DIVISOR, usize::MAX] {
+            queue.retain(|&log| {
+                let (length, floor_bytes) =
+                    (&mut lengths[log as usize], sender.count_remaining_bytes().saturating_sub(share_bytes));
+                for (index, segment) in self.get_chain(log).list_contiguous(*length).iter().enumerate() {
+                    if sender.count_remaining_bytes() < floor_bytes {
+                        return true;
+                    }
+                    // A log's second turn may share a message with its first, of which the charger knows nothing yet.
+                    if !sender.send_segment(segment, *length, 0, index == 0 && share_bytes == usize::MAX) {
+                        break;
+                    }
+                    *length = segment.get_end();
+                }
+                false
+            });
+        }
+        lengths
+    }
+
+    fn merge_wanted_heads(&mut self, wanted_heads: &[WantedHead]) {
+        self.wanted_heads.retain(|old| wanted_heads.iter().all(|new| new.claim != old.claim));
+        self.wanted_heads.splice(0..0, wanted_heads.iter().copied());
+        self.wanted_heads.truncate(MAX_WANTED_HEAD_COUNT);
+    }
+
+    /// Returns the segments that this phone holds of a wanted branch, and the head from which the rest is missing.
+    fn trace_wanted_head(&self, wanted: &WantedHead) -> (Vec<&cowbridge_protocol::Segment>, Option<WantedHead>) {
+        let is_known = |claim: &Claim| claim.length <= wanted.floor;
+        let (segments, claim) = trace_branch(self.list_branch_candidates(wanted.log), wanted.claim, is_known);
+        (segments, (!is_known(&claim)).then_some(WantedHead { claim, ..*wanted }))
+    }
+
+    fn summarize(
+        &mut self,
+        (charger, summary, salt): (Option<ChargerId>, &Summary, &Salt),
+        window_bytes: usize,
+        time: i64,
+    ) -> Summary {
+        let describe_log = |log| {
+            let chain = self.get_chain(log);
+            let fingerprint = chain.get_tip().map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash));
+            LogPosition { start: chain.find_run_start(), end: chain.get_end(), fingerprint, is_closed: false }
+        };
+        let logs = (0..summary.logs.len() as ChargerId).map(describe_log).collect();
+        let missing_heads = Vec::from_iter(self.wanted_heads.iter().map(|wanted| self.trace_wanted_head(wanted).1));
+        let mut is_missing = missing_heads.iter().map(Option::is_some);
+        self.wanted_heads.retain(|_| is_missing.next().unwrap_or(false));
+        let is_wanted_here_too =
+            |wanted: &WantedHead| summary.wanted_heads.iter().any(|other| other.claim == wanted.claim);
+        let lagging = self.visits.select_lagging(charger, salt);
+        let served = Vec::from_iter(
+            lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
+        );
+        Summary {
+            logs,
+            records: self.record_set.clone(),
+            wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
+            convicted: Vec::new(),
+            lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
+            needs: self.list_needs(&served, lagging, summary, salt, window_bytes),
+            needed_records: self.list_needed_records(&served, summary),
+            statements: self.board.summarize(time, salt),
+        }
+    }
+
+    /// Lists, per log, the first gap in the cache above what the `served` chargers hold.
+    fn list_needs(
+        &self,
+        served: &[&Visit],
+        lagging: Option<&Visit>,
+        summary: &Summary,
+        salt: &Salt,
+        window_bytes: usize,
+    ) -> Vec<Need> {
+        let find_need = |log: ChargerId| {
+            let (chain, length) = (self.get_chain(log), served.iter().map(|visit| visit.get_length(log)).min()?);
+            let start = chain.list_contiguous(length).last().map_or(length, |segment| segment.get_end());
+            let next_start = chain.list_after(start).first().map(|segment| segment.get_start());
+            // Without being asked, a charger continues from the tip as far as the budget allows.
+            let end = next_start
+                .or((lagging.is_some() || start > chain.get_end()).then_some(u32::MAX))?
+                .min(summary.get_log(log).end);
+            (start < end).then(|| Need { log, start, entry_count: end - start })
+        };
+        // A recovering charger sells again once it has its own log.
+        let own_log = lagging.and_then(|visit| visit.charger);
+        let needs = own_log
+            .into_iter()
+            .chain(order_logs(summary.logs.len(), salt).filter(|&log| Some(log) != own_log))
+            .filter_map(find_need);
+        let mut total_bytes = 0;
+        let fits_window = |need: &Need| {
+            let fits = total_bytes < window_bytes;
+            total_bytes = total_bytes.saturating_add(128 + need.entry_count as usize * MIN_ENTRY_BYTES);
+            fits
+        };
+        needs.take_while(fits_window).collect()
+    }
+
+    fn list_needed_records(&self, served: &[&Visit], summary: &Summary) -> RecordSet {
+        let all = 0..RecordNumber::MAX;
+        let lacking: RecordSet = served.iter().flat_map(|visit| visit.records.gaps(&all)).collect();
+        let uncached: RecordSet = self.record_set.gaps(&all).collect();
+        &(&lacking & &uncached) & &summary.records
+    }
+}

@@ -1,0 +1,15 @@
+//! Which failed verifications an honest peer can cause, and which end the contact.
+
+use cowbridge_protocol::VerifyError;
+
+/// An honest peer causes an invalid signature only at a fork whose fingerprints collide.
+const MAX_INVALID_SIGNATURE_COUNT: usize = 8;
+
+pub fn check_invalid_signature_count(count: usize) -> Result<(), VerifyError> {
+    if count > MAX_INVALID_SIGNATURE_COUNT { Err(VerifyError::Signature("segment")) } else { Ok(()) }
+}
+
+/// A charger that joined lately is unknown until its record arrives, which is no fault of the peer.
+pub fn tolerate_unknown_charger(result: Result<(), VerifyError>) -> Result<(), VerifyError> {
+    result.or_else(|error| if matches!(error, VerifyError::UnknownCharger(_)) { Ok(()) } else { Err(error) })
+}
