@@ -36,6 +36,10 @@ pub enum PrivateRecord {
         key: Option<PublicKey>,
     },
     Grant(Grant),
+    /// Ends a blocked account for good. Only the office reads it.
+    CloseAccount {
+        driver: DriverId,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
