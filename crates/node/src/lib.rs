@@ -14,6 +14,7 @@ mod error;
 mod fork;
 mod guard;
 mod ingest;
+mod last_votes;
 mod log;
 mod node;
 mod own_log;

@@ -13,6 +13,14 @@ pub enum OfficeError {
     Recovering { held_count: u32, signed_count: u32 },
     #[error("another machine has signed with the office's key; this one signs nothing more")]
     Halted,
+    #[error(
+        "the data directory lacks final entries of {log_count} logs; restore a newer backup, or sync with a charger"
+    )]
+    LedgerIncomplete { log_count: usize },
+    #[error("the account of driver={0} is closed")]
+    AccountClosed(DriverId),
+    #[error("the account of driver={0} must be blocked before it is closed")]
+    NotBlocked(DriverId),
     #[error("driver={0} is not enrolled")]
     UnknownDriver(DriverId),
     #[error("this wallet's key is not the current key of any driver")]

@@ -1,12 +1,17 @@
 //! The office: a non-voting [`Node`](cowbridge_node::Node) that signs the cooperative's records. Chargers need it for
 //! neither sales nor finality.
 
+mod accounts;
+mod books;
 mod contact;
 mod error;
 mod office;
 mod registry;
+mod replacement;
 
+pub use books::Balance;
 pub use contact::OfficeContact;
 pub use error::OfficeError;
 pub use office::{Office, create_genesis};
 pub use registry::{IssuedGrant, Member, Registry};
+pub use replacement::{Replacement, StrandedCredit};

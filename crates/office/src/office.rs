@@ -8,13 +8,14 @@ use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, GrantSlip, LedgerKey, MAX_AMOUNT_WH,
-    MAX_CHARGER_COUNT, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicKey, PublicRecord, Record, RecordContent,
-    RecordNumber, SecretKey, TopUpRequest, WalletUpdate,
+    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH, MAX_CHARGER_COUNT,
+    MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber, SecretKey,
+    TopUpRequest, WalletUpdate,
 };
 use cowbridge_sync::Peer;
 use serde::{Deserialize, Serialize};
 
+use crate::books::Books;
 use crate::{OfficeError, Registry};
 
 /// The guard keeps the last records, up to this size, because one that never left the office cannot be fetched back.
@@ -29,6 +30,7 @@ struct RecordGuard {
 pub struct Office {
     pub(crate) node: Node,
     pub(crate) registry: Registry,
+    pub(crate) books: Books,
     guard: RecordGuard,
 }
 
@@ -58,7 +60,8 @@ impl Office {
         for record in &guard.tail {
             node.receive_record(record.clone(), time).map_err(|_| NodeError::ForeignNetwork("rollback guard"))?;
         }
-        let mut office = Self { registry: Registry::new(node.get_replica().get_openings()), node, guard };
+        let registry = Registry::new(node.get_replica().get_openings());
+        let mut office = Self { node, registry, books: Books::default(), guard };
         office.catch_up_registry();
         Ok(office)
     }
@@ -149,29 +152,6 @@ impl Office {
         }
     }
 
-    /// Enrols a new driver. Enrolling a driver's current key again changes nothing.
-    pub fn enroll_driver(&mut self, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        let registry = self.get_registry()?;
-        self.assign_key(registry.find_driver(&key).unwrap_or(registry.members.len() as DriverId), key, time)
-    }
-
-    /// Gives a driver's account to a new wallet. The old key works at a charger until the record arrives there.
-    pub fn replace_key(&mut self, driver: DriverId, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        self.get_registry()?.members.get(driver as usize).ok_or(OfficeError::UnknownDriver(driver))?;
-        self.assign_key(driver, key, time)
-    }
-
-    fn assign_key(&mut self, driver: DriverId, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        if self.registry.find_driver(&key) != Some(driver) {
-            // A charger restarts channel numbers and nonces for each key, so an old key's authorizations would replay.
-            if self.registry.keys.contains_key(&key) {
-                return Err(OfficeError::KeyReused);
-            }
-            self.sign_private(&PrivateRecord::DriverKey { driver, key: Some(key) }, time)?;
-        }
-        Ok(self.build_update(driver, key, None))
-    }
-
     /// Credits a payment once, however often it is repeated with the same `reference`.
     pub fn top_up(&mut self, request: &TopUpRequest, reference: &str, time: i64) -> Result<WalletUpdate, OfficeError> {
         let registry = self.get_registry()?;
@@ -191,7 +171,7 @@ impl Office {
                 }
             }
         }
-        Ok(self.build_update(driver, request.key, request.last_record))
+        self.build_update(request.key, request.last_record)
     }
 
     pub(crate) fn sign_grant(
@@ -220,26 +200,5 @@ impl Office {
             time,
         )
         .map(drop)
-    }
-
-    /// Returns the driver's key record, and their grants after it and after `last_record`.
-    fn build_update(&self, driver: DriverId, key: PublicKey, last_record: Option<RecordNumber>) -> WalletUpdate {
-        let (replica, member) = (self.node.get_replica(), &self.registry.members[driver as usize]);
-        let grants =
-            member.grants.iter().filter(|grant| Some(grant.record) > last_record.max(member.key_record)).filter_map(
-                |grant| {
-                    let stranded_at = match grant.kind {
-                        GrantKind::TopUp { .. } => None,
-                        GrantKind::Replacement { stranded_at } => Some(stranded_at),
-                    };
-                    Some(GrantSlip {
-                        record: replica.read_record(grant.record)?,
-                        parts_wh: grant.parts_wh.clone(),
-                        stranded_at,
-                    })
-                },
-            );
-        let key_record = member.key_record.and_then(|record| replica.read_record(record));
-        WalletUpdate { driver, key, key_record, holdings_wh: Vec::new(), grants: grants.collect() }
     }
 }

@@ -26,7 +26,17 @@ pub struct Member {
     pub key_record: Option<RecordNumber>,
     /// The opening balance plus all parts of grants, per charger.
     pub totals_wh: BTreeMap<ChargerId, u32>,
+    /// What replacement grants have cancelled, per charger.
+    pub replaced_wh: BTreeMap<ChargerId, i64>,
     pub grants: Vec<IssuedGrant>,
+    pub is_closed: bool,
+}
+
+impl Member {
+    pub fn sum_top_ups_wh(&self) -> u64 {
+        let top_ups = self.grants.iter().filter(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
+        top_ups.map(IssuedGrant::sum_amount_wh).sum()
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +47,8 @@ pub struct Registry {
     pub(crate) members: Vec<Member>,
     /// Every key ever enrolled.
     pub(crate) keys: HashMap<PublicKey, DriverId>,
+    /// Per charger, the drivers with a total there.
+    pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
     /// The driver, and the index into their grants.
     pub(crate) references: HashMap<[u8; 8], (DriverId, usize)>,
 }
@@ -48,6 +60,9 @@ impl Registry {
             let totals_wh = member.openings.iter().map(|opening| (opening.charger, opening.amount_wh)).collect();
             registry.members.push(Member { key: Some(member.key), totals_wh, ..Member::default() });
             registry.keys.insert(member.key, driver);
+            for opening in &member.openings {
+                registry.grantees.entry(opening.charger).or_default().push(driver);
+            }
         }
         registry
     }
@@ -74,15 +89,26 @@ impl Registry {
             }
             Some(PrivateRecord::Grant(grant)) => {
                 let member = &mut self.members[grant.driver as usize];
-                let mut raise_total = |&(charger, total_wh)| {
-                    (charger, total_wh - member.totals_wh.insert(charger, total_wh).unwrap_or(0))
+                let raise_total = |&(charger, total_wh)| {
+                    let previous_wh = member.totals_wh.insert(charger, total_wh).unwrap_or_else(|| {
+                        self.grantees.entry(charger).or_default().push(grant.driver);
+                        0
+                    });
+                    (charger, total_wh - previous_wh)
                 };
-                let parts_wh = grant.totals_wh.iter().map(&mut raise_total).collect();
-                if let GrantKind::TopUp { reference } = grant.kind {
-                    self.references.insert(reference, (grant.driver, member.grants.len()));
+                let parts_wh = grant.totals_wh.iter().map(raise_total).collect();
+                let issued = IssuedGrant { record, kind: grant.kind, parts_wh };
+                match issued.kind {
+                    GrantKind::TopUp { reference } => {
+                        self.references.insert(reference, (grant.driver, member.grants.len()));
+                    }
+                    GrantKind::Replacement { stranded_at } => {
+                        *member.replaced_wh.entry(stranded_at).or_default() += issued.sum_amount_wh() as i64;
+                    }
                 }
-                member.grants.push(IssuedGrant { record, kind: grant.kind, parts_wh });
+                member.grants.push(issued);
             }
+            Some(PrivateRecord::CloseAccount { driver }) => self.members[driver as usize].is_closed = true,
             None => {}
         }
     }

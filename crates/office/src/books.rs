@@ -1,0 +1,199 @@
+//! Where every driver's credit is, according to the final ledger.
+//!
+//! The terms of a [`Balance`] have separate sources: grants come from the office's records, escrow from the ledger's
+//! accounts, and spending and transfers from its postings. None is a remainder, so an error in any of them shows.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use cowbridge_ledger::{Citations, LogState, Posting, PostingKind};
+use cowbridge_node::AppliedEntry;
+use cowbridge_protocol::{ChargerId, DriverId};
+use serde::Serialize;
+
+use crate::{Office, OfficeError};
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
+pub struct Balance {
+    pub driver: DriverId,
+    /// The cap: opening balances and top-ups.
+    pub granted_wh: i64,
+    pub spent_wh: i64,
+    /// Deposited or not.
+    pub escrow_wh: i64,
+    /// Transfers that are final at their source and that the destination's final log has not taken in.
+    pub in_transit_wh: i64,
+    /// Credit in doubt at stopped logs, and all credit of a closed account.
+    pub written_off_wh: i64,
+}
+
+impl Balance {
+    pub fn is_balanced(&self) -> bool {
+        let terms_wh = [self.spent_wh, self.escrow_wh, self.in_transit_wh, self.written_off_wh];
+        terms_wh.iter().all(|&term_wh| term_wh >= 0) && terms_wh.iter().sum::<i64>() == self.granted_wh
+    }
+}
+
+/// What has left one account along one branch of a log.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Outflow {
+    spent_wh: i64,
+    transferred_wh: i64,
+    /// The greatest sum of both over all prefixes. A close lowers the sum again, but may be final later or never.
+    pub peak_wh: i64,
+}
+
+impl Outflow {
+    pub fn apply(&mut self, kind: &PostingKind) {
+        self.spent_wh += kind.get_debit_wh();
+        if let &PostingKind::TransferOut { amount_wh, .. } = kind {
+            self.transferred_wh += i64::from(amount_wh);
+        }
+        self.peak_wh = self.peak_wh.max(self.spent_wh + self.transferred_wh);
+    }
+}
+
+/// The final postings that concern one driver at one charger.
+#[derive(Clone, Copy, Default)]
+struct Flows {
+    account_index: Option<u32>,
+    outflow: Outflow,
+    /// Transfers out, in other logs, with this charger as their destination.
+    incoming_wh: i64,
+    taken_in_wh: i64,
+}
+
+/// One driver's credit at one charger.
+pub(crate) struct Position {
+    pub outflow: Outflow,
+    /// All that was ever sent here, by grants and final transfers, less what replacement grants have cancelled.
+    pub funded_wh: i64,
+    escrow_wh: i64,
+    in_transit_wh: i64,
+}
+
+impl Position {
+    pub fn sum_credit_wh(&self) -> i64 {
+        self.escrow_wh + self.in_transit_wh
+    }
+
+    /// Removes credit from the escrow first. Removing more than there is leaves the escrow negative.
+    fn cancel_credit(&mut self, amount_wh: i64) {
+        let in_transit_part_wh = (amount_wh - self.escrow_wh).min(self.in_transit_wh).max(0);
+        self.in_transit_wh -= in_transit_part_wh;
+        self.escrow_wh -= amount_wh - in_transit_part_wh;
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Books {
+    /// Indexed by charger: the state after the final entries that have been applied.
+    pub states: Vec<LogState>,
+    /// A transfer may name any destination, enrolled or not.
+    flows: BTreeMap<ChargerId, HashMap<DriverId, Flows>>,
+}
+
+fn get_flows_mut(
+    flows: &mut BTreeMap<ChargerId, HashMap<DriverId, Flows>>,
+    charger: ChargerId,
+    driver: DriverId,
+) -> &mut Flows {
+    flows.entry(charger).or_default().entry(driver).or_default()
+}
+
+impl Office {
+    /// Applies the entries that have become final since the last call. Fails if the data directory lacks entries that
+    /// were final before; what has been applied is then still a prefix of each final log.
+    pub(crate) fn catch_up_books(&mut self) -> Result<(), OfficeError> {
+        let (replica, Books { states, flows }) = (self.node.get_replica(), &mut self.books);
+        states.extend((states.len() as ChargerId..replica.count_logs()).map(LogState::new));
+        let mut incomplete_count = 0;
+        for (log, state) in (0..).zip(states) {
+            let account_count = state.list_accounts().len();
+            let is_replayed = replica.replay_final_entries(state, |entry: AppliedEntry| {
+                for Posting { driver, kind } in entry.postings {
+                    get_flows_mut(flows, log, *driver).outflow.apply(kind);
+                    match *kind {
+                        PostingKind::TransferOut { destination, amount_wh } => {
+                            get_flows_mut(flows, destination, *driver).incoming_wh += i64::from(amount_wh);
+                        }
+                        PostingKind::TransferIn { amount_wh, .. } => {
+                            get_flows_mut(flows, log, *driver).taken_in_wh += i64::from(amount_wh);
+                        }
+                        _ => {}
+                    }
+                }
+            });
+            for (index, account) in (0..).zip(state.list_accounts()).skip(account_count) {
+                get_flows_mut(flows, log, account.driver).account_index = Some(index);
+            }
+            let is_recovering = self.node.get_log_status(log).is_some_and(|status| status.is_recovering);
+            incomplete_count += usize::from(!is_replayed || is_recovering);
+        }
+        if incomplete_count == 0 { Ok(()) } else { Err(OfficeError::LedgerIncomplete { log_count: incomplete_count }) }
+    }
+
+    /// Returns the enrolled drivers that have ever had credit at `charger`.
+    pub(crate) fn list_drivers_at(&self, charger: ChargerId) -> BTreeSet<DriverId> {
+        let granted = self.registry.grantees.get(&charger).into_iter().flatten();
+        let posted = self.books.flows.get(&charger).into_iter().flat_map(HashMap::keys);
+        granted.chain(posted).copied().filter(|&driver| (driver as usize) < self.registry.members.len()).collect()
+    }
+
+    pub(crate) fn get_position(&self, driver: DriverId, charger: ChargerId) -> Position {
+        let member = &self.registry.members[driver as usize];
+        let flows = self.books.flows.get(&charger).and_then(|flows| flows.get(&driver)).copied().unwrap_or_default();
+        let account =
+            flows.account_index.map(|index| &self.books.states[charger as usize].list_accounts()[index as usize]);
+        let allocated_wh = member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh));
+        let replaced_wh = member.replaced_wh.get(&charger).copied().unwrap_or(0);
+        let (escrow_wh, deposited_wh) =
+            account.map_or((0, 0), |account| (i64::from(account.escrow_wh), i64::from(account.deposited_wh)));
+        let mut position = Position {
+            outflow: flows.outflow,
+            funded_wh: allocated_wh + flows.incoming_wh - replaced_wh,
+            escrow_wh: escrow_wh + (allocated_wh - deposited_wh),
+            in_transit_wh: flows.incoming_wh - flows.taken_in_wh,
+        };
+        position.cancel_credit(replaced_wh);
+        position
+    }
+
+    /// Returns the chargers at which the driver has credit, as of the last [`Self::catch_up_books`].
+    pub(crate) fn list_holdings(&self, driver: DriverId) -> Vec<(ChargerId, i64)> {
+        let chargers = 0..self.node.get_replica().count_logs();
+        let holdings = chargers.map(|charger| (charger, self.get_position(driver, charger).sum_credit_wh()));
+        holdings.filter(|&(_, amount_wh)| amount_wh > 0).collect()
+    }
+
+    /// Returns the balance of every driver, in the order of their numbers.
+    pub fn list_balances(&mut self) -> Result<Vec<Balance>, OfficeError> {
+        let stranded = self.list_stranded_credit()?;
+        self.catch_up_books()?;
+        let in_doubt_wh: HashMap<_, _> =
+            stranded.iter().map(|credit| ((credit.driver, credit.charger), credit.in_doubt_wh)).collect();
+        let openings = self.node.get_replica().get_openings();
+        let open_balance = |(driver, member): (DriverId, &crate::Member)| {
+            let openings = openings.get_member(driver).into_iter().flat_map(|member| &member.openings);
+            let opening_wh: i64 = openings.map(|opening| i64::from(opening.amount_wh)).sum();
+            Balance { driver, granted_wh: opening_wh + member.sum_top_ups_wh() as i64, ..Balance::default() }
+        };
+        let mut balances: Vec<_> = (0..).zip(&self.registry.members).map(open_balance).collect();
+        let chargers: BTreeSet<_> = self.registry.grantees.keys().chain(self.books.flows.keys()).collect();
+        for &charger in chargers {
+            for driver in self.list_drivers_at(charger) {
+                let (mut position, balance) = (self.get_position(driver, charger), &mut balances[driver as usize]);
+                let written_off_wh = if self.registry.members[driver as usize].is_closed {
+                    position.sum_credit_wh().max(0)
+                } else {
+                    in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
+                };
+                position.cancel_credit(written_off_wh);
+                balance.spent_wh += position.outflow.spent_wh;
+                balance.escrow_wh += position.escrow_wh;
+                balance.in_transit_wh += position.in_transit_wh;
+                balance.written_off_wh += written_off_wh;
+            }
+        }
+        Ok(balances)
+    }
+}

@@ -1,0 +1,153 @@
+//! Replaces credit that is stranded at convicted and retired chargers.
+//!
+//! Invariant, per driver and charger: replaced + outflow <= grants + final incoming transfers, for the outflow of every
+//! prefix that is or can become final. Summed over chargers, that keeps final spending within the cap.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use cowbridge_protocol::{ChargerId, Claim, DriverId, GrantKind, MAX_AMOUNT_WH, STEP_WH};
+use serde::Serialize;
+
+use crate::books::Outflow;
+use crate::{Office, OfficeError};
+
+/// More parts would each be too small for a session.
+const MAX_PART_COUNT: usize = 4;
+
+/// A driver's credit at a charger that is convicted or retired. The three amounts add up to what the final ledger shows.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+pub struct StrandedCredit {
+    pub driver: DriverId,
+    pub charger: ChargerId,
+    /// Until a quorum has stopped voting for the log, and the branches that it backed have arrived.
+    pub waiting_wh: i64,
+    pub replaceable_wh: i64,
+    /// Spent or transferred on some prefix that was backed.
+    pub in_doubt_wh: i64,
+    /// Final payments without a final close. They count as spent, and their delivery is unknown.
+    pub unclosed_wh: i64,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
+pub struct Replacement {
+    pub driver: DriverId,
+    pub stranded_at: ChargerId,
+    pub amount_wh: u64,
+}
+
+/// The outflows under one claim, for the drivers that it concerns beyond the final prefix.
+type BranchOutflows = HashMap<DriverId, Outflow>;
+
+impl Office {
+    /// Signs a replacement grant for all stranded credit that no branch can spend any more. Call it regularly: grants
+    /// and transfers that reach a stopped charger later are replaced too.
+    pub fn replace_stranded_credit(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
+        let mut replacements = Vec::new();
+        for StrandedCredit { driver, charger, replaceable_wh, .. } in self.list_stranded_credit()? {
+            if replaceable_wh == 0 || self.registry.members[driver as usize].is_closed {
+                continue;
+            }
+            let amount_wh = replaceable_wh.min(MAX_AMOUNT_WH.into()) as u32;
+            let parts_wh = split_amount(amount_wh, &self.choose_destinations(driver, charger));
+            if !parts_wh.is_empty() {
+                self.sign_grant(driver, GrantKind::Replacement { stranded_at: charger }, &parts_wh, time)?;
+                replacements.push(Replacement { driver, stranded_at: charger, amount_wh: amount_wh.into() });
+            }
+        }
+        Ok(replacements)
+    }
+
+    /// Returns what has not been replaced, by charger and then driver.
+    pub fn list_stranded_credit(&mut self) -> Result<Vec<StrandedCredit>, OfficeError> {
+        self.get_registry()?;
+        let logs = 0..self.node.get_replica().count_logs();
+        let stopped_logs: Vec<_> = logs.filter(|&log| !self.node.is_in_good_standing(log)).collect();
+        if !stopped_logs.is_empty() {
+            self.catch_up_books()?;
+        }
+        Ok(stopped_logs.into_iter().flat_map(|log| self.assess_log(log)).collect())
+    }
+
+    fn assess_log(&self, charger: ChargerId) -> Vec<StrandedCredit> {
+        let last_claims: HashMap<_, _> = self.node.list_last_claims(charger).collect();
+        let mut branches = BTreeMap::new();
+        for &claim in last_claims.values().flatten().flatten() {
+            branches.entry(claim).or_insert_with(|| self.replay_outflows(charger, claim));
+        }
+        let state = &self.books.states[charger as usize];
+        let assess_driver = |driver| {
+            let position = self.get_position(driver, charger);
+            let sessions = state.list_open_sessions().iter();
+            let sessions = sessions.filter(|session| state.list_accounts()[session.account as usize].driver == driver);
+            let unclosed_wh = sessions.map(|session| i64::from(session.paid_wh)).sum();
+            let credit_wh = position.sum_credit_wh();
+            if credit_wh <= 0 && unclosed_wh == 0 {
+                return None;
+            }
+            let find_lowest_escrow = |member| {
+                let mut peak_wh = position.outflow.peak_wh;
+                for claim in last_claims.get(&member)?.iter().flatten() {
+                    peak_wh = peak_wh.max(branches[claim].as_ref()?.get(&driver).map_or(0, |outflow| outflow.peak_wh));
+                }
+                Some((position.funded_wh - peak_wh).clamp(0, MAX_AMOUNT_WH.into()) as u32)
+            };
+            // Any one quorum bounds what can become final, so take the one that leaves the driver most. Then a liar
+            // that backs an invented or unobtainable branch withholds nothing. 0 stands for a member that has not stopped.
+            let [quorum_value] = self
+                .node
+                .get_federation()
+                .find_quorum_lengths(|member| [find_lowest_escrow(member).map_or(0, |escrow_wh| escrow_wh + 1)]);
+            let (waiting_wh, replaceable_wh) = quorum_value.checked_sub(1).map_or((credit_wh, 0), |wh| (0, wh.into()));
+            let in_doubt_wh = (credit_wh - waiting_wh - replaceable_wh).max(0);
+            Some(StrandedCredit { driver, charger, waiting_wh, replaceable_wh, in_doubt_wh, unclosed_wh })
+        };
+        self.list_drivers_at(charger).into_iter().filter_map(assess_driver).collect()
+    }
+
+    /// Returns `None` while the branch cannot be checked.
+    fn replay_outflows(&self, charger: ChargerId, claim: Claim) -> Option<BranchOutflows> {
+        let mut outflows = BranchOutflows::new();
+        let is_complete = self.node.replay_claim(&self.books.states[charger as usize], claim, |entry| {
+            let postings = entry.postings.iter();
+            for posting in postings.filter(|posting| (posting.driver as usize) < self.registry.members.len()) {
+                let get_final_outflow = || self.get_position(posting.driver, charger).outflow;
+                outflows.entry(posting.driver).or_insert_with(get_final_outflow).apply(&posting.kind);
+            }
+        });
+        is_complete.then_some(outflows)
+    }
+
+    /// Returns chargers in good standing with a weight each, heaviest first: those that hold most of the driver's
+    /// credit, or else one that the driver has used, or else the busiest in the valley of `stranded_at`.
+    fn choose_destinations(&self, driver: DriverId, stranded_at: ChargerId) -> Vec<(ChargerId, i64)> {
+        let directory = self.node.get_replica().get_directory();
+        let mut holdings = self.list_holdings(driver);
+        holdings.retain(|&(charger, _)| self.node.is_in_good_standing(charger));
+        holdings.sort_by_key(|&(_, amount_wh)| Reverse(amount_wh));
+        holdings.truncate(MAX_PART_COUNT);
+        if holdings.is_empty() {
+            let valley = directory.get_charger(stranded_at).map(|info| &info.valley);
+            let chargers = (0..directory.count_logs() as ChargerId).filter(|&id| self.node.is_in_good_standing(id));
+            let ranks = chargers.filter_map(|charger| {
+                let (info, used_wh) = (directory.get_charger(charger)?, self.get_position(driver, charger).funded_wh);
+                Some((used_wh, Some(&info.valley) == valley, info.daily_sessions as u32, charger))
+            });
+            holdings.extend(ranks.max().map(|(.., charger)| (charger, 1)));
+        }
+        holdings
+    }
+}
+
+/// Splits in proportion to the weights, in whole payment steps. The first charger gets the remainder.
+fn split_amount(amount_wh: u32, weights: &[(ChargerId, i64)]) -> Vec<(ChargerId, u32)> {
+    let total_weight: i128 = weights.iter().map(|&(_, weight)| i128::from(weight)).sum();
+    let compute_share = |weight| (i128::from(amount_wh) * i128::from(weight) / total_weight) as u32 / STEP_WH * STEP_WH;
+    let mut parts_wh: Vec<_> = weights.iter().map(|&(charger, weight)| (charger, compute_share(weight))).collect();
+    let remainder_wh = amount_wh - parts_wh.iter().map(|&(_, part_wh)| part_wh).sum::<u32>();
+    if let Some((_, first_wh)) = parts_wh.first_mut() {
+        *first_wh += remainder_wh;
+    }
+    parts_wh.retain(|&(_, part_wh)| part_wh > 0);
+    parts_wh
+}
