@@ -6,6 +6,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Payments and records for EV chargers without internet.
 #[derive(Parser)]
 #[command(name = "cowbridge", version)]

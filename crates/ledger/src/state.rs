@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{
-    ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, RecordNumber, Signed, TransferOrder,
+    ChannelLink, ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, RecordNumber, Signature, Signed,
+    TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +72,15 @@ impl PostingKind {
             Self::TransferOut { .. } => "transfer_out",
             Self::TransferIn { .. } => "transfer_in",
             Self::TransferRequest(_) => "transfer_request",
+        }
+    }
+
+    /// Returns the size of the driver's authorization of this operation.
+    pub fn count_authorization_bytes(&self) -> usize {
+        match self {
+            Self::OpenChannel { .. } | Self::TransferOut { .. } => size_of::<Signature>(),
+            Self::Payment { .. } => size_of::<ChannelLink>(),
+            _ => 0,
         }
     }
 

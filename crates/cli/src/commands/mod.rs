@@ -5,7 +5,11 @@ mod check;
 #[cfg(feature = "testbed")]
 mod limit;
 #[cfg(feature = "testbed")]
+mod replay;
+#[cfg(feature = "testbed")]
 mod scenario;
+#[cfg(feature = "testbed")]
+mod sim;
 mod slices;
 
 use std::process::ExitCode;
@@ -18,6 +22,9 @@ pub enum Command {
     /// Import or generate a scenario
     #[cfg(feature = "testbed")]
     Scenario(scenario::Arguments),
+    /// Replay a scenario in one process
+    #[cfg(feature = "testbed")]
+    Sim(sim::Arguments),
     /// Judge a run record against each promise
     #[cfg(feature = "testbed")]
     Check(check::Arguments),
@@ -34,6 +41,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Scenario(arguments) => scenario::run_command(arguments),
         #[cfg(feature = "testbed")]
         Command::Check(arguments) => check::run_command(arguments),
+        #[cfg(feature = "testbed")]
+        Command::Sim(arguments) => sim::run_command(arguments),
         Command::Slices(command) => slices::run_command(command),
     }
 }

@@ -1,0 +1,63 @@
+//! What `sim` and `cluster` share: their arguments, and what happens before and after the replay.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use cowbridge_audit::{RunRecord, write_report};
+use cowbridge_fba::QuorumSet;
+use cowbridge_scenario::Scenario;
+use cowbridge_slices::{TrafficHistory, plan_default, read_slices, write_slices};
+use indicatif::{ProgressBar, ProgressStyle};
+
+#[derive(clap::Args)]
+pub struct ReplayArguments {
+    /// Scenario directory
+    pub scenario: PathBuf,
+    /// Directory for the run record and the report
+    #[arg(long, value_name = "DIR")]
+    pub output_directory: PathBuf,
+    /// Quorum sets in the form of slices.json [default: those of `slices plan`]
+    #[arg(long, value_name = "FILE")]
+    pub slices: Option<PathBuf>,
+    /// Seed of all keys and random choices
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Print the report as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl ReplayArguments {
+    /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
+    pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, Vec<QuorumSet>)> {
+        let scenario = Scenario::load(&self.scenario)?;
+        let charger_ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
+        let quorum_sets = match &self.slices {
+            Some(path) => read_slices(path, &charger_ids)?,
+            None => plan_default(&TrafficHistory::from_scenario(&scenario)),
+        };
+        let directory = &self.output_directory;
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        write_slices(&directory.join("slices.json"), &charger_ids, &quorum_sets)?;
+        Ok((scenario, quorum_sets))
+    }
+
+    /// Writes the record and its report, prints the verdicts, and fails if a promise is broken.
+    pub fn finish_replay(&self, scenario: &Scenario, record: RunRecord) -> anyhow::Result<ExitCode> {
+        record.write(&self.output_directory, scenario)?;
+        drop(record);
+        let report = write_report(scenario, &self.output_directory)?;
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&report)?);
+        } else {
+            println!("{report}\nReport: {}", self.output_directory.join("report.html").display());
+        }
+        Ok(if report.verdicts.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+pub fn create_progress_bar(scenario: &Scenario) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} contacts, {eta} left")?;
+    Ok(ProgressBar::new(scenario.contacts.len() as u64).with_style(style))
+}

@@ -1,0 +1,27 @@
+//! `cowbridge sim`.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use cowbridge_testbed::{SimOptions, simulate};
+
+use super::replay::{ReplayArguments, create_progress_bar};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    replay: ReplayArguments,
+    /// Number of threads; it does not affect the result [default: all cores]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (scenario, quorum_sets) = arguments.replay.prepare_replay()?;
+    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let progress = create_progress_bar(&scenario)?;
+    let options = SimOptions { seed: arguments.replay.seed, thread_count, report_progress: &|| progress.inc(1) };
+    let record = simulate(&scenario, &quorum_sets, &options)?;
+    progress.finish_and_clear();
+    arguments.replay.finish_replay(&scenario, record)
+}

@@ -1,0 +1,116 @@
+//! The office in a replay: it sells credit, and a courier phone connects it to the first charger.
+
+use cowbridge_audit::{self as audit, Metrics};
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::Disks;
+use cowbridge_office::{Office, OfficeContact};
+use cowbridge_phone::{Phone, PlugIn};
+use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
+use cowbridge_scenario::Scenario;
+use cowbridge_storage::MemoryDisk;
+
+use crate::world::derive_key;
+use crate::{Radio, World, run_contact};
+
+pub struct OfficeClerk {
+    pub office: Office,
+    courier: Phone,
+    /// The scenario's index of each driver number.
+    pub driver_indexes: Vec<u32>,
+    pub grants: Vec<audit::Grant>,
+}
+
+struct OfficeRadio<'a> {
+    office: &'a mut Office,
+    contact: OfficeContact,
+    time: i64,
+    reply: Option<Vec<u8>>,
+}
+
+impl Radio for OfficeRadio<'_> {
+    fn send(&mut self, bytes: &[u8]) -> bool {
+        self.reply = self.contact.receive(self.office, bytes, self.time).ok();
+        self.reply.is_some()
+    }
+
+    fn receive(&mut self) -> Option<Vec<u8>> {
+        self.reply.take()
+    }
+}
+
+impl OfficeClerk {
+    /// The office and the first charger share a building, so their link is faster than a phone's.
+    pub const WINDOW_BYTES: u32 = 4_000_000;
+
+    /// The secure disk must be provisioned with the world's office identity.
+    pub fn open(world: &World, scenario: &Scenario, quorum_set: QuorumSet, disks: Disks) -> anyhow::Result<Self> {
+        let opening_grants = scenario.topups.iter().take_while(|topup| topup.time <= 0).map(|topup| audit::Grant {
+            time: topup.time,
+            driver: topup.driver,
+            amount_wh: topup.amount_wh.into(),
+            kind: audit::GrantKind::Topup,
+        });
+        Ok(Self {
+            office: Office::open(world.network.clone(), quorum_set, disks, 0)?,
+            courier: Phone::create(
+                world.region.clone(),
+                derive_key(world.seed, "courier", 0, 0),
+                Box::new(MemoryDisk::new()),
+            )?,
+            driver_indexes: (0..world.network.openings.0.len() as u32).collect(),
+            grants: opening_grants.collect(),
+        })
+    }
+
+    fn find_number(&self, driver: u32) -> Option<DriverId> {
+        let is_founder = self.driver_indexes.get(driver as usize) == Some(&driver);
+        is_founder
+            .then_some(driver)
+            .or_else(|| Some(self.driver_indexes.iter().position(|&index| index == driver)? as DriverId))
+    }
+
+    /// Enrols the driver at their first top-up. `topup_index` serves as the payment reference.
+    pub fn top_up(
+        &mut self,
+        driver: u32,
+        request: &TopUpRequest,
+        topup_index: usize,
+        time: i64,
+    ) -> anyhow::Result<WalletUpdate> {
+        if self.find_number(driver).is_none() {
+            self.office.enroll_driver(request.key, time)?;
+            self.driver_indexes.push(driver);
+        }
+        let update = self.office.top_up(request, &topup_index.to_string(), time)?;
+        let amount_wh = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
+        self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Topup });
+        Ok(update)
+    }
+
+    pub fn replace_phone(&mut self, driver: u32, key: PublicKey, time: i64) -> anyhow::Result<Option<WalletUpdate>> {
+        Ok(self.find_number(driver).map(|number| self.office.replace_key(number, key, time)).transpose()?)
+    }
+
+    /// Takes new records to the first charger, if it answers, and brings its news back.
+    pub fn run_round(&mut self, time: i64, charger_radio: Option<&mut dyn Radio>) -> anyhow::Result<()> {
+        let plug_in = PlugIn { time, requested_wh: 0, connector: 0, window_bytes: Self::WINDOW_BYTES };
+        self.visit_office(plug_in)?;
+        if let Some(radio) = charger_radio {
+            run_contact(&mut self.courier, plug_in, radio, &mut Metrics::default())?;
+            self.visit_office(plug_in)?;
+        }
+        Ok(())
+    }
+
+    fn visit_office(&mut self, plug_in: PlugIn) -> anyhow::Result<()> {
+        let contact = OfficeContact::new(&mut self.office, plug_in.window_bytes, plug_in.time)?;
+        let mut radio = OfficeRadio { office: &mut self.office, contact, time: plug_in.time, reply: None };
+        let exchange = run_contact(&mut self.courier, plug_in, &mut radio, &mut Metrics::default())?;
+        anyhow::ensure!(
+            exchange.outcome.is_synced,
+            "the courier's contact with the office failed: {:?}",
+            exchange.error
+        );
+        Ok(())
+    }
+}

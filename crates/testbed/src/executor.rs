@@ -1,0 +1,79 @@
+//! Runs events in parallel, with the same result as in sequence.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use parking_lot::{Condvar, Mutex};
+
+const NO_EVENT: u32 = u32::MAX;
+
+struct Queue {
+    /// The earliest first, which keeps the parties close in time and the critical path moving.
+    ready: BinaryHeap<Reverse<u32>>,
+    /// Per event, the earlier events that it still waits for.
+    wait_counts: Vec<u8>,
+    remaining_count: usize,
+    error: Option<anyhow::Error>,
+}
+
+/// Ends the run if its thread unwinds, so that the other threads do not wait for the event that it held.
+struct StopOnPanic<'a>(&'a Mutex<Queue>, &'a Condvar);
+
+impl Drop for StopOnPanic<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.lock().remaining_count = 0;
+            self.1.notify_all();
+        }
+    }
+}
+
+/// Calls `run` with the index of each event, once all earlier events of its parties have finished. Stops at the first error.
+pub fn execute_in_order(
+    parties: impl ExactSizeIterator<Item = [Option<usize>; 2]>,
+    party_count: usize,
+    thread_count: usize,
+    run: impl Fn(usize) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<()> {
+    let event_count = parties.len();
+    let (mut successors, mut wait_counts) = (vec![[NO_EVENT; 2]; event_count], vec![0; event_count]);
+    let mut last_events: Vec<Option<(usize, usize)>> = vec![None; party_count];
+    for (event, parties) in parties.enumerate() {
+        for (slot, party) in parties.into_iter().enumerate() {
+            if let Some((previous, previous_slot)) = party.and_then(|party| last_events[party].replace((event, slot))) {
+                successors[previous][previous_slot] = event as u32;
+                wait_counts[event] += 1;
+            }
+        }
+    }
+    let ready = (0..event_count as u32).filter(|&event| wait_counts[event as usize] == 0).map(Reverse).collect();
+    let (queue, has_work) =
+        (Mutex::new(Queue { ready, wait_counts, remaining_count: event_count, error: None }), Condvar::new());
+    let work = || {
+        let _stop = StopOnPanic(&queue, &has_work);
+        let mut guard = queue.lock();
+        while guard.remaining_count > 0 {
+            let Some(Reverse(event)) = guard.ready.pop() else {
+                has_work.wait(&mut guard);
+                continue;
+            };
+            if !guard.ready.is_empty() {
+                has_work.notify_one();
+            }
+            if let Err(error) = parking_lot::MutexGuard::unlocked(&mut guard, || run(event as usize)) {
+                guard.error.get_or_insert(error);
+                guard.remaining_count = 0;
+            }
+            guard.remaining_count = guard.remaining_count.saturating_sub(1);
+            for successor in successors[event as usize].into_iter().filter(|&successor| successor != NO_EVENT) {
+                guard.wait_counts[successor as usize] -= 1;
+                if guard.wait_counts[successor as usize] == 0 {
+                    guard.ready.push(Reverse(successor));
+                }
+            }
+        }
+        has_work.notify_all();
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(work)));
+    queue.into_inner().error.map_or(Ok(()), Err)
+}

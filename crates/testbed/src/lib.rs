@@ -1,0 +1,28 @@
+//! Replays a scenario on the production cores. Firmware builds leave this crate out.
+//!
+//! The parties are actors that exchange wire bytes: [`Firmware`] for a charger, [`Driver`] and [`OfficeClerk`]. A
+//! [`Schedule`] orders their events. The simulator runs them on threads and simulated disks; the cluster runs the same
+//! actors as processes. An actor learns of a scenario's row only at that row's time.
+
+mod clerk;
+mod driver;
+mod executor;
+mod firmware;
+mod observer;
+mod radio;
+mod schedule;
+mod sim;
+mod site;
+mod tamper;
+mod world;
+
+pub use clerk::OfficeClerk;
+pub use driver::Driver;
+pub use executor::execute_in_order;
+pub use firmware::{Firmware, HonestFirmware, Preamble};
+pub use observer::{Observer, Sample, describe_replica, read_ledger};
+pub use radio::{Exchange, Radio, run_contact};
+pub use schedule::{DataDirectory, Event, EventKind, Schedule, SiteEvent};
+pub use sim::{SimOptions, simulate};
+pub use tamper::open_firmware;
+pub use world::{Histories, World};

@@ -1,0 +1,102 @@
+//! Reads the run record's rows off a node. Nothing here flows back into the node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_audit::{self as audit, Metrics};
+use cowbridge_ledger::LogState;
+use cowbridge_node::{Node, Replica};
+use cowbridge_protocol::{BLOCK_LENGTH, Hash};
+use serde::{Deserialize, Serialize};
+
+/// The entry of a sampled receipt.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Sample {
+    pub charger: u32,
+    pub sequence: u32,
+}
+
+/// Notes when one honest charger first reports each sampled entry as final, and each conviction.
+#[derive(Default)]
+pub struct Observer {
+    reported_samples: BTreeMap<Sample, Hash>,
+    reported_convictions: BTreeSet<u32>,
+    pub finality: Vec<audit::Finality>,
+    pub convictions: Vec<audit::Conviction>,
+}
+
+impl Observer {
+    /// Call it after each contact, with the samples sold so far.
+    pub fn observe(&mut self, (observer, node): (u32, &Node), samples: impl Iterator<Item = Sample>, time: i64) {
+        let replica = node.get_replica();
+        if node.require_storage().is_err() {
+            return;
+        }
+        for sample @ Sample { charger, sequence } in samples {
+            if sequence < replica.get_final_length(charger)
+                && !self.reported_samples.contains_key(&sample)
+                && let Some(entry_hash) = replica.get_hash(charger, sequence + 1)
+            {
+                self.reported_samples.insert(sample, entry_hash);
+                self.finality.push(audit::Finality { time, observer, charger, sequence: sequence.into(), entry_hash });
+            }
+        }
+        let convicted = node.get_evidence().keys().filter(|&&charger| self.reported_convictions.insert(charger));
+        self.convictions.extend(convicted.map(|&charger| audit::Conviction { time, observer, charger }));
+    }
+}
+
+/// Returns the size and the digest of a node's final ledger.
+pub fn describe_replica(charger: u32, replica: &Replica) -> audit::Replica {
+    let (mut hasher, mut final_entry_count) = (blake3::Hasher::new(), 0);
+    for claim in (0..replica.count_logs()).filter_map(|log| replica.get_final_claim(log)) {
+        hasher.update(&claim.hash);
+        final_entry_count += u64::from(claim.length);
+    }
+    audit::Replica { charger, final_entry_count, ledger_digest: hasher.finalize().into() }
+}
+
+/// Replays a node's final ledger from storage, and counts what its parts cost on the wire. `driver_indexes` maps driver
+/// numbers to the scenario's drivers.
+pub fn read_ledger(
+    replica: &Replica,
+    driver_indexes: &[u32],
+    metrics: &mut Metrics,
+) -> anyhow::Result<Vec<audit::LedgerRow>> {
+    let mut rows = Vec::new();
+    for charger in 0..replica.count_logs() {
+        let is_complete = replica.replay_final_entries(&mut LogState::new(charger), |entry| {
+            // One length byte per entry, then the authorization of each operation.
+            let mut authorization_bytes = 1;
+            for posting in entry.postings {
+                authorization_bytes += posting.kind.count_authorization_bytes() as u64;
+                rows.push(audit::LedgerRow {
+                    charger,
+                    sequence: entry.sequence.into(),
+                    entry_hash: *entry.hash,
+                    operation: posting.kind.get_name().into(),
+                    driver: driver_indexes.get(posting.driver as usize).copied(),
+                    debit_wh: posting.kind.get_debit_wh(),
+                });
+            }
+            metrics.add("ledger_bytes.authorizations", authorization_bytes);
+        });
+        anyhow::ensure!(is_complete, "the final entries of charger={charger} cannot be read back");
+        let final_length = replica.get_final_length(charger);
+        for segment in replica.read_segments(charger, 0, final_length) {
+            let operations =
+                segment.get_operations(segment.get_block_index() * BLOCK_LENGTH, segment.get_end().min(final_length));
+            metrics.add("ledger_bytes.operations", operations.len() as u64);
+        }
+    }
+    let records =
+        replica.get_held_records().iter().flat_map(Clone::clone).filter_map(|number| replica.read_record(number));
+    metrics.add(
+        "ledger_bytes.records",
+        records.map(|record| cowbridge_protocol::codec::encode(&record).len() as u64).sum(),
+    );
+    metrics.add(
+        "ledger.session_count",
+        rows.iter().filter(|row| row.operation == audit::PAYMENT_OPERATION).count() as u64,
+    );
+    Ok(rows)
+}

@@ -1,0 +1,199 @@
+//! A scenario as one ordered list of events. Two events commute unless they involve the same party.
+
+use cowbridge_audit::Metrics;
+use cowbridge_scenario::{Contact, DAY_S, FaultKind, Scenario};
+use serde::{Deserialize, Serialize};
+
+use crate::Preamble;
+use crate::world::index_valleys;
+
+/// The office's courier follows a contact at the first charger, at most this often.
+const OFFICE_INTERVAL_S: i64 = 3_600;
+/// From the destruction of a charger to its retirement.
+const RETIREMENT_DELAY_S: i64 = 7 * DAY_S;
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum DataDirectory {
+    Kept,
+    /// The copy made for the fault with this index.
+    Copy(usize),
+    Empty,
+}
+
+/// What happens to a charger's machine. Outages may overlap: it runs only while none is in force.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum SiteEvent {
+    /// Keeps a copy of the data directory for the fault with this index.
+    CopyData(usize),
+    /// Kills the process, unless a crash has done so already.
+    Stop,
+    /// Ends one `Stop`.
+    Start(DataDirectory),
+    Pause,
+    Resume,
+    Destroy,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum EventKind {
+    Site {
+        charger: u32,
+        event: SiteEvent,
+    },
+    LosePhone {
+        driver: u32,
+    },
+    ReplacePhone {
+        driver: u32,
+    },
+    /// Index into the scenario's plans.
+    Plan(usize),
+    /// Index into the scenario's top-ups.
+    TopUp(usize),
+    /// Index into the scenario's contacts. With `is_fatal`, the charger is killed during it, and a `Stop` follows.
+    Contact {
+        index: usize,
+        is_fatal: bool,
+    },
+    Retire {
+        charger: u32,
+    },
+    /// The office exchanges news with the first charger, and acts on it.
+    OfficeRound,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Event {
+    pub time: i64,
+    pub kind: EventKind,
+}
+
+pub struct Schedule {
+    pub events: Vec<Event>,
+    /// Per contact: the valley in which the driver has plugged in most often so far.
+    visitor_valleys: Vec<u32>,
+}
+
+impl Schedule {
+    pub fn new(scenario: &Scenario) -> Self {
+        // The second field orders events of one second: a top-up precedes a contact, and a crash follows its own.
+        let mut events: Vec<((i64, usize), EventKind)> = Vec::new();
+        let mut fatal_contacts = Vec::new();
+        for (fault_index, fault) in scenario.faults.iter().enumerate() {
+            let (target, time) = (fault.target, fault.time);
+            let site = |event| EventKind::Site { charger: target, event };
+            let outage = |data| (site(SiteEvent::Stop), Some(site(SiteEvent::Start(data))));
+            let mut start_key = (time, 0);
+            let (start, end) = match fault.kind {
+                FaultKind::Crash => {
+                    let first = scenario.contacts.partition_point(|contact| contact.time < time);
+                    let mut during = (first..)
+                        .zip(&scenario.contacts[first..])
+                        .take_while(|(_, contact)| fault.is_active_at(contact.time));
+                    if let Some((index, contact)) = during.find(|(_, contact)| contact.charger == target) {
+                        fatal_contacts.push(index);
+                        start_key = (contact.time, 2 * index + 3);
+                    }
+                    outage(DataDirectory::Kept)
+                }
+                FaultKind::OldDisk { age_s } => {
+                    events.push(((time - age_s, 0), site(SiteEvent::CopyData(fault_index))));
+                    outage(DataDirectory::Copy(fault_index))
+                }
+                FaultKind::EmptyDisk => outage(DataDirectory::Empty),
+                FaultKind::Pause => (site(SiteEvent::Pause), Some(site(SiteEvent::Resume))),
+                FaultKind::Destroy => {
+                    events.push(((time + RETIREMENT_DELAY_S, 0), EventKind::Retire { charger: target }));
+                    (site(SiteEvent::Destroy), None)
+                }
+                FaultKind::LosePhone => {
+                    (EventKind::LosePhone { driver: target }, Some(EventKind::ReplacePhone { driver: target }))
+                }
+                _ => continue,
+            };
+            events.push((start_key, start));
+            events.extend(fault.until.zip(end).map(|(until, end)| ((until, 0), end)));
+        }
+        events.extend(scenario.plans.iter().enumerate().map(|(index, plan)| ((plan.time, 1), EventKind::Plan(index))));
+        let topups = scenario.topups.iter().enumerate().filter(|(_, topup)| topup.time > 0);
+        events.extend(topups.map(|(index, topup)| ((topup.time, 1), EventKind::TopUp(index))));
+        let mut next_round_time = 0;
+        for (index, contact) in scenario.contacts.iter().enumerate() {
+            events.push((
+                (contact.time, 2 * index + 2),
+                EventKind::Contact { index, is_fatal: fatal_contacts.contains(&index) },
+            ));
+            if contact.charger == 0 && contact.time >= next_round_time {
+                next_round_time = contact.time + OFFICE_INTERVAL_S;
+                events.push(((contact.time, 2 * index + 3), EventKind::OfficeRound));
+            }
+        }
+        events.sort_by_key(|&(key, _)| key);
+        let last_topup_time = scenario.topups.last().map_or(0, |topup| topup.time);
+        let end_time = scenario.get_end_time().max(last_topup_time);
+        let events =
+            events.into_iter().map(|((time, _), kind)| Event { time, kind }).take_while(|event| event.time <= end_time);
+        let events = events.chain([Event { time: end_time, kind: EventKind::OfficeRound }]).collect();
+        Self { events, visitor_valleys: list_visitor_valleys(scenario) }
+    }
+
+    /// Returns the parties that an event involves. Chargers come first, then drivers, then the office.
+    pub fn list_parties(scenario: &Scenario, kind: EventKind) -> [Option<usize>; 2] {
+        let to_party = |driver: u32| Some(scenario.chargers.len() + driver as usize);
+        let office = Some(Self::count_parties(scenario) - 1);
+        match kind {
+            EventKind::Site { charger, .. } => [Some(charger as usize), None],
+            EventKind::LosePhone { driver } => [to_party(driver), None],
+            EventKind::ReplacePhone { driver } => [to_party(driver), office],
+            EventKind::Plan(index) => [to_party(scenario.plans[index].driver), None],
+            EventKind::TopUp(index) => [to_party(scenario.topups[index].driver), office],
+            EventKind::Contact { index, .. } => {
+                [Some(scenario.contacts[index].charger as usize), to_party(scenario.contacts[index].driver)]
+            }
+            EventKind::Retire { .. } => [office, None],
+            EventKind::OfficeRound => [Some(0), office],
+        }
+    }
+
+    pub fn count_parties(scenario: &Scenario) -> usize {
+        scenario.chargers.len() + scenario.driver_ids.len() + 1
+    }
+
+    /// Counts, as attempts, the contacts that each fault of an honest party has hit.
+    pub fn count_outages(scenario: &Scenario, metrics: &mut Metrics) {
+        for fault in scenario.faults.iter().filter(|fault| !fault.kind.is_tampering() && !fault.kind.is_cheating()) {
+            let first = scenario.contacts.partition_point(|contact| contact.time < fault.time);
+            let during = scenario.contacts[first..].iter().take_while(|contact| fault.is_active_at(contact.time));
+            let is_hit = |contact: &&Contact| {
+                fault.target == if fault.kind.targets_driver() { contact.driver } else { contact.charger }
+            };
+            metrics.add(&format!("attempts.{}", fault.kind.get_name()), during.filter(is_hit).count() as u64);
+        }
+    }
+
+    /// Describes the contact with `index` to its charger.
+    pub fn build_preamble(&self, scenario: &Scenario, index: usize) -> Preamble {
+        let contact = &scenario.contacts[index];
+        Preamble {
+            requested_wh: contact.requested_wh,
+            delivered_wh: contact.delivered_wh,
+            visitor_valley: Some(self.visitor_valleys[index]),
+            ..Preamble::new(scenario, contact.charger, contact.time, contact.window_bytes)
+        }
+    }
+}
+
+fn list_visitor_valleys(scenario: &Scenario) -> Vec<u32> {
+    let (valleys, _) = index_valleys(scenario);
+    let mut counts: Vec<Vec<(u32, u32)>> = vec![Vec::new(); scenario.driver_ids.len()];
+    let mut count_visit = |driver: u32, charger: u32| {
+        let (counts, valley) = (&mut counts[driver as usize], valleys[charger as usize]);
+        match counts.iter_mut().find(|(_, counted)| *counted == valley) {
+            Some((count, _)) => *count += 1,
+            None => counts.push((1, valley)),
+        }
+        counts.iter().max().map_or(valley, |&(_, valley)| valley)
+    };
+    scenario.history.iter().for_each(|visit| _ = count_visit(visit.driver, visit.charger));
+    scenario.contacts.iter().map(|contact| count_visit(contact.driver, contact.charger)).collect()
+}

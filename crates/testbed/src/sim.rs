@@ -1,0 +1,208 @@
+//! The simulator: every actor in one process, on all cores, deterministic from its seed.
+
+use std::sync::OnceLock;
+
+use anyhow::Context;
+use cowbridge_audit::{self as audit, Metrics, RunRecord};
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::{Disks, provision_identity};
+use cowbridge_scenario::Scenario;
+use cowbridge_storage::MemoryDisk;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use crate::site::Site;
+use crate::world::{Histories, derive_key};
+use crate::{
+    Driver, Event, EventKind, OfficeClerk, Preamble, Sample, Schedule, World, describe_replica, execute_in_order,
+    read_ledger,
+};
+
+/// With more chargers, only the first and those with a fault keep the files that nothing but a restart reads.
+const MAX_RESTARTABLE_CHARGER_COUNT: usize = 200;
+/// Events between two purges of the shared cache.
+const PURGE_INTERVAL: usize = 200_000;
+
+pub struct SimOptions<'a> {
+    pub seed: u64,
+    pub thread_count: usize,
+    /// Called after each contact.
+    pub report_progress: &'a (dyn Fn() + Sync),
+}
+
+struct Simulation<'a> {
+    scenario: &'a Scenario,
+    world: &'a World,
+    schedule: Schedule,
+    sites: Vec<Mutex<Site<'a>>>,
+    is_honest: Vec<bool>,
+    drivers: Vec<Mutex<Driver>>,
+    clerk: Mutex<OfficeClerk>,
+    plug_ins: Vec<OnceLock<audit::PlugIn>>,
+    /// Ascending indexes of the sampled contacts, each with its entry once it has given a receipt.
+    samples: Vec<(usize, OnceLock<Sample>)>,
+}
+
+/// Replays `scenario` with one quorum set per charger, and returns what was observed.
+pub fn simulate(scenario: &Scenario, quorum_sets: &[QuorumSet], options: &SimOptions) -> anyhow::Result<RunRecord> {
+    let histories = Histories::new(scenario);
+    let world = World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed)?;
+    let create_site = |charger: u32| {
+        let has_fault = scenario.faults.iter().any(|fault| !fault.kind.targets_driver() && fault.target == charger);
+        let is_restartable = has_fault || charger == 0 || scenario.chargers.len() <= MAX_RESTARTABLE_CHARGER_COUNT;
+        Site::new(&world, charger, &quorum_sets[charger as usize], &scenario.faults, is_restartable).map(Mutex::new)
+    };
+    let create_driver = |driver: u32| {
+        let phone = world.create_phone(driver, &histories, Box::new(MemoryDisk::new()))?;
+        Ok(Mutex::new(Driver::new(driver, phone, &scenario.faults)))
+    };
+    let mut office_disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
+    provision_identity(&mut *office_disks.secure, &world.office_identity)?;
+    let simulation = Simulation {
+        scenario,
+        world: &world,
+        schedule: Schedule::new(scenario),
+        sites: (0..scenario.chargers.len() as u32).into_par_iter().map(create_site).collect::<anyhow::Result<_>>()?,
+        is_honest: (0..scenario.chargers.len() as u32).map(|charger| !scenario.is_tampered(charger)).collect(),
+        drivers: (0..scenario.driver_ids.len() as u32)
+            .into_par_iter()
+            .map(create_driver)
+            .collect::<anyhow::Result<_>>()?,
+        clerk: OfficeClerk::open(&world, scenario, World::select_office_quorum_set(quorum_sets), office_disks)?.into(),
+        plug_ins: scenario.contacts.iter().map(|_| OnceLock::new()).collect(),
+        samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
+    };
+    let events = &simulation.schedule.events;
+    let parties = events.iter().map(|event| Schedule::list_parties(scenario, event.kind));
+    execute_in_order(parties, Schedule::count_parties(scenario), options.thread_count, |index| {
+        simulation.run_event(index, events[index]).with_context(|| format!("{:?}", events[index]))?;
+        if matches!(events[index].kind, EventKind::Contact { .. }) {
+            (options.report_progress)();
+        }
+        if index % PURGE_INTERVAL == PURGE_INTERVAL - 1 {
+            world.cache.purge();
+        }
+        Ok(())
+    })?;
+    simulation.collect_record()
+}
+
+impl Simulation<'_> {
+    fn run_event(&self, event_index: usize, Event { time, kind }: Event) -> anyhow::Result<()> {
+        let scenario = self.scenario;
+        let draw_seed = || u64::from_le_bytes(derive_key(self.world.seed, "event", 0, 0).derive("seed", &event_index));
+        match kind {
+            EventKind::Site { charger, event } => self.sites[charger as usize].lock().apply_event(event, draw_seed()),
+            EventKind::LosePhone { driver } => {
+                self.drivers[driver as usize].lock().lose_phone();
+                Ok(())
+            }
+            EventKind::ReplacePhone { driver } => {
+                let enrol = &mut |key| self.clerk.lock().replace_phone(driver, key, time);
+                let topups = self.drivers[driver as usize].lock().replace_phone(
+                    self.world,
+                    Box::new(MemoryDisk::new()),
+                    enrol,
+                )?;
+                topups.into_iter().try_for_each(|topup| self.top_up(driver, topup, time))
+            }
+            EventKind::Plan(index) => {
+                self.drivers[scenario.plans[index].driver as usize].lock().plan_stop(&scenario.plans[index])
+            }
+            EventKind::TopUp(index) => {
+                self.top_up(scenario.topups[index].driver, (index, scenario.topups[index].amount_wh), time)
+            }
+            EventKind::Contact { index, is_fatal } => self.run_contact(index, is_fatal.then(draw_seed)),
+            EventKind::Retire { charger } => Ok(self.clerk.lock().office.retire_charger(charger, time)?),
+            EventKind::OfficeRound => {
+                let (mut site, preamble) =
+                    (self.sites[0].lock(), Preamble::new(scenario, 0, time, OfficeClerk::WINDOW_BYTES));
+                site.host_contact(&preamble, None, |radio| self.clerk.lock().run_round(time, radio))?;
+                self.observe_site(0, &mut site, time);
+                Ok(())
+            }
+        }
+    }
+
+    fn top_up(&self, driver: u32, topup: (usize, u32), time: i64) -> anyhow::Result<()> {
+        let office = &mut |request: &_, index| self.clerk.lock().top_up(driver, request, index, time);
+        self.drivers[driver as usize].lock().top_up(topup, time, office)
+    }
+
+    fn run_contact(&self, index: usize, crash_seed: Option<u64>) -> anyhow::Result<()> {
+        let contact = &self.scenario.contacts[index];
+        let (mut site, mut driver) =
+            (self.sites[contact.charger as usize].lock(), self.drivers[contact.driver as usize].lock());
+        let mut metrics = std::mem::take(&mut site.metrics);
+        let preamble = self.schedule.build_preamble(self.scenario, index);
+        let row = site.host_contact(&preamble, crash_seed, |radio| driver.plug_in(contact, radio, &mut metrics))?;
+        std::mem::replace(&mut site.metrics, metrics)
+            .counters
+            .iter()
+            .for_each(|(name, &amount)| site.metrics.add(name, amount));
+        if let (Ok(position), Some(receipt)) =
+            (self.samples.binary_search_by_key(&index, |sample| sample.0), row.get_receipt())
+        {
+            self.samples[position]
+                .1
+                .get_or_init(|| Sample { charger: contact.charger, sequence: receipt.sequence as u32 });
+        }
+        self.observe_site(contact.charger, &mut site, contact.time);
+        self.plug_ins[index].get_or_init(|| row);
+        Ok(())
+    }
+
+    /// A sample whose entry is final here was sold in an earlier event on which this one depends, so threads cannot
+    /// change what is observed.
+    fn observe_site(&self, charger: u32, site: &mut Site, time: i64) {
+        if let Some(firmware) = site.firmware.as_ref().filter(|_| self.is_honest[charger as usize]) {
+            let samples = self.samples.iter().filter_map(|(_, sample)| sample.get().copied());
+            site.observer.observe((charger, firmware.get_node()), samples, time);
+        }
+    }
+
+    fn collect_record(self) -> anyhow::Result<RunRecord> {
+        let (scenario, clerk) = (self.scenario, self.clerk.into_inner());
+        let mut sites: Vec<Site> = self.sites.into_iter().map(Mutex::into_inner).collect();
+        let survivors = scenario.list_surviving_honest_chargers();
+        // A restart shows what is on disk. The others are read through the process that has been running all along.
+        sites.par_iter_mut().enumerate().try_for_each(|(charger, site)| {
+            if site.is_restartable && (charger == 0 || survivors.contains(&(charger as u32))) {
+                site.kill_process(0);
+                return site.start_process();
+            }
+            site.firmware.iter().for_each(|firmware| firmware.report_metrics(&mut site.metrics));
+            Ok(())
+        })?;
+        let get_replica = |charger: u32| Some(sites[charger as usize].firmware.as_ref()?.get_node().get_replica());
+        let mut metrics = Metrics::default();
+        sites.iter().flat_map(|site| &site.metrics.counters).for_each(|(name, &amount)| metrics.add(name, amount));
+        Schedule::count_outages(scenario, &mut metrics);
+        let record = RunRecord {
+            plug_ins: self.plug_ins.into_iter().filter_map(OnceLock::into_inner).collect(),
+            ledger: read_ledger(
+                get_replica(0).context("the first charger is not running")?,
+                &clerk.driver_indexes,
+                &mut metrics,
+            )?,
+            replicas: survivors
+                .iter()
+                .filter_map(|&charger| Some(describe_replica(charger, get_replica(charger)?)))
+                .collect(),
+            finality: sites.iter().flat_map(|site| site.observer.finality.iter().copied()).collect(),
+            convictions: sites.iter().flat_map(|site| site.observer.convictions.iter().copied()).collect(),
+            balances: None,
+            grants: clerk.grants,
+            metrics: Some(metrics),
+        };
+        sites.into_par_iter().for_each(drop);
+        self.drivers.into_par_iter().for_each(drop);
+        Ok(sort_record(record))
+    }
+}
+
+fn sort_record(mut record: RunRecord) -> RunRecord {
+    record.finality.sort_by_key(|row| (row.time, row.observer, row.charger, row.sequence));
+    record.convictions.sort_by_key(|row| (row.time, row.observer, row.charger));
+    record
+}

@@ -1,0 +1,140 @@
+//! The cooperative at time 0: keys, genesis file and founding wallets, all derived from one seed.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::{Identity, Network};
+use cowbridge_office::create_genesis;
+use cowbridge_phone::{Phone, Region};
+use cowbridge_protocol::{ChargerInfo, Directory, Genesis, Openings, SecretKey, SharedCache};
+use cowbridge_scenario::{DAY_S, Identifiers, Scenario, Visit};
+use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_sync::Peer;
+use rayon::prelude::*;
+
+/// What every process of a replay starts from. Cheap to clone.
+#[derive(Clone)]
+pub struct World {
+    pub seed: u64,
+    pub network: Network,
+    pub region: Region,
+    pub office_identity: Identity,
+    pub cache: Arc<SharedCache>,
+}
+
+/// What each driver did before the replay, for their own wallet only.
+pub struct Histories(Vec<Vec<Visit>>);
+
+impl Histories {
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut visits = vec![Vec::new(); scenario.driver_ids.len()];
+        scenario.history.iter().for_each(|visit| visits[visit.driver as usize].push(*visit));
+        Self(visits)
+    }
+
+    pub fn list_visits(&self, driver: u32) -> impl Iterator<Item = (i64, u32, u32)> {
+        self.0[driver as usize].iter().map(|visit| (visit.time, visit.charger, visit.delivered_wh))
+    }
+}
+
+pub(crate) fn derive_key(seed: u64, party: &str, index: u32, generation: u32) -> SecretKey {
+    let root = SecretKey::from(*blake3::hash(&seed.to_le_bytes()).as_bytes());
+    root.derive::<32>(party, &(index, generation)).into()
+}
+
+fn describe_chargers(scenario: &Scenario, seed: u64) -> Vec<ChargerInfo> {
+    let mut session_counts = vec![0_u32; scenario.chargers.len()];
+    scenario.history.iter().for_each(|visit| session_counts[visit.charger as usize] += 1);
+    let day_count = (scenario.history.first().map_or(0, |first| -first.time) as f32 / DAY_S as f32).max(1.0);
+    let describe = |(index, charger): (u32, &cowbridge_scenario::Charger)| ChargerInfo {
+        name: charger.id.clone(),
+        key: derive_key(seed, "charger", index, 0).get_public_key(),
+        valley: charger.valley.clone(),
+        position: charger
+            .latitude
+            .zip(charger.longitude)
+            .map(|(latitude, longitude)| (latitude as f32, longitude as f32)),
+        daily_sessions: session_counts[index as usize] as f32 / day_count,
+    };
+    (0..).zip(&scenario.chargers).map(describe).collect()
+}
+
+/// Returns each driver's opening balance. The founding members come first in a scenario's drivers.
+pub(crate) fn list_opening_balances(scenario: &Scenario) -> anyhow::Result<Vec<u32>> {
+    let mut balances_wh: Vec<u32> = Vec::new();
+    for topup in scenario.topups.iter().take_while(|topup| topup.time <= 0) {
+        balances_wh.resize(balances_wh.len().max(topup.driver as usize + 1), 0);
+        let balance_wh = &mut balances_wh[topup.driver as usize];
+        *balance_wh = balance_wh.checked_add(topup.amount_wh).context("an opening balance exceeds 4 GWh")?;
+    }
+    Ok(balances_wh)
+}
+
+/// Returns the index of each charger's valley.
+pub(crate) fn index_valleys(scenario: &Scenario) -> (Vec<u32>, Identifiers) {
+    let mut valleys = Identifiers::default();
+    (scenario.chargers.iter().map(|charger| valleys.intern(&charger.valley)).collect(), valleys)
+}
+
+impl World {
+    /// Lets each founding member's wallet split its opening balance, and writes the result into a genesis file.
+    pub fn create_genesis(scenario: &Scenario, histories: &Histories, seed: u64) -> anyhow::Result<Genesis> {
+        let (office_key, chargers) = (derive_key(seed, "office", 0, 0), describe_chargers(scenario, seed));
+        let (draft, _) = create_genesis(office_key.clone(), 0, chargers.clone(), &Openings::default());
+        let region = Region::new(Directory::new(draft.roster));
+        let plan_openings = |(driver, balance_wh): (usize, u32)| {
+            let driver = driver as u32;
+            let mut phone =
+                Phone::create(region.clone(), derive_key(seed, "phone", driver, 0), Box::new(MemoryDisk::new()))?;
+            phone.learn_history(histories.list_visits(driver))?;
+            for plan in scenario.plans.iter().take_while(|plan| plan.time <= 0).filter(|plan| plan.driver == driver) {
+                phone.plan_stop(plan.charger, plan.amount_wh, plan.time)?;
+            }
+            Ok(phone.plan_openings(driver, balance_wh))
+        };
+        let members = list_opening_balances(scenario)?.into_par_iter().enumerate().map(plan_openings);
+        Ok(create_genesis(office_key, 0, chargers, &Openings(members.collect::<anyhow::Result<_>>()?)).0)
+    }
+
+    pub fn new(genesis: &Genesis, seed: u64) -> anyhow::Result<Self> {
+        let (_, mut office_identity) =
+            create_genesis(derive_key(seed, "office", 0, 0), 0, Vec::new(), &Openings::default());
+        office_identity.network = genesis.roster.compute_network_id();
+        let cache = Arc::new(SharedCache::default());
+        let directory = Directory::new(genesis.roster.clone()).with_cache(cache.clone());
+        let openings = genesis.unseal_openings(&office_identity.ledger_key)?.into();
+        Ok(Self {
+            seed,
+            region: Region::new(directory.clone()),
+            network: Network { directory, openings },
+            office_identity,
+            cache,
+        })
+    }
+
+    pub fn derive_charger_identity(&self, charger: u32) -> Identity {
+        let secret_key = derive_key(self.seed, "charger", charger, 0);
+        Identity { peer: Peer::Charger(charger), secret_key, ..self.office_identity.clone() }
+    }
+
+    /// `generation` counts the phones that the driver has lost.
+    pub fn derive_phone_key(&self, driver: u32, generation: u32) -> SecretKey {
+        derive_key(self.seed, "phone", driver, generation)
+    }
+
+    /// Creates a driver's first phone, with the opening balance if they are a founding member.
+    pub fn create_phone(&self, driver: u32, histories: &Histories, disk: Box<dyn Disk>) -> anyhow::Result<Phone> {
+        let mut phone = Phone::create(self.region.clone(), self.derive_phone_key(driver, 0), disk)?;
+        phone.learn_history(histories.list_visits(driver))?;
+        if let Some(member) = self.network.openings.get_member(driver) {
+            phone.adopt_genesis(self.region.clone(), driver, member)?;
+        }
+        Ok(phone)
+    }
+
+    /// The office judges finality as the charger next to it does.
+    pub fn select_office_quorum_set(quorum_sets: &[QuorumSet]) -> QuorumSet {
+        quorum_sets[0].clone()
+    }
+}
