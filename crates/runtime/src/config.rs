@@ -1,0 +1,156 @@
+//! The charger's TOML configuration. `docs/installation.md` is its reference.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use cowbridge_charger::Charger;
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::{Disks, load_identity};
+use cowbridge_protocol::Directory;
+use cowbridge_slices::{NamedQuorumSet, ResolveError};
+use cowbridge_storage::FileDisk;
+use cowbridge_sync::DEFAULT_WINDOW_BYTES;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::{CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, RuntimeError};
+
+pub const DEFAULT_LISTEN_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7420));
+/// The lower bound leaves room for a sale and two summaries of a full roster.
+const WINDOW_BYTES_RANGE: RangeInclusive<u32> = 50_000..=16_000_000;
+const DEFAULT_SESSION_DURATION_S: u32 = 60;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfigFile {
+    genesis: PathBuf,
+    data_directory: PathBuf,
+    secure_directory: PathBuf,
+    listen: Option<SocketAddr>,
+    window_bytes: Option<u32>,
+    contact_timeout_s: Option<u32>,
+    meter: Option<MeterKind>,
+    session_duration_s: Option<u32>,
+    quorum_set: NamedQuorumSet,
+    ocpp: Option<cowbridge_stations::Config>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum MeterKind {
+    Full,
+}
+
+/// What closes a session.
+#[derive(Clone, Debug)]
+pub enum Meter {
+    /// No meter: a session closes with the paid amount after `session_duration_s`. Until then a phone that lost its
+    /// receipt gets the same one again instead of a second session.
+    Full {
+        session_duration_s: u32,
+    },
+    Ocpp(cowbridge_stations::Config),
+}
+
+/// A validated configuration. Relative paths have been resolved against the file's directory.
+#[derive(Clone, Debug)]
+pub struct ChargerConfig {
+    pub path: PathBuf,
+    pub genesis: PathBuf,
+    pub data_directory: PathBuf,
+    pub secure_directory: PathBuf,
+    pub listen: SocketAddr,
+    pub limits: Limits,
+    pub meter: Meter,
+    pub quorum_set: NamedQuorumSet,
+}
+
+impl ChargerConfig {
+    pub fn read(path: &Path) -> Result<Self, RuntimeError> {
+        let file: ConfigFile = read_toml(path)?;
+        let reject = |reason: &str| RuntimeError::reject_file(path, reason);
+        let check_range = |field: &str, value: u32, range: RangeInclusive<u32>| match range.contains(&value) {
+            true => Ok(value),
+            false => Err(reject(&format!("{field}={value} is outside the range {range:?}"))),
+        };
+        let meter = match (file.meter, file.session_duration_s, file.ocpp) {
+            (Some(MeterKind::Full), duration_s, None) => {
+                let duration_s = duration_s.unwrap_or(DEFAULT_SESSION_DURATION_S);
+                Meter::Full { session_duration_s: check_range("session_duration_s", duration_s, 0..=86_400)? }
+            }
+            (None, None, Some(ocpp)) => {
+                ocpp.validate().map_err(|error| reject(&format!("[ocpp]: {error}")))?;
+                Meter::Ocpp(ocpp)
+            }
+            (None, _, None) => {
+                return Err(reject("nothing closes sessions; add an [ocpp] section or meter = \"full\""));
+            }
+            (_, _, Some(_)) => return Err(reject("meter and session_duration_s conflict with [ocpp]; remove them")),
+        };
+        let max_timeout_s = CONTACT_TIMEOUT.as_secs() as u32;
+        let timeout_s =
+            check_range("contact_timeout_s", file.contact_timeout_s.unwrap_or(max_timeout_s), 1..=max_timeout_s)?;
+        let window_bytes =
+            check_range("window_bytes", file.window_bytes.unwrap_or(DEFAULT_WINDOW_BYTES), WINDOW_BYTES_RANGE)?;
+        let base_directory = path.parent().unwrap_or(path);
+        let [genesis, data_directory, secure_directory] =
+            [file.genesis, file.data_directory, file.secure_directory].map(|path| base_directory.join(path));
+        if secure_directory.starts_with(&data_directory) {
+            return Err(reject("secure_directory must be outside data_directory, which may be lost or rolled back"));
+        }
+        Ok(Self {
+            path: path.into(),
+            genesis,
+            data_directory,
+            secure_directory,
+            listen: file.listen.unwrap_or(DEFAULT_LISTEN_ADDRESS),
+            limits: Limits { timeout: Duration::from_secs(timeout_s.into()), window_bytes },
+            meter,
+            quorum_set: file.quorum_set,
+        })
+    }
+
+    /// Opens the charger, and locks both of its directories until it is dropped.
+    pub fn open_charger(&self) -> Result<Charger, RuntimeError> {
+        self.open_disks(FileDisk::open)
+    }
+
+    /// Opens the charger's durable state for inspection. It takes no lock, and every write fails.
+    pub fn inspect_charger(&self) -> Result<Charger, RuntimeError> {
+        self.open_disks(FileDisk::open_read_only)
+    }
+
+    fn open_disks(&self, open_disk: fn(&Path) -> std::io::Result<FileDisk>) -> Result<Charger, RuntimeError> {
+        // Read-only first: a mistyped secure_directory must not be created.
+        let identity = load_identity(&FileDisk::open_read_only(&self.secure_directory)?)?;
+        let network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
+        let quorum_set = resolve_quorum_set(&self.quorum_set, &network.directory, &self.path)?;
+        let secure = Box::new(open_disk(&self.secure_directory)?);
+        Ok(Charger::open(network, quorum_set, Disks { data: Box::new(open_disk(&self.data_directory)?), secure })?)
+    }
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, RuntimeError> {
+    let text = fs::read_to_string(path).map_err(RuntimeError::from_io(path))?;
+    // The parser's own message quotes the line, which may hold a station's password.
+    toml::from_str(&text).map_err(|error| {
+        let line = 1 + text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
+        RuntimeError::reject_file(path, format!("line {line}: {}", error.message()))
+    })
+}
+
+/// Resolves the `quorum_set` of the configuration file at `path`.
+pub fn resolve_quorum_set(set: &NamedQuorumSet, directory: &Directory, path: &Path) -> Result<QuorumSet, RuntimeError> {
+    set.resolve_names(&|name| directory.find_charger(name)).map_err(|error| {
+        let advice = match error {
+            ResolveError::UnknownValidator(_) => {
+                "; check the spelling, or install the office's current genesis file if that charger joined later"
+            }
+            _ => "",
+        };
+        RuntimeError::reject_file(path, format!("quorum_set: {error}{advice}"))
+    })
+}

@@ -1,0 +1,38 @@
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use cowbridge_node::NodeError;
+use cowbridge_protocol::VerifyError;
+use cowbridge_stations::ServerError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RuntimeError {
+    #[error("cannot access {path}")]
+    Io { path: PathBuf, source: io::Error },
+    /// A file's contents are unusable. `reason` names the field and the value.
+    #[error("{path}: {reason}")]
+    InvalidFile { path: PathBuf, reason: String },
+    #[error("cannot listen for phones on listen={address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Directory(#[from] io::Error),
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    #[error(transparent)]
+    Verify(#[from] VerifyError),
+    #[error(transparent)]
+    Stations(#[from] ServerError),
+    #[error("a thread panicked; the process must restart and read what is on disk")]
+    Panic,
+}
+
+impl RuntimeError {
+    pub(crate) fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
+        |source| Self::Io { path: path.into(), source }
+    }
+
+    pub(crate) fn reject_file(path: &Path, reason: impl ToString) -> Self {
+        Self::InvalidFile { path: path.into(), reason: reason.to_string() }
+    }
+}

@@ -1,0 +1,176 @@
+//! The files that people carry between the office, chargers and phones.
+//!
+//! Layout: the line `cowbridge KIND VERSION`, then one checksummed frame with the value in postcard encoding.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::path::{self, Path};
+use std::sync::Arc;
+
+use cowbridge_node::{Identity, Network, NodeError};
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{Directory, Genesis, Hash, Record, Roster, TopUpRequest, VerifyError, WalletUpdate};
+use cowbridge_storage::frames::{FRAME_OVERHEAD, decode_frame, encode_frame};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::RuntimeError;
+
+/// Well above the genesis file of 40,000 drivers with 64 openings each.
+const MAX_FRAME_BYTES: u32 = 256 << 20;
+const MAX_HEADER_BYTES: u64 = 64;
+
+/// A value that is stored as a whole file.
+pub trait FileFormat: Serialize + DeserializeOwned {
+    /// One word.
+    const KIND: &'static str;
+    const VERSION: u16;
+
+    fn read(path: &Path) -> Result<Self, RuntimeError> {
+        FrameReader::open(path, Self::KIND, Self::VERSION)?.read_value()
+    }
+
+    /// Replaces `path` atomically and durably. Only the owner may read the file.
+    fn write(&self, path: &Path) -> Result<(), RuntimeError> {
+        write_atomically(path, |output| {
+            write_header(output, Self::KIND, Self::VERSION)?;
+            write_value(output, self)
+        })
+    }
+}
+
+/// What a charger is installed with.
+#[derive(Deserialize, Serialize)]
+pub struct GenesisFile {
+    pub genesis: Genesis,
+    /// Chargers enrolled since genesis, so that a quorum set can name them even when the data directory is empty.
+    pub enrolments: Vec<Arc<Record>>,
+}
+
+/// The public part of [`GenesisFile`], which a phone is installed with.
+#[derive(Deserialize, Serialize)]
+pub struct RosterFile {
+    pub roster: Roster,
+    pub enrolments: Vec<Arc<Record>>,
+}
+
+/// What a phone hands to the office, for enrolment and for a top-up. It holds no secret.
+#[derive(Deserialize, Serialize)]
+pub struct RequestFile {
+    pub network: Hash,
+    pub top_up: TopUpRequest,
+}
+
+impl FileFormat for GenesisFile {
+    const KIND: &'static str = "genesis";
+    const VERSION: u16 = 1;
+}
+
+impl FileFormat for RosterFile {
+    const KIND: &'static str = "roster";
+    const VERSION: u16 = 1;
+}
+
+impl FileFormat for RequestFile {
+    const KIND: &'static str = "request";
+    const VERSION: u16 = 1;
+}
+
+impl FileFormat for WalletUpdate {
+    const KIND: &'static str = "answer";
+    const VERSION: u16 = 1;
+}
+
+impl GenesisFile {
+    pub fn extract_roster(&self) -> RosterFile {
+        RosterFile { roster: self.genesis.roster.clone(), enrolments: self.enrolments.clone() }
+    }
+
+    /// Decrypts the opening balances with the ledger key of `identity`.
+    pub fn unseal_network(&self, identity: &Identity) -> Result<Network, RuntimeError> {
+        let directory = self.extract_roster().build_directory()?;
+        if identity.network != *directory.get_network() {
+            return Err(NodeError::ForeignNetwork("secure directory").into());
+        }
+        let openings = self.genesis.unseal_openings(&identity.ledger_key).map_err(VerifyError::from)?;
+        Ok(Network { directory, openings: openings.into() })
+    }
+}
+
+impl RosterFile {
+    /// Verifies the enrolments against the office's key.
+    pub fn build_directory(&self) -> Result<Directory, VerifyError> {
+        let mut directory = Directory::new(self.roster.clone());
+        for enrolment in &self.enrolments {
+            directory.apply_record(&directory.verify_record(Record::clone(enrolment))?);
+        }
+        Ok(directory)
+    }
+}
+
+/// Replaces `path` with what `write` produces, durably. After an error the old contents remain.
+pub fn write_atomically<T>(
+    path: &Path,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<T>,
+) -> Result<T, RuntimeError> {
+    let replace_file = || {
+        let absolute_path = path::absolute(path)?;
+        let directory = absolute_path.parent().unwrap_or(&absolute_path);
+        let mut output = BufWriter::new(tempfile::NamedTempFile::new_in(directory)?);
+        let result = write(&mut output)?;
+        let staging_file = output.into_inner()?;
+        staging_file.as_file().sync_all()?;
+        staging_file.persist(path)?;
+        File::open(directory)?.sync_all().map(|()| result)
+    };
+    replace_file().map_err(RuntimeError::from_io(path))
+}
+
+pub(crate) fn write_header(output: &mut dyn Write, kind: &str, version: u16) -> io::Result<()> {
+    writeln!(output, "cowbridge {kind} {version}")
+}
+
+pub(crate) fn write_value(output: &mut dyn Write, value: &impl Serialize) -> io::Result<()> {
+    output.write_all(&encode_frame(&encode(value)))
+}
+
+/// Reads the frames after the header one at a time.
+pub(crate) struct FrameReader<'a> {
+    path: &'a Path,
+    input: BufReader<File>,
+    /// Bytes consumed so far.
+    pub offset: u64,
+}
+
+impl<'a> FrameReader<'a> {
+    pub fn open(path: &'a Path, kind: &str, version: u16) -> Result<Self, RuntimeError> {
+        let mut input = BufReader::new(File::open(path).map_err(RuntimeError::from_io(path))?);
+        let mut header = Vec::new();
+        input.by_ref().take(MAX_HEADER_BYTES).read_until(b'\n', &mut header).map_err(RuntimeError::from_io(path))?;
+        let reason = match String::from_utf8_lossy(&header).split_whitespace().collect::<Vec<_>>()[..] {
+            ["cowbridge", found, _] if found != kind => format!("expected a file of kind {kind}, found kind {found}"),
+            ["cowbridge", _, found] if found != version.to_string() => {
+                format!("the file has format version {found}, but this release supports version {version}")
+            }
+            ["cowbridge", _, _] => return Ok(Self { path, input, offset: header.len() as u64 }),
+            _ => format!("expected a cowbridge file of kind {kind}"),
+        };
+        Err(RuntimeError::reject_file(path, reason))
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&mut self) -> Result<T, RuntimeError> {
+        let (path, offset, mut frame) = (self.path, self.offset, Vec::new());
+        let mut read_bytes = |frame: &mut Vec<u8>, byte_count| {
+            self.input.by_ref().take(byte_count).read_to_end(frame).map_err(RuntimeError::from_io(path))
+        };
+        read_bytes(&mut frame, FRAME_OVERHEAD as u64)?;
+        let length = frame.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+        read_bytes(&mut frame, length.min(MAX_FRAME_BYTES).into())?;
+        self.offset += frame.len() as u64;
+        let reject = |error: &dyn std::error::Error| {
+            RuntimeError::reject_file(path, format!("the file is truncated or corrupt at offset={offset}: {error}"))
+        };
+        let (payload, _) = decode_frame(&frame).map_err(|error| reject(&error))?;
+        decode(payload).map_err(|error| reject(&error))
+    }
+}

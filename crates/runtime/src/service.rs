@@ -1,0 +1,117 @@
+//! The long-running charger process.
+
+use std::convert::Infallible;
+use std::net::{TcpListener, TcpStream};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{Sender, channel};
+use std::thread;
+use std::time::Instant;
+
+use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_stations::{Server, StatusHandle};
+use cowbridge_storage::FileDisk;
+use cowbridge_sync::ContactError;
+
+use crate::meter::close_sessions_in_full;
+use crate::shared::SharedCharger;
+use crate::{
+    ChargerConfig, Endpoint, Limits, MAX_CONNECTION_COUNT, Meter, Responder, RuntimeError, accept_connections,
+    get_unix_time, serve_contact,
+};
+
+#[derive(Clone)]
+pub struct ChargerService {
+    charger: SharedCharger,
+    stations: Option<StatusHandle>,
+    limits: Limits,
+}
+
+impl ChargerService {
+    /// Serves phones and stations until a write fails or a thread panics. The caller must then exit the process.
+    pub fn run(config: &ChargerConfig, charger: Charger) -> Result<Infallible, RuntimeError> {
+        let name = charger.get_node().get_replica().get_directory().format_charger(charger.get_id());
+        let report_listen_error = |source| RuntimeError::Listen { address: config.listen, source };
+        let listener = TcpListener::bind(config.listen).map_err(report_listen_error)?;
+        let address = listener.local_addr().map_err(report_listen_error)?;
+        let (fatal_errors, receiver) = channel();
+        let charger = SharedCharger::new(charger, fatal_errors.clone());
+        let stations = start_meter(config, charger.clone(), &fatal_errors)?;
+        let service = Self { charger, stations, limits: config.limits };
+        spawn_task(&fatal_errors, move || {
+            accept_connections(&listener, MAX_CONNECTION_COUNT, |stream| service.serve_phone(stream))
+        });
+        tracing::info!(charger = name, %address, "listening for phones");
+        Err(receiver.recv().expect("this thread holds a sender"))
+    }
+
+    fn serve_phone(&self, stream: &TcpStream) {
+        let start = Instant::now();
+        let contact = ChargerContact::new(&mut self.charger.lock(), self.limits.window_bytes, get_unix_time());
+        let (link, result) = match contact {
+            Ok(contact) => serve_contact(stream, ChargerResponder { service: self, contact }, self.limits),
+            Err(error) => (Default::default(), Err(error.into())),
+        };
+        let (sent_bytes, received_bytes) = (link.sent_bytes, link.received_bytes);
+        let duration_ms = start.elapsed().as_millis() as u64;
+        match result {
+            Ok(()) => tracing::info!(sent_bytes, received_bytes, duration_ms, "contact complete"),
+            Err(error) => tracing::warn!(sent_bytes, received_bytes, duration_ms, %error, "contact incomplete"),
+        }
+    }
+}
+
+/// Starts the thread that closes sessions. Returns the stations' status if there are stations.
+fn start_meter(
+    config: &ChargerConfig,
+    charger: SharedCharger,
+    fatal_errors: &Sender<RuntimeError>,
+) -> Result<Option<StatusHandle>, RuntimeError> {
+    match config.meter.clone() {
+        Meter::Full { session_duration_s } => {
+            spawn_task(fatal_errors, move || Ok(close_sessions_in_full(&charger, session_duration_s)?));
+            Ok(None)
+        }
+        Meter::Ocpp(ocpp) => {
+            let server = Server::bind(ocpp, Box::new(FileDisk::open(&config.data_directory.join("stations"))?))?;
+            let status = server.get_status_handle();
+            tracing::info!(address = %server.get_local_address()?, "listening for stations");
+            spawn_task(fatal_errors, move || Ok(server.run(&charger)?));
+            Ok(Some(status))
+        }
+    }
+}
+
+/// Runs `task` on a thread. The process cannot do without it, so its end is fatal.
+fn spawn_task(
+    fatal_errors: &Sender<RuntimeError>,
+    task: impl FnOnce() -> Result<Infallible, RuntimeError> + Send + 'static,
+) {
+    let fatal_errors = fatal_errors.clone();
+    thread::spawn(move || {
+        let Err(error) = catch_unwind(AssertUnwindSafe(task)).unwrap_or(Err(RuntimeError::Panic));
+        fatal_errors.send(error)
+    });
+}
+
+struct ChargerResponder<'a> {
+    service: &'a ChargerService,
+    contact: ChargerContact,
+}
+
+impl Endpoint for ChargerResponder<'_> {
+    fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
+        let stations = self.service.stations.as_ref();
+        let is_available = |connector| stations.is_none_or(|stations| stations.is_connector_available(connector));
+        self.contact.receive(&mut self.service.charger.lock(), bytes, &is_available, get_unix_time())
+    }
+
+    fn is_done(&self) -> bool {
+        self.contact.is_done()
+    }
+}
+
+impl Responder for ChargerResponder<'_> {
+    fn abort(self) -> Result<(), ContactError> {
+        self.contact.abort(&mut self.service.charger.lock(), get_unix_time())
+    }
+}
