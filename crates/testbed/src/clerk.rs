@@ -91,7 +91,7 @@ impl OfficeClerk {
         Ok(self.find_number(driver).map(|number| self.office.replace_key(number, key, time)).transpose()?)
     }
 
-    /// Takes new records to the first charger, if it answers, and brings its news back.
+    /// Takes new records to the first charger, if it answers, brings its news back, and acts on it.
     pub fn run_round(&mut self, time: i64, charger_radio: Option<&mut dyn Radio>) -> anyhow::Result<()> {
         let plug_in = PlugIn { time, requested_wh: 0, connector: 0, window_bytes: Self::WINDOW_BYTES };
         self.visit_office(plug_in)?;
@@ -99,7 +99,23 @@ impl OfficeClerk {
             run_contact(&mut self.courier, plug_in, radio, &mut Metrics::default())?;
             self.visit_office(plug_in)?;
         }
+        for replacement in self.office.replace_stranded_credit(time)? {
+            let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh.into());
+            self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Replacement });
+        }
         Ok(())
+    }
+
+    pub fn list_balances(&mut self) -> anyhow::Result<Vec<audit::Balance>> {
+        let convert = |balance: cowbridge_office::Balance| audit::Balance {
+            driver: self.driver_indexes[balance.driver as usize],
+            granted_wh: balance.granted_wh,
+            spent_wh: balance.spent_wh,
+            escrow_wh: balance.escrow_wh,
+            in_transit_wh: balance.in_transit_wh,
+            written_off_wh: balance.written_off_wh,
+        };
+        Ok(self.office.list_balances()?.into_iter().map(convert).collect())
     }
 
     fn visit_office(&mut self, plug_in: PlugIn) -> anyhow::Result<()> {

@@ -162,7 +162,7 @@ impl Simulation<'_> {
     }
 
     fn collect_record(self) -> anyhow::Result<RunRecord> {
-        let (scenario, clerk) = (self.scenario, self.clerk.into_inner());
+        let (scenario, mut clerk) = (self.scenario, self.clerk.into_inner());
         let mut sites: Vec<Site> = self.sites.into_iter().map(Mutex::into_inner).collect();
         let survivors = scenario.list_surviving_honest_chargers();
         // A restart shows what is on disk. The others are read through the process that has been running all along.
@@ -191,7 +191,7 @@ impl Simulation<'_> {
                 .collect(),
             finality: sites.iter().flat_map(|site| site.observer.finality.iter().copied()).collect(),
             convictions: sites.iter().flat_map(|site| site.observer.convictions.iter().copied()).collect(),
-            balances: None,
+            balances: Some(clerk.list_balances()?),
             grants: clerk.grants,
             metrics: Some(metrics),
         };
