@@ -71,6 +71,10 @@ impl Node {
 
     /// Records checked evidence, and stops voting for the charger's log for good.
     pub(crate) fn convict(&mut self, charger: ChargerId, evidence: Evidence) {
+        #[cfg(feature = "tamper")]
+        if self.collusion.suppress_evidence(charger, &evidence) {
+            return;
+        }
         if self.evidence.contains_key(&charger) {
             return;
         }
@@ -87,6 +91,10 @@ impl Node {
     /// Looks for a fork, and appends the segment if it continues the followed branch.
     pub(crate) fn insert_segment(&mut self, segment: &Segment) {
         let id = segment.get_log();
+        #[cfg(feature = "tamper")]
+        if self.collusion.is_active() && Some(id) == self.replica.own_log {
+            return;
+        }
         if Some(id) == self.replica.own_log && segment.get_end() > self.own_guard.head.map_or(0, |head| head.length) {
             self.halt("an entry");
         }

@@ -23,6 +23,8 @@ mod records;
 mod replica;
 mod status;
 mod store;
+#[cfg(feature = "tamper")]
+mod tamper;
 mod validation;
 
 pub use contact::{Contact, Event};

@@ -66,6 +66,8 @@ pub struct Node {
     pub(crate) taken_length: u32,
     pub(crate) has_failed: bool,
     pub(crate) statistics: Statistics,
+    #[cfg(feature = "tamper")]
+    pub(crate) collusion: crate::tamper::Collusion,
 }
 
 impl Node {
@@ -109,6 +111,8 @@ impl Node {
             taken_length: 0,
             has_failed: false,
             statistics: Statistics::default(),
+            #[cfg(feature = "tamper")]
+            collusion: Default::default(),
         };
         node.replica.extend_logs(node.replica.directory.count_logs().max(node.vote_guard.ballots.len()));
         if let Some(enrolment) = node.identity.enrolment.clone() {

@@ -143,6 +143,10 @@ impl Node {
 
     /// Stops signing for good: some other machine holds this key, and one more signature could conflict with its own.
     pub(crate) fn halt(&mut self, cause: &str) {
+        #[cfg(feature = "tamper")]
+        if self.collusion.is_active() {
+            return;
+        }
         if !self.own_guard.is_halted {
             tracing::error!(cause, "found this charger's signature beyond or against its guard; it signs nothing more");
             (self.own_guard.is_halted, self.is_own_guard_dirty) = (true, true);

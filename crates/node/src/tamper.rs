@@ -1,0 +1,102 @@
+//! What a tampered charger in the testbed does and an honest one never would. Compiled only with the `tamper` feature.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_ledger::{Authorizations, LogState};
+use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Statement, StatementDraft};
+use cowbridge_storage::{Disk, MemoryDisk};
+
+use crate::archive::ARCHIVE_FILE;
+use crate::guard::{GuardFile, OwnGuard, VoteGuard};
+use crate::{Disks, Identity, Node, NodeError, WRITE_ONLY_FILES};
+
+/// Empty in an honest node.
+#[derive(Default)]
+pub(crate) struct Collusion {
+    /// Evidence against these chargers is suppressed. Includes the node's own charger, which then never halts.
+    accomplices: BTreeSet<ChargerId>,
+    suppressed_evidence: BTreeMap<ChargerId, Evidence>,
+}
+
+impl Collusion {
+    pub fn is_active(&self) -> bool {
+        !self.accomplices.is_empty()
+    }
+
+    /// Returns whether `charger` is an accomplice, and if so keeps `evidence` out of the node's conclusions.
+    pub fn suppress_evidence(&mut self, charger: ChargerId, evidence: &Evidence) -> bool {
+        let is_accomplice = self.accomplices.contains(&charger);
+        if is_accomplice {
+            self.suppressed_evidence.entry(charger).or_insert_with(|| evidence.clone());
+        }
+        is_accomplice
+    }
+}
+
+fn copy_files(source: &dyn Disk, files: [&str; 3]) -> std::io::Result<Box<dyn Disk>> {
+    let mut copy = MemoryDisk::new();
+    files.into_iter().try_for_each(|file| copy.replace(file, &source.read(file)?))?;
+    Ok(Box::new(copy))
+}
+
+impl Node {
+    /// From now on the node convicts no accomplice, never halts, and ignores other histories of its own log.
+    pub fn collude_with(&mut self, accomplices: BTreeSet<ChargerId>) {
+        self.collusion.accomplices = accomplices;
+    }
+
+    /// Returns the evidence that the node has seen, suppressed or not.
+    pub fn list_seen_evidence(&self) -> impl Iterator<Item = (ChargerId, &Evidence)> {
+        let suppressed = self.collusion.suppressed_evidence.iter().map(|(&id, evidence)| (id, evidence));
+        suppressed.chain(self.evidence.iter().map(|(&id, evidence)| (id, &**evidence)))
+    }
+
+    /// Copies both directories into memory, the rollback guard included.
+    pub fn copy_disks(&self) -> std::io::Result<Disks> {
+        Ok(Disks {
+            data: copy_files(&*self.replica.archive.disk, [WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1], ARCHIVE_FILE])?,
+            secure: copy_files(&*self.secure_disk, [Identity::FILE, OwnGuard::FILE, VoteGuard::FILE])?,
+        })
+    }
+
+    /// Durably signs an entry, valid or not. The own state takes it if only its authorizations are wrong.
+    pub fn append_unchecked_entry(
+        &mut self,
+        operations: Vec<Operation>,
+        authorizations: &[u8],
+    ) -> Result<Claim, NodeError> {
+        let id = self.replica.own_log.ok_or(crate::Unavailable::NoLog)?;
+        let entry = Entry { elapsed_minutes: 0, operations };
+        let mut state = std::mem::replace(&mut self.replica.logs[id as usize].state, LogState::new(id));
+        if state.get_length() == self.replica.get_held_length(id) {
+            _ = state.apply(&entry, Authorizations::Absent, &self.replica, &mut Vec::new());
+        }
+        self.replica.logs[id as usize].state = state;
+        let claim = self.sign_entry(id, [&entry.encode(), authorizations]);
+        self.persist_own_log().map(|()| claim)
+    }
+
+    /// Signs the node's true position, except that each log in `false_claims` is listed singly with those claims.
+    pub fn sign_false_statement(
+        &mut self,
+        false_claims: &BTreeMap<ChargerId, [Option<Claim>; 2]>,
+        quorum_set: &QuorumSet,
+        reuses_counter: bool,
+    ) -> Option<Arc<Statement>> {
+        self.vote_guard.statement_counter += u32::from(!reuses_counter);
+        let get_claims = |(id, log): (ChargerId, &crate::log::Log)| {
+            let true_claims = || [log.get_voted(), log.get_accepted()].map(|length| self.replica.get_claim(id, length));
+            false_claims.get(&id).copied().unwrap_or_else(true_claims)
+        };
+        let draft = StatementDraft {
+            signer: self.replica.own_log?,
+            counter: self.vote_guard.statement_counter,
+            quorum_set,
+            claims: &Vec::from_iter((0..).zip(&self.replica.logs).map(get_claims)),
+            singles: &Vec::from_iter(false_claims.keys().map(|&id| (id, false))),
+        };
+        Some(Statement::sign(&self.replica.directory, &self.identity.secret_key, &draft))
+    }
+}
