@@ -165,6 +165,13 @@ impl Office {
         holdings.filter(|&(_, amount_wh)| amount_wh > 0).collect()
     }
 
+    /// Returns the credit of all drivers at `charger`, in escrow or on its way there.
+    pub fn sum_credit_at(&mut self, charger: ChargerId) -> Result<i64, OfficeError> {
+        self.get_registry()?;
+        self.catch_up_books()?;
+        Ok(self.list_drivers_at(charger).iter().map(|&driver| self.get_position(driver, charger).sum_credit_wh()).sum())
+    }
+
     /// Returns the balance of every driver, in the order of their numbers.
     pub fn list_balances(&mut self) -> Result<Vec<Balance>, OfficeError> {
         let stranded = self.list_stranded_credit()?;

@@ -12,6 +12,6 @@ mod replacement;
 pub use books::Balance;
 pub use contact::OfficeContact;
 pub use error::OfficeError;
-pub use office::{Office, create_genesis};
+pub use office::{Office, create_genesis, normalize_identifier};
 pub use registry::{IssuedGrant, Member, Registry};
-pub use replacement::{Replacement, StrandedCredit};
+pub use replacement::{Replacement, StrandedCredit, split_amount};

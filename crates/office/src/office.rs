@@ -16,7 +16,7 @@ use cowbridge_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::books::Books;
-use crate::{OfficeError, Registry};
+use crate::{IssuedGrant, OfficeError, Registry};
 
 /// The guard keeps the last records, up to this size, because one that never left the office cannot be fetched back.
 const MAX_TAIL_BYTES: usize = 64 * 1_024;
@@ -45,6 +45,11 @@ pub fn create_genesis(
     let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, openings, &ledger_key);
     let network = genesis.roster.compute_network_id();
     (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrolment: None })
+}
+
+/// Removes what a spreadsheet may change in a payment reference or a member ID: case, and a number's leading zeros.
+pub fn normalize_identifier(identifier: &str) -> String {
+    identifier.parse::<u128>().map_or_else(|_| identifier.to_uppercase(), |number| number.to_string())
 }
 
 impl Office {
@@ -156,7 +161,7 @@ impl Office {
     pub fn top_up(&mut self, request: &TopUpRequest, reference: &str, time: i64) -> Result<WalletUpdate, OfficeError> {
         let registry = self.get_registry()?;
         let driver = registry.find_driver(&request.key).ok_or(OfficeError::UnknownKey)?;
-        let reference_hash = self.node.get_identity().secret_key.derive("payment reference", &reference);
+        let reference_hash = self.hash_reference(reference);
         let requested_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
         match registry.references.get(&reference_hash) {
             None => self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &request.parts_wh, time)?,
@@ -172,6 +177,17 @@ impl Office {
             }
         }
         self.build_update(request.key, request.last_record)
+    }
+
+    /// Returns the grant that has credited the payment with `reference`, and its driver.
+    pub fn find_top_up(&self, reference: &str) -> Result<Option<(DriverId, &IssuedGrant)>, OfficeError> {
+        let registry = self.get_registry()?;
+        let location = registry.references.get(&self.hash_reference(reference));
+        Ok(location.map(|&(driver, index)| (driver, &registry.members[driver as usize].grants[index])))
+    }
+
+    fn hash_reference(&self, reference: &str) -> [u8; 8] {
+        self.node.get_identity().secret_key.derive("payment reference", &normalize_identifier(reference))
     }
 
     pub(crate) fn sign_grant(

@@ -139,8 +139,8 @@ impl Office {
     }
 }
 
-/// Splits in proportion to the weights, in whole payment steps. The first charger gets the remainder.
-fn split_amount(amount_wh: u32, weights: &[(ChargerId, i64)]) -> Vec<(ChargerId, u32)> {
+/// Splits in proportion to the weights, which must be positive, in whole payment steps. The first charger gets the remainder.
+pub fn split_amount(amount_wh: u32, weights: &[(ChargerId, i64)]) -> Vec<(ChargerId, u32)> {
     let total_weight: i128 = weights.iter().map(|&(_, weight)| i128::from(weight)).sum();
     let compute_share = |weight| (i128::from(amount_wh) * i128::from(weight) / total_weight) as u32 / STEP_WH * STEP_WH;
     let mut parts_wh: Vec<_> = weights.iter().map(|&(charger, weight)| (charger, compute_share(weight))).collect();

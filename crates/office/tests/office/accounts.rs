@@ -1,0 +1,52 @@
+use cowbridge_office::OfficeError;
+use cowbridge_sync::Refusal;
+
+use crate::cooperative::{ALL_CHARGERS, Cooperative};
+
+#[test]
+fn tells_a_replacement_phone_where_the_credit_is() {
+    let mut cooperative = Cooperative::new();
+    let lost_phone = cooperative.enroll_phone(&[(4, 10_000)]);
+    cooperative.charge(&lost_phone, 4, 3_000, 2_000);
+    cooperative.transfer(4, 5, 1_000);
+    cooperative.spread_news(&ALL_CHARGERS);
+    let mut phone = cooperative.create_phone();
+    let update = cooperative.office.replace_key(0, phone.get_public_key(), cooperative.time).unwrap();
+    assert_eq!(update.holdings_wh, [(4, 7_000), (5, 1_000)]);
+    // The first answer is lost, and the next one carries a grant too.
+    cooperative.top_up(&mut phone, &[(5, 500)]);
+    let available = phone.get_balance(cooperative.time).available;
+    assert_eq!(Vec::from_iter(available.iter().map(|credit| credit.amount_wh)), [7_000, 1_500]);
+    cooperative.spread_news(&ALL_CHARGERS);
+    assert_eq!(cooperative.pay(&lost_phone, 4, 1_000), Err(Refusal::UnknownKey));
+    assert_eq!(cooperative.pay(&phone, 4, 9_000).unwrap().terms.paid_wh, 7_000);
+}
+
+#[test]
+fn unblocks_only_with_a_new_key() {
+    let mut cooperative = Cooperative::new();
+    let old_phone = cooperative.enroll_phone(&[(4, 10_000)]);
+    cooperative.office.block_account(0, cooperative.time).unwrap();
+    cooperative.spread_news(&ALL_CHARGERS);
+    assert_eq!(cooperative.pay(&old_phone, 4, 1_000), Err(Refusal::AccountBlocked));
+    let result = cooperative.office.replace_key(0, old_phone.get_public_key(), cooperative.time);
+    assert!(matches!(result, Err(OfficeError::KeyReused)));
+    let mut phone = cooperative.create_phone();
+    phone.apply_update(&cooperative.office.replace_key(0, phone.get_public_key(), cooperative.time).unwrap()).unwrap();
+    assert!(cooperative.pay(&phone, 4, 1_000).is_ok());
+}
+
+#[test]
+fn writes_off_a_closed_account_and_still_counts_late_payments() {
+    let mut cooperative = Cooperative::new();
+    let phone = cooperative.enroll_phone(&[(4, 10_000)]);
+    assert!(matches!(cooperative.office.close_account(0, 0), Err(OfficeError::NotBlocked(0))));
+    cooperative.office.block_account(0, cooperative.time).unwrap();
+    cooperative.office.close_account(0, cooperative.time).unwrap();
+    assert_eq!(cooperative.get_terms_wh(), [10_000, 0, 0, 0, 10_000]);
+    cooperative.charge(&phone, 4, 3_000, 3_000);
+    cooperative.spread_news(&ALL_CHARGERS);
+    assert_eq!(cooperative.get_terms_wh(), [10_000, 3_000, 0, 0, 7_000]);
+    let key = cooperative.create_phone().get_public_key();
+    assert!(matches!(cooperative.office.replace_key(0, key, 0), Err(OfficeError::AccountClosed(0))));
+}

@@ -1,0 +1,168 @@
+//! A cooperative in memory: four voters that need three of four, two more chargers, and phones as the only links.
+
+use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::{Disks, Identity, Network, provision_identity};
+use cowbridge_office::{Balance, Office, OfficeContact, create_genesis};
+use cowbridge_phone::{Outcome, Phone, PhoneContact, PlugIn, Region};
+use cowbridge_protocol::{
+    ChargerId, ChargerInfo, Directory, Openings, Operation, Receipt, SecretKey, Signed, TopUpRequest, TransferOrder,
+};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, Refusal};
+
+pub const VOTERS: [usize; 4] = [0, 1, 2, 3];
+pub const ALL_CHARGERS: [usize; 6] = [0, 1, 2, 3, 4, 5];
+
+pub struct Cooperative {
+    network: Network,
+    identity: Identity,
+    pub office: Office,
+    pub office_data_disk: MemoryDisk,
+    office_secure_disk: MemoryDisk,
+    pub chargers: Vec<Charger>,
+    pub time: i64,
+    key_count: u32,
+}
+
+fn derive_key(purpose: &str, index: u32) -> SecretKey {
+    SecretKey::from(SecretKey::from([7; 32]).derive::<32>(purpose, &index))
+}
+
+fn build_quorum_set() -> QuorumSet {
+    QuorumSet::new_flat(3, 0..4)
+}
+
+fn run_contact(phone: &mut Phone, time: i64, requested_wh: u32, mut respond: impl FnMut(&[u8]) -> Vec<u8>) -> Outcome {
+    let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES };
+    let (mut contact, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
+    while !contact.is_done() {
+        bytes = contact.receive(phone, &respond(&bytes)).unwrap();
+    }
+    contact.get_outcome().clone()
+}
+
+impl Cooperative {
+    pub fn new() -> Self {
+        let describe_charger = |index| ChargerInfo {
+            name: format!("C{index}"),
+            key: derive_key("charger", index).get_public_key(),
+            valley: "V".into(),
+            position: None,
+            daily_sessions: 10.0,
+        };
+        let roster = (0..6).map(describe_charger).collect();
+        let (genesis, identity) = create_genesis(derive_key("office", 0), 0, roster, &Openings::default());
+        let network = Network { directory: Directory::new(genesis.roster), openings: Default::default() };
+        let (office_data_disk, mut office_secure_disk) = (MemoryDisk::new(), MemoryDisk::new());
+        provision_identity(&mut office_secure_disk, &identity).unwrap();
+        let disks = Disks { data: Box::new(office_data_disk.clone()), secure: Box::new(office_secure_disk.clone()) };
+        let office = Office::open(network.clone(), build_quorum_set(), disks, 0).unwrap();
+        let chargers = Vec::new();
+        let mut this =
+            Self { network, identity, office, office_data_disk, office_secure_disk, chargers, time: 0, key_count: 0 };
+        (0..6).for_each(|charger| _ = this.install_charger(charger));
+        this
+    }
+
+    /// Starts a machine with the key of `charger` and returns its index. A second one for a key forks the log.
+    pub fn install_charger(&mut self, charger: ChargerId) -> usize {
+        let (peer, secret_key) = (Peer::Charger(charger), derive_key("charger", charger));
+        let mut secure_disk = MemoryDisk::new();
+        provision_identity(&mut secure_disk, &Identity { peer, secret_key, ..self.identity.clone() }).unwrap();
+        let disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(secure_disk) };
+        self.chargers.push(Charger::open(self.network.clone(), build_quorum_set(), disks).unwrap());
+        self.chargers.len() - 1
+    }
+
+    pub fn restart_office(&mut self, data_disk: MemoryDisk) {
+        let disks = Disks { data: Box::new(data_disk.clone()), secure: Box::new(self.office_secure_disk.clone()) };
+        self.office = Office::open(self.network.clone(), build_quorum_set(), disks, self.time).unwrap();
+        self.office_data_disk = data_disk;
+    }
+
+    pub fn create_phone(&mut self) -> Phone {
+        self.key_count += 1;
+        let (region, key) = (Region::new(self.network.directory.clone()), derive_key("phone", self.key_count));
+        Phone::create(region, key, Box::new(MemoryDisk::new())).unwrap()
+    }
+
+    pub fn enroll_phone(&mut self, parts_wh: &[(ChargerId, u32)]) -> Phone {
+        let mut phone = self.create_phone();
+        phone.apply_update(&self.office.enroll_driver(phone.get_public_key(), self.time).unwrap()).unwrap();
+        self.top_up(&mut phone, parts_wh);
+        phone
+    }
+
+    pub fn top_up(&mut self, phone: &mut Phone, parts_wh: &[(ChargerId, u32)]) {
+        self.time += 60;
+        let request = TopUpRequest { key: phone.get_public_key(), parts_wh: parts_wh.into(), last_record: None };
+        phone.apply_update(&self.office.top_up(&request, &self.time.to_string(), self.time).unwrap()).unwrap();
+    }
+
+    /// Returns a phone with the same wallet and an empty relay cache.
+    pub fn clone_phone(&mut self, phone: &Phone) -> Phone {
+        let mut clone = self.create_phone();
+        clone.restore_wallet(&phone.back_up_wallet()).unwrap();
+        clone
+    }
+
+    fn visit_charger(&mut self, phone: &mut Phone, index: usize, requested_wh: u32) -> Outcome {
+        self.time += 60;
+        let (charger, time) = (&mut self.chargers[index], self.time);
+        let mut contact = ChargerContact::new(charger, DEFAULT_WINDOW_BYTES, time).unwrap();
+        run_contact(phone, time, requested_wh, |bytes| contact.receive(charger, bytes, &|_| true, time).unwrap())
+    }
+
+    /// Pays with a clone of `phone`, so that no news travels and the wallet orders no later transfers.
+    pub fn pay(&mut self, phone: &Phone, index: usize, requested_wh: u32) -> Result<Receipt, Refusal> {
+        let mut clone = self.clone_phone(phone);
+        self.visit_charger(&mut clone, index, requested_wh).sale.unwrap()
+    }
+
+    pub fn charge(&mut self, phone: &Phone, index: usize, paid_wh: u32, delivered_wh: u32) {
+        let terms = self.pay(phone, index, paid_wh).unwrap().terms;
+        assert_eq!(terms.paid_wh, paid_wh);
+        self.chargers[index].close_session(terms.sequence, delivered_wh, self.time).unwrap();
+    }
+
+    /// Writes a transfer from the first account at `source`, which must belong to the first phone.
+    pub fn transfer(&mut self, source: ChargerId, destination: ChargerId, amount_wh: u32) {
+        let (limit_wh, nonce) = (amount_wh, 1_000_000 + self.time as u32);
+        let order = TransferOrder { driver: 0, source, destination, limit_wh, nonce };
+        let Signed { signature, .. } = derive_key("phone", 1).sign(&self.identity.network, order);
+        let operation = Operation::TransferOut { account: 0, destination, amount_wh, limit_wh, nonce };
+        let node = self.chargers[source as usize].get_node_mut();
+        node.append_entry(vec![operation], signature.as_bytes(), self.time).unwrap();
+        node.commit(self.time).unwrap();
+    }
+
+    /// Like [`Self::spread_news`], without the office. The first charger must hold the records that its log cites.
+    pub fn spread_partitioned_news(&mut self, indexes: &[usize]) {
+        let mut phone = self.create_phone();
+        indexes.repeat(4).into_iter().for_each(|index| _ = self.visit_charger(&mut phone, index, 0));
+    }
+
+    /// Sends a new relay phone around the office and `indexes` until they agree.
+    pub fn spread_news(&mut self, indexes: &[usize]) {
+        let mut phone = self.create_phone();
+        for _ in 0..8 {
+            indexes.iter().for_each(|&index| _ = self.visit_charger(&mut phone, index, 0));
+            let (office, time) = (&mut self.office, self.time);
+            let mut contact = OfficeContact::new(office, DEFAULT_WINDOW_BYTES, time).unwrap();
+            run_contact(&mut phone, time, 0, |bytes| contact.receive(office, bytes, time).unwrap());
+        }
+    }
+
+    /// Returns driver 0's granted, spent, escrow, in transit and written off, after checking every driver's balance.
+    pub fn get_terms_wh(&mut self) -> [i64; 5] {
+        let balances = self.office.list_balances().unwrap();
+        assert!(balances.iter().all(Balance::is_balanced), "{balances:?}");
+        let Balance { granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, .. } = balances[0];
+        [granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh]
+    }
+
+    pub fn replace_stranded_credit(&mut self) -> u64 {
+        self.office.replace_stranded_credit(self.time).unwrap().iter().map(|replacement| replacement.amount_wh).sum()
+    }
+}

@@ -1,0 +1,4 @@
+mod accounts;
+mod books;
+mod cooperative;
+mod replacement;
