@@ -14,6 +14,7 @@ mod wallet;
 
 pub use balance::{Balance, Credit, PlanOutlook, Transit};
 pub use contact::{Outcome, PhoneContact, PlugIn};
+pub use cowbridge_placement::PLAN_LIFETIME_S;
 pub use error::PhoneError;
 pub use phone::{Phone, Region, StoredReceipt};
 pub use relay::DEFAULT_CACHE_BYTES;
