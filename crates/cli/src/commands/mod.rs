@@ -1,9 +1,12 @@
 //! One module per subcommand.
 
+mod charger;
 #[cfg(feature = "testbed")]
 mod check;
 #[cfg(feature = "testbed")]
 mod limit;
+mod office;
+mod phone;
 #[cfg(feature = "testbed")]
 mod replay;
 #[cfg(feature = "testbed")]
@@ -16,6 +19,12 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Found a cooperative, enrol chargers and drivers, and sell credit
+    Office(office::Arguments),
+    /// Run and maintain a charger
+    Charger(charger::Arguments),
+    /// Hold a driver's wallet, pay, and carry news between chargers
+    Phone(phone::Arguments),
     /// Compute the time to finality with unlimited bandwidth
     #[cfg(feature = "testbed")]
     Limit(limit::Arguments),
@@ -35,6 +44,9 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Office(arguments) => office::run_command(arguments),
+        Command::Charger(arguments) => charger::run_command(arguments),
+        Command::Phone(arguments) => phone::run_command(arguments),
         #[cfg(feature = "testbed")]
         Command::Limit(arguments) => limit::run_command(arguments),
         #[cfg(feature = "testbed")]

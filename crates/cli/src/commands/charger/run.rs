@@ -1,0 +1,32 @@
+//! `cowbridge charger run`.
+
+use std::io::{IsTerminal, stderr};
+use std::process::ExitCode;
+
+use cowbridge_runtime::{ChargerConfig, ChargerService};
+use tracing_subscriber::filter::LevelFilter;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Log one JSON object per line
+    #[arg(long)]
+    json: bool,
+    /// The least severe level to log: error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+/// Needs no signal handler: whatever has left the process is durable, so termination is the same as a crash.
+pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let logger = tracing_subscriber::fmt()
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal())
+        .with_target(false)
+        .with_max_level(arguments.log_level);
+    if arguments.json {
+        logger.json().flatten_event(true).init()
+    } else {
+        logger.init()
+    }
+    match ChargerService::run(config, config.open_charger()?)? {}
+}

@@ -1,0 +1,88 @@
+//! The layout of the office's directory.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use cowbridge_node::{Disks, load_identity};
+use cowbridge_office::Office;
+use cowbridge_protocol::{PublicKey, SecretKey};
+use cowbridge_runtime::{FileFormat, GenesisFile, get_unix_time, read_toml, resolve_quorum_set};
+use cowbridge_slices::NamedQuorumSet;
+use cowbridge_storage::FileDisk;
+use serde::{Deserialize, Serialize};
+
+pub const GENESIS_FILE: &str = "genesis";
+pub const ROSTER_FILE: &str = "roster";
+pub const CONFIG_FILE: &str = "office.toml";
+pub const DATA_DIRECTORY: &str = "data";
+pub const SECURE_DIRECTORY: &str = "secure";
+/// The keys of enrolled chargers that have not been issued yet. Never restore it from a backup: a key that is issued
+/// twice makes two machines sign as one charger.
+pub const UNISSUED_DIRECTORY: &str = "unissued";
+
+#[derive(clap::Args)]
+pub struct OfficeDirectory {
+    /// The office's directory
+    #[arg(long = "directory", short = 'd', global = true, value_name = "DIR", default_value = "office")]
+    pub path: PathBuf,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct OfficeConfig {
+    /// By which the office judges finality. It is also what each newly issued charger starts with.
+    pub quorum_set: NamedQuorumSet,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct UnissuedKey(pub SecretKey);
+
+impl FileFormat for UnissuedKey {
+    const KIND: &'static str = "key";
+    const VERSION: u16 = 1;
+}
+
+impl OfficeDirectory {
+    /// Opens the office, and locks its directories until it is dropped.
+    pub fn open_office(&self) -> anyhow::Result<Office> {
+        self.open_disks(FileDisk::open)
+    }
+
+    fn open_disks(&self, open_disk: fn(&Path) -> io::Result<FileDisk>) -> anyhow::Result<Office> {
+        let secure_path = self.path.join(SECURE_DIRECTORY);
+        ensure!(
+            secure_path.is_dir(),
+            "{} holds no office; pass --directory, or run `office init`",
+            self.path.display()
+        );
+        let secure = open_disk(&secure_path)?;
+        let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(&secure)?)?;
+        let config_path = self.path.join(CONFIG_FILE);
+        let quorum_set = resolve_quorum_set(&self.read_config()?.quorum_set, &network.directory, &config_path)?;
+        let disks = Disks { data: Box::new(open_disk(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
+        Ok(Office::open(network, quorum_set, disks, get_unix_time())?)
+    }
+
+    pub fn read_config(&self) -> anyhow::Result<OfficeConfig> {
+        Ok(read_toml(&self.path.join(CONFIG_FILE))?)
+    }
+
+    /// Writes the genesis file for chargers and the roster file for phones.
+    pub fn publish_genesis(&self, genesis: &GenesisFile) -> anyhow::Result<()> {
+        genesis.write(&self.path.join(GENESIS_FILE))?;
+        Ok(genesis.extract_roster().write(&self.path.join(ROSTER_FILE))?)
+    }
+
+    pub fn get_key_path(&self, key: &PublicKey) -> PathBuf {
+        self.path.join(UNISSUED_DIRECTORY).join(hex::encode(key.0))
+    }
+
+    /// Generates a charger's key, and keeps it until `office enroll-charger` issues it.
+    pub fn create_charger_key(&self) -> anyhow::Result<PublicKey> {
+        let secret_key = SecretKey::from(rand::random::<[u8; 32]>());
+        let public_key = secret_key.get_public_key();
+        UnissuedKey(secret_key).write(&self.get_key_path(&public_key))?;
+        Ok(public_key)
+    }
+}

@@ -1,0 +1,66 @@
+//! `cowbridge phone balance`.
+
+use std::process::ExitCode;
+
+use cowbridge_phone::{Credit, Phone, Transit};
+use cowbridge_runtime::get_unix_time;
+use serde_json::{Value, json};
+
+use super::directory::PhoneDirectory;
+use crate::units::{format_kwh, format_time};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print the balance as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (phone, time) = (directory.inspect_phone()?, get_unix_time());
+    if arguments.json {
+        let balance = phone.get_balance(time);
+        let describe_transit = |transit: &Transit| {
+            let charger = phone.get_directory().format_charger(transit.destination);
+            json!({ "charger": charger, "amount_wh": transit.amount_wh, "arrival_time": transit.arrival_time })
+        };
+        let report = json!({
+            "driver": phone.get_driver(),
+            "available": describe_credits(&phone, &balance.available),
+            "in_transit": Value::from_iter(balance.in_transit.iter().map(describe_transit)),
+            "stranded": describe_credits(&phone, &balance.stranded),
+        });
+        println!("{report:#}");
+    } else {
+        print_balance(&phone, time);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn describe_credits(phone: &Phone, credits: &[Credit]) -> Value {
+    let get_name = |credit: &Credit| phone.get_directory().format_charger(credit.charger);
+    credits.iter().map(|credit| json!({ "charger": get_name(credit), "amount_wh": credit.amount_wh })).collect()
+}
+
+pub fn format_credit(phone: &Phone, credit: &Credit) -> String {
+    format!("{} at {}", format_kwh(credit.amount_wh), phone.get_directory().format_charger(credit.charger))
+}
+
+pub fn print_balance(phone: &Phone, time: i64) {
+    let Some(driver) = phone.get_driver() else {
+        return println!("This wallet is not enrolled. It carries news, and pays after its first top-up.");
+    };
+    let balance = phone.get_balance(time);
+    let available_wh: u64 = balance.available.iter().map(|credit| u64::from(credit.amount_wh)).sum();
+    println!("Driver {driver} has {} available", format_kwh(available_wh));
+    for credit in &balance.available {
+        println!("  {}", format_credit(phone, credit));
+    }
+    for transit in &balance.in_transit {
+        let (amount, name) = (format_kwh(transit.amount_wh), phone.get_directory().format_charger(transit.destination));
+        println!("In transit: {amount} to {name}, expected by {}", format_time(transit.arrival_time));
+    }
+    for credit in &balance.stranded {
+        println!("Stranded: {}, which is convicted or retired; the office replaces it", format_credit(phone, credit));
+    }
+}

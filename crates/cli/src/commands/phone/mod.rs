@@ -1,0 +1,55 @@
+//! `cowbridge phone`.
+
+mod balance;
+mod directory;
+mod plan;
+mod plug_in;
+mod receipts;
+mod top_up;
+mod wallet;
+
+use std::process::ExitCode;
+
+use directory::PhoneDirectory;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    directory: PhoneDirectory,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a wallet
+    Init(wallet::InitArguments),
+    /// Buy credit: write a request for the office, then apply its answer
+    #[command(subcommand)]
+    TopUp(top_up::Command),
+    /// Connect to a charger, pay if --kwh is given, and exchange news
+    PlugIn(plug_in::Arguments),
+    /// Show where the credit is
+    Balance(balance::Arguments),
+    /// List the receipts, each as pending, final or disputed
+    Receipts(receipts::Arguments),
+    /// Move credit to a charger for an intended stop
+    Plan(plan::Arguments),
+    /// Write the wallet, with its secret key, to a file
+    Backup(wallet::BackupArguments),
+    /// Create a wallet from a backup
+    Restore(wallet::RestoreArguments),
+}
+
+pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Init(arguments) => wallet::create_wallet(&directory, arguments),
+        Command::TopUp(command) => top_up::run_command(&directory, command),
+        Command::PlugIn(arguments) => plug_in::run_command(&directory, arguments),
+        Command::Balance(arguments) => balance::run_command(&directory, arguments),
+        Command::Receipts(arguments) => receipts::run_command(&directory, arguments),
+        Command::Plan(arguments) => plan::run_command(&directory, arguments),
+        Command::Backup(arguments) => wallet::back_up_wallet(&directory, arguments),
+        Command::Restore(arguments) => wallet::restore_wallet(&directory, arguments),
+    }
+}

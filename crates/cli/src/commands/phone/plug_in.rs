@@ -1,0 +1,132 @@
+//! `cowbridge phone plug-in`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+
+use anyhow::{Context, bail};
+use cowbridge_phone::{Credit, Phone, PlugIn};
+use cowbridge_runtime::{CONTACT_TIMEOUT, PlugInReport, connect, get_unix_time, run_plug_in};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, Refusal};
+use serde_json::json;
+
+use super::balance::{describe_credits, format_credit};
+use super::directory::PhoneDirectory;
+use super::receipts::{describe_receipt, format_receipt};
+use crate::units::{format_kwh, parse_kwh};
+
+const MAX_SUGGESTION_COUNT: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The charger's or the office's address, as IP:PORT
+    address: SocketAddr,
+    /// The energy to pay for. With less credit at this charger, the wallet pays what there is
+    #[arg(long = "kwh", value_name = "KWH", value_parser = parse_kwh)]
+    requested_wh: Option<u32>,
+    /// The connector's number, at a charger with stations
+    #[arg(long, default_value_t = 0, requires = "requested_wh")]
+    connector: u16,
+    /// The most bytes to exchange, in both directions together
+    #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_WINDOW_BYTES)]
+    window_bytes: u32,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Succeeds if a purchase got its receipt, or if a contact without a purchase was complete.
+pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { address, requested_wh, connector, window_bytes, json } = arguments;
+    let (mut phone, time) = (directory.open_phone()?, get_unix_time());
+    let stream = connect(address).with_context(|| format!("cannot connect to {address}"))?;
+    let plug_in = PlugIn { time, requested_wh: requested_wh.unwrap_or(0), connector, window_bytes };
+    let report = run_plug_in(&stream, &mut phone, plug_in, CONTACT_TIMEOUT);
+    if let Err(error) = phone.save_relay(time) {
+        // The receipt is durable. A failure here would make the driver pay again.
+        eprintln!("warning: cannot save the relay cache: {:#}", anyhow::Error::new(error));
+    }
+    let mut nearest_credit = match report.outcome.peer {
+        Some(Peer::Charger(charger)) => phone.find_nearest_credit(charger, time),
+        _ => Vec::new(),
+    };
+    nearest_credit.truncate(MAX_SUGGESTION_COUNT);
+    if json {
+        print_json(&phone, &report, &nearest_credit);
+    } else {
+        print_text(&phone, &report, plug_in.requested_wh, &nearest_credit);
+    }
+    match (report.outcome.sale, report.error) {
+        (Some(Ok(_)), Some(error)) => {
+            eprintln!("warning: the receipt stands, but some news was not exchanged: {error}")
+        }
+        (Some(Ok(_)), None) | (None, None) => {}
+        (Some(Err(_)), _) if report.outcome.peer == Some(Peer::Office) => bail!("the office sells no energy"),
+        (Some(Err(refusal)), _) => {
+            let advice = match refusal {
+                Refusal::ConnectorUnavailable if connector == 0 => " Name one with --connector.",
+                _ => "",
+            };
+            bail!("refused: {refusal}.{advice} {}", format_nearest_credit(&phone, &nearest_credit))
+        }
+        (None, Some(error)) if requested_wh.is_some() => {
+            bail!("no receipt: {error}. Plug in again: a session that was paid and is still open is not charged twice")
+        }
+        (None, Some(error)) => bail!(error),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn format_peer(phone: &Phone, peer: Peer) -> String {
+    match peer {
+        Peer::Charger(charger) => phone.get_directory().format_charger(charger),
+        Peer::Office => "the office".into(),
+    }
+}
+
+fn format_nearest_credit(phone: &Phone, credits: &[Credit]) -> String {
+    match credits {
+        [] => "No other charger holds this driver's credit.".into(),
+        _ => {
+            let descriptions = Vec::from_iter(credits.iter().map(|credit| format_credit(phone, credit)));
+            format!("Nearest credit: {}.", descriptions.join(", "))
+        }
+    }
+}
+
+fn print_text(phone: &Phone, report: &PlugInReport, requested_wh: u32, nearest_credit: &[Credit]) {
+    if let Some(Ok(receipt)) = &report.outcome.sale {
+        println!("Paid {}", format_receipt(phone, receipt));
+        if receipt.terms.paid_wh < requested_wh {
+            let missing = format_kwh(requested_wh - receipt.terms.paid_wh);
+            println!("That is {missing} less than requested. {}", format_nearest_credit(phone, nearest_credit));
+        }
+    }
+    if let Some(peer) = report.outcome.peer.filter(|_| report.outcome.is_synced) {
+        let (name, link) = (format_peer(phone, peer), report.link);
+        println!(
+            "Exchanged news with {name}: {} bytes sent, {} received, {} round trips",
+            link.sent_bytes, link.received_bytes, link.round_trip_count
+        );
+    }
+}
+
+fn print_json(phone: &Phone, report: &PlugInReport, nearest_credit: &[Credit]) {
+    let (receipt, refusal) = match &report.outcome.sale {
+        Some(sale) => (sale.as_ref().ok(), sale.as_ref().err()),
+        None => (None, None),
+    };
+    let report = json!({
+        "peer": report.outcome.peer.map(|peer| format_peer(phone, peer)),
+        "receipt": receipt.map(|receipt| describe_receipt(phone, receipt)),
+        "refusal": refusal.map(|refusal| json!({ "cause": refusal, "message": refusal.to_string() })),
+        "nearest_credit": describe_credits(phone, nearest_credit),
+        "is_synced": report.outcome.is_synced,
+        "error": report.error.as_ref().map(ToString::to_string),
+        "sent_bytes": report.link.sent_bytes,
+        "received_bytes": report.link.received_bytes,
+        "round_trip_count": report.link.round_trip_count,
+        "receipt_latency_ms": report.receipt_latency.map(|latency| latency.as_secs_f64() * 1e3),
+        "duration_ms": report.duration.as_secs_f64() * 1e3,
+    });
+    println!("{report:#}");
+}

@@ -1,0 +1,68 @@
+//! `cowbridge phone top-up`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use cowbridge_protocol::WalletUpdate;
+use cowbridge_runtime::{FileFormat, RequestFile, get_unix_time};
+
+use super::balance::print_balance;
+use super::directory::{PhoneDirectory, find_usable_charger};
+use crate::units::{format_kwh, parse_kwh};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Split a purchase among chargers, and write the request for the office
+    Request(RequestArguments),
+    /// Take the office's answer into the wallet. Applying one twice changes nothing
+    Apply {
+        /// The file written by `office top-up`
+        answer: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RequestArguments {
+    /// The energy to buy
+    #[arg(long = "kwh", value_name = "KWH", value_parser = parse_kwh)]
+    amount_wh: u32,
+    /// Place all of it at this charger, instead of where the wallet expects it to be needed
+    #[arg(long, value_name = "NAME")]
+    charger: Option<String>,
+    /// Where to write the request. It holds no secret key
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn run_command(directory: &PhoneDirectory, command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Request(arguments) => write_request(directory, arguments)?,
+        Command::Apply { answer } => apply_answer(directory, &answer)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn write_request(directory: &PhoneDirectory, arguments: RequestArguments) -> anyhow::Result<()> {
+    let phone = directory.inspect_phone()?;
+    let mut top_up = phone.request_top_up(arguments.amount_wh, get_unix_time());
+    if let Some(name) = &arguments.charger {
+        top_up.parts_wh = vec![(find_usable_charger(&phone, name)?, arguments.amount_wh)];
+    }
+    ensure!(!top_up.parts_wh.is_empty(), "every charger in the roster is retired, convicted or accused");
+    let request = RequestFile { network: *phone.get_directory().get_network(), top_up };
+    request.write(&arguments.output)?;
+    println!("Wrote {}, which asks for {}:", arguments.output.display(), format_kwh(arguments.amount_wh));
+    for &(charger, amount_wh) in &request.top_up.parts_wh {
+        println!("  {} at {}", format_kwh(amount_wh), phone.get_directory().format_charger(charger));
+    }
+    Ok(())
+}
+
+fn apply_answer(directory: &PhoneDirectory, path: &Path) -> anyhow::Result<()> {
+    let (mut phone, time) = (directory.open_phone()?, get_unix_time());
+    phone.apply_update(&WalletUpdate::read(path)?).with_context(|| format!("cannot apply {}", path.display()))?;
+    phone.save_relay(time)?;
+    print_balance(&phone, time);
+    Ok(())
+}

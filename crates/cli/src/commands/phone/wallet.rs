@@ -1,0 +1,93 @@
+//! `cowbridge phone init`, `phone backup` and `phone restore`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use cowbridge_phone::{Phone, Region};
+use cowbridge_runtime::{FileFormat, RosterFile};
+use cowbridge_storage::MemoryDisk;
+use serde::{Deserialize, Serialize};
+
+use super::directory::PhoneDirectory;
+use crate::files::create_empty_directory;
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The cooperative's roster file, from the office
+    roster: PathBuf,
+    /// Where the driver expects to charge. It guides the first top-up, before the wallet has any history
+    #[arg(long, value_name = "VALLEY")]
+    home_valley: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    /// Where to write the backup. Whoever holds it can spend the driver's credit
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    /// The file written by `phone backup`
+    backup: PathBuf,
+}
+
+#[derive(Deserialize, Serialize)]
+struct BackupFile {
+    roster: RosterFile,
+    wallet: Vec<u8>,
+}
+
+impl FileFormat for BackupFile {
+    const KIND: &'static str = "wallet-backup";
+    const VERSION: u16 = 1;
+}
+
+pub fn create_wallet(directory: &PhoneDirectory, arguments: InitArguments) -> anyhow::Result<ExitCode> {
+    install_wallet(directory, &RosterFile::read(&arguments.roster)?, |phone| {
+        if let Some(valley) = &arguments.home_valley {
+            ensure!(phone.set_home_valley(valley)?, "--home-valley={valley:?} is not in the roster");
+        }
+        Ok(())
+    })?;
+    println!("Created a wallet in {}", directory.path.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn back_up_wallet(directory: &PhoneDirectory, arguments: BackupArguments) -> anyhow::Result<ExitCode> {
+    let phone = directory.inspect_phone()?;
+    let known = phone.get_directory();
+    let roster =
+        RosterFile { roster: known.get_roster().clone(), enrolments: known.list_public_records().cloned().collect() };
+    ensure!(!arguments.output.exists(), "{} exists; refusing to overwrite it", arguments.output.display());
+    BackupFile { roster, wallet: phone.back_up_wallet() }.write(&arguments.output)?;
+    println!("Wrote {}. It holds the secret key and no receipts.", arguments.output.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn restore_wallet(directory: &PhoneDirectory, arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
+    let backup = BackupFile::read(&arguments.backup)?;
+    install_wallet(directory, &backup.roster, |phone| {
+        phone.restore_wallet(&backup.wallet).with_context(|| format!("cannot restore {}", arguments.backup.display()))
+    })?;
+    println!(
+        "Restored the wallet in {}. Each charger corrects its balance at the next purchase.",
+        directory.path.display()
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Creates a wallet with a fresh key, and applies `configure` to it. A dry run in memory comes first, so that bad input
+/// leaves no directory behind.
+fn install_wallet(
+    directory: &PhoneDirectory,
+    roster: &RosterFile,
+    configure: impl Fn(&mut Phone) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (region, seed) = (Region::new(roster.build_directory()?), rand::random::<[u8; 32]>());
+    configure(&mut Phone::create(region.clone(), seed.into(), Box::new(MemoryDisk::default()))?)?;
+    let mut phone = Phone::create(region, seed.into(), Box::new(create_empty_directory(&directory.path)?))?;
+    configure(&mut phone)?;
+    Ok(roster.write(&directory.get_roster_path())?)
+}
