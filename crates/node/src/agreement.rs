@@ -17,7 +17,7 @@ impl Node {
         self.wake_blocked_logs();
         // A dependency that is present and does not match wakes its log once, so only new finality repeats the loop.
         loop {
-            let counts_votes = self.is_voter();
+            let counts_votes = self.is_voter() || self.is_one_exchange;
             self.peers.verify_pending(&mut self.replica, counts_votes);
             let group_count = self.replica.dirty_groups.len();
             let dirty_groups = std::mem::replace(&mut self.replica.dirty_groups, vec![false; group_count]);
@@ -97,9 +97,10 @@ impl Node {
                 }
                 lengths = describe(self);
             }
-            let quorum = self
-                .federation
-                .find_quorum_lengths(|id| self.get_backed_lengths(id, Side::Accepted, group, &lengths[1]));
+            let quorum = self.federation.find_final_lengths(
+                |id| self.get_backed_lengths(id, Side::Voted, group, &lengths[0]),
+                |id| self.get_backed_lengths(id, Side::Accepted, group, &lengths[1]),
+            );
             ids.zip(quorum).for_each(|(id, length)| self.replica.logs[id as usize].ballot.finalize(length));
             lengths[2] = collect_lanes(&self.replica, group, Log::get_finalized);
         }

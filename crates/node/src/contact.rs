@@ -79,7 +79,7 @@ impl Contact {
                 self.phase = Phase::Sale;
             }
             (Phase::Download(summary), _) => {
-                node.commit(time)?;
+                node.commit_if_due(time)?;
                 // Room for `End`.
                 node.send_news(Sender::new(&mut self.link, 4), summary, &self.accused, &self.salt);
                 self.link.send(&Message::End)?;

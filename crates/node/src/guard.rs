@@ -1,6 +1,6 @@
 //! The secure directory: the node's keys and its rollback guard. It is small, and trusted never to roll back.
 //!
-//! The guard is two files, so that a sale does not rewrite the ballots of every log.
+//! The guard is three files, so that a sale rewrites only the smallest.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use crate::NodeError;
 const SECURE_VERSION: u16 = 1;
 const IDENTITY_FILE: &str = "identity";
 const OWN_GUARD_FILE: &str = "own-guard";
+const BLOCK_GUARD_FILE: &str = "block-guard";
 const VOTE_GUARD_FILE: &str = "vote-guard";
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -41,7 +42,7 @@ impl Identity {
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct OwnGuard {
     pub head: Option<Claim>,
-    /// The encoded last segments. A signature that never reached a phone cannot be fetched back from one.
+    /// The encoded last segment. A signature that never reached a phone cannot be fetched back from one.
     #[serde(with = "serde_bytes")]
     pub tail: Vec<u8>,
     pub is_halted: bool,
@@ -49,6 +50,11 @@ pub(crate) struct OwnGuard {
     #[serde(with = "serde_bytes")]
     pub data: Vec<u8>,
 }
+
+/// The encoded blocks of the own log that precede the tail and are not yet final. It is written before the tail moves
+/// on, so after a crash it may hold a block at or beyond the tail's, which never left and does not count.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct BlockGuard(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
 #[derive(Clone, Copy, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct GuardedBallot {
@@ -85,6 +91,10 @@ impl GuardFile for OwnGuard {
     const FILE: &'static str = OWN_GUARD_FILE;
 }
 
+impl GuardFile for BlockGuard {
+    const FILE: &'static str = BLOCK_GUARD_FILE;
+}
+
 impl GuardFile for VoteGuard {
     const FILE: &'static str = VOTE_GUARD_FILE;
 }
@@ -95,6 +105,7 @@ pub fn provision_identity(secure_disk: &mut dyn Disk, identity: &Identity) -> Re
         return Err(NodeError::AlreadyProvisioned);
     }
     OwnGuard::default().save(secure_disk)?;
+    BlockGuard::default().save(secure_disk)?;
     VoteGuard::default().save(secure_disk)?;
     identity.save(secure_disk)
 }

@@ -11,7 +11,7 @@ use cowbridge_sync::{Board, Peer};
 use crate::archive::{Archive, Damage};
 use crate::arrivals::Arrivals;
 use crate::fork::Fork;
-use crate::guard::{GuardFile, GuardedBallot, OwnGuard, VoteGuard};
+use crate::guard::{BlockGuard, GuardFile, GuardedBallot, OwnGuard, VoteGuard};
 use crate::log::Log;
 use crate::peers::Peers;
 use crate::store::Store;
@@ -20,6 +20,10 @@ use crate::{Identity, NodeError, Replica, Unavailable};
 /// A log with this many entries voted but not accepted is listed singly in statements, so that a flood or an unusually
 /// busy charger does not delay the other logs of its group.
 const SINGLE_VOTE_LEAD: u32 = 512;
+
+const TYPICAL_GUARDED_BALLOT_BYTES: u64 = 19;
+const FLASH_PAGE_BYTES: u64 = 4_096;
+const MAX_COMMIT_DELAY_S: u64 = 20 * 60;
 
 /// What the genesis file says. Cheap to clone.
 #[derive(Clone)]
@@ -45,6 +49,12 @@ pub struct Statistics {
     pub written_bytes: u64,
 }
 
+impl Statistics {
+    pub fn sum_learned_bytes(&self) -> u64 {
+        self.learned_segment_bytes + self.learned_record_bytes + self.learned_statement_bytes
+    }
+}
+
 pub struct Node {
     pub(crate) identity: Identity,
     pub(crate) replica: Replica,
@@ -58,6 +68,8 @@ pub struct Node {
     pub(crate) secure_disk: Box<dyn Disk>,
     pub(crate) own_guard: OwnGuard,
     pub(crate) is_own_guard_dirty: bool,
+    pub(crate) block_guard: BlockGuard,
+    pub(crate) is_block_guard_dirty: bool,
     pub(crate) vote_guard: VoteGuard,
     is_vote_guard_dirty: bool,
     /// What this node claims has changed since its last statement.
@@ -65,6 +77,9 @@ pub struct Node {
     /// Own entries below this length have left with a phone.
     pub(crate) taken_length: u32,
     pub(crate) has_failed: bool,
+    /// The time of the last commit, and the bytes learned until then.
+    last_commit: Option<(i64, u64)>,
+    pub(crate) is_one_exchange: bool,
     pub(crate) statistics: Statistics,
     #[cfg(feature = "tamper")]
     pub(crate) collusion: crate::tamper::Collusion,
@@ -104,12 +119,16 @@ impl Node {
             store: Store::default(),
             own_guard: OwnGuard::load(&*disks.secure)?,
             is_own_guard_dirty: false,
+            block_guard: BlockGuard::load(&*disks.secure)?,
+            is_block_guard_dirty: false,
             vote_guard: VoteGuard::load(&*disks.secure)?,
             is_vote_guard_dirty: false,
             secure_disk: disks.secure,
             is_statement_stale: true,
             taken_length: 0,
             has_failed: false,
+            last_commit: None,
+            is_one_exchange: false,
             statistics: Statistics::default(),
             #[cfg(feature = "tamper")]
             collusion: Default::default(),
@@ -164,9 +183,31 @@ impl Node {
         if self.has_failed { Err(Unavailable::StorageFailed) } else { Ok(()) }
     }
 
+    /// Finalizes on a fast quorum of votes too. See [`Federation::enable_one_exchange`] for when that is safe.
+    pub fn enable_one_exchange(&mut self) {
+        self.federation.enable_one_exchange();
+        self.is_one_exchange = true;
+    }
+
+    /// Commits, unless the node has just done so and has learned less since than the guard would take to rewrite. At a
+    /// busy charger the guard would otherwise be most of what wears the flash.
+    pub(crate) fn commit_if_due(&mut self, time: i64) -> Result<(), NodeError> {
+        let guard_bytes = self.replica.logs.len() as u64 * TYPICAL_GUARDED_BALLOT_BYTES;
+        let is_recent = |(commit_time, learned_bytes): (i64, u64)| {
+            time.abs_diff(commit_time) < MAX_COMMIT_DELAY_S
+                && self.statistics.sum_learned_bytes() - learned_bytes < guard_bytes
+        };
+        if guard_bytes <= FLASH_PAGE_BYTES || !self.last_commit.is_some_and(is_recent) {
+            return self.commit(time);
+        }
+        self.arrivals.record(&self.replica, time);
+        self.persist_own_log()
+    }
+
     /// Draws all conclusions from what has been received, makes them durable, and signs a statement if they changed.
     pub fn commit(&mut self, time: i64) -> Result<(), NodeError> {
         self.require_storage()?;
+        self.last_commit = Some((time, self.statistics.sum_learned_bytes()));
         self.repair_damage();
         self.settle();
         self.arrivals.record(&self.replica, time);

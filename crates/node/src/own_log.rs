@@ -5,12 +5,12 @@ use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Claim, Entry, MAX_ENTRY_BYTES, Operation, Segment, SegmentReader, SegmentWriter,
 };
 
-use crate::guard::GuardFile;
+use crate::guard::{BlockGuard, GuardFile};
 use crate::log::Notice;
 use crate::{Node, NodeError, Unavailable};
 
 /// The guard keeps the entries that are not yet final, up to this size. Older ones have had hundreds of contacts to leave.
-const MAX_TAIL_BYTES: usize = 8 * 1_024;
+const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
 
 impl Node {
     /// Returns the state of the own log, if it is complete and the node may extend it.
@@ -65,18 +65,27 @@ impl Node {
         let segment = Segment::append_entry(&self.replica.directory, keys, id, tip, plaintexts);
         self.append_segment(&segment);
         let head = Claim { length: segment.get_end(), hash: segment.get_head().value.hash };
-        let log = &self.replica.logs[id as usize];
-        let mut tail_bytes = 0;
-        let unfinalized = log.chain.list_after(log.get_finalized());
-        let is_within_limit = |segment: &&Segment| {
-            let is_within_limit = tail_bytes <= MAX_TAIL_BYTES;
-            tail_bytes += SegmentWriter::measure(segment, 0, 0, true);
-            is_within_limit
-        };
-        let count = unfinalized.iter().rev().take_while(is_within_limit).count();
-        self.own_guard.tail = SegmentWriter::encode_all(&unfinalized[unfinalized.len() - count..]);
+        if (head.length - 1).is_multiple_of(BLOCK_LENGTH) {
+            self.guard_blocks(id);
+        }
+        self.own_guard.tail = SegmentWriter::encode_all([&segment]);
         (self.own_guard.head, self.is_own_guard_dirty) = (Some(head), true);
         head
+    }
+
+    /// Moves the blocks before the one that has just begun into the block guard.
+    fn guard_blocks(&mut self, id: ChargerId) {
+        let log = &self.replica.logs[id as usize];
+        let Some((_, blocks)) = log.chain.list_after(log.get_finalized()).split_last() else { return };
+        let mut byte_count = 0;
+        let is_within_limit = |block: &&Segment| {
+            let is_within_limit = byte_count <= MAX_GUARDED_BLOCK_BYTES;
+            byte_count += SegmentWriter::measure(block, 0, 0, true);
+            is_within_limit
+        };
+        let count = blocks.iter().rev().take_while(is_within_limit).count();
+        self.block_guard = BlockGuard(SegmentWriter::encode_all(&blocks[blocks.len() - count..]));
+        self.is_block_guard_dirty = true;
     }
 
     /// Makes appended entries and the guarded data durable. The guard goes first: a log on disk that is ahead of the
@@ -89,6 +98,9 @@ impl Node {
     }
 
     pub(crate) fn write_own_guard(&mut self) -> Result<(), NodeError> {
+        if std::mem::take(&mut self.is_block_guard_dirty) {
+            self.block_guard.save(&mut *self.secure_disk)?;
+        }
         if std::mem::take(&mut self.is_own_guard_dirty) { self.own_guard.save(&mut *self.secure_disk) } else { Ok(()) }
     }
 
@@ -130,8 +142,11 @@ impl Node {
     /// Appends the guard's tail once phones have brought the entries before it.
     pub(crate) fn restore_tail(&mut self, id: ChargerId) {
         let Some(head) = self.own_guard.head.filter(|_| self.get_own_trusted_length(id).is_none()) else { return };
-        let tail = SegmentReader::new(&self.replica.directory).read_stored(&self.own_guard.tail, |_, _| None);
-        for segment in tail.unwrap_or_default() {
+        let read =
+            |bytes| SegmentReader::new(&self.replica.directory).read_stored(bytes, |_, _| None).unwrap_or_default();
+        let tail_block = (head.length - 1) / BLOCK_LENGTH;
+        let blocks = read(&self.block_guard.0).into_iter().filter(|block| block.get_block_index() < tail_block);
+        for segment in blocks.chain(read(&self.own_guard.tail)) {
             if self.continues_chain(&segment) {
                 self.append_segment(&segment);
             }

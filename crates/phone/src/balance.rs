@@ -3,7 +3,7 @@
 use cowbridge_protocol::ChargerId;
 use serde::Serialize;
 
-use crate::wallet::{REQUEST_DURATION_S, TRANSFER_DURATION_S};
+use crate::wallet::REQUEST_DURATION_S;
 use crate::{Phone, PhoneError};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
@@ -97,7 +97,9 @@ impl Phone {
             0 if missing_wh == 0 => PlanOutlook::Expected {
                 arrival_time: incoming.fold(time, |latest, transit| latest.max(transit.arrival_time)),
             },
-            0 => PlanOutlook::Expected { arrival_time: time + REQUEST_DURATION_S + TRANSFER_DURATION_S },
+            0 => PlanOutlook::Expected {
+                arrival_time: time + REQUEST_DURATION_S + self.wallet.estimate_transfer_duration_s(time),
+            },
             shortfall_wh => PlanOutlook::Unfunded { shortfall_wh: shortfall_wh as u32 },
         })
     }

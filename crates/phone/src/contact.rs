@@ -7,6 +7,7 @@ use cowbridge_sync::{
 };
 
 use crate::Phone;
+use crate::wallet::TRANSFER_DURATION_S;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlugIn {
@@ -241,9 +242,19 @@ impl PhoneContact {
     }
 
     fn propose_transfers(&self, phone: &Phone, charger: ChargerId) -> Vec<cowbridge_placement::Transfer> {
-        let (time, is_purchase) = (phone.convert_time(self.plug_in.time), self.plug_in.requested_wh > 0);
+        // Where news is slow, surplus would spend longer in transit than it could gain by moving. Plans still move it.
+        let is_news_fast = phone.wallet.estimate_transfer_duration_s(self.plug_in.time) <= 2 * TRANSFER_DURATION_S;
+        let (time, moves_surplus) =
+            (phone.convert_time(self.plug_in.time), self.plug_in.requested_wh > 0 && is_news_fast);
         let (holdings, is_usable) = (phone.wallet.list_holdings(), |charger| phone.is_advisable(charger));
-        phone.wallet.forecast.propose_transfers(&phone.region.atlas, time, charger, is_purchase, &holdings, &is_usable)
+        phone.wallet.forecast.propose_transfers(
+            &phone.region.atlas,
+            time,
+            charger,
+            moves_surplus,
+            &holdings,
+            &is_usable,
+        )
     }
 
     fn send_orders(&mut self, phone: &mut Phone) -> Result<(), ContactError> {

@@ -231,6 +231,7 @@ impl Phone {
         self.wallet.sites.entry(receipt.terms.charger).or_default().last_sequence = Some(receipt.terms.sequence);
         self.wallet.watched_receipts.push(WatchedReceipt {
             receipt: receipt.clone(),
+            time,
             is_final: false,
             is_disputed: false,
         });

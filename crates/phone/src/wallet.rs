@@ -48,6 +48,7 @@ pub(crate) struct PendingTransfer {
 #[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct WatchedReceipt {
     pub receipt: Receipt,
+    pub time: i64,
     pub is_final: bool,
     pub is_disputed: bool,
 }
@@ -114,6 +115,14 @@ impl Wallet {
             }
         }
         self.grants.retain(|&number, _| self.sites.values().any(|site| site.unseen_grant == Some(number)));
+    }
+
+    /// Estimates how long a transfer takes where this driver travels, from how long their own receipts stay pending.
+    /// Those are spread evenly over the time to finality, so it is twice their median age.
+    pub fn estimate_transfer_duration_s(&self, time: i64) -> i64 {
+        let pending =
+            Vec::from_iter(self.watched_receipts.iter().filter(|watched| !watched.is_final && !watched.is_disputed));
+        pending.get(pending.len() / 2).map_or(0, |median| 2 * (time - median.time)).max(TRANSFER_DURATION_S)
     }
 
     /// Counts transfers as arrived once they are due. The next offer from the destination corrects that if need be.
@@ -222,9 +231,10 @@ impl Wallet {
         time: i64,
     ) {
         let TransferOrder { source, destination, limit_wh, .. } = order.value;
+        let duration_s = self.estimate_transfer_duration_s(time);
         let (amount_wh, duration_s, request) = match result {
-            OrderResult::Executed { amount_wh } => (amount_wh.min(limit_wh), TRANSFER_DURATION_S, None),
-            OrderResult::Forwarded => (limit_wh, REQUEST_DURATION_S + TRANSFER_DURATION_S, Some(order.clone())),
+            OrderResult::Executed { amount_wh } => (amount_wh.min(limit_wh), duration_s, None),
+            OrderResult::Forwarded => (limit_wh, REQUEST_DURATION_S + duration_s, Some(order.clone())),
             OrderResult::Declined => return,
         };
         let site = self.sites.entry(source).or_default();

@@ -35,6 +35,8 @@ struct ConfigFile {
     meter: Option<MeterKind>,
     session_duration_s: Option<u32>,
     quorum_set: NamedQuorumSet,
+    #[serde(default)]
+    one_exchange: bool,
     ocpp: Option<cowbridge_stations::Config>,
 }
 
@@ -66,6 +68,9 @@ pub struct ChargerConfig {
     pub limits: Limits,
     pub meter: Meter,
     pub quorum_set: NamedQuorumSet,
+    /// Lowers the time to finality by 10 to 20 h. Off by default, because it is safe only while every charger's quorum
+    /// set passes `slices check --one-exchange`; turn it on where the cooperative enforces that (`journal/one-exchange.md`).
+    pub is_one_exchange: bool,
 }
 
 impl ChargerConfig {
@@ -110,6 +115,7 @@ impl ChargerConfig {
             limits: Limits { timeout: Duration::from_secs(timeout_s.into()), window_bytes },
             meter,
             quorum_set: file.quorum_set,
+            is_one_exchange: file.one_exchange,
         })
     }
 
@@ -129,7 +135,12 @@ impl ChargerConfig {
         let network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
         let quorum_set = resolve_quorum_set(&self.quorum_set, &network.directory, &self.path)?;
         let secure = Box::new(open_disk(&self.secure_directory)?);
-        Ok(Charger::open(network, quorum_set, Disks { data: Box::new(open_disk(&self.data_directory)?), secure })?)
+        let mut charger =
+            Charger::open(network, quorum_set, Disks { data: Box::new(open_disk(&self.data_directory)?), secure })?;
+        if self.is_one_exchange {
+            charger.get_node_mut().enable_one_exchange();
+        }
+        Ok(charger)
     }
 }
 
