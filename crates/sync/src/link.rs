@@ -3,6 +3,9 @@
 //! The Noise handshake is anonymous, so that a relaying phone reveals no identity. The charger, and a paying driver,
 //! then sign the handshake hash.
 
+#[cfg(feature = "tamper")]
+mod tamper;
+
 use cowbridge_protocol::codec::{Reader, decode, encode};
 use cowbridge_protocol::{DecodeError, Hash, VerifyError};
 
@@ -58,6 +61,8 @@ pub struct Link {
     output: Vec<u8>,
     pub sent: Traffic,
     pub received: Traffic,
+    #[cfg(feature = "tamper")]
+    is_output_held: bool,
 }
 
 #[derive(Default)]
@@ -112,6 +117,8 @@ impl Link {
             output: Vec::new(),
             sent: Traffic::default(),
             received: Traffic::default(),
+            #[cfg(feature = "tamper")]
+            is_output_held: false,
         }
     }
 
@@ -215,6 +222,10 @@ impl Link {
 
     /// Encrypts the queued messages, and returns the bytes for the peer.
     pub fn take_output(&mut self) -> Vec<u8> {
+        #[cfg(feature = "tamper")]
+        if self.is_output_held {
+            return std::mem::take(&mut self.output);
+        }
         if let Cipher::Transport(transport) = &mut self.cipher {
             let frame_count = self.unsealed_plaintext.len().div_ceil(FRAME_PLAINTEXT_BYTES);
             let mut offset = self.output.len();

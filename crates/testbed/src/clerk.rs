@@ -100,7 +100,7 @@ impl OfficeClerk {
             self.visit_office(plug_in)?;
         }
         for replacement in self.office.replace_stranded_credit(time)? {
-            let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh.into());
+            let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh);
             self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Replacement });
         }
         Ok(())

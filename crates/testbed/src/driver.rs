@@ -6,7 +6,9 @@ use cowbridge_protocol::{TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{Contact, Fault, FaultKind, Plan};
 use cowbridge_storage::Disk;
 
-use crate::{Radio, World, run_contact};
+use crate::radio::run_garbled_contact;
+use crate::tamper::Garbler;
+use crate::{Radio, World};
 
 pub struct Driver {
     index: u32,
@@ -17,6 +19,8 @@ pub struct Driver {
     faults: Vec<Fault>,
     /// The wallet after the last top-up, if the driver ever clones it.
     backup: Option<Vec<u8>>,
+    /// Created at the first contact with garbage.
+    garbler: Option<Box<Garbler>>,
     /// Top-ups bought without a phone, as (index in the scenario, amount in Wh).
     deferred_topups: Vec<(usize, u32)>,
 }
@@ -25,8 +29,15 @@ impl Driver {
     pub fn new(index: u32, phone: Phone, faults: &[Fault]) -> Self {
         let faults =
             faults.iter().filter(|fault| fault.kind.targets_driver() && fault.target == index).cloned().collect();
-        let mut driver =
-            Self { index, phone: Some(phone), lost_phone_count: 0, faults, backup: None, deferred_topups: Vec::new() };
+        let mut driver = Self {
+            index,
+            phone: Some(phone),
+            lost_phone_count: 0,
+            faults,
+            backup: None,
+            garbler: None,
+            deferred_topups: Vec::new(),
+        };
         driver.update_backup();
         driver
     }
@@ -61,13 +72,18 @@ impl Driver {
             round_trips: 0,
         };
         let is_cloning = self.has_fault(&FaultKind::CloneWallet, time);
-        anyhow::ensure!(!self.has_fault(&FaultKind::GarbagePhone, time), "fault kind garbage_phone is not implemented");
+        let is_garbling = self.has_fault(&FaultKind::GarbagePhone, time);
         let Some((phone, radio)) = self.phone.as_mut().zip(radio) else { return Ok(row) };
         if let Some(backup) = self.backup.as_ref().filter(|_| is_cloning) {
             phone.restore_wallet(backup)?;
             metrics.add("attempts.clone_wallet", 1);
         }
-        let exchange = run_contact(phone, PlugIn { time, requested_wh, connector: 0, window_bytes }, radio, metrics)?;
+        let garbler = is_garbling.then(|| {
+            metrics.add("attempts.garbage_phone", 1);
+            &mut **self.garbler.get_or_insert_with(|| Garbler::new(phone.get_public_key().0).into())
+        });
+        let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes };
+        let exchange = run_garbled_contact(phone, plug_in, radio, garbler, metrics)?;
         (row.bytes_up, row.bytes_down, row.round_trips) =
             (exchange.bytes_up, exchange.bytes_down, exchange.round_trips);
         row.outcome = match exchange.outcome.sale {

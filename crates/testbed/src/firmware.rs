@@ -5,7 +5,7 @@ use cowbridge_charger::{Charger, ChargerContact};
 use cowbridge_node::{Node, NodeError};
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::{Disk, load_value, save_value};
-use cowbridge_sync::ContactError;
+use cowbridge_sync::{ContactError, Link};
 use serde::{Deserialize, Serialize};
 
 /// From a payment to the stop of its meter.
@@ -86,6 +86,10 @@ impl HonestFirmware {
     pub fn new(charger: Charger, meter_disk: Box<dyn Disk>) -> Result<Self, NodeError> {
         let readings = load_value(&*meter_disk, METER_FILE, METER_VERSION)?.unwrap_or_default();
         Ok(Self { charger, contact: None, meter_disk, readings })
+    }
+
+    pub(crate) fn get_link(&mut self) -> Option<&mut Link> {
+        self.contact.as_mut().map(|(contact, _)| contact.get_link())
     }
 
     /// Reports the meters that have stopped by now, and notes what the arriving car will take.

@@ -6,6 +6,8 @@ use cowbridge_audit::Metrics;
 use cowbridge_phone::{Outcome, Phone, PhoneContact, PlugIn};
 use cowbridge_sync::{ContactError, Item};
 
+use crate::tamper::Garbler;
+
 /// A link to one charger.
 pub trait Radio {
     /// Returns whether the link is still up.
@@ -32,8 +34,22 @@ pub fn run_contact(
     radio: &mut dyn Radio,
     metrics: &mut Metrics,
 ) -> Result<Exchange, ContactError> {
+    run_garbled_contact(phone, plug_in, radio, None, metrics)
+}
+
+/// With a `garbler`, everything that the phone sends after the handshake passes through it.
+pub(crate) fn run_garbled_contact(
+    phone: &mut Phone,
+    plug_in: PlugIn,
+    radio: &mut dyn Radio,
+    mut garbler: Option<&mut Garbler>,
+    metrics: &mut Metrics,
+) -> Result<Exchange, ContactError> {
     let (start, mut exchange) = (Instant::now(), Exchange::default());
     let (mut contact, mut output) = PhoneContact::begin(phone, plug_in)?;
+    if garbler.is_some() {
+        contact.get_link().hold_output();
+    }
     while !contact.is_done() && exchange.error.is_none() {
         if !output.is_empty() {
             exchange.bytes_up += output.len() as u64;
@@ -54,6 +70,10 @@ pub fn run_contact(
             exchange.error = Some(error);
             Vec::new()
         });
+        if let Some(garbler) = &mut garbler {
+            let messages = contact.get_link().take_held_messages();
+            output.extend(garbler.send_turn(contact.get_link(), messages));
+        }
         if matches!(contact.get_outcome().sale, Some(Ok(_))) {
             exchange.receipt_latency.get_or_insert_with(|| start.elapsed());
         }

@@ -1,84 +1,227 @@
-//! A tampered charger: one production charger per signed history, and the choice of which one a visitor meets.
+//! A tampered charger: one production charger per signed history, the choice of which one a visitor meets, and a
+//! filter on what it sends.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cowbridge_audit::Metrics;
 use cowbridge_charger::Charger;
 use cowbridge_node::Node;
+use cowbridge_protocol::codec::{Reader, encode};
+use cowbridge_protocol::{ChargerId, Statement};
 use cowbridge_scenario::{Fault, FaultKind, Identifiers};
 use cowbridge_storage::MemoryDisk;
-use cowbridge_sync::ContactError;
+use cowbridge_sync::{ContactError, Message};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
+use super::entries::{self, Forgery, RepeatedTransfer};
+use super::garbage::{self, Garbler};
+use super::{Accomplices, statements};
 use crate::{Firmware, HonestFirmware, Preamble, World};
+
+/// The number of histories, and of destinations, of a double transfer.
+const TRANSFER_BRANCH_COUNT: usize = 3;
 
 pub(super) struct TamperedFirmware {
     world: World,
     own_faults: Vec<Fault>,
-    accomplices: BTreeSet<u32>,
+    accomplices: Accomplices,
+    rng: ChaCha8Rng,
+    garbler: Garbler,
     /// The first runs on the machine's disks. The others are in memory, so a restart forks again.
     histories: Vec<HonestFirmware>,
     /// Index into `histories` for the current contact.
     history_index: usize,
     contact_count: usize,
+    /// The faults in force at the current contact.
+    active_kinds: Vec<FaultKind>,
+    /// Whether the current contact requests energy.
+    is_sale: bool,
+    /// The first forgery convicts, so each charger starts with a random one and then takes them in turn.
+    forgery_index: usize,
+    exceeds_write_budget: bool,
+    has_repeated_transfer: bool,
+    /// Sent in place of the true statement.
+    false_statement: Option<Arc<Statement>>,
     attempts: Metrics,
 }
 
 impl TamperedFirmware {
-    pub fn new(world: &World, faults: &[Fault], mut first: HonestFirmware) -> Self {
-        let tampering = faults.iter().filter(|fault| fault.kind.is_tampering());
-        let accomplices = BTreeSet::from_iter(tampering.clone().map(|fault| fault.target));
-        first.charger.get_node_mut().collude_with(accomplices.clone());
+    pub fn new(world: &World, own_faults: Vec<Fault>, accomplices: Accomplices, mut first: HonestFirmware) -> Self {
+        first.charger.get_node_mut().collude_with(accomplices.chargers.clone());
+        let mut rng = ChaCha8Rng::from_seed(first.get_node().get_identity().secret_key.derive("tamper", &()));
         Self {
             world: world.clone(),
-            own_faults: tampering.filter(|fault| fault.target == first.charger.get_id()).cloned().collect(),
+            own_faults,
             accomplices,
+            garbler: Garbler::new(rng.random()),
             histories: vec![first],
             history_index: 0,
             contact_count: 0,
+            active_kinds: Vec::new(),
+            is_sale: false,
+            forgery_index: rng.random_range(0..Forgery::ALL.len()),
+            exceeds_write_budget: rng.random(),
+            has_repeated_transfer: false,
+            false_statement: None,
             attempts: Metrics::default(),
+            rng,
         }
     }
 
-    fn fork_history(&mut self) -> Result<(), ContactError> {
-        let node = self.histories[0].get_node();
-        let disks = node.copy_disks().map_err(|error| ContactError::Storage(error.to_string()))?;
-        let mut charger =
-            Charger::open(self.world.network.clone(), node.get_federation().get_own_set().clone(), disks)?;
-        charger.get_node_mut().collude_with(self.accomplices.clone());
-        self.histories.push(HonestFirmware::new(charger, Box::new(MemoryDisk::new()))?);
+    fn get_forgery(&self) -> Forgery {
+        Forgery::ALL[self.forgery_index % Forgery::ALL.len()]
+    }
+
+    fn count_attempts(&mut self, kind: &FaultKind, attempt_count: usize) {
+        self.attempts.add(&format!("attempts.{}", kind.get_name()), attempt_count as u64);
+    }
+
+    fn fork_histories(&mut self, history_count: usize) -> Result<(), ContactError> {
+        while self.histories.len() < history_count {
+            let node = self.histories[0].get_node();
+            let disks = node.copy_disks().map_err(|error| ContactError::Storage(error.to_string()))?;
+            let quorum_set = node.get_federation().get_own_set().clone();
+            let mut charger = Charger::open(self.world.network.clone(), quorum_set, disks)?;
+            charger.get_node_mut().collude_with(self.accomplices.chargers.clone());
+            self.histories.push(HonestFirmware::new(charger, Box::new(MemoryDisk::new()))?);
+        }
         Ok(())
     }
 
-    fn equivocate(&mut self, valley: Option<&str>, preamble: &Preamble) -> Result<(), ContactError> {
+    /// Returns whether the visitor gets the second history.
+    fn equivocate(&mut self, valley: Option<&str>, preamble: &Preamble) -> Result<bool, ContactError> {
         let gets_second_history = valley.map_or(self.contact_count.is_multiple_of(2), |valley| {
             let mut valleys = Identifiers::default();
             self.world.network.directory.get_roster().chargers.iter().for_each(|info| _ = valleys.intern(&info.valley));
             preamble.visitor_valley == Some(valleys.intern(valley))
         });
-        if gets_second_history && self.histories.len() == 1 && preamble.requested_wh > 0 {
-            self.fork_history()?;
+        if gets_second_history && self.is_sale {
+            self.fork_histories(2)?;
         }
-        if gets_second_history && self.histories.len() > 1 {
-            self.history_index = 1;
-            self.attempts.add("attempts.equivocate", 1);
+        self.history_index = usize::from(gets_second_history && self.histories.len() > 1);
+        Ok(self.history_index == 1)
+    }
+
+    /// Signs one escrow over to another destination in each history, once, and then shows the histories in turn. Returns
+    /// the number of transfers signed.
+    fn repeat_transfer(&mut self, time: i64) -> Result<usize, ContactError> {
+        let mut transfer_count = 0;
+        if self.is_sale
+            && !self.has_repeated_transfer
+            && let Some(transfer) = RepeatedTransfer::plan(self.histories[0].get_node(), &self.accomplices)
+        {
+            self.fork_histories(TRANSFER_BRANCH_COUNT)?;
+            for (index, history) in self.histories.iter_mut().enumerate() {
+                transfer.append(history.charger.get_node_mut(), index, time)?;
+            }
+            (self.has_repeated_transfer, transfer_count) = (true, self.histories.len());
         }
-        Ok(())
+        self.history_index = self.contact_count % self.histories.len();
+        Ok(transfer_count)
+    }
+
+    /// Signs what `kind` calls for before a contact. Returns the number of attempts.
+    fn prepare_contact(&mut self, kind: &FaultKind, preamble: &Preamble) -> Result<usize, ContactError> {
+        let forgery = self.get_forgery();
+        let node = self.histories[self.history_index].charger.get_node_mut();
+        Ok(match kind {
+            FaultKind::Equivocate { valley } => self.equivocate(valley.as_deref(), preamble)?.into(),
+            FaultKind::DoubleTransfer => self.repeat_transfer(preamble.time)?,
+            FaultKind::ForgeDebit if self.is_sale => {
+                let is_forged = entries::forge_debit(node, forgery, &self.accomplices, &mut self.rng)?;
+                self.forgery_index += usize::from(is_forged);
+                is_forged.into()
+            }
+            FaultKind::Flood if self.is_sale => {
+                entries::flood_log(node, self.exceeds_write_budget, &self.accomplices, &mut self.rng, preamble.time)?
+            }
+            FaultKind::Withhold | FaultKind::Garbage => 1,
+            _ => 0,
+        })
+    }
+
+    /// Applies `kind` to the messages of one turn. Returns the number of attempts.
+    fn rewrite_turn(&mut self, kind: &FaultKind, messages: &mut Vec<Message>) -> usize {
+        let (forgery, is_last_turn) = (self.get_forgery(), matches!(messages.last(), Some(Message::End)));
+        let charger = &mut self.histories[self.history_index].charger;
+        let (id, node, rng) = (charger.get_id(), charger.get_node_mut(), &mut self.rng);
+        match kind {
+            FaultKind::Withhold => messages.retain(|message| !garbage::is_news(message)),
+            FaultKind::ForgeDebit => {
+                // Without the authorizations, nobody can show that the entry is invalid.
+                if rng.random() {
+                    garbage::strip_authorizations(node, messages, |log| log == id);
+                }
+                if forgery == Forgery::FalseReceipt && entries::falsify_receipt(node, messages) {
+                    return 1;
+                }
+            }
+            FaultKind::Flood => garbage::flood_requests(node, messages, rng),
+            FaultKind::Garbage if is_last_turn => {
+                if rng.random_ratio(1, 4) {
+                    garbage::strip_authorizations(node, messages, |_| true);
+                }
+                messages.splice(0..0, garbage::frame_charger(node, rng));
+                if self.is_sale {
+                    self.false_statement = statements::sign_fabricated_statement(node, rng);
+                }
+            }
+            FaultKind::DoubleVote if is_last_turn && self.is_sale => {
+                if let Some(statement) = statements::sign_double_vote(node, self.accomplices.has_forker, rng) {
+                    self.false_statement = Some(statement);
+                    return 1;
+                }
+            }
+            _ => {}
+        }
+        0
+    }
+
+    fn substitute_statement(&self, messages: &mut Vec<Message>) {
+        let Some(statement) = &self.false_statement else { return };
+        let read_signer = |bytes: &[u8]| -> Option<ChargerId> { Reader::new(bytes).read_varint().ok() };
+        messages
+            .retain(|sent| !matches!(sent, Message::Statement(bytes) if read_signer(bytes) == Some(statement.signer)));
+        if matches!(messages.last(), Some(Message::End)) {
+            messages.insert(0, Message::Statement(statement.as_bytes().to_vec()));
+        }
     }
 }
 
 impl Firmware for TamperedFirmware {
     fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError> {
-        (self.history_index, self.contact_count) = (0, self.contact_count + 1);
-        for fault in self.own_faults.clone().iter().filter(|fault| fault.is_active_at(preamble.time)) {
-            if let FaultKind::Equivocate { valley } = &fault.kind {
-                self.equivocate(valley.as_deref(), preamble)?;
-            }
+        let active_faults = self.own_faults.iter().filter(|fault| fault.is_active_at(preamble.time));
+        self.active_kinds = active_faults.map(|fault| fault.kind.clone()).collect();
+        (self.history_index, self.contact_count, self.is_sale) = (0, self.contact_count + 1, preamble.requested_wh > 0);
+        for kind in self.active_kinds.clone() {
+            let attempt_count = self.prepare_contact(&kind, preamble)?;
+            self.count_attempts(&kind, attempt_count);
         }
-        self.histories[self.history_index].begin_contact(preamble)
+        let history = &mut self.histories[self.history_index];
+        history.begin_contact(preamble)?;
+        history.get_link().filter(|_| !self.active_kinds.is_empty()).into_iter().for_each(|link| link.hold_output());
+        Ok(())
     }
 
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
-        self.histories[self.history_index].receive(bytes)
+        let history = &mut self.histories[self.history_index];
+        let mut output = history.receive(bytes)?;
+        let mut messages = history.get_link().map(|link| link.take_held_messages()).unwrap_or_default();
+        if messages.is_empty() {
+            return Ok(output);
+        }
+        for kind in self.active_kinds.clone() {
+            let attempt_count = self.rewrite_turn(&kind, &mut messages);
+            self.count_attempts(&kind, attempt_count);
+        }
+        self.substitute_statement(&mut messages);
+        let link = self.histories[self.history_index].get_link().expect("the messages came from this link");
+        output.extend(match self.active_kinds.contains(&FaultKind::Garbage) {
+            true => self.garbler.send_turn(link, messages),
+            false => link.release_output(&Vec::from_iter(messages.iter().map(encode))),
+        });
+        Ok(output)
     }
 
     fn is_contact_done(&self) -> bool {

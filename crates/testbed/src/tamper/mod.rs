@@ -1,14 +1,24 @@
-//! Chooses a charger's firmware.
+//! Misbehaving chargers and phones. `journal/adversaries.md` lists what each attempts.
+//!
+//! Each one wraps the production core, and rewrites what it signs and sends. They use only the keys of tampered chargers
+//! and cheating drivers. They sign new lies only at contacts that request energy, so that a proof has the drain to spread.
 
+mod entries;
 mod firmware;
+mod garbage;
+mod statements;
+
+use std::collections::BTreeSet;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::Disks;
+use cowbridge_protocol::{ChargerId, DriverId, SecretKey};
 use cowbridge_scenario::{Fault, FaultKind};
 use cowbridge_storage::Disk;
 
 use self::firmware::TamperedFirmware;
+pub(crate) use self::garbage::Garbler;
 use crate::{Firmware, HonestFirmware, World};
 
 /// Starts a charger from its disks. `faults` are all of the scenario's: only tampered firmware reads them, to know its
@@ -20,11 +30,35 @@ pub fn open_firmware(
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
     let honest = HonestFirmware::new(Charger::open(world.network.clone(), quorum_set.clone(), disks)?, meter_disk)?;
-    Ok(match faults.iter().find(|fault| fault.target == charger && fault.kind.is_tampering()) {
-        Some(Fault { kind: FaultKind::Equivocate { .. }, .. }) => {
-            Box::new(TamperedFirmware::new(world, faults, honest))
-        }
-        Some(fault) => anyhow::bail!("fault kind {} is not implemented", fault.kind.get_name()),
-        None => Box::new(honest),
+    let own_faults =
+        Vec::from_iter(faults.iter().filter(|fault| fault.target == charger && fault.kind.is_tampering()).cloned());
+    Ok(match own_faults.is_empty() {
+        true => Box::new(honest),
+        false => Box::new(TamperedFirmware::new(world, own_faults, Accomplices::new(world, faults), honest)),
     })
+}
+
+/// What the tampered chargers and the cheating drivers share.
+struct Accomplices {
+    chargers: BTreeSet<ChargerId>,
+    /// The founding members who cheat, with their wallet keys.
+    drivers: Vec<(DriverId, SecretKey)>,
+    /// Whether one of `chargers` signs two histories at some time.
+    has_forker: bool,
+}
+
+impl Accomplices {
+    fn new(world: &World, faults: &[Fault]) -> Self {
+        let list_targets = |select: fn(&FaultKind) -> bool| {
+            BTreeSet::from_iter(faults.iter().filter(|fault| select(&fault.kind)).map(|fault| fault.target))
+        };
+        let is_founder = |&driver: &u32| world.network.openings.get_member(driver).is_some();
+        let founders = list_targets(FaultKind::is_cheating).into_iter().filter(is_founder);
+        Self {
+            chargers: list_targets(FaultKind::is_tampering),
+            drivers: founders.map(|driver| (driver, world.derive_phone_key(driver, 0))).collect(),
+            has_forker: !list_targets(|kind| matches!(kind, FaultKind::Equivocate { .. } | FaultKind::DoubleTransfer))
+                .is_empty(),
+        }
+    }
 }

@@ -1,0 +1,187 @@
+//! Corrupt, forged, stale and oversized messages. None of them needs a key.
+
+use std::sync::Arc;
+
+use cowbridge_node::Node;
+use cowbridge_protocol::codec::encode;
+use cowbridge_protocol::{Accusation, Attestation, ChargerId, Claim, Evidence, Proof, SegmentReader, SegmentWriter};
+use cowbridge_sync::{Link, MAX_WANTED_HEAD_COUNT, Message, Need, StatementPosition, Summary, WantedHead, WireSummary};
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const STALE_MESSAGE_COUNT: usize = 16;
+/// Just above what a link takes.
+const OVERSIZED_BYTES: usize = 257 * 1_024;
+const EXTREME_VALUES: [u32; 8] = [0, 1, 63, 64, 8_191, 1 << 29, u32::MAX / 2, u32::MAX];
+
+pub(super) fn is_news(message: &Message) -> bool {
+    use Message::*;
+    matches!(message, Evidence(..) | Statement(_) | Records(_) | Segments(_) | Branches(_))
+}
+
+fn draw_extreme(rng: &mut impl Rng) -> u32 {
+    if rng.random() { rng.random_range(0..16) } else { EXTREME_VALUES[rng.random_range(0..EXTREME_VALUES.len())] }
+}
+
+fn draw_wanted_head(log: ChargerId, rng: &mut impl Rng) -> WantedHead {
+    WantedHead { log, claim: Claim { length: draw_extreme(rng), hash: rng.random() }, floor: draw_extreme(rng) }
+}
+
+/// Spoils the turns of a charger or a phone. A peer never waits for more: every turn keeps its last message.
+pub(crate) struct Garbler {
+    rng: ChaCha8Rng,
+    /// News from earlier contacts.
+    stale_messages: Vec<Message>,
+}
+
+impl Garbler {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { rng: ChaCha8Rng::from_seed(seed), stale_messages: Vec::new() }
+    }
+
+    /// Returns the bytes for the peer. Most turns without a summary or news stay intact, and most garbage is well-formed,
+    /// so that it gets past the decoder.
+    pub fn send_turn(&mut self, link: &mut Link, mut messages: Vec<Message>) -> Vec<u8> {
+        let Some(mut last) = messages.pop() else { return Vec::new() };
+        let is_gossip = matches!(last, Message::Summary(_) | Message::End);
+        let carries_news = matches!(last, Message::End) || messages.iter().any(is_news);
+        if let Message::Summary(summary) = &mut last
+            && self.rng.random()
+        {
+            self.forge_summary(summary);
+        }
+        if is_gossip && carries_news {
+            self.mix_news(&mut messages);
+        }
+        messages.push(last);
+        let mut payloads = Vec::from_iter(messages.iter().map(encode));
+        let is_corrupt = self.rng.random_ratio(1, if carries_news { 2 } else { 16 });
+        if is_corrupt {
+            let index = self.rng.random_range(0..payloads.len());
+            payloads.insert(index, self.corrupt_payload(payloads[index].clone()));
+        }
+        let mut output = link.release_output(&payloads);
+        if let Some(tag_byte) = output.last_mut().filter(|_| is_corrupt && self.rng.random_ratio(1, 8)) {
+            *tag_byte ^= 1;
+        }
+        output
+    }
+
+    /// Adds stale messages and, at times, one forged from genuine parts.
+    fn mix_news(&mut self, messages: &mut Vec<Message>) {
+        let rng = &mut self.rng;
+        let sample = messages.choose(rng).filter(|message| is_news(message)).cloned();
+        for stale in self.stale_messages.choose_multiple(rng, 2) {
+            messages.insert(rng.random_range(0..=messages.len()), stale.clone());
+        }
+        let Some(sample) = sample else { return };
+        match self.stale_messages.len() < STALE_MESSAGE_COUNT {
+            true => self.stale_messages.push(sample.clone()),
+            false => self.stale_messages[rng.random_range(0..STALE_MESSAGE_COUNT)] = sample.clone(),
+        }
+        let accused = draw_extreme(rng);
+        let accuse = |evidence| Message::Evidence(accused, Arc::new(evidence));
+        let forged = match sample {
+            Message::Statement(bytes) => accuse(Evidence::Proof(Proof::ReusedCounter(bytes.clone(), bytes))),
+            Message::Segments(bytes) if rng.random() => Message::Branches(bytes),
+            Message::Segments(segment) => {
+                accuse(Evidence::Accusation(Accusation::InvalidEntry { sequence: draw_extreme(rng), segment }))
+            }
+            Message::Records(mut records) => {
+                records.choose_mut(rng).into_iter().for_each(|record| Arc::make_mut(record).value.number += 1_000);
+                Message::Records(records)
+            }
+            Message::Evidence(_, evidence) => Message::Evidence(accused, evidence),
+            other => accuse(Evidence::Accusation(Accusation::FalseReceipt {
+                nonce: rng.random(),
+                sealed_receipt: encode(&other),
+            })),
+        };
+        if rng.random() {
+            messages.insert(rng.random_range(0..=messages.len()), forged);
+        }
+    }
+
+    fn forge_summary(&mut self, summary: &mut WireSummary) {
+        let rng = &mut self.rng;
+        summary.lag_entry_count = draw_extreme(rng);
+        match rng.random_range(0..6) {
+            // The low bits of a varint: the lengths change, and the summary still decodes.
+            0 => summary.logs.iter_mut().for_each(|byte| *byte ^= rng.random::<u8>() & 0x7e),
+            1 => (summary.records, summary.needed_records) = (vec![(draw_extreme(rng), u32::MAX)], vec![(0, u32::MAX)]),
+            2 => summary.statements.iter_mut().for_each(|position| position.counter = draw_extreme(rng)),
+            3 => summary.wanted_heads = Vec::from_iter((0..16).map(|_| draw_wanted_head(draw_extreme(rng), rng))),
+            4 => summary.convicted = (0..64).collect(),
+            _ => {
+                let draw_need =
+                    |_| Need { log: draw_extreme(rng), start: draw_extreme(rng), entry_count: draw_extreme(rng) };
+                summary.needs = (0..64).map(draw_need).collect();
+            }
+        }
+    }
+
+    fn corrupt_payload(&mut self, mut payload: Vec<u8>) -> Vec<u8> {
+        let rng = &mut self.rng;
+        let index = rng.random_range(0..payload.len());
+        match rng.random_range(0..8) {
+            0 => payload.resize(OVERSIZED_BYTES, 0),
+            1 => payload.truncate(index),
+            2 => rng.fill(&mut payload[index..]),
+            3 => payload[index..].iter_mut().take(4).for_each(|byte| *byte = 0xff),
+            _ => payload[index] ^= 1 << rng.random_range(0..8),
+        }
+        payload
+    }
+}
+
+/// Removes the authorizations from the segments of the logs that `is_selected` names.
+pub(super) fn strip_authorizations(node: &Node, messages: &mut [Message], is_selected: impl Fn(ChargerId) -> bool) {
+    let replica = node.get_replica();
+    for message in messages {
+        let Message::Segments(bytes) = message else { continue };
+        let segments =
+            SegmentReader::new(replica.get_directory()).read_stored(bytes, |log, length| replica.get_hash(log, length));
+        let mut writer = SegmentWriter::default();
+        for segment in segments.expect("this node encoded them") {
+            writer.write(&segment, 0, if is_selected(segment.get_log()) { u32::MAX } else { 0 }, true);
+        }
+        *bytes = writer.take_bytes();
+    }
+}
+
+/// Accuses a random charger with a segment that it really signed.
+pub(super) fn frame_charger(node: &Node, rng: &mut impl Rng) -> Option<Message> {
+    let replica = node.get_replica();
+    let accused = rng.random_range(0..replica.count_logs());
+    let sequence = rng.random_range(0..replica.get_held_length(accused).max(1));
+    let segment = replica.read_segment(accused, sequence)?;
+    let evidence = if rng.random_ratio(1, 8) {
+        Evidence::Proof(Proof::against_segment(
+            Attestation::Head(segment.get_head().clone()),
+            segment.get_end(),
+            &segment,
+        )?)
+    } else {
+        // A valid entry without its authorizations must not pass for an unauthorized one.
+        let segment = segment.narrow(0, if rng.random() { u32::MAX } else { 0 });
+        Evidence::Accusation(Accusation::InvalidEntry { sequence, segment: SegmentWriter::encode_all([&segment]) })
+    };
+    Some(Message::Evidence(accused, evidence.into()))
+}
+
+/// Makes a charger's summary ask for all that it can: every record, every charger's statements, and heads
+/// that do not exist.
+pub(super) fn flood_requests(node: &Node, messages: &mut [Message], rng: &mut impl Rng) {
+    let Some(Message::Summary(wire)) = messages.last_mut() else { return };
+    let log_count = node.get_replica().count_logs();
+    // The phone codes its own summary against these lengths, so the lengths that the node expects must stay.
+    let mut summary = Summary::decode((**wire).clone(), None).expect("this node encoded it");
+    let want_signer = |signer| StatementPosition { signer, counter: 0, fingerprint: 0, interest_age_hours: 0 };
+    summary.statements = (0..log_count).map(want_signer).collect();
+    summary.wanted_heads =
+        (0..MAX_WANTED_HEAD_COUNT).map(|_| draw_wanted_head(rng.random_range(0..log_count), rng)).collect();
+    summary.lag_entry_count = u32::MAX;
+    summary.records.clear();
+    *wire = summary.encode(None);
+}
