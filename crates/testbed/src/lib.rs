@@ -23,6 +23,6 @@ pub use firmware::{Firmware, HonestFirmware, Preamble};
 pub use observer::{Observer, Sample, describe_replica, read_ledger};
 pub use radio::{Exchange, Radio, run_contact};
 pub use schedule::{DataDirectory, Event, EventKind, Schedule, SiteEvent};
-pub use sim::{SimOptions, simulate};
-pub use tamper::open_firmware;
+pub use sim::{SimOptions, simulate, simulate_with_firmware};
+pub use tamper::{FirmwareOpener, open_firmware};
 pub use world::{Histories, World};

@@ -14,8 +14,8 @@ use rayon::prelude::*;
 use crate::site::Site;
 use crate::world::{Histories, derive_key};
 use crate::{
-    Driver, Event, EventKind, OfficeClerk, Preamble, Sample, Schedule, World, describe_replica, execute_in_order,
-    read_ledger,
+    Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World, describe_replica,
+    execute_in_order, open_firmware, read_ledger,
 };
 
 /// With more chargers, only the first and those with a fault keep the files that nothing but a restart reads.
@@ -45,12 +45,23 @@ struct Simulation<'a> {
 
 /// Replays `scenario` with one quorum set per charger, and returns what was observed.
 pub fn simulate(scenario: &Scenario, quorum_sets: &[QuorumSet], options: &SimOptions) -> anyhow::Result<RunRecord> {
+    simulate_with_firmware(scenario, quorum_sets, options, &open_firmware)
+}
+
+/// Like [`simulate`], with `open` in place of [`open_firmware`] at every start of a charger.
+pub fn simulate_with_firmware(
+    scenario: &Scenario,
+    quorum_sets: &[QuorumSet],
+    options: &SimOptions,
+    open: &FirmwareOpener,
+) -> anyhow::Result<RunRecord> {
     let histories = Histories::new(scenario);
     let world = World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed)?;
     let create_site = |charger: u32| {
         let has_fault = scenario.faults.iter().any(|fault| !fault.kind.targets_driver() && fault.target == charger);
         let is_restartable = has_fault || charger == 0 || scenario.chargers.len() <= MAX_RESTARTABLE_CHARGER_COUNT;
-        Site::new(&world, charger, &quorum_sets[charger as usize], &scenario.faults, is_restartable).map(Mutex::new)
+        Site::new(&world, charger, &quorum_sets[charger as usize], &scenario.faults, is_restartable, open)
+            .map(Mutex::new)
     };
     let create_driver = |driver: u32| {
         let phone = world.create_phone(driver, &histories, Box::new(MemoryDisk::new()))?;

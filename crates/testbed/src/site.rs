@@ -8,13 +8,14 @@ use cowbridge_node::{Disks, WRITE_ONLY_FILES, provision_identity};
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 
-use crate::{DataDirectory, Firmware, Observer, Preamble, Radio, SiteEvent, World, open_firmware};
+use crate::{DataDirectory, Firmware, FirmwareOpener, Observer, Preamble, Radio, SiteEvent, World};
 
 pub(crate) struct Site<'a> {
     world: &'a World,
     charger: u32,
     quorum_set: &'a QuorumSet,
     faults: &'a [Fault],
+    open_firmware: &'a FirmwareOpener<'a>,
     data_disk: MemoryDisk,
     secure_disk: MemoryDisk,
     meter_disk: MemoryDisk,
@@ -57,6 +58,7 @@ impl<'a> Site<'a> {
         quorum_set: &'a QuorumSet,
         faults: &'a [Fault],
         is_restartable: bool,
+        open_firmware: &'a FirmwareOpener<'a>,
     ) -> anyhow::Result<Self> {
         let mut secure_disk = MemoryDisk::new();
         provision_identity(&mut secure_disk, &world.derive_charger_identity(charger))?;
@@ -65,6 +67,7 @@ impl<'a> Site<'a> {
             charger,
             quorum_set,
             faults,
+            open_firmware,
             data_disk: MemoryDisk::new(),
             secure_disk,
             meter_disk: MemoryDisk::new(),
@@ -89,7 +92,7 @@ impl<'a> Site<'a> {
         [&self.data_disk, &self.secure_disk].iter().for_each(|disk| disk.set_fault_plan(&self.fault_plan));
         let disks = Disks { data: Box::new(self.data_disk.clone()), secure: Box::new(self.secure_disk.clone()) };
         let disks = (disks, Box::new(self.meter_disk.clone()) as _);
-        self.firmware = Some(open_firmware(self.world, (self.charger, self.quorum_set), self.faults, disks)?);
+        self.firmware = Some((self.open_firmware)(self.world, (self.charger, self.quorum_set), self.faults, disks)?);
         Ok(())
     }
 

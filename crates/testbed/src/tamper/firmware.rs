@@ -37,9 +37,8 @@ pub(super) struct TamperedFirmware {
     active_kinds: Vec<FaultKind>,
     /// Whether the current contact requests energy.
     is_sale: bool,
-    /// The first forgery convicts, so each charger starts with a random one and then takes them in turn.
+    /// The first forgery convicts, so each charger starts with the one at its own index and then takes them in turn.
     forgery_index: usize,
-    exceeds_write_budget: bool,
     has_repeated_transfer: bool,
     /// Sent in place of the true statement.
     false_statement: Option<Arc<Statement>>,
@@ -55,17 +54,16 @@ impl TamperedFirmware {
             own_faults,
             accomplices,
             garbler: Garbler::new(rng.random()),
-            histories: vec![first],
             history_index: 0,
             contact_count: 0,
             active_kinds: Vec::new(),
             is_sale: false,
-            forgery_index: rng.random_range(0..Forgery::ALL.len()),
-            exceeds_write_budget: rng.random(),
+            forgery_index: first.charger.get_id() as usize,
             has_repeated_transfer: false,
             false_statement: None,
             attempts: Metrics::default(),
             rng,
+            histories: vec![first],
         }
     }
 
@@ -124,7 +122,8 @@ impl TamperedFirmware {
     /// Signs what `kind` calls for before a contact. Returns the number of attempts.
     fn prepare_contact(&mut self, kind: &FaultKind, preamble: &Preamble) -> Result<usize, ContactError> {
         let forgery = self.get_forgery();
-        let node = self.histories[self.history_index].charger.get_node_mut();
+        let charger = &mut self.histories[self.history_index].charger;
+        let (id, node) = (charger.get_id(), charger.get_node_mut());
         Ok(match kind {
             FaultKind::Equivocate { valley } => self.equivocate(valley.as_deref(), preamble)?.into(),
             FaultKind::DoubleTransfer => self.repeat_transfer(preamble.time)?,
@@ -134,7 +133,8 @@ impl TamperedFirmware {
                 is_forged.into()
             }
             FaultKind::Flood if self.is_sale => {
-                entries::flood_log(node, self.exceeds_write_budget, &self.accomplices, &mut self.rng, preamble.time)?
+                // Half of the flooders stay within their write budget, and are never convicted.
+                entries::flood_log(node, id % 2 == 1, &self.accomplices, &mut self.rng, preamble.time)?
             }
             FaultKind::Withhold | FaultKind::Garbage => 1,
             _ => 0,

@@ -21,6 +21,11 @@ use self::firmware::TamperedFirmware;
 pub(crate) use self::garbage::Garbler;
 use crate::{Firmware, HonestFirmware, World};
 
+/// A function with the signature of [`open_firmware`].
+pub type FirmwareOpener<'a> = dyn Fn(&World, (u32, &QuorumSet), &[Fault], (Disks, Box<dyn Disk>)) -> anyhow::Result<Box<dyn Firmware>>
+    + Sync
+    + 'a;
+
 /// Starts a charger from its disks. `faults` are all of the scenario's: only tampered firmware reads them, to know its
 /// own part and its accomplices.
 pub fn open_firmware(
