@@ -9,7 +9,7 @@ use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Statement
 use cowbridge_storage::{Disk, MemoryDisk};
 
 use crate::archive::ARCHIVE_FILE;
-use crate::guard::{GuardFile, OwnGuard, VoteGuard};
+use crate::guard::{BlockGuard, GuardFile, OwnGuard, VoteGuard};
 use crate::{Disks, Identity, Node, NodeError, WRITE_ONLY_FILES};
 
 /// Empty in an honest node.
@@ -35,9 +35,9 @@ impl Collusion {
     }
 }
 
-fn copy_files(source: &dyn Disk, files: [&str; 3]) -> std::io::Result<Box<dyn Disk>> {
+fn copy_files(source: &dyn Disk, files: &[&str]) -> std::io::Result<Box<dyn Disk>> {
     let mut copy = MemoryDisk::new();
-    files.into_iter().try_for_each(|file| copy.replace(file, &source.read(file)?))?;
+    files.iter().try_for_each(|file| copy.replace(file, &source.read(file)?))?;
     Ok(Box::new(copy))
 }
 
@@ -56,8 +56,11 @@ impl Node {
     /// Copies both directories into memory, the rollback guard included.
     pub fn copy_disks(&self) -> std::io::Result<Disks> {
         Ok(Disks {
-            data: copy_files(&*self.replica.archive.disk, [WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1], ARCHIVE_FILE])?,
-            secure: copy_files(&*self.secure_disk, [Identity::FILE, OwnGuard::FILE, VoteGuard::FILE])?,
+            data: copy_files(&*self.replica.archive.disk, &[WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1], ARCHIVE_FILE])?,
+            secure: copy_files(
+                &*self.secure_disk,
+                &[Identity::FILE, BlockGuard::FILE, OwnGuard::FILE, VoteGuard::FILE],
+            )?,
         })
     }
 
