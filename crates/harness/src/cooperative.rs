@@ -1,0 +1,158 @@
+//! An office, chargers and phones, and the contacts between them.
+
+use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::{Disks, provision_identity};
+use cowbridge_office::{Office, OfficeContact};
+use cowbridge_phone::{Outcome, Phone, PhoneContact, PlugIn};
+use cowbridge_protocol::{ChargerId, DriverId, Receipt};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES, Refusal};
+
+use crate::{DRIVER_COUNT, Founding, Machine};
+
+/// Enough for entries, votes and accepts to reach every charger of a tour, also through a chain of transfers.
+const GOSSIP_ROUND_COUNT: usize = 6;
+
+pub struct Cooperative {
+    pub founding: &'static Founding,
+    pub office: Office,
+    pub machines: Vec<Machine>,
+    /// Indexed by driver.
+    pub phones: Vec<Phone>,
+    pub phone_disks: Vec<MemoryDisk>,
+    /// Not enrolled: it only relays.
+    pub courier: Phone,
+    pub time: i64,
+}
+
+/// What the phone saw of one contact.
+#[derive(Debug)]
+pub struct Exchange {
+    pub outcome: Outcome,
+    /// The first error of either end.
+    pub error: Option<ContactError>,
+    /// Both directions together.
+    pub byte_count: usize,
+}
+
+/// Runs one contact. The link is cut once `byte_limit` bytes have crossed it.
+pub fn run_contact(phone: &mut Phone, charger: &mut Charger, plug_in: PlugIn, byte_limit: usize) -> Exchange {
+    let mut contact = match ChargerContact::new(charger, plug_in.window_bytes, plug_in.time) {
+        Ok(contact) => contact,
+        Err(error) => return Exchange { outcome: Outcome::default(), error: Some(error), byte_count: 0 },
+    };
+    let answer = |bytes: &[u8]| contact.receive(charger, bytes, &|_| true, plug_in.time);
+    let exchange = drive_phone(phone, plug_in, byte_limit, answer);
+    let abort_error = contact.abort(charger, plug_in.time).err();
+    Exchange { error: exchange.error.or(abort_error), ..exchange }
+}
+
+fn drive_phone(
+    phone: &mut Phone,
+    plug_in: PlugIn,
+    byte_limit: usize,
+    mut answer: impl FnMut(&[u8]) -> Result<Vec<u8>, ContactError>,
+) -> Exchange {
+    let (mut contact, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
+    let (mut byte_count, mut error, mut is_upload) = (0, None, true);
+    while !bytes.is_empty() && byte_count < byte_limit {
+        bytes.truncate(byte_limit - byte_count);
+        byte_count += bytes.len();
+        let result = if is_upload { answer(&bytes) } else { contact.receive(phone, &bytes) };
+        bytes = result.map_err(|cause| error = Some(cause)).unwrap_or_default();
+        is_upload = !is_upload;
+    }
+    Exchange { outcome: contact.get_outcome().clone(), error, byte_count }
+}
+
+impl Default for Cooperative {
+    /// Four chargers that each trust any three of them.
+    fn default() -> Self {
+        Self::new(Founding::get_default())
+    }
+}
+
+impl Cooperative {
+    /// Every charger, and the office, trusts any three of the first four chargers.
+    pub fn new(founding: &'static Founding) -> Self {
+        let (network, quorum_set) = (&founding.network, QuorumSet::new_flat(3, 0..4));
+        let mut secure = MemoryDisk::new();
+        provision_identity(&mut secure, &founding.office_identity).unwrap();
+        let disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(secure) };
+        let provision = |charger| Machine::provision(network, &founding.derive_identity(charger), quorum_set.clone());
+        let phone_disks = Vec::from_iter((0..DRIVER_COUNT).map(|_| MemoryDisk::new()));
+        Self {
+            founding,
+            office: Office::open(network.clone(), quorum_set.clone(), disks, 0).unwrap(),
+            machines: (0..network.directory.count_logs() as ChargerId).map(provision).collect(),
+            phones: (0..).zip(&phone_disks).map(|(driver, disk)| founding.create_phone(driver, disk)).collect(),
+            phone_disks,
+            courier: founding.create_phone(DRIVER_COUNT, &MemoryDisk::new()),
+            time: 0,
+        }
+    }
+
+    /// Advances the clock by a minute.
+    pub fn plan_plug_in(&mut self, requested_wh: u32) -> PlugIn {
+        self.time += 60;
+        PlugIn { time: self.time, requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES }
+    }
+
+    pub fn plug_in(&mut self, driver: DriverId, charger: ChargerId, requested_wh: u32, byte_limit: usize) -> Exchange {
+        let plug_in = self.plan_plug_in(requested_wh);
+        run_contact(
+            &mut self.phones[driver as usize],
+            &mut self.machines[charger as usize].charger,
+            plug_in,
+            byte_limit,
+        )
+    }
+
+    /// Runs a whole contact with a purchase, and then delivers the energy.
+    pub fn buy_energy(&mut self, driver: DriverId, charger: ChargerId, requested_wh: u32) -> Result<Receipt, Refusal> {
+        let exchange = self.plug_in(driver, charger, requested_wh, usize::MAX);
+        assert!(exchange.outcome.is_synced, "{exchange:?}");
+        self.machines[charger as usize].close_sessions(self.time);
+        exchange.outcome.sale.unwrap()
+    }
+
+    pub fn send_courier(&mut self, charger: ChargerId) -> Exchange {
+        let plug_in = self.plan_plug_in(0);
+        run_contact(&mut self.courier, &mut self.machines[charger as usize].charger, plug_in, usize::MAX)
+    }
+
+    pub fn send_courier_to_office(&mut self) {
+        let plug_in = self.plan_plug_in(0);
+        let mut contact = OfficeContact::new(&mut self.office, plug_in.window_bytes, plug_in.time).unwrap();
+        let answer = |bytes: &[u8]| contact.receive(&mut self.office, bytes, plug_in.time);
+        let exchange = drive_phone(&mut self.courier, plug_in, usize::MAX, answer);
+        assert!(exchange.outcome.is_synced, "{exchange:?}");
+    }
+
+    /// Gives the courier an empty cache, so that it carries nothing from its earlier tours.
+    pub fn replace_courier(&mut self) {
+        self.courier = self.founding.create_phone(DRIVER_COUNT, &MemoryDisk::new());
+    }
+
+    /// Sends the courier around `chargers` until they have nothing more to tell each other.
+    pub fn gossip_among(&mut self, chargers: &[ChargerId]) {
+        for &charger in chargers.iter().cycle().take(GOSSIP_ROUND_COUNT * chargers.len()) {
+            let exchange = self.send_courier(charger);
+            assert!(exchange.outcome.is_synced, "charger={charger}: {exchange:?}");
+        }
+    }
+
+    /// Lets all chargers gossip, and asserts that every entry is then final everywhere and that nobody is convicted.
+    #[track_caller]
+    pub fn converge(&mut self) {
+        self.gossip_among(&Vec::from_iter(0..self.machines.len() as ChargerId));
+        for (id, machine) in (0..).zip(&self.machines) {
+            let status = machine.get_node().get_status();
+            assert_eq!(machine.list_final_claims(), self.machines[0].list_final_claims(), "charger={id}: {status:?}");
+            assert_eq!(status.final_entry_count, status.held_entry_count, "charger={id}: {status:?}");
+            assert_eq!((status.unavailable, status.recovering_log_count), (None, 0), "charger={id}: {status:?}");
+            assert_eq!(status.convicted, [], "charger={id}");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Keys and the genesis file.
+
+use std::sync::LazyLock;
+
+use cowbridge_ledger::{Citations, Transfer};
+use cowbridge_node::{Identity, Network};
+use cowbridge_office::create_genesis;
+use cowbridge_phone::{Phone, Region};
+use cowbridge_protocol::{
+    ChannelId, ChannelLink, ChargerId, ChargerInfo, Directory, DriverId, Hash, Opening, OpeningMember, Openings,
+    PrivateRecord, RecordNumber, SecretKey, Signed, TransferOrder,
+};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::Peer;
+
+pub const DRIVER_COUNT: u32 = 3;
+/// Each founding member's escrow at each charger.
+pub const OPENING_WH: u32 = 50_000;
+
+pub struct Founding {
+    pub network: Network,
+    pub region: Region,
+    pub office_identity: Identity,
+}
+
+pub fn derive_key(party: &str, index: u32) -> SecretKey {
+    SecretKey::from([0; 32]).derive::<32>(party, &index).into()
+}
+
+impl Founding {
+    /// Returns the founding of four chargers that most tests share.
+    pub fn get_default() -> &'static Self {
+        static DEFAULT: LazyLock<Founding> = LazyLock::new(|| Founding::new(4));
+        &DEFAULT
+    }
+
+    pub fn new(charger_count: u32) -> Self {
+        let open_accounts = |driver| {
+            let open =
+                |charger| Opening { charger, amount_wh: OPENING_WH, root: Self::compute_link(driver, charger, 0) };
+            let key = derive_key("driver", driver).get_public_key();
+            OpeningMember { key, openings: (0..charger_count).map(open).collect() }
+        };
+        let openings = Openings((0..DRIVER_COUNT).map(open_accounts).collect());
+        let chargers = (0..charger_count).map(Self::describe_charger).collect();
+        let (genesis, office_identity) = create_genesis(derive_key("office", 0), 0, chargers, &openings);
+        let directory = Directory::new(genesis.roster);
+        Self {
+            region: Region::new(directory.clone()),
+            network: Network { directory, openings: openings.into() },
+            office_identity,
+        }
+    }
+
+    pub fn describe_charger(charger: ChargerId) -> ChargerInfo {
+        ChargerInfo {
+            name: format!("charger-{charger}"),
+            key: derive_key("charger", charger).get_public_key(),
+            valley: "valley".into(),
+            position: None,
+            daily_sessions: 1.0,
+        }
+    }
+
+    /// Returns a link of the channel that the genesis file opens.
+    pub fn compute_link(driver: DriverId, charger: ChargerId, position: u32) -> ChannelLink {
+        ChannelId { driver, charger, number: 1 }.compute_link(&derive_key("driver", driver), position)
+    }
+
+    pub fn get_directory(&self) -> &Directory {
+        &self.network.directory
+    }
+
+    pub fn derive_identity(&self, charger: ChargerId) -> Identity {
+        let secret_key = derive_key("charger", charger);
+        Identity { peer: Peer::Charger(charger), secret_key, ..self.office_identity.clone() }
+    }
+
+    /// Creates the phone of a founding member or, for any other `index`, one that is not enrolled.
+    pub fn create_phone(&self, index: u32, disk: &MemoryDisk) -> Phone {
+        let mut phone =
+            Phone::create(self.region.clone(), derive_key("driver", index), Box::new(disk.clone())).unwrap();
+        if let Some(member) = self.network.openings.get_member(index) {
+            phone.adopt_genesis(self.region.clone(), index, member).unwrap();
+        }
+        phone
+    }
+
+    pub fn sign_order(&self, order: TransferOrder) -> Signed<TransferOrder> {
+        derive_key("driver", order.driver).sign(self.get_network(), order)
+    }
+}
+
+/// The genesis file alone: no record and no transfer is known.
+impl Citations for Founding {
+    fn get_network(&self) -> &Hash {
+        self.network.directory.get_network()
+    }
+
+    fn get_openings(&self) -> &Openings {
+        &self.network.openings
+    }
+
+    fn get_record(&self, _: RecordNumber) -> Option<PrivateRecord> {
+        None
+    }
+
+    fn get_final_transfer(&self, _: ChargerId, _: u32) -> Option<Transfer> {
+        None
+    }
+}

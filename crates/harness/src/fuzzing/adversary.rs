@@ -1,0 +1,246 @@
+//! Holds the keys of two of four chargers and of every driver, and signs whatever the fuzzer asks for.
+//!
+//! Two liars block every slice of the others, so they can make an honest charger accept any valid branch.
+
+use std::sync::{Arc, LazyLock};
+
+use arbitrary::{Error, Result, Unstructured};
+use cowbridge_ledger::Citations;
+use cowbridge_protocol::codec::decode;
+use cowbridge_protocol::{
+    Accusation, Attestation, ChargerId, Claim, Entry, Evidence, MAX_ENTRY_BYTES, Proof, Receipt, ReceiptTerms, Record,
+    Segment, SegmentWriter, Side, Statement, StatementDraft, TopUpRequest,
+};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::{LogPosition, Message, Need, StatementPosition, Summary, WantedHead};
+
+use super::values::{generate_bytes, generate_list, generate_number, generate_operation, generate_quorum_set};
+use crate::{Branch, Cooperative, Founding, derive_key};
+
+pub const HONEST_CHARGERS: [ChargerId; 2] = [0, 1];
+const LIARS: [ChargerId; 2] = [2, 3];
+const MAX_BRANCH_COUNT: usize = 6;
+const MAX_BRANCH_LENGTH: u32 = 200;
+
+/// What the honest parties had signed before the adversary starts.
+pub struct History {
+    /// The data disk and the secure disk of charger 0.
+    pub disks: [MemoryDisk; 2],
+    segments: Vec<Segment>,
+    statements: Vec<Vec<u8>>,
+    receipts: Vec<Receipt>,
+    records: Vec<Arc<Record>>,
+}
+
+pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
+    let mut cooperative = Cooperative::default();
+    let receipts = Vec::from_iter((0..4).map(|index| cooperative.buy_energy(0, index % 2, 1_000).unwrap()));
+    cooperative.gossip_among(&HONEST_CHARGERS);
+    let (office, key) = (&mut cooperative.office, derive_key("driver", 1).get_public_key());
+    let request = TopUpRequest { key, parts_wh: (0..4).map(|charger| (charger, 5_000)).collect(), last_record: None };
+    office.top_up(&request, "payment", 0).unwrap();
+    office.block_account(2, 0).unwrap();
+    office.enroll_charger(Founding::describe_charger(4), 0).unwrap();
+    office.retire_charger(3, 0).unwrap();
+    let (machine, office_replica) = (&cooperative.machines[0], cooperative.office.get_node().get_replica());
+    let (replica, board) = (machine.get_node().get_replica(), machine.get_node().get_board());
+    History {
+        disks: [&machine.data, &machine.secure].map(MemoryDisk::copy_contents),
+        segments: HONEST_CHARGERS.map(|log| replica.read_segment(log, 0).unwrap().into_owned()).into(),
+        statements: board.list_statements().map(|statement| statement.as_bytes().to_vec()).collect(),
+        receipts,
+        records: (0..4).map(|number| office_replica.read_record(number).unwrap()).collect(),
+    }
+});
+
+pub struct Adversary {
+    founding: &'static Founding,
+    /// None is empty.
+    branches: Vec<Branch>,
+    statements: Vec<Vec<u8>>,
+    counter: u32,
+}
+
+impl Adversary {
+    pub fn new() -> Self {
+        let founding = Founding::get_default();
+        let mut branches = Vec::from(LIARS.map(|log| Branch::new(founding, log)));
+        branches.iter_mut().for_each(|branch| branch.append_filler(1, 0));
+        Self { founding, branches, statements: HISTORY.statements.clone(), counter: 0 }
+    }
+
+    /// Returns the next messages of an upload or a download. Some steps only sign more entries.
+    pub fn generate_news(&mut self, input: &mut Unstructured) -> Result<Vec<Message>> {
+        Ok(match input.int_in_range(0..=11)? {
+            0..=2 => self.extend_branch(input).map(|()| Vec::new())?,
+            3 => vec![Message::Segments(input.choose(&self.branches)?.encode())],
+            4 => vec![Message::Branches(input.choose(&self.branches)?.encode())],
+            5 => vec![input.choose(&[Message::Segments, Message::Branches])?(self.encode_segments(input)?)],
+            6 | 7 => self.sign_statements(input)?,
+            8 => vec![Message::Statement(input.choose(&self.statements)?.clone())],
+            9 => vec![Message::Evidence(generate_number(input)?, self.generate_evidence(input)?.into())],
+            10 => vec![Message::Records(vec![input.choose(&HISTORY.records)?.clone()])],
+            _ => Vec::from_iter(decode(generate_bytes(input)?).ok()),
+        })
+    }
+
+    fn extend_branch(&mut self, input: &mut Unstructured) -> Result<()> {
+        let mut index = input.choose_index(self.branches.len())?;
+        if self.branches.len() < MAX_BRANCH_COUNT && input.ratio(1, 3)? {
+            let branch = &self.branches[index];
+            self.branches.push(branch.fork_at(input.int_in_range(0..=branch.get_length())?));
+            index = self.branches.len() - 1;
+            self.branches[index].append_filler(1, index as u8);
+        }
+        let branch = &mut self.branches[index];
+        if branch.get_length() >= MAX_BRANCH_LENGTH {
+            return Ok(());
+        }
+        let (driver, amount_wh) = (input.int_in_range(0..=2)?, generate_number(input)?.min(100_000));
+        match input.int_in_range(0..=6)? {
+            0 | 1 => branch.append_filler(input.int_in_range(1..=70)?, index as u8),
+            2 => branch.append_payment(driver, amount_wh, input.int_in_range(driver..=2)?),
+            3 => branch.append_transfer(driver, generate_number(input)?, amount_wh),
+            4 | 5 => {
+                let operations = generate_list(input, 3, generate_operation)?;
+                let bytes = Entry { elapsed_minutes: generate_number(input)? as i32, operations }.encode();
+                branch.append_bytes(&bytes[..bytes.len().min(MAX_ENTRY_BYTES)], &[]);
+            }
+            _ => branch.append_bytes(generate_bytes(input)?, generate_bytes(input)?),
+        }
+        Ok(())
+    }
+
+    fn select_segment(&self, input: &mut Unstructured) -> Result<&Segment> {
+        let Some(branch) = self.branches.get(input.choose_index(self.branches.len() + 1)?) else {
+            return input.choose(&HISTORY.segments);
+        };
+        Ok(branch.get_tip_at(branch.get_length() - input.int_in_range(0..=branch.get_length() - 1)?))
+    }
+
+    fn select_claim(&self, input: &mut Unstructured) -> Result<(ChargerId, Claim)> {
+        let head = &self.select_segment(input)?.get_head().value;
+        let length = if input.int_in_range(0..=7)? == 7 { generate_number(input)? >> 2 } else { head.length };
+        Ok((head.log, Claim { length, hash: head.hash }))
+    }
+
+    fn encode_segments(&self, input: &mut Unstructured) -> Result<Vec<u8>> {
+        let mut writer = SegmentWriter::default();
+        for _ in 0..input.int_in_range(1..=3)? {
+            let segment = self.select_segment(input)?;
+            let start = input.int_in_range(segment.get_start()..=segment.get_end() - 1)?;
+            writer.write(segment, start, generate_number(input)?, !input.arbitrary::<bool>()?);
+        }
+        Ok(writer.take_bytes())
+    }
+
+    /// Lets one liar, or both, sign the same claims.
+    fn sign_statements(&mut self, input: &mut Unstructured) -> Result<Vec<Message>> {
+        let mut claims = vec![[None; 2]; *input.choose(&[4, 4, 5, 70])?];
+        for _ in 0..input.int_in_range(1..=4)? {
+            let (log, claim) = self.select_claim(input)?;
+            let log = if input.int_in_range(0..=7)? == 7 { input.choose_index(claims.len())? } else { log as usize };
+            claims[log][usize::from(!input.arbitrary::<bool>()?)] = Some(claim);
+        }
+        let (digested_mask, is_stopped): (u8, bool) = input.arbitrary()?;
+        let singles = (0..claims.len() as ChargerId).filter(|log| digested_mask >> (log % 8) & 1 == 0);
+        let singles = Vec::from_iter(singles.map(|log| (log, is_stopped)));
+        self.counter = self.counter.saturating_add(*input.choose(&[1, 1, 1, 1, 1, 1, 0, u32::MAX])?);
+        let (counter, quorum_set) = (self.counter, &generate_quorum_set(input, 3)?);
+        let sign = |&signer: &ChargerId| {
+            let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &singles };
+            Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
+        };
+        let statements = Vec::from_iter(LIARS[input.choose_index(2)?..].iter().map(sign));
+        self.statements.extend_from_slice(&statements);
+        Ok(statements.into_iter().map(Message::Statement).collect())
+    }
+
+    /// Returns a liar's receipt with any terms, or an honest one whose terms may be altered.
+    pub fn generate_receipt(&self, input: &mut Unstructured) -> Result<Receipt> {
+        let (charger, claim) = self.select_claim(input)?;
+        let (sequence, driver, paid_wh) =
+            (claim.length.wrapping_sub(1), generate_number(input)?, generate_number(input)?);
+        let terms = ReceiptTerms { charger, sequence, entry_hash: claim.hash, driver, paid_wh };
+        if LIARS.contains(&charger) {
+            return Ok(Receipt::sign(self.founding.get_network(), &derive_key("charger", charger), terms));
+        }
+        let mut receipt = input.choose(&HISTORY.receipts)?.clone();
+        if input.arbitrary()? {
+            receipt.terms = terms;
+        }
+        Ok(receipt)
+    }
+
+    fn generate_attestation(&self, input: &mut Unstructured) -> Result<Attestation> {
+        Ok(match input.int_in_range(0..=2)? {
+            0 => Attestation::Head(self.select_segment(input)?.get_head().clone()),
+            1 => Attestation::Receipt(self.generate_receipt(input)?.get_commitment()),
+            _ => Attestation::Statement {
+                statement: input.choose(&self.statements)?.clone(),
+                log: generate_number(input)?,
+                side: *input.choose(&Side::BOTH)?,
+                opening: generate_list(input, 4, |input| Ok(self.select_claim(input)?.1.hash))?,
+            },
+        })
+    }
+
+    fn generate_evidence(&self, input: &mut Unstructured) -> Result<Evidence> {
+        Ok(match input.int_in_range(0..=3)? {
+            0 => {
+                let (shorter, longer) = (self.generate_attestation(input)?, self.generate_attestation(input)?);
+                let segment = self.select_segment(input)?;
+                let length = input.int_in_range(segment.get_start()..=segment.get_end())?;
+                let path = cowbridge_protocol::Path::from_segment(segment, length).ok_or(Error::IncorrectFormat)?;
+                Evidence::Proof(Proof::Conflict { shorter: shorter.into(), longer: longer.into(), path })
+            }
+            1 => {
+                let (first, second) = (input.choose(&self.statements)?, input.choose(&self.statements)?);
+                Evidence::Proof(Proof::ReusedCounter(first.clone(), second.clone()))
+            }
+            2 => {
+                let (sequence, segment) = (generate_number(input)?, self.encode_segments(input)?);
+                Evidence::Accusation(Accusation::InvalidEntry { sequence, segment })
+            }
+            _ => {
+                let receipt = self.generate_receipt(input)?;
+                Evidence::Accusation(Accusation::seal_receipt(&receipt, &self.founding.office_identity.ledger_key))
+            }
+        })
+    }
+
+    /// Returns a phone's summary if there is a charger's `reference` to code it against, and else a charger's.
+    pub fn generate_summary(&self, input: &mut Unstructured, reference: Option<&Summary>) -> Result<Message> {
+        let mut summary = Summary::default();
+        let generate_position = |input: &mut Unstructured| {
+            let (end, (fingerprint, is_closed)) = (generate_number(input)?, input.arbitrary()?);
+            Ok(LogPosition { start: generate_number(input)?.min(end), end, fingerprint, is_closed })
+        };
+        summary.logs = generate_list(input, 6, generate_position)?;
+        summary.logs.resize(summary.logs.len().max(input.int_in_range(0..=1)? * 4), LogPosition::default());
+        summary.statements = generate_list(input, 4, |input| {
+            let (signer, counter, age_hours) =
+                (generate_number(input)?, generate_number(input)?, generate_number(input)?);
+            Ok(StatementPosition { signer, counter, fingerprint: 0, interest_age_hours: age_hours as u16 })
+        })?;
+        summary.wanted_heads = generate_list(input, 3, |input| {
+            let (log, claim) = self.select_claim(input)?;
+            let log = if input.int_in_range(0..=7)? == 7 { generate_number(input)? } else { log };
+            Ok(WantedHead { log, claim, floor: generate_number(input)? })
+        })?;
+        summary.needs = generate_list(input, 3, |input| {
+            Ok(Need {
+                log: generate_number(input)?,
+                start: generate_number(input)?,
+                entry_count: generate_number(input)?,
+            })
+        })?;
+        (summary.convicted, summary.lag_entry_count) =
+            (generate_list(input, 2, generate_number)?, generate_number(input)?);
+        for set in [&mut summary.records, &mut summary.needed_records] {
+            let runs = generate_list(input, 2, |input| Ok(generate_number(input)?..generate_number(input)?))?;
+            set.extend(runs.into_iter().filter(|run| !run.is_empty()));
+        }
+        Ok(Message::Summary(summary.encode(reference)))
+    }
+}

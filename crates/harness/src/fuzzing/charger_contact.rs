@@ -1,0 +1,116 @@
+//! A real charger against a hostile phone that carries the adversary's news.
+
+use arbitrary::{Result, Unstructured};
+use cowbridge_fba::QuorumSet;
+use cowbridge_ledger::Citations;
+use cowbridge_node::Unavailable;
+use cowbridge_protocol::{ChannelId, ChannelOpening, Claim, count_steps};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
+
+use super::adversary::{Adversary, HISTORY, HONEST_CHARGERS};
+use super::values::{generate_list, generate_number, generate_order};
+use crate::{Founding, Machine, ScriptedPhone, derive_key};
+
+const MAX_CONTACT_COUNT: usize = 12;
+
+/// Runs contacts, restarts and disk rollbacks. No honest charger may be convicted or halt, and no finality be reversed.
+pub fn fuzz_charger_contact(bytes: &[u8]) {
+    let [data, secure] = HISTORY.disks.each_ref().map(MemoryDisk::copy_contents);
+    let machine = Machine::open(&Founding::get_default().network, QuorumSet::new_flat(3, 0..4), data, secure).unwrap();
+    let mut run = Run { final_claims: machine.list_final_claims(), machine, adversary: Adversary::new(), time: 3_600 };
+    let mut input = Unstructured::new(bytes);
+    for _ in 0..MAX_CONTACT_COUNT {
+        if input.is_empty() || run.run_step(&mut input).is_err() {
+            break;
+        }
+        run.check_promises();
+    }
+    run.machine.restart(0);
+    run.check_promises();
+}
+
+struct Run {
+    machine: Machine,
+    adversary: Adversary,
+    time: i64,
+    /// The longest prefix of each log that has ever been final.
+    final_claims: Vec<Claim>,
+}
+
+impl Run {
+    fn run_step(&mut self, input: &mut Unstructured) -> Result<()> {
+        self.time += input.choose(&[60, 3_600, 1_000_000, -100_000])?;
+        match input.int_in_range(0..=15)? {
+            12 => self.machine.restart(0),
+            13 => self.machine.replace_data_disk(MemoryDisk::new()),
+            14 => self.machine.replace_data_disk(HISTORY.disks[0].copy_contents()),
+            15 => self.machine.close_sessions(self.time),
+            _ => {}
+        }
+        let window_bytes =
+            if input.int_in_range(0..=7)? == 7 { input.int_in_range(0..=9_000)? } else { DEFAULT_WINDOW_BYTES };
+        let founding = Founding::get_default();
+        let Ok(mut phone) = ScriptedPhone::connect(founding, &mut self.machine.charger, window_bytes, self.time) else {
+            return Ok(());
+        };
+        let result = self.run_sale(&mut phone, input).and_then(|()| self.run_gossip(&mut phone, input));
+        phone.disconnect(&mut self.machine.charger);
+        result
+    }
+
+    fn run_sale(&mut self, phone: &mut ScriptedPhone, input: &mut Unstructured) -> Result<()> {
+        if input.int_in_range(0..=2)? < 2 {
+            return Ok(());
+        }
+        let (founding, charger, driver) = (Founding::get_default(), &mut self.machine.charger, generate_number(input)?);
+        let answers = phone.exchange(charger, &[phone.build_customer(driver, input.arbitrary()?)]).unwrap_or_default();
+        let [Message::Offer(offer)] = &answers[..] else { return Ok(()) };
+        let (key, amount_wh) = (derive_key("driver", driver), generate_number(input)?);
+        let (mut number, mut position) = offer.channel.map_or((0, 0), |channel| (channel.number, channel.position));
+        let is_opening = input.arbitrary()?;
+        if is_opening {
+            (number, position) = (generate_number(input)?, 0);
+        }
+        let channel = ChannelId { driver, charger: 0, number };
+        let sign_opening =
+            || key.sign(founding.get_network(), ChannelOpening { channel, root: channel.compute_link(&key, 0) });
+        let position = position + if input.arbitrary()? { input.int_in_range(0..=2)? } else { count_steps(amount_wh) };
+        let (opening, link) = (is_opening.then(sign_opening), channel.compute_link(&key, position));
+        let payment = Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link });
+        let orders = generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)))?;
+        _ = phone.exchange(charger, &[payment, Message::Orders(orders)]);
+        Ok(())
+    }
+
+    fn run_gossip(&mut self, phone: &mut ScriptedPhone, input: &mut Unstructured) -> Result<()> {
+        let (charger, adversary) = (&mut self.machine.charger, &mut self.adversary);
+        let receipts = generate_list(input, 2, |input| adversary.generate_receipt(input))?;
+        let accused = generate_list(input, 2, generate_number)?;
+        let begin = Message::Begin { accused, receipts: receipts.iter().map(|receipt| receipt.terms).collect() };
+        let Some(Message::Summary(wire)) = phone.exchange(charger, &[begin]).unwrap_or_default().pop() else {
+            return Ok(());
+        };
+        let reference = Summary::decode(*wire, None).expect("an honest charger's summary decodes");
+        let mut messages = generate_list(input, 10, |input| adversary.generate_news(input))?.concat();
+        messages.extend([Message::Receipts(receipts), adversary.generate_summary(input, Some(&reference))?]);
+        _ = phone.exchange(charger, &messages);
+        Ok(())
+    }
+
+    fn check_promises(&mut self) {
+        let (node, claims) = (self.machine.get_node(), self.machine.list_final_claims());
+        let status = node.get_status();
+        assert!(matches!(status.unavailable, None | Some(Unavailable::Recovering)), "{status:?}");
+        assert!(status.convicted.iter().all(|charger| !HONEST_CHARGERS.contains(charger)), "{status:?}");
+        self.final_claims.extend(claims.iter().skip(self.final_claims.len()));
+        for (log, (known, claim)) in (0..).zip(self.final_claims.iter_mut().zip(claims)) {
+            if claim.length < known.length {
+                assert!(node.get_log_status(log).unwrap().is_recovering, "log={log} lost finality");
+            } else {
+                assert_eq!(node.get_replica().get_hash(log, known.length), Some(known.hash), "log={log} was reversed");
+                *known = claim;
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Raw bytes into each decoder, and whatever decodes into the code that reads it next.
+
+use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
+use cowbridge_protocol::codec::decode;
+use cowbridge_protocol::{
+    Entry, Evidence, Genesis, LedgerKey, PrivateRecord, Proof, PublicRecord, SegmentReader, SegmentWriter, Side,
+    Statement, TopUpRequest, WalletUpdate,
+};
+use cowbridge_storage::frames::read_frames;
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, Message, Summary};
+
+use crate::Founding;
+
+/// Applies the entries between 0xff bytes to one log. A rejected entry must change nothing.
+pub fn fuzz_entry(bytes: &[u8]) {
+    let (mut state, mut entry, mut decoded) = (LogState::new(0), Entry::default(), Entry::default());
+    for plaintext in bytes.split(|&byte| byte == 0xff) {
+        if entry.decode_from(plaintext).is_err() {
+            continue;
+        }
+        decoded.decode_from(&entry.encode()).unwrap();
+        assert_eq!(decoded, entry);
+        let (before, mut postings) = (state.clone(), Vec::new());
+        for authorizations in [Authorizations::Verify(plaintext), Authorizations::Absent] {
+            if state.apply(&entry, authorizations, Founding::get_default(), &mut postings).is_ok() {
+                break;
+            }
+            assert_eq!((&state, &postings), (&before, &Vec::new()));
+        }
+    }
+}
+
+/// No signature may verify. Read without that check, the segments must survive merging and encoding.
+pub fn fuzz_segments(bytes: &[u8]) {
+    let reader = SegmentReader::new(Founding::get_default().get_directory());
+    let Ok(segments) = reader.read_stored(bytes, |_, _| Some([0; 32])) else { return };
+    assert!(reader.read_verified(bytes, |_, _| Some([0; 32])).unwrap().0.is_empty());
+    let mut chain = Chain::new();
+    for segment in segments.iter().filter(|segment| segment.get_log() == 0) {
+        match chain.find_conflict(segment) {
+            Some(held) => assert!(Proof::from_segments(held, segment).is_some()),
+            None => chain.insert(segment.clone()),
+        }
+    }
+    let decoded = reader.read_stored(&SegmentWriter::encode_all(chain.list_segments()), |_, _| None).unwrap();
+    assert!(decoded.iter().map(|segment| segment.get_head()).eq(chain.list_segments().iter().map(|s| s.get_head())));
+}
+
+/// Skips the signature check, as a tampered charger can sign any bytes.
+pub fn fuzz_statement(bytes: &[u8]) {
+    assert!(Statement::verify(Founding::get_default().get_directory(), bytes).is_err());
+    let Ok(statement) = Statement::decode(bytes) else { return };
+    Statement::check_quorum_set(&statement.quorum_set).unwrap();
+    for side in Side::BOTH {
+        for group in 0..statement.count_groups() {
+            let (digested, all) = (statement.get_digested_lengths(group, side), statement.get_lengths(group, side));
+            assert!(digested.iter().zip(all).all(|(&digested, length)| digested == 0 || digested == length));
+        }
+        for log in (0..40).chain([u32::MAX]) {
+            let claim = statement.open_claim(log, side, &[[0; 32]]);
+            assert!(claim.is_none_or(|claim| claim.length == statement.get_length(log, side)));
+        }
+    }
+}
+
+/// Covers messages with the summaries and evidence inside them, office records and files, and the link's framing.
+pub fn fuzz_message(bytes: &[u8]) {
+    let (founding, Some((&selector, bytes))) = (Founding::get_default(), bytes.split_first()) else { return };
+    match selector % 8 {
+        0 => _ = (decode::<PublicRecord>(bytes), decode::<PrivateRecord>(bytes)),
+        1 => _ = (decode::<WalletUpdate>(bytes), decode::<TopUpRequest>(bytes), read_frames(bytes)),
+        2 => _ = decode::<Genesis>(bytes).map(|genesis| genesis.unseal_openings(&LedgerKey([0; 32]))),
+        3 => {
+            let mut link = Link::respond(founding.get_network(), DEFAULT_WINDOW_BYTES).unwrap();
+            for chunk in bytes.chunks(usize::from(selector)) {
+                let Ok(message) = link.push(chunk).and_then(|()| link.receive()) else { return };
+                assert!(message.is_none(), "a frame without the key has passed authentication");
+            }
+        }
+        _ => match decode(bytes) {
+            Ok(Message::Summary(wire)) => {
+                let reference = Summary::decode((*wire).clone(), None).unwrap_or_default();
+                _ = Summary::decode(*wire, Some(&reference));
+            }
+            Ok(Message::Evidence(_, evidence)) => {
+                if let Evidence::Proof(proof) = &*evidence {
+                    assert!(proof.verify(founding.get_directory()).is_err());
+                }
+            }
+            _ => {}
+        },
+    }
+}

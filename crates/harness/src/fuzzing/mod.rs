@@ -1,0 +1,11 @@
+//! The bodies of the fuzz targets. Each takes arbitrary bytes, and panics if a promise breaks.
+
+mod adversary;
+mod charger_contact;
+mod decoders;
+mod phone_contact;
+mod values;
+
+pub use charger_contact::fuzz_charger_contact;
+pub use decoders::{fuzz_entry, fuzz_message, fuzz_segments, fuzz_statement};
+pub use phone_contact::fuzz_phone_contact;

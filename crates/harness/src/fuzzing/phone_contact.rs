@@ -1,0 +1,131 @@
+//! A real phone against a tampered charger.
+
+use std::collections::BTreeMap;
+
+use arbitrary::{Result, Unstructured};
+use cowbridge_ledger::Citations;
+use cowbridge_phone::{Phone, PlugIn};
+use cowbridge_protocol::{ChannelLink, ChargerId, Receipt, ReceiptTerms, count_steps};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::{
+    ChannelOffer, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus, Refusal, Summary,
+};
+
+use super::adversary::{Adversary, HONEST_CHARGERS};
+use super::values::{generate_list, generate_number};
+use crate::{Founding, ScriptedCharger, derive_key};
+
+const MAX_CONTACT_COUNT: usize = 8;
+const DRIVER: u32 = 0;
+
+/// Runs contacts and restarts. No payment may authorize more than its driver asked for, and no honest charger may be
+/// shunned.
+pub fn fuzz_phone_contact(bytes: &[u8]) {
+    let (founding, disk, mut input) = (Founding::get_default(), MemoryDisk::new(), Unstructured::new(bytes));
+    let phone = founding.create_phone(DRIVER, &disk);
+    let mut run = Run { phone, disk, adversary: Adversary::new(), time: 3_600, links: BTreeMap::new() };
+    for _ in 0..MAX_CONTACT_COUNT {
+        if input.is_empty() || run.run_step(&mut input).is_err() {
+            break;
+        }
+        assert!(HONEST_CHARGERS.iter().all(|&charger| run.phone.is_usable(charger)));
+        // These read every estimate that the charger has influenced.
+        run.phone.find_nearest_credit(0, run.time);
+        run.phone.request_top_up(100_000, run.time);
+        run.phone.plan_stop(1, 70_000, run.time).unwrap();
+    }
+}
+
+struct Run {
+    phone: Phone,
+    disk: MemoryDisk,
+    adversary: Adversary,
+    time: i64,
+    /// Per (charger, channel number), the furthest position that the wallet has revealed, with its link.
+    links: BTreeMap<(ChargerId, u32), (u32, ChannelLink)>,
+}
+
+impl Run {
+    fn run_step(&mut self, input: &mut Unstructured) -> Result<()> {
+        let founding = Founding::get_default();
+        self.time += input.choose(&[60, 3_600, 1_000_000, -100_000])?;
+        if input.int_in_range(0..=3)? == 3 {
+            self.phone.save_relay(self.time).unwrap();
+            self.phone = Phone::open(founding.region.clone(), Box::new(self.disk.clone())).unwrap();
+        }
+        let window_bytes =
+            if input.int_in_range(0..=7)? == 7 { input.int_in_range(0..=9_000)? } else { DEFAULT_WINDOW_BYTES };
+        let (id, requested_wh) = (input.int_in_range(2..=3)?, *input.choose(&[0, 1, 7_000, 400_000])?);
+        let plug_in = PlugIn { time: self.time, requested_wh, connector: 0, window_bytes };
+        let Ok((mut charger, answers)) = ScriptedCharger::connect(founding, id, &mut self.phone, plug_in) else {
+            return Ok(());
+        };
+        if matches!(answers.last(), Some(Message::Customer(_))) {
+            self.run_sale(&mut charger, (id, requested_wh), input)?;
+        }
+        self.run_gossip(&mut charger, input)
+    }
+
+    fn sign_receipt(id: ChargerId, paid_wh: u32, input: &mut Unstructured) -> Result<Receipt> {
+        let terms = ReceiptTerms {
+            charger: id,
+            sequence: generate_number(input)?,
+            entry_hash: [0; 32],
+            driver: DRIVER,
+            paid_wh,
+        };
+        Ok(Receipt::sign(Founding::get_default().get_network(), &derive_key("charger", id), terms))
+    }
+
+    fn run_sale(
+        &mut self,
+        charger: &mut ScriptedCharger,
+        (id, requested_wh): (ChargerId, u32),
+        input: &mut Unstructured,
+    ) -> Result<()> {
+        let number = generate_number(input)?;
+        let revealed = self.links.get(&(id, number)).copied();
+        let position = revealed.map_or(0, |(position, _)| position).wrapping_add(generate_number(input)?);
+        let link = revealed.filter(|_| input.arbitrary().unwrap_or(false)).map(|(_, link)| link);
+        let last_receipt = Some((Self::sign_receipt(id, 100, input)?, input.arbitrary()?));
+        let offer = Offer {
+            escrow_wh: generate_number(input)?.saturating_mul(1_000),
+            incoming_wh: generate_number(input)?,
+            channel: (!input.arbitrary::<bool>()?).then_some(ChannelOffer { number, position, link }),
+            last_receipt: last_receipt.filter(|_| input.arbitrary().unwrap_or(false)),
+        };
+        let answers = charger.exchange(&mut self.phone, &[Message::Offer(offer)]).unwrap_or_default();
+        let [Message::Payment(payment)] = &answers[..] else { return Ok(()) };
+        let revealed = self.links.entry((id, payment.channel_number)).or_default();
+        assert!(payment.amount_wh <= requested_wh, "{payment:?}");
+        assert!(payment.position <= revealed.0 + count_steps(requested_wh), "{payment:?} after {revealed:?}");
+        *revealed = (payment.position, payment.link).max(*revealed);
+        let reply = match input.arbitrary()? {
+            false => Message::Receipt(Self::sign_receipt(id, payment.amount_wh, input)?),
+            true => Message::Refusal(Refusal::NoEscrow),
+        };
+        _ = charger.exchange(&mut self.phone, &[reply]);
+        Ok(())
+    }
+
+    fn run_gossip(&mut self, charger: &mut ScriptedCharger, input: &mut Unstructured) -> Result<()> {
+        let results = generate_list(input, 4, |input| {
+            let executed = OrderResult::Executed { amount_wh: generate_number(input)? };
+            input.choose(&[executed, OrderResult::Forwarded, OrderResult::Declined]).copied()
+        })?;
+        let statuses = generate_list(input, 3, |input| {
+            input.choose(&[ReceiptStatus::Pending, ReceiptStatus::Final, ReceiptStatus::Disputed]).copied()
+        })?;
+        let summary = self.adversary.generate_summary(input, None)?;
+        let messages = [Message::OrderResults(results), Message::ReceiptStatuses(statuses), summary.clone()];
+        let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };
+        if let (Message::Summary(sent), Some(Message::Summary(answer))) = (summary, answers.pop()) {
+            let reference = Summary::decode(*sent, None).expect("the phone has decoded it");
+            Summary::decode(*answer, Some(&reference)).expect("an honest phone's summary decodes");
+        }
+        let mut messages = generate_list(input, 10, |input| self.adversary.generate_news(input))?.concat();
+        messages.push(Message::End);
+        _ = charger.exchange(&mut self.phone, &messages);
+        Ok(())
+    }
+}

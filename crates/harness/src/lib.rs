@@ -1,0 +1,15 @@
+//! A small cooperative in memory, built only on the public interfaces of the other crates. The tests in this crate and
+//! the targets in `fuzz/` use it; no product code does. Its functions panic on any error that a test does not expect.
+
+mod branch;
+mod cooperative;
+mod founding;
+pub mod fuzzing;
+mod machine;
+mod scripted;
+
+pub use branch::Branch;
+pub use cooperative::{Cooperative, Exchange, run_contact};
+pub use founding::{DRIVER_COUNT, Founding, OPENING_WH, derive_key};
+pub use machine::Machine;
+pub use scripted::{ScriptedCharger, ScriptedPhone};

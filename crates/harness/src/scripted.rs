@@ -1,0 +1,90 @@
+//! Peers that complete the handshake with a real contact, and then send whatever messages a test gives them.
+
+use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_ledger::Citations;
+use cowbridge_phone::{Phone, PhoneContact, PlugIn};
+use cowbridge_protocol::{ChargerId, DriverId, SecretKey, Signature};
+use cowbridge_sync::{ContactError, Customer, Hello, Link, LinkBinding, Message, Peer, Salt};
+
+use crate::{Founding, derive_key};
+
+fn read_messages(link: &mut Link, bytes: &[u8]) -> Result<Vec<Message>, ContactError> {
+    link.push(bytes)?;
+    std::iter::from_fn(|| link.receive().transpose()).collect()
+}
+
+fn sign_binding(link: &Link, founding: &Founding, key: &SecretKey, peer: Peer) -> Signature {
+    let handshake_hash = *link.get_handshake_hash().expect("the handshake is complete");
+    key.sign(founding.get_network(), LinkBinding { handshake_hash, peer }).signature
+}
+
+/// Talks to a real charger.
+pub struct ScriptedPhone {
+    founding: &'static Founding,
+    link: Link,
+    contact: ChargerContact,
+    peer: Peer,
+    time: i64,
+}
+
+impl ScriptedPhone {
+    pub fn connect(
+        founding: &'static Founding,
+        charger: &mut Charger,
+        window_bytes: u32,
+        time: i64,
+    ) -> Result<Self, ContactError> {
+        let link = Link::initiate(founding.get_network(), window_bytes)?;
+        let contact = ChargerContact::new(charger, window_bytes, time)?;
+        let mut phone = Self { founding, link, contact, peer: Peer::Charger(charger.get_id()), time };
+        phone.exchange(charger, &[]).map(|_| phone)
+    }
+
+    /// Returns the message with which the founding key of `driver` starts a purchase.
+    pub fn build_customer(&self, driver: DriverId, lacks_receipt: bool) -> Message {
+        let signature = sign_binding(&self.link, self.founding, &derive_key("driver", driver), self.peer);
+        Message::Customer(Customer { driver, signature, connector: Some(0), lacks_receipt })
+    }
+
+    /// Sends `messages`, and returns the charger's answers.
+    pub fn exchange(&mut self, charger: &mut Charger, messages: &[Message]) -> Result<Vec<Message>, ContactError> {
+        messages.iter().try_for_each(|message| self.link.send(message))?;
+        let bytes = self.contact.receive(charger, &self.link.take_output(), &|_| true, self.time)?;
+        read_messages(&mut self.link, &bytes)
+    }
+
+    pub fn disconnect(self, charger: &mut Charger) {
+        self.contact.abort(charger, self.time).unwrap();
+    }
+}
+
+/// Talks to a real phone, with the key of an enrolled charger.
+pub struct ScriptedCharger {
+    link: Link,
+    pub contact: PhoneContact,
+}
+
+impl ScriptedCharger {
+    /// Returns the charger, and the phone's answers to its `Hello`.
+    pub fn connect(
+        founding: &Founding,
+        charger: ChargerId,
+        phone: &mut Phone,
+        plug_in: PlugIn,
+    ) -> Result<(Self, Vec<Message>), ContactError> {
+        let (contact, bytes) = PhoneContact::begin(phone, plug_in)?;
+        let (mut link, peer) = (Link::respond(founding.get_network(), plug_in.window_bytes)?, Peer::Charger(charger));
+        link.push(&bytes)?;
+        let signature = sign_binding(&link, founding, &derive_key("charger", charger), peer);
+        let hello = Hello { peer, enrolment: None, signature, salt: Salt([plug_in.time as u8; 16]) };
+        let mut scripted = Self { link, contact };
+        scripted.exchange(phone, &[Message::Hello(hello)]).map(|answers| (scripted, answers))
+    }
+
+    /// Sends `messages`, and returns the phone's answers.
+    pub fn exchange(&mut self, phone: &mut Phone, messages: &[Message]) -> Result<Vec<Message>, ContactError> {
+        messages.iter().try_for_each(|message| self.link.send(message))?;
+        let bytes = self.contact.receive(phone, &self.link.take_output())?;
+        read_messages(&mut self.link, &bytes)
+    }
+}

@@ -1,0 +1,34 @@
+//! The fuzz targets on seeded random input. `fuzz/` runs the same functions with coverage guidance.
+
+use cowbridge_harness::fuzzing;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// Small bytes are frequent, because they are the valid tags, counts and indexes.
+fn run_seeds(target: fn(&[u8]), seed_count: u64, max_length: usize) {
+    for seed in 0..seed_count {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (length, small_share) = (random.random_range(0..=max_length), random.random());
+        let generate_byte =
+            |_| if random.random_bool(small_share) { random.random_range(0..5) } else { random.random() };
+        let bytes = Vec::from_iter((0..length).map(generate_byte));
+        assert!(std::panic::catch_unwind(|| target(&bytes)).is_ok(), "seed={seed}");
+    }
+}
+
+#[test]
+fn decoders_survive_random_bytes() {
+    for target in [fuzzing::fuzz_entry, fuzzing::fuzz_segments, fuzzing::fuzz_statement, fuzzing::fuzz_message] {
+        run_seeds(target, 5_000, 150);
+    }
+}
+
+#[test]
+fn charger_keeps_its_promises_to_hostile_phones() {
+    run_seeds(fuzzing::fuzz_charger_contact, 400, 1_500);
+}
+
+#[test]
+fn phone_keeps_its_promises_to_tampered_chargers() {
+    run_seeds(fuzzing::fuzz_phone_contact, 400, 1_500);
+}
