@@ -1,6 +1,7 @@
 //! The charger's TOML configuration. `docs/installation.md` is its reference.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -8,14 +9,15 @@ use std::time::Duration;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumSet;
-use cowbridge_node::{Disks, load_identity};
+use cowbridge_node::{Disks, Network, load_identity};
 use cowbridge_protocol::Directory;
 use cowbridge_slices::{NamedQuorumSet, ResolveError};
-use cowbridge_storage::FileDisk;
+use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use crate::quorum_change::{count_tolerated_liars, load_quorum_set, record_quorum_set};
 use crate::{CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, RuntimeError};
 
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7420));
@@ -119,28 +121,53 @@ impl ChargerConfig {
         })
     }
 
-    /// Opens the charger, and locks both of its directories until it is dropped.
+    /// Opens the charger, and locks both of its directories until it is dropped. Refuses an unsafe change of the quorum
+    /// set.
     pub fn open_charger(&self) -> Result<Charger, RuntimeError> {
-        self.open_disks(FileDisk::open)
-    }
-
-    /// Opens the charger's durable state for inspection. It takes no lock, and every write fails.
-    pub fn inspect_charger(&self) -> Result<Charger, RuntimeError> {
-        self.open_disks(FileDisk::open_read_only)
-    }
-
-    fn open_disks(&self, open_disk: fn(&Path) -> std::io::Result<FileDisk>) -> Result<Charger, RuntimeError> {
-        // Read-only first: a mistyped secure_directory must not be created.
-        let identity = load_identity(&FileDisk::open_read_only(&self.secure_directory)?)?;
-        let network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
-        let quorum_set = resolve_quorum_set(&self.quorum_set, &network.directory, &self.path)?;
-        let secure = Box::new(open_disk(&self.secure_directory)?);
-        let mut charger =
-            Charger::open(network, quorum_set, Disks { data: Box::new(open_disk(&self.data_directory)?), secure })?;
+        let (network, quorum_set) = self.load_network()?;
+        let mut secure = FileDisk::open(&self.secure_directory)?;
+        let recorded_set = load_quorum_set(&secure)?;
+        if recorded_set.as_ref() != Some(&quorum_set) {
+            if let Some(recorded_set) = &recorded_set {
+                let tolerated_liar_count = count_tolerated_liars(recorded_set, &quorum_set)
+                    .ok_or_else(|| RuntimeError::UnsafeQuorumSet { path: self.path.clone() })?;
+                tracing::warn!(tolerated_liar_count, "the quorum set has changed");
+            }
+            record_quorum_set(&mut secure, &quorum_set)?;
+        }
+        let disks = Disks { data: Box::new(FileDisk::open(&self.data_directory)?), secure: Box::new(secure) };
+        let mut charger = Charger::open(network, quorum_set, disks)?;
         if self.is_one_exchange {
             charger.get_node_mut().enable_one_exchange();
         }
         Ok(charger)
+    }
+
+    /// Records the configured quorum set without checking the change.
+    pub fn force_quorum_set(&self) -> Result<(), RuntimeError> {
+        let (_, quorum_set) = self.load_network()?;
+        Ok(record_quorum_set(&mut FileDisk::open(&self.secure_directory)?, &quorum_set)?)
+    }
+
+    /// Opens the charger's durable state for inspection. It takes no lock and writes nothing.
+    pub fn inspect_charger(&self) -> Result<Charger, RuntimeError> {
+        let (network, configured_set) = self.load_network()?;
+        let secure = FileDisk::open_read_only(&self.secure_directory)?;
+        // An edit that has not been checked must not decide what is reported as final.
+        let quorum_set = load_quorum_set(&secure)?.unwrap_or(configured_set);
+        let data: Box<dyn Disk> = match FileDisk::open_read_only(&self.data_directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Box::new(MemoryDisk::default()),
+            disk => Box::new(disk?),
+        };
+        Ok(Charger::open(network, quorum_set, Disks { data, secure: Box::new(secure) })?)
+    }
+
+    fn load_network(&self) -> Result<(Network, QuorumSet), RuntimeError> {
+        // Read-only, so that a mistyped secure_directory is not created.
+        let identity = load_identity(&FileDisk::open_read_only(&self.secure_directory)?)?;
+        let network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
+        let quorum_set = resolve_quorum_set(&self.quorum_set, &network.directory, &self.path)?;
+        Ok((network, quorum_set))
     }
 }
 

@@ -3,22 +3,32 @@
 //! [`accept_connections`], [`serve_contact`] and [`run_contact`] are generic over [`Endpoint`], so the charger, the
 //! office and the testbed share one transport.
 
+mod bundle;
 mod client;
 mod config;
+mod contact_history;
 mod error;
 mod files;
 mod listener;
 mod meter;
+mod quorum_change;
 mod service;
 mod shared;
+mod status;
+mod status_socket;
 mod transport;
 
+pub use bundle::{ExportSummary, ImportSummary, export_bundle, import_bundle};
 pub use client::{PlugInReport, connect, run_plug_in};
 pub use config::{ChargerConfig, DEFAULT_LISTEN_ADDRESS, Meter, read_toml, resolve_quorum_set};
+pub use contact_history::ContactStatus;
 pub use error::RuntimeError;
 pub use files::{FileFormat, GenesisFile, RequestFile, RosterFile, write_atomically};
 pub use listener::{MAX_CONNECTION_COUNT, accept_connections};
+pub use quorum_change::record_quorum_set;
 pub use service::ChargerService;
+pub use status::{AwaitedCharger, ChargerStatus};
+pub use status_socket::{LiveState, query_live_state};
 pub use transport::{
     CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, Responder, TransportError, run_contact, serve_contact,
 };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// A connection buffers at most one window, so this bounds memory as well as threads.
 pub const MAX_CONNECTION_COUNT: usize = 32;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Calls `handle_connection` on a new thread for each connection, and closes the stream when it returns.
 ///

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::{TcpListener, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
 use std::time::Instant;
@@ -11,12 +12,15 @@ use cowbridge_charger::{Charger, ChargerContact};
 use cowbridge_stations::{Server, StatusHandle};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::ContactError;
+use parking_lot::Mutex;
 
+use crate::contact_history::ContactHistory;
 use crate::meter::close_sessions_in_full;
 use crate::shared::SharedCharger;
+use crate::status_socket::{bind_status_socket, serve_live_state};
 use crate::{
-    ChargerConfig, Endpoint, Limits, MAX_CONNECTION_COUNT, Meter, Responder, RuntimeError, accept_connections,
-    get_unix_time, serve_contact,
+    ChargerConfig, ChargerStatus, Endpoint, Limits, LiveState, MAX_CONNECTION_COUNT, Meter, Responder, RuntimeError,
+    accept_connections, get_unix_time, serve_contact,
 };
 
 #[derive(Clone)]
@@ -24,6 +28,8 @@ pub struct ChargerService {
     charger: SharedCharger,
     stations: Option<StatusHandle>,
     limits: Limits,
+    start: Instant,
+    history: Arc<Mutex<ContactHistory>>,
 }
 
 impl ChargerService {
@@ -33,15 +39,32 @@ impl ChargerService {
         let report_listen_error = |source| RuntimeError::Listen { address: config.listen, source };
         let listener = TcpListener::bind(config.listen).map_err(report_listen_error)?;
         let address = listener.local_addr().map_err(report_listen_error)?;
+        let status_listener = bind_status_socket(&config.data_directory)?;
         let (fatal_errors, receiver) = channel();
         let charger = SharedCharger::new(charger, fatal_errors.clone());
         let stations = start_meter(config, charger.clone(), &fatal_errors)?;
-        let service = Self { charger, stations, limits: config.limits };
+        let service = Self { charger, stations, limits: config.limits, start: Instant::now(), history: Arc::default() };
+        let status_service = service.clone();
+        spawn_task(&fatal_errors, move || serve_live_state(&status_listener, || status_service.get_live_state()));
         spawn_task(&fatal_errors, move || {
             accept_connections(&listener, MAX_CONNECTION_COUNT, |stream| service.serve_phone(stream))
         });
         tracing::info!(charger = name, %address, "listening for phones");
         Err(receiver.recv().expect("this thread holds a sender"))
+    }
+
+    fn get_uptime_hours(&self) -> u64 {
+        self.start.elapsed().as_secs() / 3_600
+    }
+
+    fn get_live_state(&self) -> LiveState {
+        let contacts = self.history.lock().get_status(self.get_uptime_hours());
+        let charger = self.charger.lock();
+        let statements = charger.get_node().get_board().list_statements();
+        LiveState {
+            status: ChargerStatus::new(&charger, Some(contacts), self.stations.as_ref().map(StatusHandle::get_status)),
+            statements: statements.map(|statement| statement.as_bytes().to_vec().into()).collect(),
+        }
     }
 
     fn serve_phone(&self, stream: &TcpStream) {
@@ -53,6 +76,8 @@ impl ChargerService {
         };
         let (sent_bytes, received_bytes) = (link.sent_bytes, link.received_bytes);
         let duration_ms = start.elapsed().as_millis() as u64;
+        let count_missing_entries = || self.charger.lock().get_node().get_status().missing_entry_count;
+        self.history.lock().record_contact(self.get_uptime_hours(), result.is_ok(), count_missing_entries);
         match result {
             Ok(()) => tracing::info!(sent_bytes, received_bytes, duration_ms, "contact complete"),
             Err(error) => tracing::warn!(sent_bytes, received_bytes, duration_ms, %error, "contact incomplete"),

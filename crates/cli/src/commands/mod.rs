@@ -7,6 +7,7 @@ mod check;
 mod limit;
 mod office;
 mod phone;
+mod proof;
 #[cfg(feature = "testbed")]
 mod replay;
 #[cfg(feature = "testbed")]
@@ -25,6 +26,9 @@ pub enum Command {
     Charger(charger::Arguments),
     /// Hold a driver's wallet, pay, and carry news between chargers
     Phone(phone::Arguments),
+    /// Export, explain and verify evidence against a charger
+    #[command(subcommand)]
+    Proof(proof::Command),
     /// Compute the time to finality with unlimited bandwidth
     #[cfg(feature = "testbed")]
     Limit(limit::Arguments),
@@ -55,6 +59,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::run_command(arguments),
         #[cfg(feature = "testbed")]
         Command::Sim(arguments) => sim::run_command(arguments),
+        Command::Proof(command) => proof::run_command(command),
         Command::Slices(command) => slices::run_command(command),
     }
 }

@@ -1,6 +1,9 @@
 //! `cowbridge charger`.
 
+mod export;
+mod import;
 mod run;
+mod status;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -20,11 +23,20 @@ pub struct Arguments {
 enum Command {
     /// Sell energy and exchange news with phones, until terminated
     Run(run::Arguments),
+    /// Show whether it sells and votes, how far behind it is, and its stations
+    Status(status::Arguments),
+    /// Write the final ledger as CSV, or the whole history for `charger import`
+    Export(export::Arguments),
+    /// Verify and add the history from `charger export --bundle`. Stop the charger first
+    Import(import::Arguments),
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = ChargerConfig::read(&arguments.config)?;
     match arguments.command {
         Command::Run(arguments) => run::run_command(&config, arguments),
+        Command::Status(arguments) => status::run_command(&config, arguments),
+        Command::Export(arguments) => export::run_command(&config, arguments),
+        Command::Import(arguments) => import::run_command(&config, arguments),
     }
 }

@@ -14,6 +14,9 @@ pub struct Arguments {
     /// The least severe level to log: error, warn, info or debug
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log_level: LevelFilter,
+    /// Adopt a changed quorum set although it is not proven safe. This charger may then finalize conflicting entries
+    #[arg(long)]
+    force_quorum_set: bool,
 }
 
 /// Needs no signal handler: whatever has left the process is durable, so termination is the same as a crash.
@@ -27,6 +30,9 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
         logger.json().flatten_event(true).init()
     } else {
         logger.init()
+    }
+    if arguments.force_quorum_set {
+        config.force_quorum_set()?;
     }
     match ChargerService::run(config, config.open_charger()?)? {}
 }

@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use cowbridge_node::{Identity, provision_identity};
 use cowbridge_office::Office;
 use cowbridge_protocol::{ChargerId, ChargerInfo};
-use cowbridge_runtime::{DEFAULT_LISTEN_ADDRESS, FileFormat, GenesisFile, get_unix_time, write_atomically};
+use cowbridge_runtime::{
+    DEFAULT_LISTEN_ADDRESS, FileFormat, GenesisFile, get_unix_time, record_quorum_set, write_atomically,
+};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::Peer;
 use serde_json::json;
@@ -74,7 +76,9 @@ pub fn run_command(directory: &OfficeDirectory, arguments: Arguments) -> anyhow:
         enrolment: roster.get_enrolment(charger).cloned(),
         ..office.get_node().get_identity().clone()
     };
-    provision_identity(&mut FileDisk::open(&output_directory.join("secure"))?, &identity)?;
+    let mut secure_disk = FileDisk::open(&output_directory.join("secure"))?;
+    record_quorum_set(&mut secure_disk, office.get_node().get_federation().get_own_set())?;
+    provision_identity(&mut secure_disk, &identity)?;
     fs::remove_file(&key_path)
         .and_then(|()| File::open(directory.path.join(UNISSUED_DIRECTORY))?.sync_all())
         .with_context(|| format!("cannot remove {}", key_path.display()))?;

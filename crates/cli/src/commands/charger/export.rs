@@ -1,0 +1,116 @@
+//! `cowbridge charger export`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use cowbridge_ledger::{LogState, PostingKind};
+use cowbridge_node::{AppliedEntry, Replica};
+use cowbridge_runtime::{ChargerConfig, export_bundle, query_live_state, write_atomically};
+use cowbridge_tables::{OrEmpty, TableWriter};
+use indicatif::ProgressBar;
+use jiff::Timestamp;
+use serde_json::json;
+
+const COLUMNS: [&str; 8] =
+    ["charger_id", "sequence", "entry_hash", "operation", "driver_id", "debit_wh", "amount_wh", "time"];
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("output").required(true))]
+pub struct Arguments {
+    /// Write the final ledger as CSV, with one row per operation
+    #[arg(long, value_name = "FILE", group = "output")]
+    ledger: Option<PathBuf>,
+    /// Write the encrypted history for `charger import` at another charger
+    #[arg(long, value_name = "FILE", group = "output")]
+    bundle: Option<PathBuf>,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let charger = config.inspect_charger()?;
+    let (node, status) = (charger.get_node(), charger.get_node().get_status());
+    if let Some(path) = &arguments.ledger {
+        let log_count = status.recovering_log_count;
+        ensure!(log_count == 0, "{log_count} logs are behind the rollback guard, so the ledger would be incomplete");
+        let progress = ProgressBar::new(status.final_entry_count);
+        write_atomically(path, |output| write_ledger(node.get_replica(), output, &progress))?;
+        progress.finish_and_clear();
+        match arguments.json {
+            true => println!("{:#}", json!({ "entry_count": status.final_entry_count })),
+            false => println!("Wrote {} final entries to {}", status.final_entry_count, path.display()),
+        }
+    }
+    if let Some(path) = &arguments.bundle {
+        // Read after the disk, so that the statements cover every entry that is final there.
+        let statements = query_live_state(&config.data_directory)?.map_or_else(Vec::new, |state| state.statements);
+        let progress = ProgressBar::new(status.held_entry_count);
+        let summary = export_bundle(node, statements, path, |entry_count| progress.set_position(entry_count))?;
+        progress.finish_and_clear();
+        if summary.statement_count == 0 {
+            eprintln!(
+                "warning: the bundle has no statements, so an importer may skip old entries; \
+                 export while the charger runs, after a phone has visited it"
+            );
+        }
+        let (entry_count, record_count) = (summary.entry_count, summary.record_count);
+        match arguments.json {
+            true => println!("{:#}", json!(summary)),
+            false => println!("Wrote {entry_count} entries and {record_count} records to {}", path.display()),
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBar) -> io::Result<()> {
+    let (mut writer, directory) = (TableWriter::new(output, &COLUMNS)?, replica.get_directory());
+    for log in 0..replica.count_logs() {
+        let name = directory.format_charger(log);
+        let mut write_entry = |entry: AppliedEntry| {
+            let time = directory.get_roster().start_time + 60 * i64::from(entry.state.get_minute());
+            let (time, hash) = (OrEmpty(Timestamp::from_second(time).ok()), hex::encode(entry.hash));
+            entry.postings.iter().try_for_each(|posting| {
+                let (operation, debit_wh) = (posting.kind.get_name(), posting.kind.get_debit_wh());
+                let amount_wh = OrEmpty(get_amount_wh(&posting.kind));
+                writer.write_row(&[
+                    &name,
+                    &entry.sequence,
+                    &hash,
+                    &operation,
+                    &posting.driver,
+                    &debit_wh,
+                    &amount_wh,
+                    &time,
+                ])
+            })
+        };
+        let mut result = Ok(());
+        let is_complete = replica.replay_final_entries(&mut LogState::new(log), |entry| {
+            if result.is_ok() {
+                result = write_entry(entry);
+            }
+        });
+        result?;
+        if !is_complete {
+            return Err(io::Error::other(format!("the archive is damaged in the log of charger {name}")));
+        }
+        progress.inc(replica.get_final_length(log).into());
+    }
+    writer.finish().map(drop)
+}
+
+/// Returns the energy that an operation moves. For a close it is the energy delivered.
+fn get_amount_wh(kind: &PostingKind) -> Option<u32> {
+    match *kind {
+        PostingKind::OpenAccount { opening_wh: amount_wh }
+        | PostingKind::Deposit { amount_wh, .. }
+        | PostingKind::Payment { amount_wh }
+        | PostingKind::TransferOut { amount_wh, .. }
+        | PostingKind::TransferIn { amount_wh, .. } => Some(amount_wh),
+        PostingKind::Close { paid_wh, returned_wh, .. } => Some(paid_wh - returned_wh),
+        _ => None,
+    }
+}

@@ -1,0 +1,86 @@
+//! `cowbridge charger status`.
+
+use std::process::ExitCode;
+
+use cowbridge_runtime::{ChargerConfig, ChargerStatus, query_live_state};
+use indicatif::DecimalBytes;
+use serde_json::json;
+
+use crate::units::{format_kwh, format_time};
+
+const MAX_AWAITED_COUNT: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print the status as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let status = match query_live_state(&config.data_directory)? {
+        Some(state) => state.status,
+        None => ChargerStatus::new(&config.inspect_charger()?, None, None),
+    };
+    if arguments.json {
+        println!("{:#}", json!(status));
+    } else {
+        print_ledger(&status);
+        print_stations(&status);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_ledger(status: &ChargerStatus) {
+    let format_answer =
+        |reason: &Option<String>| reason.as_ref().map_or("yes".into(), |reason| format!("no: {reason}"));
+    println!("Charger:    {}", status.charger);
+    println!("Selling:    {}", format_answer(&status.not_selling_reason));
+    println!("Voting:     {}", format_answer(&status.not_voting_reason));
+    println!("Sessions:   {} open", status.open_session_count);
+    println!("Ledger:     {} of {} entries final", status.final_entry_count, status.held_entry_count);
+    println!("Behind by:  {} entries", status.missing_entry_count);
+    if status.recovering_log_count > 0 {
+        println!("Recovering: {} logs; `charger import` is faster than phones", status.recovering_log_count);
+    }
+    if let Some(contacts) = status.contacts {
+        let period = if contacts.uptime_hours < 24 { "since the start" } else { "in 24 hours" };
+        let advice = if contacts.has_too_few_windows { "; too few to keep up, so use `charger import`" } else { "" };
+        println!("Contacts:   {} complete {period}{advice}", contacts.complete_contact_count);
+    }
+    println!("Disk:       {}", DecimalBytes(status.data_bytes));
+    if !status.convicted.is_empty() {
+        println!("Convicted:  {}", status.convicted.join(", "));
+    }
+    for awaited in status.waiting_for.iter().take(MAX_AWAITED_COUNT) {
+        let statement = awaited.statement_time.map_or("none since the start".into(), format_time);
+        let (name, entry_count) = (&awaited.charger, awaited.unaccepted_entry_count);
+        println!("Waiting:    for {name} to accept {entry_count} entries; last statement: {statement}");
+    }
+    if let Some(count @ 1..) = status.waiting_for.len().checked_sub(MAX_AWAITED_COUNT) {
+        println!("Waiting:    for {count} more, which --json lists");
+    }
+}
+
+fn print_stations(status: &ChargerStatus) {
+    let Some(status) = &status.stations else { return };
+    for station in &status.stations {
+        let link = station.version.map_or("offline".into(), |version| format!("connected, {version:?}"));
+        println!("Station:    {} is {link}", station.id);
+        for connector in &station.connectors {
+            println!("            connector {}: {:?}", connector.number, connector.state);
+        }
+        if !station.rejected_settings.is_empty() {
+            println!("            rejected settings: {}", station.rejected_settings.join(", "));
+        }
+    }
+    for session in &status.sessions {
+        let (delivered, paid) = (format_kwh(session.delivered_wh), format_kwh(session.paid_wh));
+        let flags: String = session.flags.iter().map(|flag| format!(", {flag:?}")).collect();
+        let state = if session.is_closed { "closed" } else { "open" };
+        let (sequence, connector) = (session.sequence, session.connector);
+        println!("Session:    entry {sequence} on connector {connector}: {delivered} of {paid}, {state}{flags}");
+    }
+    let (excess, unattributed) = (format_kwh(status.excess_wh), format_kwh(status.unattributed_wh));
+    println!("Unpaid:     {excess} above payments, {unattributed} outside sessions");
+}
