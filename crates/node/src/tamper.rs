@@ -86,16 +86,16 @@ impl Node {
         &mut self,
         false_claims: &BTreeMap<ChargerId, [Option<Claim>; 2]>,
         quorum_set: &QuorumSet,
-        reuses_counter: bool,
+        reused_counter: Option<u32>,
     ) -> Option<Arc<Statement>> {
-        self.vote_guard.statement_counter += u32::from(!reuses_counter);
+        self.vote_guard.statement_counter += 1;
         let get_claims = |(id, log): (ChargerId, &crate::log::Log)| {
             let true_claims = || [log.get_voted(), log.get_accepted()].map(|length| self.replica.get_claim(id, length));
             false_claims.get(&id).copied().unwrap_or_else(true_claims)
         };
         let draft = StatementDraft {
             signer: self.replica.own_log?,
-            counter: self.vote_guard.statement_counter,
+            counter: reused_counter.unwrap_or(self.vote_guard.statement_counter),
             quorum_set,
             claims: &Vec::from_iter((0..).zip(&self.replica.logs).map(get_claims)),
             singles: &Vec::from_iter(false_claims.keys().map(|&id| (id, false))),

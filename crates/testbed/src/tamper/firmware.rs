@@ -168,7 +168,8 @@ impl TamperedFirmware {
                 }
             }
             FaultKind::DoubleVote if is_last_turn && self.is_sale => {
-                if let Some(statement) = statements::sign_double_vote(node, self.accomplices.has_forker, rng) {
+                let counter = self.false_statement.as_ref().map(|statement| statement.counter);
+                if let Some(statement) = statements::sign_double_vote(node, self.accomplices.has_forker, counter, rng) {
                     self.false_statement = Some(statement);
                     return 1;
                 }

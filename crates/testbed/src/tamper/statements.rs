@@ -30,12 +30,21 @@ fn collect_conflicting_heads(node: &Node) -> BTreeMap<ChargerId, Vec<Claim>> {
 }
 
 /// Backs a random branch of each forked log, under a fresh counter. A charger that can expect no fork shows different
-/// statements under one counter instead.
-pub(super) fn sign_double_vote(node: &mut Node, expects_fork: bool, rng: &mut impl Rng) -> Option<Arc<Statement>> {
+/// statements under `previous_counter` instead.
+pub(super) fn sign_double_vote(
+    node: &mut Node,
+    expects_fork: bool,
+    previous_counter: Option<u32>,
+    rng: &mut impl Rng,
+) -> Option<Arc<Statement>> {
     let quorum_set = node.get_federation().get_own_set().clone();
     if !expects_fork {
         let omitted_log = rng.random_range(0..node.get_replica().count_logs());
-        return node.sign_false_statement(&FalseClaims::from([(omitted_log, [None; 2])]), &quorum_set, true);
+        return node.sign_false_statement(
+            &FalseClaims::from([(omitted_log, [None; 2])]),
+            &quorum_set,
+            previous_counter,
+        );
     }
     let back_branch = |(log, heads): (ChargerId, Vec<Claim>)| {
         let head = heads.choose(rng).copied();
@@ -43,7 +52,7 @@ pub(super) fn sign_double_vote(node: &mut Node, expects_fork: bool, rng: &mut im
         (log, if rng.random_ratio(1, 4) { [head, None] } else { [None, head] })
     };
     let false_claims = FalseClaims::from_iter(collect_conflicting_heads(node).into_iter().map(back_branch));
-    if false_claims.is_empty() { None } else { node.sign_false_statement(&false_claims, &quorum_set, false) }
+    if false_claims.is_empty() { None } else { node.sign_false_statement(&false_claims, &quorum_set, None) }
 }
 
 /// Claims to have accepted heads of random logs that nobody signed, at times with a quorum set of one random charger.
@@ -63,5 +72,5 @@ pub(super) fn sign_fabricated_statement(node: &mut Node, rng: &mut impl Rng) -> 
             QuorumSet { threshold: 1, validators, inner_sets: Vec::new() }
         }
     };
-    node.sign_false_statement(&false_claims, &quorum_set, false)
+    node.sign_false_statement(&false_claims, &quorum_set, None)
 }

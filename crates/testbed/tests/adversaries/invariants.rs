@@ -1,0 +1,134 @@
+//! What must hold for every honest charger after every start and every contact.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_ledger::{LogState, Posting, PostingKind, Transfer};
+use cowbridge_node::{Node, Unavailable};
+use cowbridge_protocol::{ChargerId, DriverId, Hash};
+use cowbridge_scenario::Scenario;
+
+/// The longest prefix of one log that any honest charger has finalized.
+struct FinalLog {
+    /// The hash after each entry.
+    hashes: Vec<Hash>,
+    state: LogState,
+}
+
+/// Escrow recomputed from postings in signed arithmetic, so that it does not rest on the ledger's own checks.
+#[derive(Default)]
+struct Escrows {
+    balances_wh: BTreeMap<(ChargerId, DriverId), i64>,
+    /// Transfers out, by source and sequence number.
+    transfers: BTreeMap<(ChargerId, u32), Transfer>,
+    /// Transfers in, with the source and sequence number that they cite.
+    arrivals: Vec<((ChargerId, u32), Transfer)>,
+}
+
+pub struct Invariants {
+    tampered: BTreeSet<ChargerId>,
+    /// False if the tampered chargers may be a splitting set: nothing is then promised across chargers.
+    is_intertwined: bool,
+    logs: Vec<FinalLog>,
+    escrows: Escrows,
+    /// Per observer and log: the longest prefix that the observer has reported final, across restarts.
+    reported: BTreeMap<(ChargerId, ChargerId), (u32, Hash)>,
+}
+
+impl Invariants {
+    pub fn new(scenario: &Scenario, is_intertwined: bool) -> Self {
+        let chargers = 0..scenario.chargers.len() as ChargerId;
+        Self {
+            tampered: chargers.clone().filter(|&charger| scenario.is_tampered(charger)).collect(),
+            is_intertwined,
+            logs: chargers.map(|log| FinalLog { hashes: Vec::new(), state: LogState::new(log) }).collect(),
+            escrows: Escrows::default(),
+            reported: BTreeMap::new(),
+        }
+    }
+
+    pub fn check_node(&mut self, observer: ChargerId, node: &Node) -> anyhow::Result<()> {
+        let framed = node.get_evidence().keys().find(|charger| !self.tampered.contains(charger));
+        anyhow::ensure!(framed.is_none(), "honest charger={framed:?} is convicted");
+        anyhow::ensure!(node.get_own_state().err() != Some(Unavailable::Halted), "it has halted");
+        for log in 0..self.logs.len() as ChargerId {
+            self.check_irreversibility(observer, node, log)?;
+            if self.is_intertwined {
+                self.check_agreement(node, log)?;
+            }
+        }
+        self.escrows.match_arrivals()
+    }
+
+    /// A node with an old or empty disk may withhold finality while it recovers, but never report another entry.
+    fn check_irreversibility(&mut self, observer: ChargerId, node: &Node, log: ChargerId) -> anyhow::Result<()> {
+        let replica = node.get_replica();
+        let claim = replica.get_final_claim(log).expect("a final prefix is held");
+        let reported = self.reported.entry((observer, log)).or_insert((claim.length, claim.hash));
+        if claim.length < reported.0 {
+            let is_recovering = node.get_log_status(log).is_some_and(|status| status.is_recovering);
+            anyhow::ensure!(
+                is_recovering,
+                "the final length of log={log} fell from {} to {}",
+                reported.0,
+                claim.length
+            );
+        } else {
+            anyhow::ensure!(
+                replica.get_hash(log, reported.0) == Some(reported.1),
+                "a final entry of log={log} changed"
+            );
+            *reported = (claim.length, claim.hash);
+        }
+        Ok(())
+    }
+
+    fn check_agreement(&mut self, node: &Node, log: ChargerId) -> anyhow::Result<()> {
+        let (replica, FinalLog { hashes, state }) = (node.get_replica(), &mut self.logs[log as usize]);
+        let length = replica.get_final_length(log).min(hashes.len() as u32);
+        let is_consistent = length == 0 || replica.get_hash(log, length) == Some(hashes[length as usize - 1]);
+        anyhow::ensure!(is_consistent, "another entry of log={log} below length={length} is final elsewhere");
+        let mut postings = Vec::new();
+        let is_readable = replica.replay_final_entries(state, |entry| {
+            hashes.push(*entry.hash);
+            postings.extend(entry.postings.iter().map(|posting| (entry.sequence, posting.clone())));
+        });
+        anyhow::ensure!(is_readable, "the final entries of log={log} cannot be replayed");
+        postings.iter().try_for_each(|(sequence, posting)| self.escrows.apply_posting(log, *sequence, posting))
+    }
+}
+
+impl Escrows {
+    fn apply_posting(&mut self, log: ChargerId, sequence: u32, posting: &Posting) -> anyhow::Result<()> {
+        let driver = posting.driver;
+        let change_wh = match posting.kind {
+            PostingKind::OpenAccount { opening_wh: amount_wh } | PostingKind::Deposit { amount_wh, .. } => {
+                amount_wh.into()
+            }
+            PostingKind::TransferOut { destination, amount_wh } => {
+                self.transfers.insert((log, sequence), Transfer { destination, driver, amount_wh });
+                -i64::from(amount_wh)
+            }
+            PostingKind::TransferIn { source, sequence, amount_wh } => {
+                self.arrivals.push(((source, sequence), Transfer { destination: log, driver, amount_wh }));
+                amount_wh.into()
+            }
+            ref kind => -kind.get_debit_wh(),
+        };
+        let balance_wh = self.balances_wh.entry((log, driver)).or_default();
+        *balance_wh += change_wh;
+        anyhow::ensure!(
+            *balance_wh >= 0,
+            "driver={driver} has escrow_wh={balance_wh} at sequence={sequence} of log={log}"
+        );
+        Ok(())
+    }
+
+    /// Each final transfer in uses up one final transfer out.
+    fn match_arrivals(&mut self) -> anyhow::Result<()> {
+        for (source, arrival) in self.arrivals.drain(..) {
+            let is_matched = self.transfers.remove(&source) == Some(arrival);
+            anyhow::ensure!(is_matched, "transfer in {arrival:?} has no unused final transfer out at {source:?}");
+        }
+        Ok(())
+    }
+}

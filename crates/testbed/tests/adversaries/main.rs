@@ -1,0 +1,9 @@
+//! The production cores against tampered chargers, cheating drivers and broken machines, in the simulator.
+
+mod forks;
+mod invariants;
+mod proofs;
+mod replay;
+mod swarm;
+mod traces;
+mod twins;

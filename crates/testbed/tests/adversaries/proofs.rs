@@ -1,0 +1,108 @@
+//! Each kind of evidence arises from the misbehaviour that it covers, and reaches every honest charger.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_node::Node;
+use cowbridge_protocol::{Accusation, Attestation, Evidence, Proof};
+use cowbridge_scenario::FaultKind;
+use parking_lot::Mutex;
+
+use crate::traces::{BACKBONE, CHARGER_COUNT, Trace, equivocate_to_remote_valley};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum EvidenceKind {
+    Heads,
+    ReceiptAgainstHead,
+    DoubleVote,
+    ReusedCounter,
+    InvalidEntry,
+    FalseReceipt,
+}
+
+fn classify_evidence(evidence: &Evidence) -> EvidenceKind {
+    match evidence {
+        Evidence::Proof(Proof::Conflict { shorter, .. }) => match **shorter {
+            Attestation::Head(_) => EvidenceKind::Heads,
+            Attestation::Receipt(_) => EvidenceKind::ReceiptAgainstHead,
+            Attestation::Statement { .. } => EvidenceKind::DoubleVote,
+        },
+        Evidence::Proof(Proof::ReusedCounter(..)) => EvidenceKind::ReusedCounter,
+        Evidence::Accusation(Accusation::InvalidEntry { .. }) => EvidenceKind::InvalidEntry,
+        Evidence::Accusation(Accusation::FalseReceipt { .. }) => EvidenceKind::FalseReceipt,
+    }
+}
+
+fn assert_convicted_everywhere(trace: &mut Trace, liar: u32, expected: EvidenceKind) {
+    let replay = trace.add_drain(10..20).build_replay();
+    let kinds = Arc::new(Mutex::new(BTreeMap::new()));
+    let shared = kinds.clone();
+    let inspect = move |charger, _, node: &Node| {
+        shared.lock().insert(charger, node.get_evidence().get(&liar).map(|evidence| classify_evidence(evidence)));
+    };
+    replay.run_checked(inspect).unwrap();
+    let honest = replay.scenario.list_surviving_honest_chargers();
+    assert_eq!(*kinds.lock(), honest.into_iter().map(|charger| (charger, Some(expected))).collect());
+}
+
+/// Drivers 0 and 2 buy at every charger for three days.
+fn build_busy_trace(kind: FaultKind, liar: u32) -> Trace {
+    let (mut trace, route) = (Trace::new(), Vec::from_iter(0..CHARGER_COUNT));
+    trace.add_tours(0, 0..3, &route, 1_000).add_tours(2, 0..3, &route, 2_000).add_fault(kind, liar, 1..99);
+    trace
+}
+
+#[test]
+fn two_histories_yield_conflicting_heads() {
+    let mut trace = Trace::new();
+    trace.add_fault(equivocate_to_remote_valley(), 7, 0..99);
+    trace.add_tours(1, 0..1, &[7, 6], 1_000).add_tours(2, 0..1, &[7, 0], 2_000);
+    assert_convicted_everywhere(&mut trace, 7, EvidenceKind::Heads);
+}
+
+#[test]
+fn receipt_from_a_withheld_history_conflicts_with_a_head() {
+    let mut trace = Trace::new();
+    trace.add_fault(equivocate_to_remote_valley(), 7, 0..1).add_fault(FaultKind::Withhold, 7, 0..1);
+    trace.add_tours(1, 0..1, &[7], 1_000).add_tours(2, 1..2, &[7, 0], 2_000).add_tours(1, 2..3, &[0], 0);
+    assert_convicted_everywhere(&mut trace, 7, EvidenceKind::ReceiptAgainstHead);
+}
+
+/// A charger's index selects its first forgery.
+#[test]
+fn forged_debits_are_invalid_entries() {
+    for liar in [8, 9, 10] {
+        assert_convicted_everywhere(
+            &mut build_busy_trace(FaultKind::ForgeDebit, liar),
+            liar,
+            EvidenceKind::InvalidEntry,
+        );
+    }
+}
+
+#[test]
+fn receipt_that_names_another_entry_is_false() {
+    assert_convicted_everywhere(&mut build_busy_trace(FaultKind::ForgeDebit, 7), 7, EvidenceKind::FalseReceipt);
+}
+
+#[test]
+fn flood_beyond_the_write_budget_is_an_invalid_entry() {
+    let mut trace = build_busy_trace(FaultKind::Flood, 7);
+    assert_convicted_everywhere(trace.add_tours(2, 3..9, &[7, 0], 100), 7, EvidenceKind::InvalidEntry);
+}
+
+#[test]
+fn different_statements_under_one_counter_are_a_proof() {
+    let mut trace = build_busy_trace(FaultKind::DoubleVote, 3);
+    trace.add_tours(1, 3..6, &[3, 4], 1_000).add_tours(2, 3..6, &[3, 4], 1_000);
+    assert_convicted_everywhere(&mut trace, 3, EvidenceKind::ReusedCounter);
+}
+
+#[test]
+fn backing_both_branches_is_a_double_vote() {
+    let mut trace = Trace::new();
+    trace.add_fault(equivocate_to_remote_valley(), 7, 0..99).add_fault(FaultKind::DoubleVote, 3, 0..99);
+    trace.add_tours(1, 0..1, &[7, 3, 4, 5, 6], 1_000).add_tours(2, 0..1, &[7, 0, 1, 2], 2_000);
+    trace.add_tours(2, 1..10, &[BACKBONE, BACKBONE].concat(), 500);
+    assert_convicted_everywhere(&mut trace, 3, EvidenceKind::DoubleVote);
+}

@@ -1,0 +1,122 @@
+//! Runs a scenario in the simulator with the invariants checked at every step.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use cowbridge_audit::{Metrics, RunRecord, Status, check_record};
+use cowbridge_fba::QuorumSet;
+use cowbridge_node::Node;
+use cowbridge_scenario::Scenario;
+use cowbridge_slices::{FaultImpact, assess_faults};
+use cowbridge_sync::ContactError;
+use cowbridge_testbed::{Firmware, FirmwareOpener, Preamble, SimOptions, open_firmware, simulate_with_firmware};
+use parking_lot::Mutex;
+
+use crate::invariants::Invariants;
+use crate::twins::Twins;
+
+/// The checks that hold whatever the quorum sets are.
+const UNCONDITIONAL_CHECKS: [&str; 4] =
+    ["no_honest_conviction", "gapless_sequences", "window_respected", "record_complete"];
+/// The checks that hold unless the tampered chargers are a splitting set. The others also need progress.
+const SAFETY_CHECKS: [&str; 2] = ["no_conflicting_finality", "spending_within_cap"];
+
+/// Gets the charger, the time and the node of an honest charger.
+type Inspector = Arc<dyn Fn(u32, i64, &Node) + Send + Sync>;
+
+pub struct Replay {
+    pub scenario: Scenario,
+    pub quorum_sets: Vec<QuorumSet>,
+    pub seed: u64,
+    /// A charger that runs as [`Twins`] instead of its tampered firmware.
+    pub twin_charger: Option<u32>,
+}
+
+struct InspectedFirmware {
+    firmware: Box<dyn Firmware>,
+    charger: u32,
+    time: i64,
+    inspect: Inspector,
+}
+
+impl Firmware for InspectedFirmware {
+    fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError> {
+        self.time = preamble.time;
+        self.firmware.begin_contact(preamble)
+    }
+
+    fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
+        self.firmware.receive(bytes)
+    }
+
+    fn is_contact_done(&self) -> bool {
+        self.firmware.is_contact_done()
+    }
+
+    fn end_contact(&mut self) -> Result<(), ContactError> {
+        self.firmware.end_contact()?;
+        (self.inspect)(self.charger, self.time, self.firmware.get_node());
+        Ok(())
+    }
+
+    fn get_node(&self) -> &Node {
+        self.firmware.get_node()
+    }
+
+    fn report_metrics(&self, metrics: &mut Metrics) {
+        self.firmware.report_metrics(metrics);
+    }
+}
+
+impl Replay {
+    pub fn assess_faults(&self) -> FaultImpact {
+        let list_chargers = |select: fn(&Scenario, u32) -> bool| {
+            Vec::from_iter((0..self.quorum_sets.len() as u32).filter(|&charger| select(&self.scenario, charger)))
+        };
+        assess_faults(&self.quorum_sets, &list_chargers(Scenario::is_tampered), &list_chargers(Scenario::is_destroyed))
+    }
+
+    /// Fails on a broken invariant, and on a failed check that the quorum sets promise under these faults. `inspect` sees
+    /// each honest charger after each of its contacts, and at time 0 after each start.
+    pub fn run_checked(&self, inspect: impl Fn(u32, i64, &Node) + Send + Sync + 'static) -> anyhow::Result<RunRecord> {
+        let impact = self.assess_faults();
+        let is_intertwined = impact.can_split == Some(false);
+        let first_violation = Arc::new(Mutex::new(Ok(())));
+        let (invariants, violation) =
+            (Mutex::new(Invariants::new(&self.scenario, is_intertwined)), first_violation.clone());
+        let inspect: Inspector = Arc::new(move |charger, time, node| {
+            let mut violation = violation.lock();
+            if violation.is_ok() {
+                let result = invariants.lock().check_node(charger, node);
+                *violation = result.with_context(|| format!("charger={charger} at time={time}"));
+            }
+            inspect(charger, time, node);
+        });
+        let open: &FirmwareOpener = &|world, (charger, quorum_set), faults, disks| {
+            if self.twin_charger == Some(charger) {
+                return Ok(Box::new(Twins::open(world, charger, quorum_set)?));
+            }
+            let firmware = open_firmware(world, (charger, quorum_set), faults, disks)?;
+            if self.scenario.is_tampered(charger) {
+                return Ok(firmware);
+            }
+            inspect(charger, 0, firmware.get_node());
+            Ok(Box::new(InspectedFirmware { firmware, charger, time: 0, inspect: inspect.clone() }))
+        };
+        let options = SimOptions { seed: self.seed, thread_count: 1, report_progress: &|| {} };
+        let record = simulate_with_firmware(&self.scenario, &self.quorum_sets, &options, open);
+        std::mem::replace(&mut *first_violation.lock(), Ok(()))?;
+        let record = record?;
+        let is_promised = |name| {
+            impact.is_tolerated()
+                || UNCONDITIONAL_CHECKS.contains(name)
+                || is_intertwined && SAFETY_CHECKS.contains(name)
+        };
+        let verdicts = check_record(&self.scenario, &record);
+        let failures =
+            verdicts.checks.iter().filter(|check| check.status == Status::Failed && is_promised(&check.name));
+        let failures = Vec::from_iter(failures.map(|check| format!("{}: {}", check.name, check.findings.examples[0])));
+        anyhow::ensure!(failures.is_empty(), "{}", failures.join("; "));
+        Ok(record)
+    }
+}

@@ -1,0 +1,121 @@
+//! Random topologies, quorum sets, traces and fault mixes. `COWBRIDGE_SWARM_SEEDS=17..18` replays seed 17, and
+//! `COWBRIDGE_SWARM_SEEDS=0..10000` runs more.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use cowbridge_audit::{Outcome, RunRecord};
+use cowbridge_scenario::{DAY_S, FaultKind, GeneratorOptions, Scenario, generate_scenario};
+use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse};
+use cowbridge_testbed::{SimOptions, simulate};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::replay::Replay;
+
+const DEFAULT_SEEDS: Range<u64> = 0..150;
+const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
+
+fn read_seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("COWBRIDGE_SWARM_SEEDS") else { return DEFAULT_SEEDS };
+    let bounds = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    bounds.unwrap_or_else(|| panic!("COWBRIDGE_SWARM_SEEDS={text} is not a range such as 0..100"))
+}
+
+/// Adds a fork and a double voter, which may be more than the quorum sets tolerate, and delays each outage by up to a
+/// week, so that it strikes after finality or during the recovery from the fork.
+fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
+    let rng = &mut ChaCha8Rng::seed_from_u64(options.seed);
+    let forker = if rng.random() { FaultKind::Equivocate { valley: None } } else { FaultKind::DoubleTransfer };
+    options.fault_kinds.retain(|kind| !kind.is_tampering());
+    options.fault_kinds.extend([forker, FaultKind::CloneWallet, FaultKind::EmptyDisk, FaultKind::OldDisk { age_s: 0 }]);
+    options.fault_kinds.extend(rng.random::<bool>().then_some(FaultKind::DoubleVote));
+    options.charger_count = options.charger_count.max(options.fault_kinds.len() as u32 + 1);
+    options.driver_count = options.driver_count.max(options.charger_count);
+    options.drain_day_count += MAX_OUTAGE_DELAY_DAYS;
+    let mut scenario = generate_scenario(&options).expect("the options have a target for each fault");
+    for fault in &mut scenario.faults {
+        if let Some(until) = &mut fault.until {
+            let delay_s = rng.random_range(0..i64::from(MAX_OUTAGE_DELAY_DAYS) * DAY_S);
+            (fault.time, *until) = (fault.time + delay_s, *until + delay_s);
+        }
+    }
+    scenario.sort_by_time();
+    scenario
+}
+
+/// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, and a fork.
+fn draw_replay(seed: u64) -> Replay {
+    let options = GeneratorOptions::draw_from_seed(seed);
+    let scenario = match seed % 5 {
+        0 | 1 => draw_forked_scenario(options),
+        _ => generate_scenario(&options).expect("drawn options are valid"),
+    };
+    let plan = if seed % 2 == 1 { plan_diverse } else { plan_backbone };
+    let first_tampered = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).map(|fault| fault.target);
+    let twin_charger = first_tampered.filter(|_| seed.is_multiple_of(3));
+    Replay { quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)), scenario, seed, twin_charger }
+}
+
+/// Returns whether progress was demanded too.
+fn run_seed(seed: u64) -> Result<bool, String> {
+    let replay = draw_replay(seed);
+    let result = catch_unwind(|| replay.run_checked(|_, _, _| {})).unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
+    result.map(|_| replay.assess_faults().is_tolerated()).map_err(|error| {
+        let faults = replay.scenario.faults.iter().map(|fault| (fault.kind.get_name(), fault.target));
+        format!("seed={seed} faults={:?} twin_charger={:?}: {error:#}", Vec::from_iter(faults), replay.twin_charger)
+    })
+}
+
+#[test]
+fn promises_hold_for_every_seed() {
+    let seeds = read_seeds().collect::<Vec<_>>();
+    let results: Vec<_> = seeds.par_iter().with_max_len(1).map(|&seed| run_seed(seed)).collect();
+    let failures = Vec::from_iter(results.iter().filter_map(|result| result.clone().err()));
+    let tolerated_count = results.iter().filter(|result| **result == Ok(true)).count();
+    println!("{} seeds, {tolerated_count} of them with progress checked, {} failed", results.len(), failures.len());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+fn build_every_fault_replay() -> Replay {
+    let options = GeneratorOptions {
+        charger_count: 28,
+        valley_count: 4,
+        driver_count: 56,
+        day_count: 4,
+        drain_day_count: 2,
+        fault_kinds: FaultKind::ALL.into(),
+        ..GeneratorOptions::default()
+    };
+    let scenario = generate_scenario(&options).expect("the options are valid");
+    Replay {
+        quorum_sets: plan_backbone(&TrafficHistory::from_scenario(&scenario)),
+        scenario,
+        seed: 1,
+        twin_charger: None,
+    }
+}
+
+fn simulate_without_wall_times(replay: &Replay, thread_count: usize) -> RunRecord {
+    let options = SimOptions { seed: replay.seed, thread_count, report_progress: &|| {} };
+    let mut record = simulate(&replay.scenario, &replay.quorum_sets, &options).unwrap();
+    for plug_in in &mut record.plug_ins {
+        if let Outcome::Receipt(receipt) = &mut plug_in.outcome {
+            receipt.receipt_ms = 0.0;
+        }
+    }
+    record
+}
+
+#[test]
+fn every_liar_makes_attempts_and_the_record_is_the_same_for_any_thread_count() {
+    let replay = build_every_fault_replay();
+    let [sequential, parallel] = [1, 4].map(|thread_count| simulate_without_wall_times(&replay, thread_count));
+    let counters = &sequential.metrics.as_ref().unwrap().counters;
+    for kind in FaultKind::ALL.iter().filter(|kind| kind.is_tampering() || kind.is_cheating()) {
+        assert!(counters.get(&format!("attempts.{}", kind.get_name())) > Some(&0), "{kind:?} made no attempt");
+    }
+    assert_eq!(sequential.metrics, parallel.metrics);
+    assert!(sequential == parallel, "the records differ");
+}
