@@ -1,8 +1,10 @@
 //! A charger's end of one contact: the sale, then the node's gossip.
 
 use cowbridge_node::{Contact, Event};
-use cowbridge_protocol::DriverId;
-use cowbridge_sync::{ContactError, Customer, Link, LinkBinding, Message, Offer, Peer, Refusal};
+use cowbridge_protocol::{DriverId, Signed, TransferOrder};
+use cowbridge_sync::{
+    ContactError, Customer, Link, LinkBinding, MAX_REPAYMENT_ORDER_COUNT, Message, Offer, Peer, Refusal,
+};
 
 use crate::Charger;
 
@@ -11,7 +13,9 @@ const MAX_ORDER_COUNT: usize = 8;
 /// Each step of the sale happens at most once per contact, in this order.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Step {
+    EarlierRepayments,
     Customer,
+    Repayment,
     Payment,
     Orders,
     Done,
@@ -23,14 +27,17 @@ pub struct ChargerContact {
     next_step: Step,
     /// The authenticated driver, and the connector at which they want to charge.
     customer: Option<(DriverId, Option<u16>)>,
+    /// The orders that repay the advance in the coming payment.
+    repayment_orders: Vec<Signed<TransferOrder>>,
 }
 
 impl ChargerContact {
     pub fn new(charger: &mut Charger, window_bytes: u32, time: i64) -> Result<Self, ContactError> {
         Ok(Self {
             contact: Contact::new(&mut charger.node, window_bytes, time)?,
-            next_step: Step::Customer,
+            next_step: Step::EarlierRepayments,
             customer: None,
+            repayment_orders: Vec::new(),
         })
     }
 
@@ -81,13 +88,30 @@ impl ChargerContact {
     ) -> Result<(), ContactError> {
         let reply = match (message, self.customer) {
             (Message::Customer(customer), _) => {
-                self.advance_step(Step::Customer, Step::Payment)?;
-                self.greet_customer(charger, &customer, is_connector_available)
-                    .map_or_else(Message::Refusal, Message::Offer)
+                self.advance_step(Step::Customer, Step::Repayment)?;
+                let offer = self.greet_customer(charger, &customer, is_connector_available);
+                if let Some((driver, Some(_))) = self.customer
+                    && let Some(advance_offer) = charger.make_advance_offer(driver)
+                {
+                    self.get_link().send(&Message::AdvanceOffer(advance_offer))?;
+                }
+                offer.map_or_else(Message::Refusal, Message::Offer)
+            }
+            (Message::RepaymentOrders(orders), customer) if orders.len() <= MAX_REPAYMENT_ORDER_COUNT => {
+                if customer.is_some() {
+                    self.repayment_orders = orders;
+                    return self.advance_step(Step::Repayment, Step::Payment);
+                }
+                self.advance_step(Step::EarlierRepayments, Step::Customer)?;
+                let own_id = charger.id;
+                let own_orders = orders.iter().filter(|order| order.value.source == own_id);
+                own_orders.for_each(|order| _ = charger.take_order(order, time));
+                return Ok(charger.node.persist_own_log()?);
             }
             (Message::Payment(payment), Some((driver, Some(connector)))) => {
                 self.advance_step(Step::Payment, Step::Orders)?;
-                match charger.take_payment((driver, connector), &payment, is_connector_available, time)? {
+                let payment = (&payment, &self.repayment_orders[..]);
+                match charger.take_payment((driver, connector), payment, is_connector_available, time)? {
                     Ok(receipt) => {
                         // If this charger is destroyed next, the receipt is worth something only with the entries before it.
                         self.get_link().try_send(&Message::Segments(charger.node.encode_untaken_entries()), 256);

@@ -24,6 +24,12 @@ pub(crate) struct Draft {
     pub incoming_wh: u32,
 }
 
+impl Draft {
+    pub fn is_empty(&self) -> bool {
+        self.operations.is_empty()
+    }
+}
+
 /// Finds or opens accounts while a draft grows.
 struct AccountIndexes<'a> {
     state: &'a LogState,
@@ -117,6 +123,8 @@ impl Charger {
                 operations.push(Operation::TransferIn { account, source, sequence });
             }
         }
+        // Credit that reaches the account repays its advances first.
+        account.escrow_wh = account.escrow_wh.saturating_sub(state.get_advances().get_debt_wh(driver));
         Ok(Draft { operations, account_index, account, incoming_wh })
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A sale needs no news and no finality, so it goes on in a valley that is cut off.
 
+mod advance;
 mod charger;
 mod contact;
 mod draft;

@@ -2,7 +2,7 @@
 
 use cowbridge_ledger::{Account, Rejection, Violation};
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{DriverId, Operation, Receipt, ReceiptTerms, count_steps};
+use cowbridge_protocol::{DriverId, Operation, Receipt, ReceiptTerms, Signed, TransferOrder, count_steps};
 use cowbridge_sync::{ChannelOffer, Offer, Payment, Refusal};
 
 use crate::{Charger, Session};
@@ -25,10 +25,10 @@ impl Charger {
     /// Returns the receipt of the account's last payment again.
     fn reissue_receipt(&self, account: &Account) -> Option<Receipt> {
         let (replica, sequence) = (self.node.get_replica(), account.get_last_payment()?);
-        let (driver, paid_wh) =
+        let (driver, paid_wh, advanced_wh) =
             self.node.get_own_state().ok()?.find_payment(&replica.read_entry(self.id, sequence)?)?;
         let entry_hash = replica.get_hash(self.id, sequence + 1)?;
-        Some(self.sign_receipt(ReceiptTerms { charger: self.id, sequence, entry_hash, driver, paid_wh }))
+        Some(self.sign_receipt(ReceiptTerms { charger: self.id, sequence, entry_hash, driver, paid_wh, advanced_wh }))
     }
 
     fn sign_receipt(&self, terms: ReceiptTerms) -> Receipt {
@@ -40,7 +40,7 @@ impl Charger {
     pub(crate) fn take_payment(
         &mut self,
         (driver, connector): (DriverId, u16),
-        payment: &Payment,
+        (payment, repayment_orders): (&Payment, &[Signed<TransferOrder>]),
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,
     ) -> Result<Result<Receipt, Refusal>, NodeError> {
@@ -62,21 +62,26 @@ impl Charger {
             != (payment.channel_number, payment.position)
         {
             Err(Refusal::InvalidPayment)
-        } else if payment.amount_wh > draft.account.escrow_wh {
+        } else if payment.amount_wh > draft.account.escrow_wh && repayment_orders.is_empty() {
             Err(Refusal::NoEscrow)
         } else {
             self.check_connector(connector, is_connector_available).and_then(|()| self.admit_write(driver, time))
         };
-        if let Err(refusal) = admission {
-            return Ok(Err(refusal));
-        }
         let (account, amount_wh) = (draft.account_index, payment.amount_wh);
+        let advanced_wh = amount_wh.saturating_sub(draft.account.escrow_wh);
+        let payment_operation = match admission.and_then(|()| match advanced_wh {
+            0 => Ok(Operation::Payment { account, amount_wh }),
+            _ => self.admit_advance((driver, account), (amount_wh, advanced_wh), repayment_orders, time),
+        }) {
+            Ok(operation) => operation,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         let (mut operations, mut authorizations) = (Vec::new(), Vec::new());
         if let Some(opening) = &payment.opening {
             operations.push(Operation::OpenChannel { account, number, root: opening.value.root });
             authorizations.extend(opening.signature.as_bytes());
         }
-        operations.push(Operation::Payment { account, amount_wh });
+        operations.push(payment_operation);
         authorizations.extend(payment.link);
         let claim = match self.append_draft(draft, operations, &authorizations, time) {
             Ok(claim) => claim,
@@ -94,6 +99,7 @@ impl Charger {
             entry_hash: claim.hash,
             driver,
             paid_wh: amount_wh,
+            advanced_wh,
         })))
     }
 

@@ -37,7 +37,7 @@ impl Charger {
         Some(OrderResult::Executed { amount_wh })
     }
 
-    /// Writes what has waited for a contact: closes, and the orders that have arrived in other logs. An order needs no
+    /// Writes what has waited for a contact: closes, repayments, and the orders that have arrived in other logs. An order needs no
     /// finality, because the driver's signature is all that it rests on.
     pub(crate) fn write_pending_operations(&mut self, time: i64) {
         if self.node.get_own_state().is_err() {
@@ -54,6 +54,7 @@ impl Charger {
         });
         orders.sort_by_key(|order| order.value.nonce);
         orders.iter().for_each(|order| _ = self.take_order(order, time));
+        self.collect_repayments(time);
         let closes = self.node.get_own_state().map(|state| self.draft_closes(state)).unwrap_or_default();
         if !closes.is_empty()
             && let Err(error) = self.append_operations(closes, Vec::new(), &[], time)

@@ -1,12 +1,14 @@
 //! What a log means. Validity is a pure function of a log's prefix and of the records and final entries that it cites.
 
 mod account;
+mod advances;
 mod chain;
 mod rejection;
 mod state;
 mod transition;
 
 pub use account::{Account, Channel, OpenSession};
+pub use advances::Advances;
 pub use chain::Chain;
 pub use rejection::{Dependency, Rejection, Violation};
 pub use state::{Authorizations, Citations, LogState, Posting, PostingKind, Transfer};

@@ -34,6 +34,12 @@ pub enum Violation {
     StaleRecord(RecordNumber),
     #[error("amount_wh={amount_wh} must be between 1 and the escrow_wh={escrow_wh} of driver={driver}")]
     Overdraft { driver: DriverId, amount_wh: u32, escrow_wh: u32 },
+    #[error("advanced_wh={advanced_wh} must be positive, and amount_wh={amount_wh} less escrow_wh={escrow_wh}")]
+    MalformedAdvance { advanced_wh: u32, amount_wh: u32, escrow_wh: u32 },
+    #[error(
+        "advanced_wh={advanced_wh} exceeds the headroom_wh={headroom_wh} that the allowance leaves driver={driver}"
+    )]
+    AllowanceExceeded { driver: DriverId, advanced_wh: u32, headroom_wh: u32 },
     #[error("the escrow of driver={0} would exceed the greatest amount")]
     Overflow(DriverId),
     #[error("driver={0} did not authorize it")]

@@ -9,7 +9,7 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::transition::Transition;
-use crate::{Account, OpenSession, Rejection, WRITE_BUDGET_CAPACITY};
+use crate::{Account, Advances, OpenSession, Rejection, WRITE_BUDGET_CAPACITY};
 
 /// Everything outside a log that its validity depends on. All of it is immutable once it is known.
 pub trait Citations {
@@ -40,7 +40,8 @@ pub enum Authorizations<'a> {
     Absent,
 }
 
-/// What one operation did, with the indexes of the encoding resolved.
+/// What one operation did, with the indexes of the encoding resolved. An `Advance` precedes the posting of its payment,
+/// and a `Repayment` follows the posting that brought the credit.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Posting {
     pub driver: DriverId,
@@ -58,6 +59,8 @@ pub enum PostingKind {
     TransferOut { destination: ChargerId, amount_wh: u32 },
     TransferIn { source: ChargerId, sequence: u32, amount_wh: u32 },
     TransferRequest(Box<Signed<TransferOrder>>),
+    Advance { amount_wh: u32 },
+    Repayment { amount_wh: u32 },
 }
 
 impl PostingKind {
@@ -72,6 +75,8 @@ impl PostingKind {
             Self::TransferOut { .. } => "transfer_out",
             Self::TransferIn { .. } => "transfer_in",
             Self::TransferRequest(_) => "transfer_request",
+            Self::Advance { .. } => "advance",
+            Self::Repayment { .. } => "repayment",
         }
     }
 
@@ -84,10 +89,12 @@ impl PostingKind {
         }
     }
 
-    /// Returns what the operation adds to the driver's spending.
+    /// Returns what the operation adds to the driver's spending. The advanced part of a payment counts only once it is
+    /// repaid.
     pub fn get_debit_wh(&self) -> i64 {
         match *self {
-            Self::Payment { amount_wh } => amount_wh.into(),
+            Self::Payment { amount_wh } | Self::Repayment { amount_wh } => amount_wh.into(),
+            Self::Advance { amount_wh } => -i64::from(amount_wh),
             Self::Close { returned_wh, .. } => -i64::from(returned_wh),
             _ => 0,
         }
@@ -106,6 +113,7 @@ pub struct LogState {
     /// Per source, one more than the sequence number of the last transfer taken in. Taking them in order makes each
     /// single-use without a set that grows with the ledger.
     pub(crate) transfer_ends: BTreeMap<ChargerId, u32>,
+    pub(crate) advances: Advances,
 }
 
 impl LogState {
@@ -118,10 +126,11 @@ impl LogState {
             accounts: Vec::new(),
             open_sessions: Vec::new(),
             transfer_ends: BTreeMap::new(),
+            advances: Advances::default(),
         }
     }
 
-    /// Applies the entry at sequence number `self.get_length()` and appends a posting per operation. On an error
+    /// Applies the entry at sequence number `self.get_length()` and appends its postings. On an error
     /// neither the state nor `postings` changes.
     pub fn apply(
         &mut self,
@@ -162,17 +171,25 @@ impl LogState {
         &self.open_sessions
     }
 
+    pub fn get_advances(&self) -> &Advances {
+        &self.advances
+    }
+
     /// Returns whether the transfer at `sequence` of `source` can no longer be taken in.
     pub fn has_passed_transfer(&self, source: ChargerId, sequence: u32) -> bool {
         self.transfer_ends.get(&source).is_some_and(|&end| sequence < end)
     }
 
-    /// Returns the driver and the amount of the payment in an entry that this state has applied.
-    pub fn find_payment(&self, entry: &Entry) -> Option<(DriverId, u32)> {
-        entry.operations.iter().find_map(|operation| match *operation {
-            Operation::Payment { account, amount_wh } => Some((self.accounts.get(account as usize)?.driver, amount_wh)),
+    /// Returns the driver, the amount and the advanced part of the payment in an entry that this state has applied.
+    pub fn find_payment(&self, entry: &Entry) -> Option<(DriverId, u32, u32)> {
+        let (account, amount_wh, advanced_wh) = entry.operations.iter().find_map(|operation| match *operation {
+            Operation::Payment { account, amount_wh } => Some((account, amount_wh, 0)),
+            Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. } => {
+                Some((account, amount_wh, advanced_wh))
+            }
             _ => None,
-        })
+        })?;
+        Some((self.accounts.get(account as usize)?.driver, amount_wh, advanced_wh))
     }
 
     /// Returns the transfer out in an entry that this state has applied.

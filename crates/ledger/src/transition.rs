@@ -1,9 +1,11 @@
 //! The validity rules: one entry applied to a log's state, entirely or not at all.
 
+mod advance;
+
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
-    CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, MAX_AMOUNT_WH, Operation, PrivateRecord,
-    PublicKey, Signable, Signature, TransferOrder, count_steps,
+    AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, MAX_AMOUNT_WH,
+    Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, TransferOrder, count_steps,
 };
 
 use crate::{
@@ -28,6 +30,8 @@ enum Undo {
     OpenSession,
     CloseSession(usize, OpenSession),
     TakeTransfer(ChargerId, Option<u32>),
+    CiteAllowance(Option<(RecordNumber, AllowanceTerms)>),
+    ChangeDebt(DriverId, u32),
 }
 
 pub(crate) struct Transition<'a, C> {
@@ -63,7 +67,7 @@ impl<'a, C: Citations> Transition<'a, C> {
         let result = entry
             .operations
             .iter()
-            .try_for_each(|operation| self.apply_operation(operation).map(|posting| postings.push(posting)))
+            .try_for_each(|operation| self.post_operation(operation, postings))
             .and_then(|()| Ok(self.authorizations.take().map_or(Ok(()), Reader::finish)?));
         if result.is_err() {
             postings.truncate(posting_count);
@@ -86,8 +90,21 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Undo::CloseSession(index, session) => state.open_sessions.insert(index, session),
                 Undo::TakeTransfer(source, Some(end)) => _ = state.transfer_ends.insert(source, end),
                 Undo::TakeTransfer(source, None) => _ = state.transfer_ends.remove(&source),
+                Undo::CiteAllowance(allowance) => state.advances.allowance = allowance,
+                Undo::ChangeDebt(driver, debt_wh) => _ = state.advances.set_debt(driver, debt_wh),
             }
         }
+    }
+
+    fn post_operation(&mut self, operation: &Operation, postings: &mut Vec<Posting>) -> Result<(), Rejection> {
+        if let Operation::AdvancedPayment { account, amount_wh, advanced_wh, record } = *operation {
+            postings.push(self.advance_shortfall(account, (amount_wh, advanced_wh), record)?);
+        }
+        let posting = self.apply_operation(operation)?;
+        let driver = posting.driver;
+        postings.push(posting);
+        postings.extend(self.repay_debt(driver));
+        Ok(())
     }
 
     fn apply_operation(&mut self, operation: &Operation) -> Result<Posting, Rejection> {
@@ -130,7 +147,8 @@ impl<'a, C: Citations> Transition<'a, C> {
                 this.check_signature(account, &ChannelOpening { channel: this.get_channel_id(account), root })?;
                 Ok(PostingKind::OpenChannel { number })
             }),
-            Operation::Payment { account: index, amount_wh } => {
+            Operation::Payment { account: index, amount_wh }
+            | Operation::AdvancedPayment { account: index, amount_wh, .. } => {
                 self.change_account(index, |this, account| this.pay(index, account, amount_wh))
             }
             Operation::Close { session_index, returned_wh, duration_minutes } => {

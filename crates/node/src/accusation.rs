@@ -26,7 +26,7 @@ impl Node {
         let state =
             self.replica.get_checked_state(terms.charger).filter(|state| terms.sequence < state.get_length())?;
         let entry = self.replica.read_entry(terms.charger, terms.sequence)?;
-        Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh)))
+        Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
     }
 
     /// Convicts the signer of a receipt that names another branch, or that misstates its entry.

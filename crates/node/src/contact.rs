@@ -101,7 +101,13 @@ impl Contact {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
                 records.into_iter().try_for_each(|record| node.receive_record(record, time))?;
             }
-            (Phase::Sale, message @ (Message::Customer(_) | Message::Payment(_) | Message::Orders(_))) => {
+            (
+                Phase::Sale,
+                message @ (Message::Customer(_)
+                | Message::Payment(_)
+                | Message::Orders(_)
+                | Message::RepaymentOrders(_)),
+            ) => {
                 return Ok(Some(Event::Sale(message)));
             }
             (Phase::Sale, Message::Begin { accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {

@@ -5,6 +5,7 @@
 
 mod accusation;
 mod agreement;
+mod allowances;
 mod archive;
 mod arrivals;
 mod contact;

@@ -9,6 +9,7 @@ use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
+use crate::allowances::AllowanceIndex;
 use crate::archive::{Damage, Location};
 
 /// The part of [`Records`] that a snapshot stores.
@@ -20,6 +21,7 @@ pub(crate) struct RecordIndex {
     pub keys: BTreeMap<DriverId, RecordNumber>,
     /// Each driver's latest grant that names this node's charger.
     pub grants: BTreeMap<DriverId, RecordNumber>,
+    pub allowances: AllowanceIndex,
 }
 
 #[derive(Default)]
@@ -79,6 +81,7 @@ impl Replica {
         self.apply_public_record(record);
         let private_record = self.read_private_record(number);
         let index = &mut self.records.index;
+        index.allowances.insert_record(number, private_record.as_ref(), self.own_log);
         let latest = match private_record {
             Some(PrivateRecord::DriverKey { driver, .. }) => index.keys.entry(driver),
             Some(PrivateRecord::Grant(grant)) if self.own_log.is_some_and(|log| grant.find_total(log).is_some()) => {

@@ -2,6 +2,7 @@
 //! neither sales nor finality.
 
 mod accounts;
+mod allowance;
 mod books;
 mod contact;
 mod error;
@@ -9,6 +10,7 @@ mod office;
 mod registry;
 mod replacement;
 
+pub use allowance::{AllowanceBalance, DEFAULT_DRIVER_LIMIT_WH};
 pub use books::Balance;
 pub use contact::OfficeContact;
 pub use error::OfficeError;

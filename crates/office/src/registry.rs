@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use cowbridge_protocol::{ChargerId, DriverId, GrantKind, Openings, PrivateRecord, PublicKey, RecordNumber};
 
+use crate::allowance::{AllowanceBalance, apply_allowance};
+
 /// One grant, with its parts instead of its running totals.
 #[derive(Clone, Debug)]
 pub struct IssuedGrant {
@@ -51,6 +53,7 @@ pub struct Registry {
     pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
     /// The driver, and the index into their grants.
     pub(crate) references: HashMap<[u8; 8], (DriverId, usize)>,
+    pub(crate) allowances: BTreeMap<ChargerId, AllowanceBalance>,
 }
 
 impl Registry {
@@ -109,6 +112,7 @@ impl Registry {
                 member.grants.push(issued);
             }
             Some(PrivateRecord::CloseAccount { driver }) => self.members[driver as usize].is_closed = true,
+            Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, &allowance),
             None => {}
         }
     }

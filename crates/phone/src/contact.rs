@@ -2,8 +2,8 @@
 
 use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms, Signed, TransferOrder, VerifyError};
 use cowbridge_sync::{
-    ContactError, Customer, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Offer, Peer, ReceiptStatus,
-    Refusal, Salt, Summary, tolerate_unknown_charger,
+    AdvanceOffer, ContactError, Customer, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Offer,
+    OrderResult, Peer, ReceiptStatus, Refusal, Salt, Summary, tolerate_unknown_charger,
 };
 
 use crate::Phone;
@@ -46,6 +46,9 @@ pub struct PhoneContact {
     outcome: Outcome,
     /// The orders sent, each with whether it was already in transit.
     orders: Vec<(Signed<TransferOrder>, bool)>,
+    advance_offer: Option<AdvanceOffer>,
+    /// The orders sent to repay an advance: first that of this sale, and after its receipt an overdue one.
+    repayment_orders: Vec<Signed<TransferOrder>>,
     queries: Vec<ReceiptTerms>,
     disputed_receipts: Vec<Receipt>,
     invalid_signature_count: usize,
@@ -65,6 +68,8 @@ impl PhoneContact {
             salt: Salt::default(),
             outcome: Outcome::default(),
             orders: Vec::new(),
+            advance_offer: None,
+            repayment_orders: Vec::new(),
             queries: Vec::new(),
             disputed_receipts: Vec::new(),
             invalid_signature_count: 0,
@@ -110,6 +115,7 @@ impl PhoneContact {
         let time = self.plug_in.time;
         match (self.phase, message) {
             (Phase::Hello, Message::Hello(hello)) => self.handle_hello(phone, hello)?,
+            (Phase::Offer, Message::AdvanceOffer(offer)) => self.advance_offer = Some(offer),
             (Phase::Offer, Message::Offer(offer)) => self.handle_offer(phone, &offer)?,
             (Phase::Offer | Phase::Receipt { .. }, Message::Refusal(refusal)) => {
                 self.refuse_sale(refusal);
@@ -122,10 +128,19 @@ impl PhoneContact {
                 self.keep_receipt(phone, &receipt)?;
                 let site = phone.wallet.sites.entry(receipt.terms.charger).or_default();
                 (site.available_wh, site.lacks_receipt) = (site.available_wh.saturating_sub(amount_wh), false);
+                if receipt.terms.advanced_wh > 0 {
+                    self.repayment_orders.iter().for_each(|order| phone.wallet.add_repayment(order, time));
+                }
                 self.outcome.sale = Some(Ok(receipt));
                 self.begin_gossip(phone, true)?;
             }
             (Phase::Summary, Message::OrderResults(results)) => {
+                let mut results = results.into_iter();
+                for (order, result) in std::mem::take(&mut self.repayment_orders).iter().zip(&mut results) {
+                    if result != OrderResult::Declined {
+                        phone.wallet.add_repayment(order, time);
+                    }
+                }
                 for ((order, is_repeated), result) in std::mem::take(&mut self.orders).into_iter().zip(results) {
                     phone.wallet.apply_order_result(&order, result, is_repeated, time);
                 }
@@ -195,12 +210,16 @@ impl PhoneContact {
             self.refuse_sale(Refusal::Untrusted);
             return self.begin_gossip(phone, false);
         }
+        let repayment_orders = phone.wallet.take_repayment_orders(charger);
         let wallet = &phone.wallet;
         let records = Vec::from_iter(
             wallet.key_record.iter().chain(site.unseen_grant.and_then(|number| wallet.grants.get(&number))).cloned(),
         );
         if !records.is_empty() {
             self.link.send(&Message::Records(records))?;
+        }
+        if !repayment_orders.is_empty() {
+            self.link.send(&Message::RepaymentOrders(repayment_orders))?;
         }
         let signature = wallet.key.sign(&wallet.network, binding).signature;
         let connector = is_purchase.then_some(self.plug_in.connector);
@@ -224,12 +243,21 @@ impl PhoneContact {
             self.outcome.sale = Some(Ok(receipt));
             return self.begin_gossip(phone, true);
         }
-        let Some(payment) = phone.wallet.authorize_payment((driver, charger), offer, self.plug_in.requested_wh) else {
+        let requested_wh = self.plug_in.requested_wh;
+        if let Some(advance) = self.advance_offer.as_ref().filter(|_| requested_wh > offer.escrow_wh) {
+            let debt = (charger, (requested_wh - offer.escrow_wh).min(advance.limit_wh));
+            self.repayment_orders = phone.sign_repayment_orders(driver, debt, &advance.sources_wh, self.plug_in.time);
+        }
+        let advance_wh = self.repayment_orders.iter().map(|order| order.value.limit_wh).sum();
+        let Some(payment) = phone.wallet.authorize_payment((driver, charger), offer, requested_wh, advance_wh) else {
             self.refuse_sale(if is_expecting_credit { Refusal::CreditInTransit } else { Refusal::NoEscrow });
             return self.begin_gossip(phone, true);
         };
         phone.save_wallet()?;
         self.phase = Phase::Receipt { amount_wh: payment.amount_wh };
+        if advance_wh > 0 {
+            self.link.send(&Message::RepaymentOrders(self.repayment_orders.clone()))?;
+        }
         self.link.send(&Message::Payment(payment))
     }
 
@@ -262,16 +290,19 @@ impl PhoneContact {
         let minute = phone.region.directory.get_roster().count_minutes(self.plug_in.time);
         self.orders = phone.wallet.take_requests(charger).into_iter().take(4).map(|order| (order, true)).collect();
         // The offer has not deducted a travelling order that is only now handed over, so new ones wait for the next stop.
-        for transfer in self.orders.is_empty().then(|| self.propose_transfers(phone, charger)).into_iter().flatten() {
+        let advance_offer = self.advance_offer.take().filter(|_| self.orders.is_empty());
+        self.repayment_orders =
+            advance_offer.map(|offer| phone.renew_repayment(driver, &offer, self.plug_in.time)).unwrap_or_default();
+        let is_idle = self.orders.is_empty() && self.repayment_orders.is_empty();
+        for transfer in is_idle.then(|| self.propose_transfers(phone, charger)).into_iter().flatten() {
             let (source, destination, limit_wh) = (transfer.source, transfer.destination, transfer.amount_wh);
             let order =
                 phone.wallet.sign_order(TransferOrder { driver, source, destination, limit_wh, nonce: 0 }, minute);
             self.orders.push((order, false));
         }
-        if self.orders.is_empty() {
-            return Ok(());
-        }
-        self.link.send(&Message::Orders(self.orders.iter().map(|(order, _)| order.clone()).collect()))
+        let orders =
+            Vec::from_iter(self.repayment_orders.iter().chain(self.orders.iter().map(|(order, _)| order)).cloned());
+        if orders.is_empty() { Ok(()) } else { self.link.send(&Message::Orders(orders)) }
     }
 
     fn begin_gossip(&mut self, phone: &mut Phone, is_authenticated: bool) -> Result<(), ContactError> {

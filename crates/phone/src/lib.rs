@@ -1,6 +1,7 @@
 //! A driver's phone: a wallet, and a bounded cache of other people's news. It performs no I/O on the link: bytes go in
 //! and bytes come out.
 
+mod advance;
 mod balance;
 mod contact;
 mod download;

@@ -14,6 +14,8 @@ use cowbridge_protocol::{
 use cowbridge_sync::{Offer, OrderResult, Payment};
 use serde::{Deserialize, Serialize};
 
+use crate::advance::Repayment;
+
 const HOUR_S: i64 = 3_600;
 /// Two quorum exchanges at their 99th percentile.
 pub(crate) const TRANSFER_DURATION_S: i64 = 100 * HOUR_S;
@@ -65,6 +67,7 @@ pub(crate) struct Wallet {
     pub grants: BTreeMap<RecordNumber, Arc<Record>>,
     pub sites: BTreeMap<ChargerId, Site>,
     pub transfers: Vec<PendingTransfer>,
+    pub repayments: Vec<Repayment>,
     pub watched_receipts: Vec<WatchedReceipt>,
     pub forecast: Forecast,
     order_nonce: u32,
@@ -81,6 +84,7 @@ impl Wallet {
             grants: BTreeMap::new(),
             sites: BTreeMap::new(),
             transfers: Vec::new(),
+            repayments: Vec::new(),
             watched_receipts: Vec::new(),
             forecast: Forecast::default(),
             order_nonce: 0,
@@ -175,14 +179,15 @@ impl Wallet {
         }
     }
 
-    /// Authorizes as much of `requested_wh` as the offer covers. Save the wallet before the payment leaves.
+    /// Authorizes as much of `requested_wh` as the offer and `advance_wh` cover. Save the wallet before the payment leaves.
     pub fn authorize_payment(
         &mut self,
         (driver, charger): (DriverId, ChargerId),
         offer: &Offer,
         requested_wh: u32,
+        advance_wh: u32,
     ) -> Option<Payment> {
-        let amount_wh = requested_wh.min(offer.escrow_wh).min(CHANNEL_STEP_COUNT * STEP_WH);
+        let amount_wh = requested_wh.min(offer.escrow_wh.saturating_add(advance_wh)).min(CHANNEL_STEP_COUNT * STEP_WH);
         let (site, step_count) = (self.sites.entry(charger).or_default(), count_steps(amount_wh));
         if amount_wh == 0 {
             return None;

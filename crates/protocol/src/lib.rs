@@ -26,7 +26,7 @@ pub use genesis::{ChargerInfo, Genesis, Opening, OpeningMember, Openings, Roster
 pub use operation::{Entry, MAX_ENTRY_BYTES, Operation, TransferOrder};
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
-pub use record::{Grant, GrantKind, PrivateRecord, PublicRecord, Record, RecordContent};
+pub use record::{Allowance, AllowanceTerms, Grant, GrantKind, PrivateRecord, PublicRecord, Record, RecordContent};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment, hash_entry};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};

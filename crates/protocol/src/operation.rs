@@ -27,7 +27,7 @@ impl Signable for TransferOrder {
 /// `account` is an index into the accounts of this log, in the order of their `OpenAccount` operations.
 ///
 /// An entry's authorizations are the concatenation, in operation order, of a signature per `OpenChannel` and
-/// `TransferOut`, and a link per `Payment`.
+/// `TransferOut`, and a link per `Payment` and `AdvancedPayment`.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Operation {
     /// Introduces a driver, with the opening balance and channel that the genesis file gives them here.
@@ -51,6 +51,13 @@ pub enum Operation {
     Payment {
         account: u32,
         amount_wh: u32,
+    },
+    /// A payment of which the escrow lacks `advanced_wh`, lent under the allowance in `record`.
+    AdvancedPayment {
+        account: u32,
+        amount_wh: u32,
+        advanced_wh: u32,
+        record: RecordNumber,
     },
     /// `session_index` is an index into the log's open sessions, oldest first.
     Close {
@@ -96,6 +103,7 @@ mod tag {
     pub const TRANSFER_OUT: u32 = 7;
     pub const TRANSFER_IN: u32 = 8;
     pub const TRANSFER_REQUEST: u32 = 9;
+    pub const ADVANCED_PAYMENT: u32 = 10;
 }
 
 impl Operation {
@@ -113,6 +121,13 @@ impl Operation {
                 output.extend(root);
             }
             Self::Payment { account, amount_wh } => write_fields(tag::PAYMENT, account, &[pack_energy(amount_wh)]),
+            Self::AdvancedPayment { account, amount_wh, advanced_wh, record } => {
+                write_fields(
+                    tag::ADVANCED_PAYMENT,
+                    account,
+                    &[pack_energy(amount_wh), pack_energy(advanced_wh), record],
+                );
+            }
             Self::Close { session_index, returned_wh: 0, duration_minutes } => {
                 write_fields(tag::CLOSE_IN_FULL, session_index, &[duration_minutes]);
             }
@@ -144,6 +159,12 @@ impl Operation {
                 Self::OpenChannel { account: first, number: reader.read_varint()?, root: reader.read_array()? }
             }
             tag::PAYMENT => Self::Payment { account: first, amount_wh: unpack_energy(reader.read_varint()?)? },
+            tag::ADVANCED_PAYMENT => Self::AdvancedPayment {
+                account: first,
+                amount_wh: unpack_energy(reader.read_varint()?)?,
+                advanced_wh: unpack_energy(reader.read_varint()?)?,
+                record: reader.read_varint()?,
+            },
             tag::CLOSE_IN_FULL | tag::CLOSE => Self::Close {
                 session_index: first,
                 duration_minutes: reader.read_varint()?,

@@ -7,6 +7,7 @@ use crate::{ChargerId, Directory, DriverId, Hash, SecretKey, Signable, Signature
 
 /// What a receipt says about an entry.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(from = "PackedTerms", into = "PackedTerms")]
 pub struct ReceiptTerms {
     pub charger: ChargerId,
     pub sequence: u32,
@@ -14,6 +15,30 @@ pub struct ReceiptTerms {
     pub entry_hash: Hash,
     pub driver: DriverId,
     pub paid_wh: u32,
+    /// The part of `paid_wh` that the charger advanced from its rescue allowance; 0 for an ordinary sale.
+    pub advanced_wh: u32,
+}
+
+/// The encoding of [`ReceiptTerms`]. Both amounts share one varint, so that an ordinary sale spends no byte on advances.
+#[derive(Deserialize, Serialize)]
+struct PackedTerms {
+    charger: ChargerId,
+    sequence: u32,
+    entry_hash: Hash,
+    driver: DriverId,
+    amounts: u64,
+}
+
+impl From<ReceiptTerms> for PackedTerms {
+    fn from(ReceiptTerms { charger, sequence, entry_hash, driver, paid_wh, advanced_wh }: ReceiptTerms) -> Self {
+        Self { charger, sequence, entry_hash, driver, amounts: u64::from(advanced_wh) << 32 | u64::from(paid_wh) }
+    }
+}
+
+impl From<PackedTerms> for ReceiptTerms {
+    fn from(PackedTerms { charger, sequence, entry_hash, driver, amounts }: PackedTerms) -> Self {
+        Self { charger, sequence, entry_hash, driver, paid_wh: amounts as u32, advanced_wh: (amounts >> 32) as u32 }
+    }
 }
 
 /// What the charger signs. It hides the driver and the amount, so that a receipt can travel in a fork proof.
@@ -37,7 +62,7 @@ pub struct Receipt {
 }
 
 fn commit_terms(terms: &ReceiptTerms, blinding: &[u8; 16]) -> ReceiptCommitment {
-    let sale_hash = blake3::hash(&encode(&(b'R', blinding, terms.driver, terms.paid_wh))).into();
+    let sale_hash = blake3::hash(&encode(&(b'R', blinding, terms.driver, PackedTerms::from(*terms).amounts))).into();
     ReceiptCommitment { charger: terms.charger, sequence: terms.sequence, entry_hash: terms.entry_hash, sale_hash }
 }
 

@@ -40,6 +40,8 @@ pub enum PrivateRecord {
     CloseAccount {
         driver: DriverId,
     },
+    /// Sealed although it names no driver, so that cheats cannot read where the caps are highest.
+    Allowance(Allowance),
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -59,6 +61,31 @@ pub enum GrantKind {
     TopUp { reference: [u8; 8] },
     /// Leaves the cap unchanged: cancels as much credit at `stranded_at` as it grants elsewhere.
     Replacement { stranded_at: ChargerId },
+}
+
+/// Lets chargers advance the cooperative's own credit. For each charger the highest record number that names it stands.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Allowance {
+    pub driver_limit_wh: u32,
+    /// In ascending order of charger.
+    #[serde(with = "packed_totals")]
+    pub caps_wh: Vec<(ChargerId, u32)>,
+}
+
+/// What an [`Allowance`] says about one charger.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct AllowanceTerms {
+    /// The most that all drivers together may owe this charger.
+    pub cap_wh: u32,
+    /// The most that one driver may owe.
+    pub driver_limit_wh: u32,
+}
+
+impl Allowance {
+    pub fn find_terms(&self, charger: ChargerId) -> Option<AllowanceTerms> {
+        let &(_, cap_wh) = self.caps_wh.iter().find(|&&(named, _)| named == charger)?;
+        Some(AllowanceTerms { cap_wh, driver_limit_wh: self.driver_limit_wh })
+    }
 }
 
 impl Grant {

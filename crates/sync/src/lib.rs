@@ -9,8 +9,10 @@
 //! | `Orders`, `Begin` | `OrderResults`, `Evidence`, `ReceiptStatuses`, `Summary` |
 //! | `Evidence`, `Receipts`, `Records`, `Statement`, `Branches`, `Segments`, `Summary` | the same, then `End` |
 //!
-//! A phone that buys nothing starts at `Begin`.
+//! A phone that buys nothing starts at `Begin`. Under a rescue allowance, `AdvanceOffer` precedes `Offer`, and
+//! `RepaymentOrders` may precede `Customer` and `Payment`.
 
+mod advance;
 mod board;
 mod branch;
 mod link;
@@ -21,6 +23,7 @@ mod summary;
 mod tolerance;
 mod traffic;
 
+pub use advance::{AdvanceOffer, MAX_REPAYMENT_ORDER_COUNT};
 pub use board::{Board, Insertion, StatementPosition};
 pub use branch::{MAX_WANTED_HEAD_COUNT, WantedHead, trace_branch};
 pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link, WIRE_VERSION};

@@ -7,7 +7,7 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Customer, Item, Offer, OrderResult, Payment, Refusal, Salt, WireSummary};
+use crate::{AdvanceOffer, Customer, Item, Offer, OrderResult, Payment, Refusal, Salt, WireSummary};
 
 pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
 
@@ -73,6 +73,9 @@ pub enum Message {
     /// Segments that answer a [`WantedHead`](crate::WantedHead).
     Branches(#[serde(with = "serde_bytes")] Vec<u8>),
     End,
+    AdvanceOffer(AdvanceOffer),
+    /// Before `Customer`: travelling orders whose source is this charger. Before `Payment`: those that repay its advance.
+    RepaymentOrders(Vec<Signed<TransferOrder>>),
 }
 
 impl Message {
@@ -84,6 +87,8 @@ impl Message {
             | Self::Payment(_)
             | Self::Receipt(_)
             | Self::Refusal(_)
+            | Self::AdvanceOffer(_)
+            | Self::RepaymentOrders(_)
             | Self::Orders(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,

@@ -4,6 +4,7 @@
 //! [`Schedule`] orders their events. The simulator runs them on threads and simulated disks; the cluster runs the same
 //! actors as processes. An actor learns of a scenario's row only at that row's time.
 
+mod allowance;
 mod clerk;
 mod driver;
 mod executor;
@@ -16,6 +17,7 @@ mod site;
 mod tamper;
 mod world;
 
+pub use allowance::AllowanceOptions;
 pub use clerk::OfficeClerk;
 pub use driver::Driver;
 pub use executor::execute_in_order;

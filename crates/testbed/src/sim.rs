@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use crate::site::Site;
 use crate::world::{Histories, derive_key};
 use crate::{
-    Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World, describe_replica,
+    AllowanceOptions, Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World, describe_replica,
     execute_in_order, open_firmware, read_ledger,
 };
 
@@ -26,6 +26,7 @@ const PURGE_INTERVAL: usize = 200_000;
 pub struct SimOptions<'a> {
     pub seed: u64,
     pub thread_count: usize,
+    pub allowance: AllowanceOptions,
     /// Called after each contact.
     pub report_progress: &'a (dyn Fn() + Sync),
 }
@@ -83,6 +84,7 @@ pub fn simulate_with_firmware(
         plug_ins: scenario.contacts.iter().map(|_| OnceLock::new()).collect(),
         samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
     };
+    let allowances = simulation.clerk.lock().sign_allowances(options.allowance)?;
     let events = &simulation.schedule.events;
     let parties = events.iter().map(|event| Schedule::list_parties(scenario, event.kind));
     execute_in_order(parties, Schedule::count_parties(scenario), options.thread_count, |index| {
@@ -95,7 +97,7 @@ pub fn simulate_with_firmware(
         }
         Ok(())
     })?;
-    simulation.collect_record()
+    Ok(RunRecord { allowances, ..simulation.collect_record()? })
 }
 
 impl Simulation<'_> {
@@ -203,6 +205,7 @@ impl Simulation<'_> {
             finality: sites.iter().flat_map(|site| site.observer.finality.iter().copied()).collect(),
             convictions: sites.iter().flat_map(|site| site.observer.convictions.iter().copied()).collect(),
             balances: Some(clerk.list_balances()?),
+            allowances: Vec::new(),
             grants: clerk.grants,
             metrics: Some(metrics),
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::Findings;
-use crate::record::{Balance, GrantKind, PAYMENT_OPERATION};
+use crate::record::{ADVANCE_OPERATION, Balance, GrantKind, LedgerRow, PAYMENT_OPERATION, REPAYMENT_OPERATION};
 use crate::run::Run;
 
 /// A wallet may round a request up to one step of its hash chain.
@@ -29,10 +29,16 @@ pub fn check_caps(run: &Run, findings: &mut Findings) {
 fn check_log_prefixes(run: &Run, findings: &mut Findings) {
     for log in &run.logs {
         let mut totals_wh: HashMap<u32, i64> = HashMap::new();
-        for row in log.iter().filter(|row| row.debit_wh != 0) {
-            let Some(driver) = row.driver else { continue };
+        // An advance forms one step with the payment after it, and a repayment with the operation before it.
+        let is_one_step = |first: &&LedgerRow, second: &&LedgerRow| {
+            (first.sequence, first.driver) == (second.sequence, second.driver)
+                && (first.operation == ADVANCE_OPERATION || second.operation == REPAYMENT_OPERATION)
+        };
+        for step in log.chunk_by(is_one_step) {
+            let (row, debit_wh) = (step[0], step.iter().map(|row| row.debit_wh).sum::<i64>());
+            let Some(driver) = row.driver.filter(|_| debit_wh != 0) else { continue };
             let (total_wh, cap_wh) = (totals_wh.entry(driver).or_default(), run.caps_wh[driver as usize]);
-            *total_wh += row.debit_wh;
+            *total_wh += debit_wh;
             findings.require((0..=cap_wh).contains(total_wh), || {
                 let (id, entry) = (run.get_driver_id(driver), run.describe_entry(row.charger, row.sequence));
                 format!("driver_id={id} has spent {total_wh} Wh in the log up to {entry}, outside 0 to cap_wh={cap_wh}")
@@ -42,7 +48,8 @@ fn check_log_prefixes(run: &Run, findings: &mut Findings) {
 }
 
 /// "A charger refuses rather than risk going over": energy that left surviving honest chargers was paid for, once,
-/// from credit that existed at the time. Other chargers are exempt, because credit spent there may be replaced.
+/// from credit that existed at the time or from a rescue allowance. Other chargers are exempt, because credit spent there
+/// may be replaced.
 fn check_deliveries(run: &Run, findings: &mut Findings) {
     let mut topups: Vec<_> = run.record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup).collect();
     topups.sort_by_key(|grant| grant.time);
@@ -57,7 +64,11 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
             continue;
         }
         let remaining_wh = &mut remaining_wh[plug_in.driver as usize];
-        *remaining_wh -= i64::from(plug_in.delivered_wh);
+        let entry = plug_in.get_receipt().map_or(&[][..], |receipt| run.find_entry(plug_in.charger, receipt.sequence));
+        let advances =
+            entry.iter().filter(|row| row.operation == ADVANCE_OPERATION && row.driver == Some(plug_in.driver));
+        let advanced_wh: i64 = advances.map(|row| row.get_debt_change_wh()).sum();
+        *remaining_wh -= (i64::from(plug_in.delivered_wh) - advanced_wh).max(0);
         findings.require(*remaining_wh >= 0, || {
             format!("{} delivers {} Wh more than was granted so far", run.describe_plug_in(plug_in), -*remaining_wh)
         });
@@ -65,7 +76,7 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
         // A replayed request returns the same receipt, and must not start a second delivery.
         let delivered_wh = delivered_by_payment.entry((plug_in.charger, receipt.sequence, plug_in.driver)).or_default();
         *delivered_wh += i64::from(plug_in.delivered_wh);
-        let paid_wh = (run.find_entry(plug_in.charger, receipt.sequence).iter())
+        let paid_wh = (entry.iter())
             .filter(|row| row.operation == PAYMENT_OPERATION && row.driver == Some(plug_in.driver))
             .map(|row| row.debit_wh)
             .sum::<i64>()
@@ -86,7 +97,8 @@ pub fn check_authorizations(run: &Run, findings: &mut Findings) {
     }
     for (charger, log) in run.logs.iter().enumerate() {
         let mut debits_wh: BTreeMap<u32, u64> = BTreeMap::new();
-        for row in log.iter().filter(|row| row.debit_wh > 0) {
+        // A repayment is part of an earlier payment: the allowance check bounds it by that payment's advance.
+        for row in log.iter().filter(|row| row.debit_wh > 0 && row.operation != REPAYMENT_OPERATION) {
             if let Some(driver) = row.driver.filter(|&driver| !run.is_cheating[driver as usize]) {
                 *debits_wh.entry(driver).or_default() += row.debit_wh as u64;
             }

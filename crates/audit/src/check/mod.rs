@@ -1,6 +1,7 @@
 //! Judges a run record against each promise. It uses the scenario and the record only, and no production code.
 
 mod agreement;
+mod allowances;
 mod completeness;
 mod credit;
 mod proofs;
@@ -25,7 +26,7 @@ struct Check {
 }
 
 #[rustfmt::skip]
-const CHECKS: [Check; 13] = [
+const CHECKS: [Check; 14] = [
     Check { name: "receipts_durable", promise: Some(1), evaluate: receipts::check_durability,
         statement: "Every receipt of a surviving honest charger is in the final ledger." },
     Check { name: "no_conflicting_finality", promise: Some(2), evaluate: agreement::check_conflicts,
@@ -48,6 +49,8 @@ const CHECKS: [Check; 13] = [
         statement: "No honest driver is debited more than the driver requested." },
     Check { name: "credit_conserved", promise: None, evaluate: credit::check_conservation,
         statement: "For each driver, granted = spent + in escrow + in transit + written off." },
+    Check { name: "allowances_respected", promise: None, evaluate: allowances::check_limits,
+        statement: "No charger advances more than its signed rescue allowance, in all or to one driver." },
     Check { name: "window_respected", promise: None, evaluate: completeness::check_windows,
         statement: "No contact exceeds its window." },
     Check { name: "record_complete", promise: None, evaluate: completeness::check_completeness,

@@ -1,5 +1,6 @@
 //! The figures of a run. In `report.json`, `null` is an infinite or undefined value.
 
+mod allowances;
 mod cost;
 mod distribution;
 mod faults;
@@ -8,6 +9,7 @@ mod proofs;
 mod served;
 mod tolerance;
 
+pub use allowances::AllowanceUse;
 pub use cost::{Cost, Counter, DailyBytes};
 pub use distribution::Distribution;
 pub use faults::FaultActivity;
@@ -16,6 +18,7 @@ pub use proofs::{ProofSpread, TimeToProof};
 pub use served::{ServedShare, Service};
 pub use tolerance::{SetSize, Tolerance};
 
+pub(crate) use allowances::measure_allowances;
 pub(crate) use cost::{measure_cost, measure_receipt_latency};
 pub(crate) use faults::list_fault_activity;
 pub(crate) use finality::measure_finality;

@@ -7,7 +7,7 @@ use cowbridge_scenario::Scenario;
 use cowbridge_tables::{Table, TableError, write_table};
 
 use super::rows::{RecordRow, Resolver};
-use super::{Balance, Metrics, RunRecord};
+use super::{Allowance, Balance, Metrics, RunRecord};
 use crate::error::{AuditError, ignore_missing, write_json};
 
 const METRICS_FILE: &str = "metrics.json";
@@ -25,6 +25,10 @@ impl RunRecord {
         write_rows(directory, scenario, &self.replicas)?;
         write_rows(directory, scenario, &self.finality)?;
         write_rows(directory, scenario, &self.convictions)?;
+        match self.allowances.as_slice() {
+            [] => remove_file(&directory.join(Allowance::FILE_NAME))?,
+            allowances => write_rows(directory, scenario, allowances)?,
+        }
         match &self.balances {
             Some(balances) => write_rows(directory, scenario, balances)?,
             None => remove_file(&directory.join(Balance::FILE_NAME))?,
@@ -39,7 +43,6 @@ impl RunRecord {
     pub fn load(directory: &Path, scenario: &Scenario) -> Result<Self, AuditError> {
         let resolver = &Resolver::new(scenario);
         let (plug_ins, ledger) = rayon::join(|| load_rows(directory, resolver), || load_rows(directory, resolver));
-        let balances = Table::open_if_exists(&directory.join(Balance::FILE_NAME), Balance::COLUMNS)?;
         Ok(Self {
             plug_ins: plug_ins?,
             grants: load_rows(directory, resolver)?,
@@ -47,7 +50,8 @@ impl RunRecord {
             replicas: load_rows(directory, resolver)?,
             finality: load_rows(directory, resolver)?,
             convictions: load_rows(directory, resolver)?,
-            balances: balances.map(|table| table.map_rows(|row| Balance::parse_row(row, resolver))).transpose()?,
+            allowances: load_optional_rows(directory, resolver)?.unwrap_or_default(),
+            balances: load_optional_rows(directory, resolver)?,
             metrics: load_metrics(&directory.join(METRICS_FILE))?,
         })
     }
@@ -59,6 +63,11 @@ fn write_rows<T: RecordRow>(directory: &Path, scenario: &Scenario, rows: &[T]) -
 
 fn load_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Result<Vec<T>, TableError> {
     Table::open(&directory.join(T::FILE_NAME), T::COLUMNS)?.map_rows(|row| T::parse_row(row, resolver))
+}
+
+fn load_optional_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Result<Option<Vec<T>>, TableError> {
+    let table = Table::open_if_exists(&directory.join(T::FILE_NAME), T::COLUMNS)?;
+    table.map(|table| table.map_rows(|row| T::parse_row(row, resolver))).transpose()
 }
 
 fn load_metrics(path: &Path) -> Result<Option<Metrics>, AuditError> {

@@ -11,6 +11,10 @@ pub type Hash = [u8; 32];
 
 /// The value of `LedgerRow::operation` for a payment.
 pub const PAYMENT_OPERATION: &str = "payment";
+/// Precedes a payment, and takes the part that a rescue allowance covered off the driver's spending.
+pub const ADVANCE_OPERATION: &str = "advance";
+/// Adds an advance to the driver's spending, once the credit for it has arrived.
+pub const REPAYMENT_OPERATION: &str = "repayment";
 
 /// Every file of a run record but `slices.json`, which the run writes with `cowbridge-slices`.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -24,6 +28,8 @@ pub struct RunRecord {
     pub replicas: Vec<Replica>,
     pub finality: Vec<Finality>,
     pub convictions: Vec<Conviction>,
+    /// At most one per charger.
+    pub allowances: Vec<Allowance>,
     pub balances: Option<Vec<Balance>>,
     pub metrics: Option<Metrics>,
 }
@@ -73,6 +79,14 @@ pub enum GrantKind {
     Topup,
     /// Reissues stranded credit and leaves the cap unchanged.
     Replacement,
+}
+
+/// The rescue allowance that the office signed for a charger.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Allowance {
+    pub charger: u32,
+    pub cap_wh: u32,
+    pub driver_limit_wh: u32,
 }
 
 /// One operation. The operations of an entry are consecutive rows of its log, and an entry has at least one.
@@ -134,6 +148,13 @@ impl Metrics {
     /// Adds `amount` to the counter `name`.
     pub fn add(&mut self, name: &str, amount: u64) {
         *self.counters.entry(name.to_owned()).or_default() += amount;
+    }
+}
+
+impl LedgerRow {
+    /// Returns what the operation adds to the driver's debt at this charger.
+    pub fn get_debt_change_wh(&self) -> i64 {
+        if matches!(self.operation.as_str(), ADVANCE_OPERATION | REPAYMENT_OPERATION) { -self.debit_wh } else { 0 }
     }
 }
 

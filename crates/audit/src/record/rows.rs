@@ -6,7 +6,9 @@ use std::io;
 use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
-use super::{Balance, Conviction, Finality, Grant, GrantKind, Hash, LedgerRow, Outcome, PlugIn, Receipt, Replica};
+use super::{
+    Allowance, Balance, Conviction, Finality, Grant, GrantKind, Hash, LedgerRow, Outcome, PlugIn, Receipt, Replica,
+};
 
 /// Keeps sums over any file that fits in memory within `i64`.
 const MAX_ENERGY_WH: i64 = 1 << 36;
@@ -139,6 +141,23 @@ impl RecordRow for Grant {
                 "replacement" => GrantKind::Replacement,
                 _ => return Err(kind.reject("is not one of topup, replacement")),
             },
+        })
+    }
+}
+
+impl RecordRow for Allowance {
+    const FILE_NAME: &str = "allowances.csv";
+    const COLUMNS: &[&str] = &["charger_id", "cap_wh", "driver_limit_wh"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        writer.write_row(&[&scenario.get_charger_id(self.charger), &self.cap_wh, &self.driver_limit_wh])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            cap_wh: row.get_cell("cap_wh").parse_integer()?,
+            driver_limit_wh: row.get_cell("driver_limit_wh").parse_integer()?,
         })
     }
 }

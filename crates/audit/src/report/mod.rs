@@ -13,7 +13,9 @@ use serde::Serialize;
 
 use crate::check::{Verdicts, check_run};
 use crate::error::{AuditError, write_file, write_json};
-use crate::figures::{self, Cost, Distribution, FaultActivity, ServedShare, TimeToFinality, TimeToProof, Tolerance};
+use crate::figures::{
+    self, AllowanceUse, Cost, Distribution, FaultActivity, ServedShare, TimeToFinality, TimeToProof, Tolerance,
+};
 use crate::record::RunRecord;
 use crate::run::Run;
 use format::{format_number, format_optional, format_set_size, format_share};
@@ -32,6 +34,8 @@ pub struct Report {
     pub warnings: Vec<String>,
     pub time_to_finality: TimeToFinality,
     pub served_share: ServedShare,
+    /// `None` for a run without rescue allowances.
+    pub allowances: Option<AllowanceUse>,
     pub receipt_latency_ms: Distribution,
     pub liars_tolerated: Tolerance,
     pub time_to_proof: TimeToProof,
@@ -71,6 +75,7 @@ impl Report {
             warnings,
             time_to_finality,
             served_share,
+            allowances: figures::measure_allowances(run),
             receipt_latency_ms: figures::measure_receipt_latency(run),
             liars_tolerated,
             time_to_proof: figures::measure_proofs(run, quorum_sets),

@@ -91,6 +91,7 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
         convictions: SURVIVORS
             .map(|observer| Conviction { time: (6 + 2 * i64::from(observer)) * HOUR_S, observer, charger: TAMPERED })
             .into(),
+        allowances: Vec::new(),
         balances: Some(vec![build_balance(0, 3_000), build_balance(1, 1_000)]),
         metrics: Some(Metrics { counters: counters.map(|(name, value)| (name.to_owned(), value)).into() }),
     }

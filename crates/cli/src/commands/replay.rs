@@ -6,8 +6,10 @@ use std::process::ExitCode;
 use anyhow::Context;
 use cowbridge_audit::{RunRecord, write_report};
 use cowbridge_fba::QuorumSet;
+use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{TrafficHistory, plan_default, read_slices, write_slices};
+use cowbridge_testbed::AllowanceOptions;
 use indicatif::{ProgressBar, ProgressStyle};
 
 #[derive(clap::Args)]
@@ -23,12 +25,22 @@ pub struct ReplayArguments {
     /// Seed of all keys and random choices
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Rescue allowance that the office signs at the start: the mean cap per charger, divided by traffic
+    #[arg(long, value_name = "WH", default_value_t = 0)]
+    pub allowance_wh: u32,
+    /// The most that one driver may owe under the rescue allowance
+    #[arg(long, value_name = "WH", default_value_t = DEFAULT_DRIVER_LIMIT_WH)]
+    pub driver_limit_wh: u32,
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
 }
 
 impl ReplayArguments {
+    pub fn get_allowance(&self) -> AllowanceOptions {
+        AllowanceOptions { mean_cap_wh: self.allowance_wh, driver_limit_wh: self.driver_limit_wh }
+    }
+
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
     pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, Vec<QuorumSet>)> {
         let scenario = Scenario::load(&self.scenario)?;

@@ -20,7 +20,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (scenario, quorum_sets) = arguments.replay.prepare_replay()?;
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let progress = create_progress_bar(&scenario)?;
-    let options = SimOptions { seed: arguments.replay.seed, thread_count, report_progress: &|| progress.inc(1) };
+    let (seed, allowance) = (arguments.replay.seed, arguments.replay.get_allowance());
+    let options = SimOptions { seed, thread_count, allowance, report_progress: &|| progress.inc(1) };
     let record = simulate(&scenario, &quorum_sets, &options)?;
     progress.finish_and_clear();
     arguments.replay.finish_replay(&scenario, record)

@@ -1,0 +1,97 @@
+//! Rescue allowances: caps of the cooperative's own, and what is outstanding under them.
+
+use std::collections::{BTreeMap, HashMap};
+
+use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord, STEP_WH};
+use serde::Serialize;
+
+use crate::{Office, OfficeError};
+
+/// Debts take a week to clear, so a lower limit refuses honest drivers. See `journal/rescue-allowance.md`.
+pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
+/// Keeps each record under 2 kB, so that it fits a short contact.
+const MAX_CHARGERS_PER_RECORD: usize = 256;
+/// The part of a total that [`Office::split_allowance`] divides equally, for chargers whose traffic is low or unknown.
+const EQUAL_SHARE: f64 = 0.2;
+
+/// One charger's allowance according to the final ledger.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
+pub struct AllowanceBalance {
+    pub charger: ChargerId,
+    pub cap_wh: u32,
+    /// The highest cap ever signed. A lower one binds the charger only once it has arrived and been cited.
+    pub highest_cap_wh: u32,
+    pub driver_limit_wh: u32,
+    /// Advanced and not repaid, `lost_wh` included.
+    pub outstanding_wh: i64,
+    /// Owed to a stopped log, by a closed account, or beyond all the credit that the driver has left.
+    pub lost_wh: i64,
+}
+
+impl Office {
+    /// Replaces the allowance of each charger in `caps_wh`. A cap of 0 revokes it.
+    pub fn sign_allowances(
+        &mut self,
+        caps_wh: &BTreeMap<ChargerId, u32>,
+        driver_limit_wh: u32,
+        time: i64,
+    ) -> Result<(), OfficeError> {
+        for (&charger, &cap_wh) in caps_wh {
+            let is_known = self.node.get_replica().get_directory().get_charger(charger).is_some();
+            if !is_known || cap_wh > 0 && !self.node.is_in_good_standing(charger) {
+                return Err(OfficeError::UnusableCharger(charger));
+            }
+            if cap_wh > MAX_AMOUNT_WH {
+                return Err(OfficeError::AllowanceTooLarge { charger, cap_wh });
+            }
+        }
+        for caps_wh in Vec::from_iter(caps_wh.clone()).chunks(MAX_CHARGERS_PER_RECORD) {
+            self.sign_private(&PrivateRecord::Allowance(Allowance { driver_limit_wh, caps_wh: caps_wh.into() }), time)?;
+        }
+        Ok(())
+    }
+
+    /// Returns caps for all chargers in good standing, mostly in proportion to their traffic, that average at most
+    /// `mean_cap_wh`. Equal caps would leave most of the signed total idle at quiet chargers.
+    pub fn split_allowance(&self, mean_cap_wh: u32) -> BTreeMap<ChargerId, u32> {
+        let directory = self.node.get_replica().get_directory();
+        let chargers = (0..directory.count_logs() as ChargerId).filter(|&id| self.node.is_in_good_standing(id));
+        let get_traffic = |charger| Some((charger, f64::from(directory.get_charger(charger)?.daily_sessions.max(0.0))));
+        let traffic = Vec::from_iter(chargers.filter_map(get_traffic));
+        let mean_sessions = traffic.iter().map(|&(_, sessions)| sessions).sum::<f64>() / traffic.len() as f64;
+        let compute_cap = |(charger, sessions): (ChargerId, f64)| {
+            let relative_traffic = Some(sessions / mean_sessions).filter(|ratio| ratio.is_finite()).unwrap_or(1.0);
+            let cap_wh = f64::from(mean_cap_wh) * (EQUAL_SHARE + (1.0 - EQUAL_SHARE) * relative_traffic);
+            (charger, (cap_wh as u32).min(MAX_AMOUNT_WH) / STEP_WH * STEP_WH)
+        };
+        traffic.into_iter().map(compute_cap).collect()
+    }
+
+    /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost at
+    /// the creditors with the highest indexes.
+    pub fn list_allowance_balances(&mut self) -> Result<Vec<AllowanceBalance>, OfficeError> {
+        let balances = self.list_balances()?;
+        let mut credit_wh: HashMap<DriverId, i64> =
+            balances.iter().map(|balance| (balance.driver, balance.escrow_wh + balance.in_transit_wh)).collect();
+        let mut rows = Vec::from_iter(self.registry.allowances.values().copied());
+        for row in &mut rows {
+            for (driver, debt_wh) in self.books.states[row.charger as usize].get_advances().list_debts() {
+                let (credit_wh, debt_wh) = (credit_wh.entry(driver).or_default(), i64::from(debt_wh));
+                let covered_wh = if self.node.is_in_good_standing(row.charger) { debt_wh.min(*credit_wh) } else { 0 };
+                *credit_wh -= covered_wh;
+                row.outstanding_wh += debt_wh;
+                row.lost_wh += debt_wh - covered_wh;
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// Folds a signed allowance into the registry's rows, whose outstanding and lost amounts stay 0.
+pub(crate) fn apply_allowance(rows: &mut BTreeMap<ChargerId, AllowanceBalance>, allowance: &Allowance) {
+    for &(charger, cap_wh) in &allowance.caps_wh {
+        let row = rows.entry(charger).or_default();
+        let (highest_cap_wh, driver_limit_wh) = (row.highest_cap_wh.max(cap_wh), allowance.driver_limit_wh);
+        *row = AllowanceBalance { charger, cap_wh, highest_cap_wh, driver_limit_wh, ..*row };
+    }
+}
