@@ -23,9 +23,9 @@ pub struct AllowanceBalance {
     pub highest_cap_wh: u32,
     pub driver_limit_wh: u32,
     /// Advanced and not repaid, `lost_wh` included.
-    pub outstanding_wh: i64,
+    pub outstanding_wh: u32,
     /// Owed to a stopped log, by a closed account, or beyond all the credit that the driver has left.
-    pub lost_wh: i64,
+    pub lost_wh: u32,
 }
 
 impl Office {
@@ -76,9 +76,10 @@ impl Office {
         let mut rows = Vec::from_iter(self.registry.allowances.values().copied());
         for row in &mut rows {
             for (driver, debt_wh) in self.books.states[row.charger as usize].get_advances().list_debts() {
-                let (credit_wh, debt_wh) = (credit_wh.entry(driver).or_default(), i64::from(debt_wh));
-                let covered_wh = if self.node.is_in_good_standing(row.charger) { debt_wh.min(*credit_wh) } else { 0 };
-                *credit_wh -= covered_wh;
+                let credit_wh = credit_wh.entry(driver).or_default();
+                let collectible_wh = if self.node.is_in_good_standing(row.charger) { debt_wh } else { 0 };
+                let covered_wh = (*credit_wh).clamp(0, collectible_wh.into()) as u32;
+                *credit_wh -= i64::from(covered_wh);
                 row.outstanding_wh += debt_wh;
                 row.lost_wh += debt_wh - covered_wh;
             }

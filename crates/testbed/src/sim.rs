@@ -14,8 +14,8 @@ use rayon::prelude::*;
 use crate::site::Site;
 use crate::world::{Histories, derive_key};
 use crate::{
-    AllowanceOptions, Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World, describe_replica,
-    execute_in_order, open_firmware, read_ledger,
+    AllowanceOptions, Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World,
+    describe_replica, execute_in_order, open_firmware, read_ledger,
 };
 
 /// With more chargers, only the first and those with a fault keep the files that nothing but a restart reads.

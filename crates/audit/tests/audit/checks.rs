@@ -19,7 +19,10 @@ fn assert_violation(check_name: &str, expected_text: &str, corrupt: impl FnOnce(
 fn passes_and_exercises_every_check_on_a_correct_record() {
     let (scenario, record) = build_run();
     let verdicts = check_record(&scenario, &record);
-    assert!(verdicts.passed && verdicts.checks.iter().all(|verdict| verdict.status == Status::Passed), "{verdicts}");
+    // The fixture has no advance; `allowances.rs` adds one.
+    let is_as_expected =
+        |verdict: &Verdict| (verdict.status == Status::Passed) != (verdict.name == "allowances_respected");
+    assert!(verdicts.passed && verdicts.checks.iter().all(is_as_expected), "{verdicts}");
     assert_eq!(
         verdicts.checks[0].findings.notes,
         [

@@ -1,3 +1,4 @@
+mod allowances;
 mod checks;
 mod files;
 mod fixture;

@@ -161,7 +161,7 @@ impl Adversary {
         let (charger, claim) = self.select_claim(input)?;
         let (sequence, driver, paid_wh) =
             (claim.length.wrapping_sub(1), generate_number(input)?, generate_number(input)?);
-        let terms = ReceiptTerms { charger, sequence, entry_hash: claim.hash, driver, paid_wh };
+        let terms = ReceiptTerms { charger, sequence, entry_hash: claim.hash, driver, paid_wh, advanced_wh: 0 };
         if LIARS.contains(&charger) {
             return Ok(Receipt::sign(self.founding.get_network(), &derive_key("charger", charger), terms));
         }

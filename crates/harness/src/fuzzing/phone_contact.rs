@@ -68,6 +68,7 @@ impl Run {
 
     fn sign_receipt(id: ChargerId, paid_wh: u32, input: &mut Unstructured) -> Result<Receipt> {
         let terms = ReceiptTerms {
+            advanced_wh: 0,
             charger: id,
             sequence: generate_number(input)?,
             entry_hash: [0; 32],

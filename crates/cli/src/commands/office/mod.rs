@@ -1,5 +1,6 @@
 //! `cowbridge office`.
 
+mod allowance;
 mod directory;
 mod enroll_charger;
 mod init;
@@ -27,6 +28,8 @@ enum Command {
     EnrollDriver(top_up::EnrollArguments),
     /// Credit a payment, once per reference, and write the answer file for the phone
     TopUp(top_up::Arguments),
+    /// Sign, revoke or show rescue allowances. There is none by default
+    Allowance(allowance::Arguments),
 }
 
 pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Result<ExitCode> {
@@ -34,6 +37,7 @@ pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Resul
         Command::Init(arguments) => init::run_command(&directory, arguments),
         Command::EnrollCharger(arguments) => enroll_charger::run_command(&directory, arguments),
         Command::EnrollDriver(arguments) => top_up::enroll_driver(&directory, arguments),
+        Command::Allowance(arguments) => allowance::run_command(&directory, arguments),
         Command::TopUp(arguments) => top_up::run_command(&directory, arguments),
     }
 }

@@ -47,7 +47,11 @@ fn format_status(status: ReceiptStatus) -> &'static str {
 
 pub fn format_receipt(phone: &Phone, Receipt { terms, .. }: &Receipt) -> String {
     let name = phone.get_directory().format_charger(terms.charger);
-    format!("{} at {name}, entry {}", format_kwh(terms.paid_wh), terms.sequence)
+    let advance = match terms.advanced_wh {
+        0 => String::new(),
+        advanced_wh => format!(" ({} of it advanced, to be repaid from credit elsewhere)", format_kwh(advanced_wh)),
+    };
+    format!("{} at {name}, entry {}{advance}", format_kwh(terms.paid_wh), terms.sequence)
 }
 
 pub fn describe_receipt(phone: &Phone, Receipt { terms, .. }: &Receipt) -> Value {
@@ -57,5 +61,6 @@ pub fn describe_receipt(phone: &Phone, Receipt { terms, .. }: &Receipt) -> Value
         "entry_hash": hex::encode(terms.entry_hash),
         "driver": terms.driver,
         "paid_wh": terms.paid_wh,
+        "advanced_wh": terms.advanced_wh,
     })
 }
