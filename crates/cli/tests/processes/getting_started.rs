@@ -1,0 +1,46 @@
+//! Runs the commands of `docs/getting-started.md`.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+use tempfile::TempDir;
+
+use crate::cooperative::{BINARY, TIMEOUT};
+
+#[test]
+fn documented_commands_make_a_payment_final() {
+    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/getting-started.md")).unwrap();
+    let mut script: String = page.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0).collect();
+    // Free ports replace the documented ones, so that concurrent runs do not collide.
+    let listeners = ["7421", "7422", "7423", "7424"].map(|port| (port, TcpListener::bind("127.0.0.1:0").unwrap()));
+    for (port, _) in &listeners {
+        script = script.replace(port, &format!("<{port}>"));
+    }
+    for (port, listener) in listeners {
+        script = script.replace(&format!("<{port}>"), &listener.local_addr().unwrap().port().to_string());
+    }
+    let directory = TempDir::new().unwrap();
+    let output = Command::new("timeout")
+        .args([&TIMEOUT.as_secs().to_string(), "bash", "-euc"])
+        .arg(format!("trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n{script}"))
+        .env("PATH", format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), env::var("PATH").unwrap()))
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    let mut remaining = &*stdout;
+    for expected in [
+        "Liars tolerated: 1 against splitting, 1 against blocking",
+        "Driver 0 has 200 kWh available",
+        "pending   20 kWh at bridge",
+        "Waiting:    for mill",
+        "final     20 kWh at bridge",
+        "Driver 0 has 180 kWh available",
+        ",payment,0,20000,",
+    ] {
+        remaining = remaining.split_once(expected).unwrap_or_else(|| panic!("{expected:?} is missing in {stdout}")).1;
+    }
+}

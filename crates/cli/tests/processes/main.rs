@@ -1,0 +1,9 @@
+//! The office, charger, phone and proof commands, on real processes, sockets and disks.
+
+mod configuration;
+mod cooperative;
+mod getting_started;
+mod membership;
+mod recovery;
+mod sales;
+mod stations;
