@@ -128,6 +128,7 @@ impl PhoneContact {
                 self.keep_receipt(phone, &receipt)?;
                 let site = phone.wallet.sites.entry(receipt.terms.charger).or_default();
                 (site.available_wh, site.lacks_receipt) = (site.available_wh.saturating_sub(amount_wh), false);
+                site.unseen_grant = None;
                 if receipt.terms.advanced_wh > 0 {
                     self.repayment_orders.iter().for_each(|order| phone.wallet.add_repayment(order, time));
                 }

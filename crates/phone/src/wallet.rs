@@ -31,7 +31,8 @@ pub(crate) struct Site {
     revealed_position: u32,
     /// A payment has left, and no receipt or refusal has come back.
     pub lacks_receipt: bool,
-    /// The latest grant that names this charger, until the charger has seen it.
+    /// The latest grant that names this charger, until a receipt shows that the charger has stored it. An offer does
+    /// not: the charger may crash before its next write.
     pub unseen_grant: Option<RecordNumber>,
     /// The last receipt from here, to recognize one that is issued again.
     pub last_sequence: Option<u32>,
@@ -159,7 +160,7 @@ impl Wallet {
         let expected_wh = self.sum_incoming_wh(charger);
         let site = self.sites.entry(charger).or_default();
         let mut arrived_wh = offer.escrow_wh.saturating_sub(site.available_wh).min(expected_wh);
-        (site.available_wh, site.unseen_grant) = (offer.escrow_wh, None);
+        site.available_wh = offer.escrow_wh;
         let unexpected_wh = offer.incoming_wh.saturating_sub(expected_wh - arrived_wh);
         for transfer in self.transfers.iter_mut().filter(|transfer| transfer.destination == charger) {
             // A small rise is energy that a close has returned.
