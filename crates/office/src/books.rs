@@ -10,7 +10,7 @@ use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Serialize;
 
-use crate::{Office, OfficeError};
+use crate::{Member, Office, OfficeError};
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct Balance {
@@ -165,6 +165,14 @@ impl Office {
         holdings.filter(|&(_, amount_wh)| amount_wh > 0).collect()
     }
 
+    /// Returns the driver's cap: opening balances and top-ups.
+    pub fn sum_granted_wh(&self, driver: DriverId) -> i64 {
+        let founder = self.node.get_replica().get_openings().get_member(driver);
+        let openings_wh = founder.into_iter().flat_map(|founder| &founder.openings).map(|opening| opening.amount_wh);
+        let top_ups_wh = self.registry.members.get(driver as usize).map_or(0, Member::sum_top_ups_wh);
+        openings_wh.map(i64::from).sum::<i64>() + top_ups_wh as i64
+    }
+
     /// Returns the credit of all drivers at `charger`, in escrow or on its way there.
     pub fn sum_credit_at(&mut self, charger: ChargerId) -> Result<i64, OfficeError> {
         self.get_registry()?;
@@ -178,13 +186,8 @@ impl Office {
         self.catch_up_books()?;
         let in_doubt_wh: HashMap<_, _> =
             stranded.iter().map(|credit| ((credit.driver, credit.charger), credit.in_doubt_wh)).collect();
-        let openings = self.node.get_replica().get_openings();
-        let open_balance = |(driver, member): (DriverId, &crate::Member)| {
-            let openings = openings.get_member(driver).into_iter().flat_map(|member| &member.openings);
-            let opening_wh: i64 = openings.map(|opening| i64::from(opening.amount_wh)).sum();
-            Balance { driver, granted_wh: opening_wh + member.sum_top_ups_wh() as i64, ..Balance::default() }
-        };
-        let mut balances: Vec<_> = (0..).zip(&self.registry.members).map(open_balance).collect();
+        let open_balance = |driver| Balance { driver, granted_wh: self.sum_granted_wh(driver), ..Balance::default() };
+        let mut balances: Vec<_> = (0..self.registry.members.len() as DriverId).map(open_balance).collect();
         let chargers: BTreeSet<_> = self.registry.grantees.keys().chain(self.books.flows.keys()).collect();
         for &charger in chargers {
             for driver in self.list_drivers_at(charger) {

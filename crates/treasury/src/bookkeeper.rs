@@ -1,0 +1,83 @@
+//! The office together with its database.
+
+use cowbridge_ledger::LogState;
+use cowbridge_office::{Office, OfficeError, Replacement};
+use serde::Serialize;
+
+use crate::{Reconciliation, Result, Treasury, TreasuryError};
+
+/// Covers a road that is closed for three weeks, and the two exchanges that follow.
+pub const DEFAULT_WAITING_DAYS: u32 = 30;
+
+/// The office's records are the truth about credit. They are signed first and the database follows, so that a crash in
+/// between, or an old database, is repaired by the next refresh.
+pub struct Bookkeeper {
+    pub office: Office,
+    pub treasury: Treasury,
+    /// Indexed by charger. None is ahead of its cursor in the database.
+    pub(crate) states: Vec<LogState>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Duties {
+    pub retired_chargers: Vec<String>,
+    pub replacements: Vec<Replacement>,
+}
+
+impl Bookkeeper {
+    pub fn new(office: Office, treasury: Treasury) -> Self {
+        Self { office, treasury, states: Vec::new() }
+    }
+
+    /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures stay
+    /// as they were, and the error is also stored for reports to show.
+    pub fn refresh(&mut self, time: i64) -> Result<()> {
+        let (office, treasury, mut states) = (&mut self.office, &self.treasury, std::mem::take(&mut self.states));
+        let result = treasury.write_atomically(|| {
+            treasury.store_balances(office, time)?;
+            treasury.store_grants(office)?;
+            treasury.store_sessions(office.get_node().get_replica(), &mut states, time)?;
+            treasury.store_chargers(office.get_node())?;
+            treasury.execute("UPDATE status SET refresh_time = ?, problem = NULL", [time])
+        });
+        match &result {
+            // After a rollback the states would be ahead of the cursors.
+            Ok(_) => self.states = states,
+            Err(TreasuryError::Office(error)) => {
+                _ = treasury.execute("UPDATE status SET problem = ?", [error.to_string()])?
+            }
+            Err(_) => {}
+        }
+        result.map(drop)
+    }
+
+    /// Like [`Self::refresh`], for work that needs the office's records but not its ledger.
+    pub(crate) fn refresh_if_complete(&mut self, time: i64) -> Result<()> {
+        match self.refresh(time) {
+            Err(TreasuryError::Office(OfficeError::LedgerIncomplete { .. })) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Signs the retirements whose grace period has ended, and the replacement grants that have become safe.
+    pub fn run_duties(&mut self, time: i64) -> Result<Duties> {
+        let signed = self.sign_due_retirements(time).and_then(|retired_chargers| {
+            Ok(Duties { retired_chargers, replacements: self.office.replace_stranded_credit(time)? })
+        });
+        self.refresh(time).and(signed)
+    }
+
+    /// Fixes the figures of the open period for good. What becomes final later falls into the next one.
+    pub fn close_period(&mut self, time: i64) -> Result<Reconciliation> {
+        self.refresh(time)?;
+        let treasury = &self.treasury;
+        treasury.write_atomically(|| {
+            let Reconciliation { period, is_balanced, .. } = treasury.reconcile(None)?;
+            if !is_balanced {
+                return Err(TreasuryError::Unbalanced(period));
+            }
+            treasury.execute("INSERT INTO periods SELECT ?, ?, * FROM totals", (period, time))?;
+            treasury.reconcile(Some(period))
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! The connection, its transactions, and typed queries.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::{Connection, Params, Transaction, TransactionBehavior};
+use serde::de::DeserializeOwned;
+
+use crate::{Result, TreasuryError};
+
+const SCHEMA_VERSION: u32 = 1;
+/// Writers take turns. Indexing months of backlog is the longest turn.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(600);
+const CACHE_KIB: i32 = 256 * 1_024;
+
+/// Any number of processes may have the database open.
+pub struct Treasury {
+    connection: Connection,
+}
+
+impl Treasury {
+    /// Creates the database if there is none at `path`.
+    pub fn open(path: &Path) -> Result<Self> {
+        let connection = Connection::open(path)?;
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        connection.pragma_update(None, "journal_mode", "wal")?;
+        connection.pragma_update(None, "synchronous", "full")?;
+        connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
+        let treasury = Self { connection };
+        let read_version = || treasury.query_row::<u32>("PRAGMA user_version", []);
+        if read_version()? == 0 {
+            treasury.write_atomically(|| {
+                // Another process may have won the race.
+                if read_version()? == 0 {
+                    treasury.connection.execute_batch(include_str!("schema.sql"))?;
+                    treasury.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+                }
+                Ok(())
+            })?;
+        }
+        match read_version()? {
+            SCHEMA_VERSION => Ok(treasury),
+            found => Err(TreasuryError::SchemaVersion { path: path.into(), found, supported: SCHEMA_VERSION }),
+        }
+    }
+
+    /// Writes a consistent copy of the database to a new file. The copy is not synced.
+    pub fn copy_to(&self, path: &Path) -> Result<()> {
+        self.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()]).map(drop)
+    }
+
+    /// Runs `read` against one version of the database.
+    pub fn read_atomically<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _transaction =
+            self.connection.is_autocommit().then(|| self.connection.unchecked_transaction()).transpose()?;
+        read()
+    }
+
+    /// Commits what `write` does, durably, or after an error none of it.
+    pub(crate) fn write_atomically<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        let transaction = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        let value = write()?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    /// Returns the number of changed rows.
+    pub(crate) fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
+        Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)
+    }
+
+    pub(crate) fn visit_rows<T: DeserializeOwned>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        mut visit: impl FnMut(T) -> Result<()>,
+    ) -> Result<()> {
+        let mut statement = self.connection.prepare_cached(sql)?;
+        serde_rusqlite::from_rows(statement.query(parameters)?).try_for_each(|row| visit(row?))
+    }
+
+    pub(crate) fn query_rows<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>> {
+        let mut rows = Vec::new();
+        self.visit_rows(sql, parameters, |row| {
+            rows.push(row);
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+
+    pub(crate) fn find_row<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Option<T>> {
+        Ok(self.query_rows(sql, parameters)?.into_iter().next())
+    }
+
+    pub(crate) fn query_row<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<T> {
+        Ok(self.find_row(sql, parameters)?.ok_or(rusqlite::Error::QueryReturnedNoRows)?)
+    }
+}

@@ -1,0 +1,72 @@
+//! Retiring a charger. Silence is never a cause: a charger behind a closed road is still selling.
+
+use cowbridge_protocol::ChargerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bookkeeper, DAY_S, Result, TreasuryError};
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub enum RetirementCause {
+    /// Somebody has seen that the machine cannot sell again.
+    Destroyed,
+    /// It was switched off after writing the entry with this sequence number.
+    LastEntry(u32),
+}
+
+#[derive(Debug, Serialize)]
+pub struct RetirementNotice {
+    pub due_time: i64,
+    /// Drivers' credit there. It bounds the sales that can fail to become final.
+    pub credit_wh: i64,
+}
+
+impl Bookkeeper {
+    fn get_charger(&self, name: &str) -> Result<ChargerId> {
+        let directory = self.office.get_node().get_replica().get_directory();
+        directory.find_charger(name).ok_or_else(|| TreasuryError::UnknownCharger(name.into()))
+    }
+
+    /// Starts the grace period, in which receipts that are still on phones become final. It replaces an earlier notice.
+    pub fn schedule_retirement(
+        &mut self,
+        name: &str,
+        cause: RetirementCause,
+        grace_days: u32,
+        time: i64,
+    ) -> Result<RetirementNotice> {
+        let charger = self.get_charger(name)?;
+        let held_length = self.office.get_node().get_replica().get_held_length(charger);
+        let last_sequence = match cause {
+            RetirementCause::LastEntry(last_sequence) if held_length.saturating_sub(1) > last_sequence => {
+                return Err(TreasuryError::NotLastEntry { last_sequence, held_length });
+            }
+            RetirementCause::LastEntry(last_sequence) => Some(last_sequence),
+            RetirementCause::Destroyed => None,
+        };
+        let (due_time, credit_wh) = (time + i64::from(grace_days) * DAY_S, self.office.sum_credit_at(charger)?);
+        self.treasury.execute("REPLACE INTO retirements VALUES (?, ?, ?)", (charger, due_time, last_sequence))?;
+        Ok(RetirementNotice { due_time, credit_wh })
+    }
+
+    pub fn cancel_retirement(&mut self, name: &str) -> Result<()> {
+        match self.treasury.execute("DELETE FROM retirements WHERE charger = ?", [self.get_charger(name)?])? {
+            0 => Err(TreasuryError::NoRetirement(name.into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
+    pub(crate) fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
+        let (sql, mut names) = ("SELECT charger, last_sequence FROM retirements WHERE due_time <= ?", Vec::new());
+        for (charger, last_sequence) in self.treasury.query_rows::<(ChargerId, Option<u32>)>(sql, [time])? {
+            let replica = self.office.get_node().get_replica();
+            let lengths = [replica.get_final_length(charger), replica.get_held_length(charger)];
+            if last_sequence.is_none_or(|sequence| lengths == [sequence.saturating_add(1); 2]) {
+                names.push(replica.get_directory().format_charger(charger));
+                self.office.retire_charger(charger, time)?;
+                self.treasury.execute("DELETE FROM retirements WHERE charger = ?", [charger])?;
+            }
+        }
+        Ok(names)
+    }
+}
