@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use cowbridge_audit::{Outcome, RunRecord};
-use cowbridge_scenario::{DAY_S, FaultKind, GeneratorOptions, Scenario, generate_scenario};
+use cowbridge_scenario::{DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, generate_scenario};
 use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse};
 use cowbridge_testbed::{SimOptions, simulate};
 use rand::{Rng, SeedableRng};
@@ -24,7 +24,8 @@ fn read_seeds() -> Range<u64> {
 }
 
 /// Adds a fork and a double voter, which may be more than the quorum sets tolerate, and delays each outage by up to a
-/// week, so that it strikes after finality or during the recovery from the fork.
+/// week, so that it strikes after finality or during the recovery from the fork. One liar also combines
+/// several kinds of tampering.
 fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
     let rng = &mut ChaCha8Rng::seed_from_u64(options.seed);
     let forker = if rng.random() { FaultKind::Equivocate { valley: None } } else { FaultKind::DoubleTransfer };
@@ -34,12 +35,19 @@ fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
     options.charger_count = options.charger_count.max(options.fault_kinds.len() as u32 + 1);
     options.driver_count = options.driver_count.max(options.charger_count);
     options.drain_day_count += MAX_OUTAGE_DELAY_DAYS;
+    let sales_end_time = i64::from(options.day_count) * DAY_S;
     let mut scenario = generate_scenario(&options).expect("the options have a target for each fault");
     for fault in &mut scenario.faults {
         if let Some(until) = &mut fault.until {
             let delay_s = rng.random_range(0..i64::from(MAX_OUTAGE_DELAY_DAYS) * DAY_S);
             (fault.time, *until) = (fault.time + delay_s, *until + delay_s);
         }
+    }
+    let fork = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).expect("a fork was added").clone();
+    for kind in FaultKind::ALL.into_iter().filter(FaultKind::is_tampering) {
+        let (time, duration_s) = (rng.random_range(0..sales_end_time), rng.random_range(1..sales_end_time));
+        let fault = Fault { time, until: Some(sales_end_time.min(time + duration_s)), kind, target: fork.target };
+        scenario.faults.extend(rng.random_ratio(1, 4).then_some(fault));
     }
     scenario.sort_by_time();
     scenario
