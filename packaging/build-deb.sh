@@ -4,9 +4,10 @@ set -euo pipefail
 umask 022
 cd "$(dirname "$0")/.."
 
-output_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}/debian")
+target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+output_directory=$target_directory/debian
 cargo build --locked --release --package cowbridge --no-default-features "$@"
-binary=$output_directory/../release/cowbridge
+binary=$target_directory/release/cowbridge
 version=$("$binary" --version | cut -d ' ' -f 2)
 
 staging_directory=$(mktemp -d)

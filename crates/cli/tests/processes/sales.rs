@@ -1,7 +1,8 @@
 //! Top-ups, payments and refusals.
 
-use std::io::{Read, Write, pipe};
-use std::net::TcpStream;
+use std::io::{Read, Write, copy, pipe};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
 
 use cowbridge_runtime::MAX_CONNECTION_COUNT;
 use jiff::{Timestamp, ToSpan};
@@ -47,6 +48,36 @@ fn refusal_names_its_cause_and_the_nearest_credit() {
     let expected = "no credit at this charger. Nearest credit: 20 kWh at c, 30 kWh at b.";
     cooperative.assert_failure(&cooperative.format_plug_in("a", "--kwh 10"), expected);
     assert_eq!(cooperative.run_json("phone receipts"), json!([]));
+}
+
+#[test]
+fn retry_after_a_lost_receipt_and_a_crash_pays_once() {
+    let mut cooperative = Cooperative::start();
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    thread::scope(|scope| {
+        let arguments = format!("phone plug-in {} --kwh 20", proxy.local_addr().unwrap());
+        let cooperative = &cooperative;
+        scope.spawn(move || cooperative.assert_failure(&arguments, "no receipt"));
+        let (mut phone, _) = proxy.accept().unwrap();
+        let mut charger = TcpStream::connect(&cooperative.processes["a"].address).unwrap();
+        let (mut upload_source, mut upload_sink) = (phone.try_clone().unwrap(), charger.try_clone().unwrap());
+        scope.spawn(move || copy(&mut upload_source, &mut upload_sink));
+        // The charger logs the sale before it sends the receipt.
+        let mut buffer = [0; 4_096];
+        while let byte_count @ 1.. = charger.read(&mut buffer).unwrap()
+            && cooperative.find_event("a", "sold").is_none()
+        {
+            phone.write_all(&buffer[..byte_count]).unwrap();
+        }
+        phone.shutdown(Shutdown::Both).unwrap();
+    });
+    let sequence = cooperative.find_event("a", "sold").unwrap()["sequence"].take();
+    cooperative.kill_charger("a");
+    cooperative.start_charger("a");
+    let receipt = cooperative.pay("a", 20);
+    assert_eq!(receipt["sequence"], sequence);
+    cooperative.carry_news();
+    cooperative.assert_final_payments(&[&receipt]);
 }
 
 #[test]

@@ -108,6 +108,8 @@ fn get_amount_wh(kind: &PostingKind) -> Option<u32> {
         PostingKind::OpenAccount { opening_wh: amount_wh }
         | PostingKind::Deposit { amount_wh, .. }
         | PostingKind::Payment { amount_wh }
+        | PostingKind::Advance { amount_wh }
+        | PostingKind::Repayment { amount_wh }
         | PostingKind::TransferOut { amount_wh, .. }
         | PostingKind::TransferIn { amount_wh, .. } => Some(amount_wh),
         PostingKind::Close { paid_wh, returned_wh, .. } => Some(paid_wh - returned_wh),
