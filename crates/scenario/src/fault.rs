@@ -1,7 +1,9 @@
 //! Scheduled faults.
 
+use serde::{Deserialize, Serialize};
+
 /// A fault that is active from `time` to `until`, or to the end.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Fault {
     pub time: i64,
     pub until: Option<i64>,
@@ -16,7 +18,7 @@ impl Fault {
     }
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum FaultKind {
     /// Killed during its first contact after `time`; unsynced writes are lost.
     Crash,

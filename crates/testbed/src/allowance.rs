@@ -1,11 +1,12 @@
 //! The rescue allowances of a replay.
 
 use cowbridge_audit as audit;
+use serde::{Deserialize, Serialize};
 
 use crate::OfficeClerk;
 
 /// What the office signs at time 0. The records then spread from the first charger, like all others.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct AllowanceOptions {
     /// The mean cap per charger; 0 for no allowance.
     pub mean_cap_wh: u32,

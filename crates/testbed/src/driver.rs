@@ -2,9 +2,10 @@
 
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_phone::{Phone, PlugIn};
-use cowbridge_protocol::{TopUpRequest, WalletUpdate};
+use cowbridge_protocol::{Receipt, ReceiptTerms, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{Contact, Fault, FaultKind, Plan};
 use cowbridge_storage::Disk;
+use serde::{Deserialize, Serialize};
 
 use crate::radio::run_garbled_contact;
 use crate::tamper::Garbler;
@@ -14,37 +15,60 @@ pub struct Driver {
     index: u32,
     /// `None` while it is lost.
     phone: Option<Phone>,
-    lost_phone_count: u32,
+    state: DriverState,
     /// This driver's own faults.
     faults: Vec<Fault>,
-    /// The wallet after the last top-up, if the driver ever clones it.
-    backup: Option<Vec<u8>>,
     /// Created at the first contact with garbage.
     garbler: Option<Box<Garbler>>,
+}
+
+/// What a driver knows apart from the phone's disk.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct DriverState {
+    pub lost_phone_count: u32,
+    /// The wallet after the last top-up, if the driver ever clones it.
+    backup: Option<Vec<u8>>,
     /// Top-ups bought without a phone, as (index in the scenario, amount in Wh).
     deferred_topups: Vec<(usize, u32)>,
 }
 
 impl Driver {
     pub fn new(index: u32, phone: Phone, faults: &[Fault]) -> Self {
-        let faults =
-            faults.iter().filter(|fault| fault.kind.targets_driver() && fault.target == index).cloned().collect();
-        let mut driver = Self {
-            index,
-            phone: Some(phone),
-            lost_phone_count: 0,
-            faults,
-            backup: None,
-            garbler: None,
-            deferred_topups: Vec::new(),
-        };
+        let mut driver = Self::resume(index, Some(phone), DriverState::default(), faults);
         driver.update_backup();
         driver
     }
 
+    pub(crate) fn resume(index: u32, phone: Option<Phone>, state: DriverState, faults: &[Fault]) -> Self {
+        let faults =
+            faults.iter().filter(|fault| fault.kind.targets_driver() && fault.target == index).cloned().collect();
+        Self { index, phone, state, faults, garbler: None }
+    }
+
+    pub(crate) fn get_state(&self) -> &DriverState {
+        &self.state
+    }
+
+    pub(crate) fn get_phone(&self) -> Option<&Phone> {
+        self.phone.as_ref()
+    }
+
+    /// Returns the row of a contact in which no byte moved.
+    pub(crate) fn describe_failure(&Contact { time, driver, charger, .. }: &Contact) -> audit::PlugIn {
+        let outcome = audit::Outcome::Failed;
+        audit::PlugIn { time, driver, charger, outcome, delivered_wh: 0, bytes_up: 0, bytes_down: 0, round_trips: 0 }
+    }
+
+    pub(crate) fn record_receipt(row: &mut audit::PlugIn, contact: &Contact, receipt: &Receipt, receipt_ms: f64) {
+        let ReceiptTerms { sequence, entry_hash, paid_wh, .. } = receipt.terms;
+        row.delivered_wh = contact.delivered_wh.min(paid_wh);
+        row.outcome =
+            audit::Outcome::Receipt(audit::Receipt { sequence: sequence.into(), entry_hash, paid_wh, receipt_ms });
+    }
+
     fn update_backup(&mut self) {
         if self.faults.iter().any(|fault| fault.kind == FaultKind::CloneWallet) {
-            self.backup = self.phone.as_ref().map(Phone::back_up_wallet);
+            self.state.backup = self.phone.as_ref().map(Phone::back_up_wallet);
         }
     }
 
@@ -59,22 +83,11 @@ impl Driver {
         radio: Option<&mut dyn Radio>,
         metrics: &mut Metrics,
     ) -> anyhow::Result<audit::PlugIn> {
-        let Contact { time, driver, charger, requested_wh, window_bytes, .. } = *contact;
-        let outcome = audit::Outcome::Failed;
-        let mut row = audit::PlugIn {
-            time,
-            driver,
-            charger,
-            outcome,
-            delivered_wh: 0,
-            bytes_up: 0,
-            bytes_down: 0,
-            round_trips: 0,
-        };
+        let (Contact { time, requested_wh, window_bytes, .. }, mut row) = (*contact, Self::describe_failure(contact));
         let is_cloning = self.has_fault(&FaultKind::CloneWallet, time);
         let is_garbling = self.has_fault(&FaultKind::GarbagePhone, time);
         let Some((phone, radio)) = self.phone.as_mut().zip(radio) else { return Ok(row) };
-        if let Some(backup) = self.backup.as_ref().filter(|_| is_cloning) {
+        if let Some(backup) = self.state.backup.as_ref().filter(|_| is_cloning) {
             phone.restore_wallet(backup)?;
             metrics.add("attempts.clone_wallet", 1);
         }
@@ -86,21 +99,18 @@ impl Driver {
         let exchange = run_garbled_contact(phone, plug_in, radio, garbler, metrics)?;
         (row.bytes_up, row.bytes_down, row.round_trips) =
             (exchange.bytes_up, exchange.bytes_down, exchange.round_trips);
-        row.outcome = match exchange.outcome.sale {
+        match exchange.outcome.sale {
             Some(Ok(receipt)) => {
-                let (terms, receipt_ms) =
-                    (receipt.terms, exchange.receipt_latency.unwrap_or_default().as_secs_f64() * 1e3);
-                row.delivered_wh = contact.delivered_wh.min(terms.paid_wh);
-                let (sequence, entry_hash, paid_wh) = (terms.sequence.into(), terms.entry_hash, terms.paid_wh);
-                audit::Outcome::Receipt(audit::Receipt { sequence, entry_hash, paid_wh, receipt_ms })
+                let receipt_ms = exchange.receipt_latency.unwrap_or_default().as_secs_f64() * 1e3;
+                Self::record_receipt(&mut row, contact, &receipt, receipt_ms);
             }
             Some(Err(refusal)) => {
                 metrics.add(&format!("refusals.{refusal:?}"), 1);
-                audit::Outcome::Refused
+                row.outcome = audit::Outcome::Refused;
             }
-            None if exchange.outcome.is_synced => audit::Outcome::Synced,
-            None => audit::Outcome::Failed,
-        };
+            None if exchange.outcome.is_synced => row.outcome = audit::Outcome::Synced,
+            None => {}
+        }
         metrics.add("contacts.incomplete", u64::from(!exchange.outcome.is_synced));
         Ok(row)
     }
@@ -122,15 +132,15 @@ impl Driver {
     ) -> anyhow::Result<()> {
         match &mut self.phone {
             Some(phone) => phone.apply_update(&office(&phone.request_top_up(amount_wh, time), index)?)?,
-            None => self.deferred_topups.push((index, amount_wh)),
+            None => self.state.deferred_topups.push((index, amount_wh)),
         }
         self.update_backup();
         Ok(())
     }
 
     pub fn lose_phone(&mut self) {
-        (self.phone, self.backup) = (None, None);
-        self.lost_phone_count += 1;
+        (self.phone, self.state.backup) = (None, None);
+        self.state.lost_phone_count += 1;
     }
 
     /// Sets up a new phone on an empty disk. `office` enrols its key, unless the driver has never bought credit.
@@ -142,12 +152,12 @@ impl Driver {
         office: &mut dyn FnMut(cowbridge_protocol::PublicKey) -> anyhow::Result<Option<WalletUpdate>>,
     ) -> anyhow::Result<Vec<(usize, u32)>> {
         let mut phone =
-            Phone::create(world.region.clone(), world.derive_phone_key(self.index, self.lost_phone_count), disk)?;
+            Phone::create(world.region.clone(), world.derive_phone_key(self.index, self.state.lost_phone_count), disk)?;
         if let Some(update) = office(phone.get_public_key())? {
             phone.apply_update(&update)?;
         }
         self.phone = Some(phone);
         self.update_backup();
-        Ok(std::mem::take(&mut self.deferred_topups))
+        Ok(std::mem::take(&mut self.state.deferred_topups))
     }
 }

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod clerk;
+pub mod cluster;
 mod driver;
 mod executor;
 mod firmware;

@@ -191,7 +191,7 @@ impl Simulation<'_> {
         let mut metrics = Metrics::default();
         sites.iter().flat_map(|site| &site.metrics.counters).for_each(|(name, &amount)| metrics.add(name, amount));
         Schedule::count_outages(scenario, &mut metrics);
-        let record = RunRecord {
+        let mut record = RunRecord {
             plug_ins: self.plug_ins.into_iter().filter_map(OnceLock::into_inner).collect(),
             ledger: read_ledger(
                 get_replica(0).context("the first charger is not running")?,
@@ -211,12 +211,12 @@ impl Simulation<'_> {
         };
         sites.into_par_iter().for_each(drop);
         self.drivers.into_par_iter().for_each(drop);
-        Ok(sort_record(record))
+        sort_observations(&mut record);
+        Ok(record)
     }
 }
 
-fn sort_record(mut record: RunRecord) -> RunRecord {
+pub(crate) fn sort_observations(record: &mut RunRecord) {
     record.finality.sort_by_key(|row| (row.time, row.observer, row.charger, row.sequence));
     record.convictions.sort_by_key(|row| (row.time, row.observer, row.charger));
-    record
 }

@@ -34,7 +34,7 @@ pub struct RunRecord {
     pub metrics: Option<Metrics>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct PlugIn {
     pub time: i64,
     pub driver: u32,
@@ -48,7 +48,7 @@ pub struct PlugIn {
 }
 
 /// What the phone saw.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub enum Outcome {
     Receipt(Receipt),
     Refused,
@@ -56,7 +56,7 @@ pub enum Outcome {
     Failed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Receipt {
     pub sequence: u64,
     pub entry_hash: Hash,
@@ -65,7 +65,7 @@ pub struct Receipt {
     pub receipt_ms: f64,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Grant {
     pub time: i64,
     pub driver: u32,
@@ -73,7 +73,7 @@ pub struct Grant {
     pub kind: GrantKind,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum GrantKind {
     /// Raises the driver's cap.
     Topup,
@@ -82,7 +82,7 @@ pub enum GrantKind {
 }
 
 /// The rescue allowance that the office signed for a charger.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Allowance {
     pub charger: u32,
     pub cap_wh: u32,
@@ -90,7 +90,7 @@ pub struct Allowance {
 }
 
 /// One operation. The operations of an entry are consecutive rows of its log, and an entry has at least one.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LedgerRow {
     pub charger: u32,
     pub sequence: u64,
@@ -101,7 +101,7 @@ pub struct LedgerRow {
     pub debit_wh: i64,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Replica {
     pub charger: u32,
     pub final_entry_count: u64,
@@ -109,7 +109,7 @@ pub struct Replica {
 }
 
 /// `observer` first held a sampled receipt's entry as final at `time`.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Finality {
     pub time: i64,
     pub observer: u32,
@@ -119,7 +119,7 @@ pub struct Finality {
 }
 
 /// `observer` first held a proof against `charger` at `time`.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Conviction {
     pub time: i64,
     pub observer: u32,
@@ -127,7 +127,7 @@ pub struct Conviction {
 }
 
 /// A driver's credit according to the office's books. `granted_wh` counts top-ups only.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Balance {
     pub driver: u32,
     pub granted_wh: i64,
@@ -148,6 +148,11 @@ impl Metrics {
     /// Adds `amount` to the counter `name`.
     pub fn add(&mut self, name: &str, amount: u64) {
         *self.counters.entry(name.to_owned()).or_default() += amount;
+    }
+
+    /// Adds every counter of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other.counters.iter().for_each(|(name, &amount)| self.add(name, amount));
     }
 }
 

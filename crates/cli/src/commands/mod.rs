@@ -4,6 +4,10 @@ mod charger;
 #[cfg(feature = "testbed")]
 mod check;
 #[cfg(feature = "testbed")]
+mod cluster;
+#[cfg(feature = "testbed")]
+mod demo;
+#[cfg(feature = "testbed")]
 mod limit;
 mod office;
 mod phone;
@@ -38,6 +42,12 @@ pub enum Command {
     /// Replay a scenario in one process
     #[cfg(feature = "testbed")]
     Sim(sim::Arguments),
+    /// Replay a scenario on real processes, sockets and disks, on one machine or many
+    #[cfg(feature = "testbed")]
+    Cluster(cluster::Arguments),
+    /// Replay a small built-in scenario with a liar, a cloned wallet and a crash
+    #[cfg(feature = "testbed")]
+    Demo(demo::Arguments),
     /// Judge a run record against each promise
     #[cfg(feature = "testbed")]
     Check(check::Arguments),
@@ -59,6 +69,10 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::run_command(arguments),
         #[cfg(feature = "testbed")]
         Command::Sim(arguments) => sim::run_command(arguments),
+        #[cfg(feature = "testbed")]
+        Command::Cluster(arguments) => cluster::run_command(arguments),
+        #[cfg(feature = "testbed")]
+        Command::Demo(arguments) => demo::run_command(arguments),
         Command::Proof(command) => proof::run_command(command),
         Command::Slices(command) => slices::run_command(command),
     }

@@ -1,10 +1,10 @@
 //! What `sim` and `cluster` share: their arguments, and what happens before and after the replay.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use cowbridge_audit::{RunRecord, write_report};
+use cowbridge_audit::{Report, RunRecord, write_report};
 use cowbridge_fba::QuorumSet;
 use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
@@ -44,29 +44,40 @@ impl ReplayArguments {
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
     pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, Vec<QuorumSet>)> {
         let scenario = Scenario::load(&self.scenario)?;
-        let charger_ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
         let quorum_sets = match &self.slices {
-            Some(path) => read_slices(path, &charger_ids)?,
+            Some(path) => read_slices(path, &list_charger_ids(&scenario))?,
             None => plan_default(&TrafficHistory::from_scenario(&scenario)),
         };
-        let directory = &self.output_directory;
-        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        write_slices(&directory.join("slices.json"), &charger_ids, &quorum_sets)?;
+        save_quorum_sets(&scenario, &quorum_sets, &self.output_directory)?;
         Ok((scenario, quorum_sets))
     }
+}
 
-    /// Writes the record and its report, prints the verdicts, and fails if a promise is broken.
-    pub fn finish_replay(&self, scenario: &Scenario, record: RunRecord) -> anyhow::Result<ExitCode> {
-        record.write(&self.output_directory, scenario)?;
-        drop(record);
-        let report = write_report(scenario, &self.output_directory)?;
-        if self.json {
-            println!("{}", serde_json::to_string_pretty(&report)?);
-        } else {
-            println!("{report}\nReport: {}", self.output_directory.join("report.html").display());
-        }
-        Ok(if report.verdicts.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+/// Creates `directory`, and writes `slices.json` into it.
+pub fn save_quorum_sets(scenario: &Scenario, quorum_sets: &[QuorumSet], directory: &Path) -> anyhow::Result<()> {
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    Ok(write_slices(&directory.join("slices.json"), &list_charger_ids(scenario), quorum_sets)?)
+}
+
+fn list_charger_ids(scenario: &Scenario) -> Vec<&str> {
+    scenario.chargers.iter().map(|charger| charger.id.as_str()).collect()
+}
+
+/// Writes the record, and checks what was written.
+pub fn save_record(scenario: &Scenario, record: RunRecord, directory: &Path) -> anyhow::Result<Report> {
+    record.write(directory, scenario)?;
+    drop(record);
+    Ok(write_report(scenario, directory)?)
+}
+
+/// Returns a failure code if a promise is broken.
+pub fn print_report(report: &Report, directory: &Path, as_json: bool) -> anyhow::Result<ExitCode> {
+    if as_json {
+        println!("{}", serde_json::to_string_pretty(report)?);
+    } else {
+        println!("{report}\nReport: {}", directory.join("report.html").display());
     }
+    Ok(if report.verdicts.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 pub fn create_progress_bar(scenario: &Scenario) -> anyhow::Result<ProgressBar> {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use cowbridge_testbed::{SimOptions, simulate};
 
-use super::replay::{ReplayArguments, create_progress_bar};
+use super::replay::{ReplayArguments, create_progress_bar, print_report, save_record};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,5 +24,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = SimOptions { seed, thread_count, allowance, report_progress: &|| progress.inc(1) };
     let record = simulate(&scenario, &quorum_sets, &options)?;
     progress.finish_and_clear();
-    arguments.replay.finish_replay(&scenario, record)
+    let directory = &arguments.replay.output_directory;
+    print_report(&save_record(&scenario, record, directory)?, directory, arguments.replay.json)
 }

@@ -1,0 +1,280 @@
+//! `cowbridge cluster`.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use cowbridge_audit::Report;
+use cowbridge_scenario::Scenario;
+use cowbridge_testbed::cluster::{
+    HostOptions, HostStatus, MergedRun, Setup, TemporaryDirectory, Timeouts, hold_temporary_directory, merge_journals,
+    run_charger_process, run_host,
+};
+
+use super::replay::{ReplayArguments, create_progress_bar, print_report, save_quorum_sets, save_record};
+
+/// A contact alternates between phone, charger and fsync, so it keeps less than one core busy.
+const WORKERS_PER_CORE: usize = 2;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true, arg_required_else_help = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    replay: Option<ReplayArguments>,
+    #[command(flatten)]
+    workers: WorkerArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write setup.bin, with the genesis file and the quorum sets, once for all hosts
+    Prepare(ReplayArguments),
+    /// Play one host's share of a scenario; run it again to resume
+    Host(HostArguments),
+    /// Build and check the run record from the first host's data directory
+    Merge(MergeArguments),
+    /// Run one charger for the parent process
+    #[command(hide = true)]
+    ChargerProcess,
+    /// Hold a temporary directory for the parent process
+    #[command(hide = true)]
+    TemporaryDirectory,
+}
+
+#[derive(clap::Args)]
+pub struct WorkerArguments {
+    /// Number of contacts that this machine's phones run at once [default: twice the number of cores]
+    #[arg(long)]
+    workers: Option<NonZeroUsize>,
+}
+
+#[derive(clap::Args)]
+struct HostInputs {
+    /// Scenario directory
+    scenario: PathBuf,
+    /// Setup file from `cluster prepare`
+    #[arg(long, value_name = "FILE")]
+    setup: PathBuf,
+    /// Directory for the host's chargers, phones and journals; it is kept
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct HostArguments {
+    #[command(flatten)]
+    inputs: HostInputs,
+    /// Every host's address, comma-separated, in the same order everywhere
+    #[arg(long, value_name = "NAME:PORT", required = true, value_delimiter = ',', value_parser = resolve_address)]
+    hosts: Vec<SocketAddr>,
+    /// This host's index in --hosts, from 0
+    #[arg(long, value_name = "INDEX")]
+    host_index: usize,
+    /// Address to listen on [default: this host's address in --hosts]
+    #[arg(long, value_name = "IP")]
+    bind_address: Option<IpAddr>,
+    /// This host's chargers listen on consecutive ports from this one [default: ports that the system chooses]
+    #[arg(long, value_name = "PORT")]
+    first_charger_port: Option<u16>,
+    #[command(flatten)]
+    workers: WorkerArguments,
+    /// Timeout of one contact
+    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().contact.as_secs(), value_parser = parse_timeout())]
+    contact_timeout: u64,
+    /// Silence after which contacts with another host fail instead of waiting
+    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().peer.as_secs(), value_parser = parse_timeout())]
+    peer_timeout: u64,
+    /// Silence after which the replay goes on without another host; allow for its start-up and its restarts
+    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().host_loss.as_secs(), value_parser = parse_timeout())]
+    host_loss_timeout: u64,
+    /// Trace time by which this host may lead the slowest one
+    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().max_drift_s as u32)]
+    max_drift: u32,
+    /// Print the status lines as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+struct MergeArguments {
+    #[command(flatten)]
+    inputs: HostInputs,
+    /// Directory for the run record and the report
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_timeout() -> clap::builder::RangedU64ValueParser {
+    (1..=1_000_000).into()
+}
+
+fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the name has no address")
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.command {
+        None => {
+            let replay = arguments.replay.context("give a scenario or a subcommand")?;
+            let ((scenario, setup), directory) = (create_setup(&replay)?, &replay.output_directory);
+            let run = replay_locally(&scenario, &setup, directory, &arguments.workers)?;
+            return print_report(&save_run(scenario, run, directory)?, directory, replay.json);
+        }
+        Some(Command::Prepare(replay)) => {
+            let path = replay.output_directory.join("setup.bin");
+            create_setup(&replay)?.1.save(&path)?;
+            println!(
+                "{}",
+                if replay.json { serde_json::json!({ "setup": path }).to_string() } else { path.display().to_string() }
+            );
+        }
+        Some(Command::Host(arguments)) => play_host(arguments)?,
+        Some(Command::Merge(MergeArguments { inputs, output_directory, json })) => {
+            let (scenario, setup) = inputs.load_inputs()?;
+            let run = merge_journals(&scenario, &setup, &inputs.data_directory)?;
+            save_quorum_sets(&scenario, &setup.quorum_sets, &output_directory)?;
+            return print_report(&save_run(scenario, run, &output_directory)?, &output_directory, json);
+        }
+        Some(Command::ChargerProcess) => run_charger_process()?,
+        Some(Command::TemporaryDirectory) => hold_temporary_directory()?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn create_setup(replay: &ReplayArguments) -> anyhow::Result<(Scenario, Setup)> {
+    let (scenario, quorum_sets) = replay.prepare_replay()?;
+    Setup::new(&scenario, quorum_sets, replay.seed, replay.get_allowance()).map(|setup| (scenario, setup))
+}
+
+impl HostInputs {
+    fn load_inputs(&self) -> anyhow::Result<(Scenario, Setup)> {
+        let scenario = Scenario::load(&self.scenario)?;
+        Setup::load(&self.setup, &scenario).map(|setup| (scenario, setup))
+    }
+}
+
+impl WorkerArguments {
+    fn count_workers(&self) -> anyhow::Result<usize> {
+        Ok(self.workers.map_or(std::thread::available_parallelism()?.get() * WORKERS_PER_CORE, NonZeroUsize::get))
+    }
+}
+
+fn create_child_command(subcommand: &str) -> std::io::Result<std::process::Command> {
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command.args(["cluster", subcommand]);
+    Ok(command)
+}
+
+fn create_charger_command() -> std::io::Result<std::process::Command> {
+    create_child_command("charger-process")
+}
+
+/// Runs a cluster of one host on loopback, with its data in a temporary directory inside `output_directory`.
+pub fn replay_locally(
+    scenario: &Scenario,
+    setup: &Setup,
+    output_directory: &Path,
+    workers: &WorkerArguments,
+) -> anyhow::Result<MergedRun> {
+    let progress = create_progress_bar(scenario)?;
+    let data_directory = TemporaryDirectory::create(output_directory, create_child_command("temporary-directory")?)?;
+    let options = HostOptions {
+        hosts: vec![(Ipv4Addr::LOCALHOST, 0).into()],
+        host_index: 0,
+        bind_address: Ipv4Addr::LOCALHOST.into(),
+        first_charger_port: None,
+        data_directory: data_directory.path.clone(),
+        worker_count: workers.count_workers()?,
+        timeouts: Timeouts::default(),
+        create_charger_command,
+        report_progress: &|| progress.inc(1),
+        report_status: &drop,
+    };
+    run_host(scenario, setup, &options)?;
+    progress.finish_and_clear();
+    merge_journals(scenario, setup, &data_directory.path)
+}
+
+fn play_host(arguments: HostArguments) -> anyhow::Result<()> {
+    let HostArguments { hosts, host_index, peer_timeout, host_loss_timeout, .. } = arguments;
+    let own_address = *hosts
+        .get(host_index)
+        .with_context(|| format!("--host-index {host_index} is out of range: --hosts has {} addresses", hosts.len()))?;
+    anyhow::ensure!(
+        host_loss_timeout >= peer_timeout,
+        "--host-loss-timeout {host_loss_timeout} is below --peer-timeout {peer_timeout}"
+    );
+    let (start, last_status) = (Instant::now(), Mutex::new(None));
+    let (scenario, setup) = arguments.inputs.load_inputs()?;
+    let print_status = |status: HostStatus| {
+        if last_status.lock().expect("printing does not panic").replace(status.clone()).as_ref() == Some(&status) {
+            return;
+        }
+        let elapsed_s = start.elapsed().as_secs_f64();
+        if arguments.json {
+            println!("{}", serde_json::json!({ "elapsed_s": elapsed_s, "status": status }));
+        } else {
+            let position = status.trace_hour.map_or("finished".into(), |hour| format!("trace hour {hour}"));
+            let HostStatus { unreachable_hosts, lost_hosts, .. } = status;
+            println!(
+                "{elapsed_s:.1} s: {position}, unreachable hosts {unreachable_hosts:?}, lost hosts {lost_hosts:?}"
+            );
+        }
+    };
+    let options = HostOptions {
+        hosts,
+        host_index,
+        bind_address: arguments.bind_address.unwrap_or(own_address.ip()),
+        first_charger_port: arguments.first_charger_port,
+        data_directory: arguments.inputs.data_directory,
+        worker_count: arguments.workers.count_workers()?,
+        timeouts: Timeouts {
+            contact: Duration::from_secs(arguments.contact_timeout),
+            peer: Duration::from_secs(peer_timeout),
+            host_loss: Duration::from_secs(host_loss_timeout),
+            max_drift_s: arguments.max_drift.into(),
+        },
+        create_charger_command,
+        report_progress: &|| {},
+        report_status: &print_status,
+    };
+    run_host(&scenario, &setup, &options)
+}
+
+/// Writes the record, its report and `cluster.json`, and the amended scenario if a host was lost.
+pub fn save_run(mut scenario: Scenario, run: MergedRun, directory: &Path) -> anyhow::Result<Report> {
+    let (summary, summary_path) = (run.summary, directory.join("cluster.json"));
+    std::fs::write(&summary_path, serde_json::to_string_pretty(&summary)?)
+        .with_context(|| format!("cannot write {}", summary_path.display()))?;
+    eprintln!(
+        "Replayed in {:.1} s, at {:.0} contacts per second.",
+        summary.replay_duration_s, summary.contacts_per_second
+    );
+    for lost in &summary.lost_hosts {
+        eprintln!(
+            "Host {} was lost with {} chargers, {} phones and {} receipts; {} lists them.",
+            lost.host,
+            lost.charger_ids.len(),
+            lost.driver_ids.len(),
+            lost.lost_receipts.len(),
+            summary_path.display()
+        );
+    }
+    if !run.added_faults.is_empty() {
+        let scenario_directory = directory.join("amended-scenario");
+        scenario.faults.extend(run.added_faults);
+        scenario.sort_by_time();
+        scenario.write(&scenario_directory)?;
+        eprintln!("The check uses {}, which has these losses as faults.", scenario_directory.display());
+    }
+    save_record(&scenario, run.record, directory)
+}

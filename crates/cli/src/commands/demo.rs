@@ -1,0 +1,108 @@
+//! `cowbridge demo`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use cowbridge_audit::{LedgerRow, Outcome, RunRecord};
+use cowbridge_scenario::{Fault, FaultKind, Scenario, build_demo_scenario};
+use cowbridge_slices::{TrafficHistory, plan_default};
+use cowbridge_testbed::AllowanceOptions;
+use cowbridge_testbed::cluster::Setup;
+
+use super::cluster::{WorkerArguments, replay_locally, save_run};
+use super::replay::{print_report, save_quorum_sets};
+
+const SEED: u64 = 1;
+const HOUR_S: i64 = 3_600;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory for the scenario, the run record and the report
+    #[arg(long, value_name = "DIR", default_value = "cowbridge-demo")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    workers: WorkerArguments,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (scenario, directory) = (build_demo_scenario(), &arguments.output_directory);
+    let quorum_sets = plan_default(&TrafficHistory::from_scenario(&scenario));
+    save_quorum_sets(&scenario, &quorum_sets, directory)?;
+    scenario.write(&directory.join("scenario"))?;
+    let (charger_count, driver_count) = (scenario.chargers.len(), scenario.driver_ids.len());
+    eprintln!(
+        "Replaying {} plug-ins of {driver_count} phones at {charger_count} charger processes.",
+        scenario.contacts.len()
+    );
+    let setup = Setup::new(&scenario, quorum_sets, SEED, AllowanceOptions::default())?;
+    let run = replay_locally(&scenario, &setup, directory, &arguments.workers)?;
+    let outcomes =
+        Vec::from_iter(scenario.faults.iter().filter_map(|fault| describe_outcome(&scenario, &run.record, fault)));
+    let report = save_run(scenario, run, directory)?;
+    if !arguments.json {
+        println!("\n{}\n", outcomes.join("\n\n"));
+    }
+    print_report(&report, directory, arguments.json)
+}
+
+fn describe_outcome(scenario: &Scenario, record: &RunRecord, fault: &Fault) -> Option<String> {
+    match fault.kind {
+        FaultKind::Equivocate { .. } => Some(describe_equivocator(scenario, record, fault)),
+        FaultKind::CloneWallet => Some(describe_cloned_wallet(scenario, record, fault.target)),
+        FaultKind::Crash => Some(describe_crash(scenario, record, fault)),
+        _ => None,
+    }
+}
+
+fn describe_equivocator(scenario: &Scenario, record: &RunRecord, fault: &Fault) -> String {
+    let hours = Vec::from_iter(
+        record.convictions.iter().filter(|row| row.charger == fault.target).map(|row| row.time / HOUR_S),
+    );
+    let honest_count = scenario.list_surviving_honest_chargers().len();
+    let result = match hours.first().zip(hours.last()) {
+        Some((first, last)) => format!(
+            "The first proof appeared at hour {first}; by hour {last}, {} of {honest_count} honest chargers held one.",
+            hours.len()
+        ),
+        None => "No charger obtained a proof.".into(),
+    };
+    let (id, start_hour) = (scenario.get_charger_id(fault.target), fault.time / HOUR_S);
+    format!("Equivocation: charger {id} signed two histories from hour {start_hour}.\n  {result}")
+}
+
+fn describe_cloned_wallet(scenario: &Scenario, record: &RunRecord, driver: u32) -> String {
+    let requests_wh =
+        Vec::from_iter(scenario.contacts.iter().filter(|row| row.driver == driver).map(|row| row.requested_wh));
+    let cap_wh: u32 = scenario.topups.iter().filter(|row| row.driver == driver).map(|row| row.amount_wh).sum();
+    let delivered_wh: u32 = record.plug_ins.iter().filter(|row| row.driver == driver).map(|row| row.delivered_wh).sum();
+    let spent_wh: i64 = record.ledger.iter().filter(|row| row.driver == Some(driver)).map(|row| row.debit_wh).sum();
+    format!(
+        "Cloned wallet: driver {} had {:.1} kWh of credit, and asked {} chargers for {:.1} kWh in all.\n  \
+         They delivered {:.1} kWh, and the final ledger debits {:.1} kWh.",
+        scenario.get_driver_id(driver),
+        f64::from(cap_wh) / 1e3,
+        requests_wh.len(),
+        f64::from(requests_wh.iter().sum::<u32>()) / 1e3,
+        f64::from(delivered_wh) / 1e3,
+        spent_wh as f64 / 1e3
+    )
+}
+
+fn describe_crash(scenario: &Scenario, record: &RunRecord, fault: &Fault) -> String {
+    let plug_ins = || record.plug_ins.iter().filter(|row| row.charger == fault.target);
+    let failed_count = plug_ins().filter(|row| row.outcome == Outcome::Failed).count();
+    let receipts = Vec::from_iter(plug_ins().filter_map(|row| row.get_receipt()));
+    let is_in_ledger = |hash| record.ledger.iter().any(|row: &LedgerRow| row.entry_hash == hash);
+    format!(
+        "Crash: charger {} got SIGKILL in its first contact after hour {}, and restarted at hour {}.\n  \
+         Failed plug-ins there: {failed_count}. Of its {} receipts, {} are in the final ledger.",
+        scenario.get_charger_id(fault.target),
+        fault.time / HOUR_S,
+        fault.until.unwrap_or(scenario.get_end_time()) / HOUR_S,
+        receipts.len(),
+        receipts.iter().filter(|receipt| is_in_ledger(receipt.entry_hash)).count()
+    )
+}

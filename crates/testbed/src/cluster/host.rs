@@ -1,0 +1,411 @@
+//! A host's threads, and the loop that connects its sequencer to the workers and to the other hosts.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_runtime::accept_connections;
+use cowbridge_scenario::Scenario;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::collector::Uploader;
+use super::journal::Entry;
+use super::layout::FIRST_HOST;
+use super::peers::Peers;
+use super::samples::SampleMask;
+use super::sequencer::{Action, Notice, Sequencer, Stamp, Task};
+use super::setup::RunId;
+use super::tasks::Parties;
+use super::{Setup, Timeouts};
+use crate::{EventKind, Sample};
+
+/// How often the journal is synced, and how soon a lost datagram is repeated.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer gap between two ticks means that this host was paused, which says nothing about the others.
+const MAX_TICK_GAP: Duration = Duration::from_millis(200);
+/// Journal syncs between two entries of metrics, and between two purges of the phones' shared cache.
+const HOUSEKEEPING_INTERVAL: u64 = 200;
+/// Heartbeat intervals for which the first host keeps telling the others that the replay is complete.
+const LINGER_INTERVAL_COUNT: u32 = 3;
+const MAX_COLLECTOR_CONNECTION_COUNT: usize = 4_096;
+
+pub struct HostOptions<'a> {
+    /// Where each host receives datagrams. The first also accepts TCP connections there. A lone host may give port 0.
+    pub hosts: Vec<SocketAddr>,
+    pub host_index: usize,
+    pub bind_address: IpAddr,
+    /// This host's chargers listen on consecutive ports from here, or with `None` on ports that the system chooses.
+    pub first_charger_port: Option<u16>,
+    pub data_directory: PathBuf,
+    /// Events that this host runs at once.
+    pub worker_count: usize,
+    pub timeouts: Timeouts,
+    /// Returns a command that calls [`super::run_charger_process`].
+    pub create_charger_command: fn() -> std::io::Result<Command>,
+    /// Called after each contact of a phone on this host.
+    pub report_progress: &'a (dyn Fn() + Sync),
+    /// Called many times a second.
+    pub report_status: &'a (dyn Fn(HostStatus) + Sync),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct HostStatus {
+    /// The whole trace hours before this host's earliest unfinished event; `None` after its last event.
+    pub trace_hour: Option<i64>,
+    pub unreachable_hosts: Vec<usize>,
+    pub lost_hosts: Vec<usize>,
+}
+
+/// Everything that passes between two hosts, apart from contacts, office requests and journals.
+#[derive(Deserialize, Serialize)]
+struct Datagram {
+    run_id: RunId,
+    host: usize,
+    stamp: Stamp,
+    frontier_time: i64,
+    is_receiver_heard: bool,
+    sample_mask: SampleMask,
+    samples: Vec<(usize, Sample)>,
+    notices: Vec<Notice>,
+}
+
+enum Input {
+    Datagram(Datagram),
+    TaskDone(u32),
+    /// The journal has its last entry.
+    Finished,
+    /// The first host has every journal that it will get.
+    ReplayComplete,
+    Failure(anyhow::Error),
+}
+
+enum Job {
+    Task { task: Task, office_address: Option<SocketAddr> },
+    Finish,
+}
+
+/// Plays this host's share of `scenario`, from where its journal ends, and returns once the first host has the journals.
+///
+/// Its listeners stay open until the process exits, so a process can call this once.
+pub fn run_host(scenario: &Scenario, setup: &Setup, options: &HostOptions) -> anyhow::Result<()> {
+    let (host, host_count) = (options.host_index, options.hosts.len());
+    anyhow::ensure!(host < host_count, "host_index={host} is not below the number of hosts, {host_count}");
+    // Each phone holds its directory open.
+    let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;
+    let address = SocketAddr::new(options.bind_address, options.hosts[host].port());
+    let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
+
+    let (input_sender, inputs) = channel();
+    let failure_sender = input_sender.clone();
+    let report_failure = Arc::new(move |error| _ = failure_sender.send(Input::Failure(error)));
+    let (parties, progress) = Parties::open((scenario, setup), options, report_failure.clone())?;
+    let peers = Peers::new(host, host_count, &progress.lost_hosts, options.timeouts);
+    let mut sequencer = Sequencer::new(&parties.steps, &parties.party_hosts, host, &progress.first_events, peers);
+    let (mut servers, mut office_address) = (Vec::new(), options.hosts[FIRST_HOST]);
+    for (&charger, machine) in &parties.machines {
+        sequencer.set_port(charger as usize, machine.lock().get_port());
+        servers.push(charger as usize);
+    }
+    if let Some(collector) = parties.collector.clone() {
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on TCP {address}"))?;
+        office_address.set_port(listener.local_addr()?.port());
+        servers.push(parties.party_hosts.len() - 1);
+        let connector = parties.connector;
+        thread::spawn(move || {
+            accept_connections(&listener, MAX_COLLECTOR_CONNECTION_COUNT, |stream| {
+                collector.serve_connection(stream, connector).unwrap_or_else(&*report_failure)
+            })
+        });
+    }
+    let (receiving_socket, datagram_sender) = (socket.try_clone()?, input_sender.clone());
+    thread::spawn(move || receive_datagrams(&receiving_socket, &datagram_sender));
+
+    let (job_sender, jobs) = channel();
+    let (jobs, is_finished, is_stopped) =
+        (Mutex::new(jobs), AtomicBool::new(progress.is_finished), AtomicBool::new(false));
+    let event_loop = EventLoop {
+        parties: &parties,
+        sequencer,
+        servers,
+        socket,
+        office_address,
+        job_sender,
+        ready_tasks: BinaryHeap::new(),
+        running_count: 0,
+        stamp: (progress.start_count, 0),
+        sample_masks: vec![SampleMask::new(); host_count],
+        frontier_time: i64::MIN,
+        last_heartbeat: (Instant::now(), i64::MIN),
+        lost_hosts: progress.lost_hosts,
+        has_begun_finishing: progress.is_finished,
+        is_finished: &is_finished,
+        completion_instant: None,
+    };
+    thread::scope(|scope| {
+        let (parties, inputs_sender) = (&parties, &input_sender);
+        for _ in 0..options.worker_count {
+            scope.spawn(|| report_outcome(inputs_sender, || run_worker(parties, &jobs, inputs_sender)));
+        }
+        scope.spawn(|| report_outcome(inputs_sender, || maintain_journal(parties, &is_stopped)));
+        if host != FIRST_HOST {
+            scope.spawn(|| {
+                report_outcome(inputs_sender, || upload_journal(parties, &is_finished, &is_stopped, inputs_sender))
+            });
+        }
+        let result = event_loop.run(&inputs);
+        is_stopped.store(true, Ordering::SeqCst);
+        result
+    })
+}
+
+/// Turns a thread's error or panic into an input, so that the event loop does not wait for it.
+fn report_outcome(inputs: &Sender<Input>, run: impl FnOnce() -> anyhow::Result<()>) {
+    let result =
+        std::panic::catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(anyhow::anyhow!("a thread panicked")));
+    if let Err(error) = result {
+        _ = inputs.send(Input::Failure(error));
+    }
+}
+
+fn receive_datagrams(socket: &UdpSocket, inputs: &Sender<Input>) {
+    let mut buffer = vec![0; usize::from(u16::MAX)];
+    loop {
+        if let Some(datagram) = socket.recv(&mut buffer).ok().and_then(|length| decode(&buffer[..length]).ok())
+            && inputs.send(Input::Datagram(datagram)).is_err()
+        {
+            return;
+        }
+    }
+}
+
+fn run_worker(parties: &Parties, jobs: &Mutex<Receiver<Job>>, inputs: &Sender<Input>) -> anyhow::Result<()> {
+    loop {
+        let Ok(job) = jobs.lock().recv() else { return Ok(()) };
+        _ = inputs.send(match job {
+            Job::Task { task, office_address } => {
+                let event = parties.schedule.events[task.event as usize];
+                parties.run_task(task, office_address).with_context(|| format!("{event:?}"))?;
+                Input::TaskDone(task.event)
+            }
+            Job::Finish => parties.finish().map(|()| Input::Finished)?,
+        });
+    }
+}
+
+fn maintain_journal(parties: &Parties, is_stopped: &AtomicBool) -> anyhow::Result<()> {
+    for sync_count in (1_u64..).take_while(|_| !is_stopped.load(Ordering::SeqCst)) {
+        thread::sleep(TICK_INTERVAL);
+        if sync_count.is_multiple_of(HOUSEKEEPING_INTERVAL) {
+            parties.journal_metrics();
+            parties.world.cache.purge();
+        }
+        parties.journal.sync()?;
+    }
+    Ok(())
+}
+
+fn upload_journal(
+    parties: &Parties,
+    is_finished: &AtomicBool,
+    is_stopped: &AtomicBool,
+    inputs: &Sender<Input>,
+) -> anyhow::Result<()> {
+    let options = parties.options;
+    let mut uploader = Uploader {
+        host: options.host_index,
+        journal: &parties.journal,
+        connector: parties.connector,
+        collector_address: options.hosts[FIRST_HOST],
+        copied_bytes: 0,
+    };
+    while !is_stopped.load(Ordering::SeqCst) {
+        if uploader.upload_journal(is_finished.load(Ordering::SeqCst))? {
+            _ = inputs.send(Input::ReplayComplete);
+        }
+        thread::sleep(options.timeouts.get_heartbeat_interval());
+    }
+    Ok(())
+}
+
+struct EventLoop<'a> {
+    parties: &'a Parties<'a>,
+    sequencer: Sequencer<'a>,
+    /// The parties on this host that others wait for.
+    servers: Vec<usize>,
+    socket: UdpSocket,
+    office_address: SocketAddr,
+    job_sender: Sender<Job>,
+    /// The earliest first, which keeps the critical path moving.
+    ready_tasks: BinaryHeap<Reverse<Task>>,
+    running_count: usize,
+    stamp: Stamp,
+    /// By host, as of its last datagram.
+    sample_masks: Vec<SampleMask>,
+    frontier_time: i64,
+    /// When it was sent, and the frontier that it gave.
+    last_heartbeat: (Instant, i64),
+    lost_hosts: Vec<usize>,
+    has_begun_finishing: bool,
+    is_finished: &'a AtomicBool,
+    /// When the first host had every journal.
+    completion_instant: Option<Instant>,
+}
+
+impl EventLoop<'_> {
+    fn run(mut self, inputs: &Receiver<Input>) -> anyhow::Result<()> {
+        let mut last_tick = Instant::now() - TICK_INTERVAL;
+        loop {
+            let elapsed = last_tick.elapsed();
+            if elapsed >= TICK_INTERVAL {
+                last_tick += elapsed;
+                self.handle_tick(elapsed.min(MAX_TICK_GAP));
+                if self.is_replay_over()? {
+                    return Ok(());
+                }
+            }
+            self.perform_actions();
+            match inputs.recv_timeout(TICK_INTERVAL.saturating_sub(last_tick.elapsed())) {
+                Ok(Input::Datagram(datagram)) => self.handle_datagram(datagram),
+                Ok(Input::TaskDone(event)) => {
+                    if let EventKind::Site { charger, .. } = self.parties.schedule.events[event as usize].kind {
+                        self.sequencer.set_port(charger as usize, self.parties.machines[&charger].lock().get_port());
+                    }
+                    self.running_count -= 1;
+                    self.sequencer.complete_task(event);
+                }
+                Ok(Input::Finished) => self.is_finished.store(true, Ordering::SeqCst),
+                Ok(Input::ReplayComplete) => {
+                    let is_finished = self.is_finished.load(Ordering::SeqCst);
+                    anyhow::ensure!(is_finished, "the first host has ended the replay, and counts this host as lost");
+                    return Ok(());
+                }
+                Ok(Input::Failure(error)) => return Err(error),
+                Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => {}
+            }
+        }
+    }
+
+    fn handle_datagram(&mut self, datagram: Datagram) {
+        let Datagram { run_id, host, stamp, frontier_time, is_receiver_heard, sample_mask, samples, notices } =
+            datagram;
+        if run_id != self.parties.connector.run_id || host >= self.sample_masks.len() {
+            return;
+        }
+        self.sequencer.peers.note_datagram(host, frontier_time, is_receiver_heard);
+        self.sample_masks[host] = sample_mask;
+        samples.into_iter().for_each(|(position, sample)| self.parties.samples.insert(position, sample));
+        notices.into_iter().for_each(|notice| self.sequencer.handle_notice(host, stamp, notice));
+    }
+
+    fn handle_tick(&mut self, elapsed: Duration) {
+        let timeouts = self.parties.options.timeouts;
+        self.sequencer.peers.advance_time(elapsed);
+        self.sequencer.poll_parties();
+        self.frontier_time = self.sequencer.compute_frontier_time();
+        if self.frontier_time == i64::MAX && !std::mem::replace(&mut self.has_begun_finishing, true) {
+            // The actions still queued include the servers' last journal entries, which precede the final one.
+            self.perform_actions();
+            _ = self.job_sender.send(Job::Finish);
+        }
+        // A fast replay needs its frontier sent early, or the others would idle at their horizon.
+        let (sent_instant, sent_frontier_time) = self.last_heartbeat;
+        if sent_instant.elapsed() >= timeouts.get_heartbeat_interval()
+            || self.frontier_time.saturating_sub(sent_frontier_time) > timeouts.max_drift_s / 4
+        {
+            self.last_heartbeat = (Instant::now(), self.frontier_time);
+            let turns =
+                Vec::from_iter(self.servers.iter().map(|&server| Notice::Turn(self.sequencer.get_turn(server))));
+            self.sequencer.peers.list_hosts().for_each(|host| self.send_datagram(host, turns.clone()));
+        }
+        self.report_peers();
+    }
+
+    fn report_peers(&mut self) {
+        let peers = &self.sequencer.peers;
+        let unreachable_hosts = Vec::from_iter(peers.list_hosts().filter(|&host| !peers.is_reachable(host)));
+        let lost_hosts = Vec::from_iter(peers.list_hosts().filter(|&host| peers.is_lost(host)));
+        if lost_hosts != self.lost_hosts {
+            self.parties.journal.append(&Entry::HostsLost(lost_hosts.clone()));
+            self.lost_hosts.clone_from(&lost_hosts);
+        }
+        let trace_hour = (self.frontier_time < i64::MAX).then_some(self.frontier_time / 3_600);
+        (self.parties.options.report_status)(HostStatus { trace_hour, unreachable_hosts, lost_hosts });
+    }
+
+    /// A finished host keeps answering, because the others still ask it about their earlier events.
+    fn is_replay_over(&mut self) -> anyhow::Result<bool> {
+        let peers = &self.sequencer.peers;
+        if !self.is_finished.load(Ordering::SeqCst) {
+            return Ok(false);
+        }
+        let Some(collector) = &self.parties.collector else {
+            anyhow::ensure!(
+                !peers.is_lost(FIRST_HOST),
+                "the first host is lost; start this host again when it is back"
+            );
+            return Ok(false);
+        };
+        if peers.list_hosts().all(|host| collector.has_whole_journal(host) || peers.is_lost(host)) {
+            collector.complete_replay();
+            self.completion_instant.get_or_insert_with(Instant::now);
+        }
+        let interval_count = if peers.list_hosts().next().is_some() { LINGER_INTERVAL_COUNT } else { 0 };
+        let linger_duration = self.parties.options.timeouts.get_heartbeat_interval() * interval_count;
+        Ok(self.completion_instant.is_some_and(|instant| instant.elapsed() >= linger_duration))
+    }
+
+    fn perform_actions(&mut self) {
+        let mut notices = BTreeMap::<usize, Vec<Notice>>::new();
+        for action in self.sequencer.actions.drain(..) {
+            match action {
+                Action::Run(task) => self.ready_tasks.push(Reverse(task)),
+                Action::Journal { server, event } => {
+                    self.parties.journal.append(&Entry::Completed { party: server, event, plug_in: None })
+                }
+                Action::Send { host, notice } => notices.entry(host).or_default().push(notice),
+            }
+        }
+        notices.into_iter().for_each(|(host, notices)| self.send_datagram(host, notices));
+        while self.running_count < self.parties.options.worker_count
+            && let Some(Reverse(mut task)) = self.ready_tasks.pop()
+        {
+            // A task that has queued through an outage must not hold a worker for the whole contact timeout.
+            let (peers, server) = (&self.sequencer.peers, self.parties.steps[task.event as usize].server);
+            task.server_port
+                .take_if(|_| server.is_some_and(|server| !peers.is_reachable(self.parties.party_hosts[server])));
+            let office_address = peers.is_reachable(FIRST_HOST).then_some(self.office_address);
+            self.running_count += 1;
+            _ = self.job_sender.send(Job::Task { task, office_address });
+        }
+    }
+
+    fn send_datagram(&mut self, host: usize, notices: Vec<Notice>) {
+        self.stamp.1 += 1;
+        let (sample_mask, samples) = self.parties.samples.compare_with(&self.sample_masks[host]);
+        let datagram = Datagram {
+            run_id: self.parties.connector.run_id,
+            host: self.parties.options.host_index,
+            stamp: self.stamp,
+            frontier_time: self.frontier_time,
+            is_receiver_heard: self.sequencer.peers.is_heard(host),
+            sample_mask,
+            samples,
+            notices,
+        };
+        // A datagram that cannot be sent is one more lost datagram.
+        _ = self.socket.send_to(&encode(&datagram), self.parties.options.hosts[host]);
+    }
+}

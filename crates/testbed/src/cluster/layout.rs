@@ -1,0 +1,43 @@
+//! Which host plays which party. Every host computes the same answer from the scenario.
+
+use cowbridge_scenario::Scenario;
+
+use crate::world::index_valleys;
+
+/// It holds the first charger and the office, and collects the journals.
+pub(super) const FIRST_HOST: usize = 0;
+
+/// Returns the host of each party, numbered as in [`crate::Schedule::list_parties`].
+///
+/// The chargers, sorted by valley, are cut into runs of equal weight. Half of the weight is contacts. The other half is
+/// the same for each charger, because each stores and validates the whole ledger. A phone goes where it plugs in most.
+pub(super) fn assign_hosts(scenario: &Scenario, host_count: usize) -> Vec<usize> {
+    let charger_count = scenario.chargers.len();
+    let mut weights = vec![scenario.contacts.len() / charger_count + 1; charger_count];
+    scenario.contacts.iter().for_each(|contact| weights[contact.charger as usize] += 1);
+    let (valleys, _) = index_valleys(scenario);
+    let mut order = Vec::from_iter(0..charger_count);
+    order.sort_by_key(|&charger| valleys[charger]);
+
+    let mut hosts = vec![FIRST_HOST; charger_count];
+    let (mut host, mut host_weight, mut remaining_weight) = (FIRST_HOST, 0, weights.iter().sum::<usize>());
+    for charger in order {
+        let is_full = host_weight + weights[charger] / 2 > remaining_weight / (host_count - host);
+        if host_weight > 0 && is_full {
+            (host, host_weight, remaining_weight) = (host + 1, 0, remaining_weight - host_weight);
+        }
+        hosts[charger] = host;
+        host_weight += weights[charger];
+    }
+
+    let mut visited_hosts = vec![Vec::new(); scenario.driver_ids.len()];
+    for contact in &scenario.contacts {
+        visited_hosts[contact.driver as usize].push(hosts[contact.charger as usize]);
+    }
+    hosts.extend(visited_hosts.iter_mut().map(|visited| {
+        visited.sort_unstable();
+        visited.chunk_by(PartialEq::eq).max_by_key(|visits| visits.len()).map_or(FIRST_HOST, |visits| visits[0])
+    }));
+    hosts.push(FIRST_HOST);
+    hosts
+}

@@ -1,0 +1,60 @@
+//! What every process of a cluster starts from.
+
+use std::path::Path;
+
+use anyhow::Context;
+use cowbridge_fba::QuorumSet;
+use cowbridge_protocol::Genesis;
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_scenario::Scenario;
+use serde::{Deserialize, Serialize};
+
+use crate::{AllowanceOptions, Histories, World};
+
+/// Tells the traffic and the journals of different replays apart.
+pub(super) type RunId = [u8; 8];
+
+/// It takes minutes to compute at full size, so one machine does that for all hosts.
+#[derive(Deserialize, Serialize)]
+pub struct Setup {
+    pub quorum_sets: Vec<QuorumSet>,
+    pub(super) seed: u64,
+    pub(super) allowance: AllowanceOptions,
+    pub(super) genesis: Genesis,
+}
+
+impl Setup {
+    pub fn new(
+        scenario: &Scenario,
+        quorum_sets: Vec<QuorumSet>,
+        seed: u64,
+        allowance: AllowanceOptions,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            quorum_sets,
+            seed,
+            allowance,
+            genesis: World::create_genesis(scenario, &Histories::new(scenario), seed)?,
+        })
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        std::fs::write(path, encode(self)).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path, scenario: &Scenario) -> anyhow::Result<Self> {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let setup: Self = decode(&bytes).with_context(|| format!("{} is not a setup file", path.display()))?;
+        let names = setup.genesis.roster.chargers.iter().map(|charger| &charger.name);
+        let has_same_roster = names.eq(scenario.chargers.iter().map(|charger| &charger.id));
+        anyhow::ensure!(has_same_roster, "{} was prepared for a scenario with other chargers", path.display());
+        Ok(setup)
+    }
+
+    pub(super) fn compute_run_id(&self, scenario: &Scenario, host_count: usize) -> RunId {
+        let network = self.genesis.roster.compute_network_id();
+        let sizes = (scenario.contacts.len(), scenario.topups.len(), scenario.plans.len(), host_count);
+        let hash = blake3::hash(&encode(&(network, &self.quorum_sets, self.allowance, &scenario.faults, sizes)));
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}

@@ -1,0 +1,347 @@
+//! A host's parties: how they are installed or reopened, what each event does to them, and how they are read at the end.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use cowbridge_audit::{self as audit, Metrics};
+use cowbridge_protocol::codec::encode;
+use cowbridge_scenario::Scenario;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::charger_process::{ChargerOptions, measure_process_cpu_us};
+use super::collector::{Collector, Request};
+use super::journal::{Entry, FinalState, Journal, get_unix_time_ms, read_entries};
+use super::layout::{FIRST_HOST, assign_hosts};
+use super::machine::{Machine, Supervisor};
+use super::office::JournaledOffice;
+use super::phones::{HostedDriver, PendingRequest};
+use super::samples::Samples;
+use super::sequencer::{Step, Task};
+use super::wire::{Connector, ContactHeader, TcpRadio};
+use super::{HostOptions, Setup};
+use crate::{
+    Event, EventKind, Histories, Observer, OfficeClerk, Preamble, Radio, Sample, Schedule, World, describe_replica,
+    read_ledger,
+};
+
+/// What the journal says of this host's earlier starts.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub start_count: u32,
+    /// By party.
+    pub first_events: Vec<u32>,
+    pub lost_hosts: Vec<usize>,
+    pub is_finished: bool,
+}
+
+pub(super) struct Parties<'a> {
+    scenario: &'a Scenario,
+    pub options: &'a HostOptions<'a>,
+    pub world: World,
+    pub schedule: Schedule,
+    pub steps: Vec<Step>,
+    pub party_hosts: Vec<usize>,
+    pub connector: Connector,
+    pub journal: Arc<Journal>,
+    pub samples: Samples,
+    /// On the first host only.
+    pub collector: Option<Arc<Collector>>,
+    /// Declared before `supervisor`, so that the processes are killed before their spawning thread ends.
+    pub machines: BTreeMap<u32, Mutex<Machine>>,
+    supervisor: Supervisor,
+    drivers: HashMap<u32, Mutex<HostedDriver>>,
+    /// Not yet journaled.
+    metrics: Mutex<Metrics>,
+}
+
+impl<'a> Parties<'a> {
+    /// Installs this host's share of the parties, or reopens it where the journal ends. Starts the charger processes.
+    pub fn open(
+        (scenario, setup): (&'a Scenario, &Setup),
+        options: &'a HostOptions<'a>,
+        report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
+    ) -> anyhow::Result<(Self, Progress)> {
+        let (host, host_count, directory) = (options.host_index, options.hosts.len(), &options.data_directory);
+        let run_id = setup.compute_run_id(scenario, host_count);
+        let journal = Arc::new(Journal::open(directory, host)?);
+        let mut entries = read_entries(directory, host)?;
+        // An interrupted installation begins again.
+        if !entries.iter().any(|entry| matches!(entry, Entry::Started { .. })) {
+            entries.clear();
+            journal.clear()?;
+        }
+        let is_foreign = |entry: &Entry| matches!(*entry, Entry::Started { run_id: other, .. } if other != run_id);
+        anyhow::ensure!(!entries.iter().any(is_foreign), "{} holds the data of another replay", directory.display());
+        let schedule = Schedule::new(scenario);
+        let mut parties = Self {
+            scenario,
+            options,
+            world: World::new(&setup.genesis, setup.seed)?,
+            steps: schedule.events.iter().map(|event| Step::new(scenario, event)).collect(),
+            schedule,
+            party_hosts: assign_hosts(scenario, host_count),
+            connector: Connector { run_id, timeout: options.timeouts.contact },
+            samples: Samples::new(scenario.select_sampled_contacts(), journal.clone(), &entries),
+            collector: None,
+            machines: BTreeMap::new(),
+            supervisor: Supervisor {
+                create_charger_command: options.create_charger_command,
+                spawner: rayon::ThreadPoolBuilder::new().num_threads(1).build()?,
+                encoded_genesis: encode(&setup.genesis),
+                journal: journal.clone(),
+                report_failure,
+            },
+            journal,
+            drivers: HashMap::new(),
+            metrics: Mutex::default(),
+        };
+        let mut progress = parties.read_progress(&entries);
+        parties.open_drivers(&entries, &mut progress)?;
+        parties.open_machines(setup, &progress)?;
+        if host == FIRST_HOST {
+            let inputs = (&parties.world, scenario, setup);
+            let office = JournaledOffice::open(&directory.join("office"), inputs, parties.journal.clone(), &entries)?;
+            parties.collector = Some(Collector::open(directory, host_count, office)?.into());
+        }
+        parties.journal.commit(&Entry::Started { run_id, host, host_count, unix_time_ms: get_unix_time_ms() })?;
+        Ok((parties, progress))
+    }
+
+    fn read_progress(&self, entries: &[Entry]) -> Progress {
+        let mut progress = Progress { first_events: vec![0; self.party_hosts.len()], ..Progress::default() };
+        for entry in entries {
+            match entry {
+                Entry::Started { .. } => progress.start_count += 1,
+                Entry::Completed { party, event, .. } => progress.first_events[*party] = event + 1,
+                Entry::HostsLost(hosts) => progress.lost_hosts.clone_from(hosts),
+                Entry::Finished(_) => progress.is_finished = true,
+                _ => {}
+            }
+        }
+        progress
+    }
+
+    fn open_drivers(&mut self, entries: &[Entry], progress: &mut Progress) -> anyhow::Result<()> {
+        let (scenario, histories) = (self.scenario, Histories::new(self.scenario));
+        let checkpoints = HashMap::<u32, _>::from_iter(entries.iter().filter_map(|entry| match entry {
+            Entry::Checkpoint { driver, checkpoint } => Some((*driver, checkpoint)),
+            _ => None,
+        }));
+        let open_driver = |index: u32| {
+            let directory = self.options.data_directory.join("phones").join(index.to_string());
+            let driver = if progress.start_count == 0 {
+                let driver = HostedDriver::install(directory, index, (&self.world, scenario, &histories))?;
+                self.journal.append(&driver.create_checkpoint());
+                driver
+            } else {
+                HostedDriver::open(directory, index, (&self.world, scenario), checkpoints[&index].clone())?
+            };
+            anyhow::Ok((index, Mutex::new(driver)))
+        };
+        let is_own =
+            |&index: &u32| self.party_hosts[scenario.chargers.len() + index as usize] == self.options.host_index;
+        let indexes = (0..scenario.driver_ids.len() as u32).into_par_iter().filter(is_own);
+        self.drivers = indexes.map(open_driver).collect::<anyhow::Result<_>>()?;
+
+        for entry in entries {
+            let &Entry::SaleBegun { event } = entry else { continue };
+            let party = self.steps[event as usize].client;
+            if let EventKind::Contact { index, .. } = self.schedule.events[event as usize].kind
+                && progress.first_events[party] <= event
+            {
+                let (contact, timeout_ms) = (&scenario.contacts[index], self.connector.timeout.as_secs_f64() * 1e3);
+                let row = self.drivers[&contact.driver].lock().recover_sale(contact, timeout_ms)?;
+                self.note_sample(index, &row);
+                self.metrics.lock().add("cluster.interrupted_sales", 1);
+                self.journal.append(&Entry::Completed { party, event, plug_in: Some(row) });
+                progress.first_events[party] = event + 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn open_machines(&mut self, setup: &Setup, progress: &Progress) -> anyhow::Result<()> {
+        let (scenario, options) = (self.scenario, self.options);
+        let chargers = (0..scenario.chargers.len()).filter(|&charger| self.party_hosts[charger] == options.host_index);
+        for (rank, charger) in chargers.enumerate() {
+            let port = options.first_charger_port.map_or(0, |first_port| usize::from(first_port) + rank);
+            let port = port.try_into().with_context(|| format!("charger={charger} would need port={port}"))?;
+            let machine = Machine::new(ChargerOptions {
+                run_id: self.connector.run_id,
+                seed: setup.seed,
+                charger: charger as u32,
+                is_honest: !scenario.is_tampered(charger as u32),
+                quorum_set: setup.quorum_sets[charger].clone(),
+                faults: scenario.faults.clone(),
+                directory: options.data_directory.join("chargers").join(charger.to_string()),
+                listen_address: SocketAddr::new(options.bind_address, port),
+                contact_timeout: options.timeouts.contact,
+                first_event: progress.first_events[charger],
+            });
+            self.machines.insert(charger as u32, machine.into());
+        }
+        for (index, event) in (0..).zip(&self.schedule.events) {
+            if let EventKind::Site { charger, event } = event.kind
+                && index < progress.first_events[charger as usize]
+            {
+                self.machines[&charger].lock().count_outage(event);
+            }
+        }
+        self.machines.par_iter().filter(|_| !progress.is_finished).try_for_each(|(_, machine)| {
+            let mut machine = machine.lock();
+            if progress.start_count == 0 {
+                machine.install(&self.world)?;
+            }
+            machine.update_process(&self.supervisor)
+        })
+    }
+
+    /// Runs an event whose client is on this host, and journals it. `office_address` is `None` while it is unreachable.
+    pub fn run_task(&self, task: Task, office_address: Option<SocketAddr>) -> anyhow::Result<()> {
+        let Event { time, kind } = self.schedule.events[task.event as usize];
+        let (party, mut metrics) = (self.steps[task.event as usize].client, Metrics::default());
+        let mut plug_in = None;
+        match kind {
+            EventKind::Site { charger, event } => {
+                let mut machine = self.machines[&charger].lock();
+                machine.options.first_event = task.event;
+                machine.apply_event(event, &self.supervisor)?;
+                // Durable before the next contact, or a restart would apply a disk fault again to newer data.
+                return self.journal.commit(&Entry::Completed { party, event: task.event, plug_in });
+            }
+            EventKind::Retire { charger } => self.use_clerk(|clerk| clerk.office.retire_charger(charger, time))?,
+            EventKind::OfficeRound => {
+                let preamble = Preamble::new(self.scenario, 0, time, OfficeClerk::WINDOW_BYTES);
+                let visit =
+                    |radio: Option<&mut dyn Radio>, _: &mut _| self.use_clerk(|clerk| clerk.run_round(time, radio));
+                self.visit_charger(task, (0, preamble), false, &mut Metrics::default(), visit)?;
+            }
+            _ => plug_in = self.run_driver_event(task, office_address, &mut metrics)?,
+        }
+        self.journal.append(&Entry::Completed { party, event: task.event, plug_in });
+        self.metrics.lock().merge(&metrics);
+        Ok(())
+    }
+
+    fn use_clerk<T>(&self, call: impl FnOnce(&mut OfficeClerk) -> T) -> T {
+        self.collector.as_ref().expect("the office is on the first host").office.lock().use_clerk(call)
+    }
+
+    fn run_driver_event(
+        &self,
+        task: Task,
+        office_address: Option<SocketAddr>,
+        metrics: &mut Metrics,
+    ) -> anyhow::Result<Option<audit::PlugIn>> {
+        let Event { time, kind } = self.schedule.events[task.event as usize];
+        let index = self.steps[task.event as usize].client - self.scenario.chargers.len();
+        let mut hosted = self.drivers[&(index as u32)].lock();
+        // A power loss can keep an event's checkpoint and drop its completion.
+        let is_repeated = hosted.first_event > task.event;
+        hosted.first_event = task.event + 1;
+        match kind {
+            _ if is_repeated => {}
+            EventKind::TopUp(index) => hosted.pending_requests.push_back(PendingRequest::TopUp(index)),
+            EventKind::ReplacePhone { .. } => hosted.pending_requests.push_back(PendingRequest::ReplacePhone),
+            EventKind::LosePhone { .. } => hosted.lose_phone(),
+            _ => {}
+        }
+        let is_checkpoint_due = !hosted.pending_requests.is_empty() || matches!(kind, EventKind::LosePhone { .. });
+        if let Some(address) = office_address {
+            let call_office = |request| self.connector.call(address, &Request::Office(request));
+            hosted.send_pending_requests((&self.world, self.scenario), time, call_office)?;
+        }
+        if is_checkpoint_due {
+            self.journal.append(&hosted.create_checkpoint());
+        }
+        match kind {
+            EventKind::Plan(index) => hosted.driver.plan_stop(&self.scenario.plans[index])?,
+            EventKind::Contact { index, is_fatal } => {
+                let (contact, start) = (&self.scenario.contacts[index], Instant::now());
+                if contact.requested_wh > 0 && task.server_port.is_some() {
+                    self.journal.commit(&Entry::SaleBegun { event: task.event })?;
+                    metrics.add("wall_us.journal", start.elapsed().as_micros() as u64);
+                }
+                let charger = (contact.charger, self.schedule.build_preamble(self.scenario, index));
+                let visit =
+                    |radio: Option<&mut dyn Radio>, metrics: &mut _| hosted.driver.plug_in(contact, radio, metrics);
+                let row = self.visit_charger(task, charger, is_fatal, metrics, visit)?;
+                metrics.add("wall_us.contact", start.elapsed().as_micros() as u64);
+                let is_remote = self.party_hosts[contact.charger as usize] != self.options.host_index;
+                metrics.add("cluster.cross_host_contacts", is_remote.into());
+                self.note_sample(index, &row);
+                (self.options.report_progress)();
+                return Ok(Some(row));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Runs `visit` with a link to the charger, or with `None` if it is down.
+    fn visit_charger<T>(
+        &self,
+        task: Task,
+        (charger, preamble): (u32, Preamble),
+        is_fatal: bool,
+        metrics: &mut Metrics,
+        visit: impl FnOnce(Option<&mut dyn Radio>, &mut Metrics) -> T,
+    ) -> T {
+        let Some(port) = task.server_port else { return visit(None, metrics) };
+        let address = SocketAddr::new(self.options.hosts[self.party_hosts[charger as usize]].ip(), port);
+        // In a sale, the second message identifies the driver, the third pays, and the fourth begins the gossip.
+        let fatal_message_count = is_fatal.then_some(2 + task.event % 3);
+        let header =
+            ContactHeader { event: task.event, preamble, fatal_message_count, samples: self.samples.list_samples() };
+        let mut radio = TcpRadio::new(self.connector, address, header);
+        let result = visit(Some(&mut radio), metrics);
+        radio.close();
+        metrics.add("wall_us.socket", radio.wait_duration.as_micros() as u64);
+        result
+    }
+
+    fn note_sample(&self, contact_index: usize, row: &audit::PlugIn) {
+        if let Some(receipt) = row.get_receipt() {
+            self.samples
+                .note_receipt(contact_index, Sample { charger: row.charger, sequence: receipt.sequence as u32 });
+        }
+    }
+
+    pub fn journal_metrics(&self) {
+        self.journal.append(&Entry::Metrics(std::mem::take(&mut self.metrics.lock())));
+    }
+
+    /// Kills every charger, reads its final ledger from its own disks, and ends the journal.
+    pub fn finish(&self) -> anyhow::Result<()> {
+        let mut state = FinalState { unix_time_ms: get_unix_time_ms(), ..FinalState::default() };
+        self.metrics.lock().add("cpu_us.hosts", measure_process_cpu_us()?);
+        self.machines.values().for_each(|machine| machine.lock().kill_process());
+        let (survivors, samples) = (self.scenario.list_surviving_honest_chargers(), self.samples.list_samples());
+        let end_time = self.steps.last().map_or(0, |step| step.time);
+        let survivors = self.machines.par_iter().filter(|(charger, _)| survivors.contains(charger));
+        let read_replica = |(&charger, machine): (&u32, &Mutex<Machine>)| {
+            let options = &machine.lock().options;
+            let firmware = options.open_firmware(&self.world)?;
+            // A power loss may have taken the observations after the charger's last contact.
+            let observation = options.observe(&mut Observer::default(), &*firmware, &samples, end_time);
+            self.journal.append(&Entry::Observed(observation));
+            Ok(describe_replica(charger, firmware.get_node().get_replica()))
+        };
+        state.replicas = survivors.map(read_replica).collect::<anyhow::Result<_>>()?;
+        if self.collector.is_some() {
+            anyhow::ensure!(!self.scenario.is_destroyed(0), "the first charger is destroyed, so there is no ledger");
+            let firmware = self.machines[&0].lock().options.open_firmware(&self.world)?;
+            self.use_clerk(|clerk| {
+                let replica = firmware.get_node().get_replica();
+                state.ledger = read_ledger(replica, &clerk.driver_indexes, &mut self.metrics.lock())?;
+                clerk.list_balances().map(|balances| state.balances = balances)
+            })?;
+        }
+        self.journal_metrics();
+        self.journal.commit(&Entry::Finished(state))
+    }
+}
