@@ -146,7 +146,7 @@ impl Contact {
                 self.invalid_signature_count += node.receive_branches(&bytes)?
             }
             (Phase::Upload(own_summary), Message::Summary(wire)) => {
-                let summary = Summary::decode(*wire, Some(own_summary))?;
+                let summary = Summary::decode(*wire, Some(own_summary))?.retain_known_signers(&node.replica.directory);
                 node.board.merge_interest(&summary.statements, time);
                 node.check_accusations(std::mem::take(&mut self.accusations));
                 self.phase = Phase::Download(summary.into());
@@ -173,7 +173,9 @@ impl Node {
     pub(crate) fn note_own_interest(&mut self, time: i64) {
         let is_self_named = |own_log| self.federation.get_own_set().collect_nodes().contains(&own_log);
         for &member in self.federation.get_members() {
-            if Some(member) != self.replica.own_log || is_self_named(member) {
+            // A liar's quorum set can name chargers that do not exist.
+            let is_enrolled = self.replica.directory.get_charger(member).is_some();
+            if is_enrolled && (Some(member) != self.replica.own_log || is_self_named(member)) {
                 self.board.note_interest(member, time);
             }
         }

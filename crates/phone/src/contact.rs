@@ -148,7 +148,7 @@ impl PhoneContact {
             }
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::Summary(wire)) => {
-                let summary = Summary::decode(*wire, None)?;
+                let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
                 let disputed = std::mem::take(&mut self.disputed_receipts);
                 let disputed = (!disputed.is_empty()).then_some(Message::Receipts(disputed));
                 phone.relay.evict_segments(self.link.get_window_bytes());

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cowbridge_protocol::codec::{Reader, Writer, require_range};
-use cowbridge_protocol::{ChargerId, DecodeError, MAX_CHARGER_COUNT, RecordNumber};
+use cowbridge_protocol::{ChargerId, DecodeError, Directory, MAX_CHARGER_COUNT, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_WANTED_HEAD_COUNT, StatementPosition, WantedHead};
@@ -105,6 +105,13 @@ impl Summary {
     /// Returns the position of `log`. A party that has not heard of a charger holds nothing of its log.
     pub fn get_log(&self, log: ChargerId) -> LogPosition {
         self.logs.get(log as usize).copied().unwrap_or_default()
+    }
+
+    /// Drops the interest in signers that `directory` does not list. Interest spreads to every party and lasts for
+    /// months, so one forged summary would otherwise enlarge all others.
+    pub fn retain_known_signers(mut self, directory: &Directory) -> Self {
+        self.statements.retain(|position| directory.get_charger(position.signer).is_some());
+        self
     }
 
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.

@@ -129,7 +129,8 @@ impl TamperedFirmware {
             FaultKind::DoubleTransfer => self.repeat_transfer(preamble.time)?,
             FaultKind::ForgeDebit if self.is_sale => {
                 let is_forged = entries::forge_debit(node, forgery, &self.accomplices, &mut self.rng)?;
-                self.forgery_index += usize::from(is_forged);
+                // A charger that can no longer sell has no receipt to falsify.
+                self.forgery_index += usize::from(is_forged || node.get_own_state().is_err());
                 is_forged.into()
             }
             FaultKind::Flood if self.is_sale => {
@@ -156,6 +157,9 @@ impl TamperedFirmware {
                 if forgery == Forgery::FalseReceipt && entries::falsify_receipt(node, messages) {
                     return 1;
                 }
+            }
+            FaultKind::Flood if is_last_turn && self.is_sale => {
+                self.false_statement = statements::sign_statement_naming_everyone(node)
             }
             FaultKind::Flood => garbage::flood_requests(node, messages, rng),
             FaultKind::Garbage if is_last_turn => {

@@ -24,6 +24,10 @@ fn draw_extreme(rng: &mut impl Rng) -> u32 {
     if rng.random() { rng.random_range(0..16) } else { EXTREME_VALUES[rng.random_range(0..EXTREME_VALUES.len())] }
 }
 
+fn want_signer(signer: ChargerId) -> StatementPosition {
+    StatementPosition { signer, counter: 0, fingerprint: 0, interest_age_hours: 0 }
+}
+
 fn draw_wanted_head(log: ChargerId, rng: &mut impl Rng) -> WantedHead {
     WantedHead { log, claim: Claim { length: draw_extreme(rng), hash: rng.random() }, floor: draw_extreme(rng) }
 }
@@ -106,13 +110,14 @@ impl Garbler {
     fn forge_summary(&mut self, summary: &mut WireSummary) {
         let rng = &mut self.rng;
         summary.lag_entry_count = draw_extreme(rng);
-        match rng.random_range(0..6) {
+        match rng.random_range(0..7) {
             // The low bits of a varint: the lengths change, and the summary still decodes.
             0 => summary.logs.iter_mut().for_each(|byte| *byte ^= rng.random::<u8>() & 0x7e),
             1 => (summary.records, summary.needed_records) = (vec![(draw_extreme(rng), u32::MAX)], vec![(0, u32::MAX)]),
             2 => summary.statements.iter_mut().for_each(|position| position.counter = draw_extreme(rng)),
             3 => summary.wanted_heads = Vec::from_iter((0..16).map(|_| draw_wanted_head(draw_extreme(rng), rng))),
             4 => summary.convicted = (0..64).collect(),
+            5 => summary.statements.extend((8_000..8_064).map(want_signer)),
             _ => {
                 let draw_need =
                     |_| Need { log: draw_extreme(rng), start: draw_extreme(rng), entry_count: draw_extreme(rng) };
@@ -177,7 +182,6 @@ pub(super) fn flood_requests(node: &Node, messages: &mut [Message], rng: &mut im
     let log_count = node.get_replica().count_logs();
     // The phone codes its own summary against these lengths, so the lengths that the node expects must stay.
     let mut summary = Summary::decode((**wire).clone(), None).expect("this node encoded it");
-    let want_signer = |signer| StatementPosition { signer, counter: 0, fingerprint: 0, interest_age_hours: 0 };
     summary.statements = (0..log_count).map(want_signer).collect();
     summary.wanted_heads =
         (0..MAX_WANTED_HEAD_COUNT).map(|_| draw_wanted_head(rng.random_range(0..log_count), rng)).collect();

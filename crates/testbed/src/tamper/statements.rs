@@ -74,3 +74,14 @@ pub(super) fn sign_fabricated_statement(node: &mut Node, rng: &mut impl Rng) -> 
     };
     node.sign_false_statement(&false_claims, &quorum_set, None)
 }
+
+/// Declares a quorum set of as many chargers as a statement can name, so that every charger that trusts this one asks
+/// for all of their statements.
+pub(super) fn sign_statement_naming_everyone(node: &mut Node) -> Option<Arc<Statement>> {
+    let validators = Vec::from_iter(0..node.get_replica().count_logs().min(1_024));
+    node.sign_false_statement(
+        &FalseClaims::new(),
+        &QuorumSet { threshold: 1, validators, inner_sets: Vec::new() },
+        None,
+    )
+}

@@ -1,6 +1,7 @@
 //! The production cores against tampered chargers, cheating drivers and broken machines, in the simulator.
 
 mod forks;
+mod garbage;
 mod invariants;
 mod proofs;
 mod replay;
