@@ -9,7 +9,9 @@ use cowbridge_node::Node;
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{FaultImpact, assess_faults};
 use cowbridge_sync::ContactError;
-use cowbridge_testbed::{Firmware, FirmwareOpener, Preamble, SimOptions, open_firmware, simulate_with_firmware};
+use cowbridge_testbed::{
+    AllowanceOptions, Firmware, FirmwareOpener, Preamble, SimOptions, open_firmware, simulate_with_firmware,
+};
 use parking_lot::Mutex;
 
 use crate::invariants::Invariants;
@@ -28,6 +30,7 @@ pub struct Replay {
     pub scenario: Scenario,
     pub quorum_sets: Vec<QuorumSet>,
     pub seed: u64,
+    pub allowance: AllowanceOptions,
     /// A charger that runs as [`Twins`] instead of its tampered firmware.
     pub twin_charger: Option<u32>,
 }
@@ -103,7 +106,8 @@ impl Replay {
             inspect(charger, 0, firmware.get_node());
             Ok(Box::new(InspectedFirmware { firmware, charger, time: 0, inspect: inspect.clone() }))
         };
-        let options = SimOptions { seed: self.seed, thread_count: 1, report_progress: &|| {} };
+        let options =
+            SimOptions { seed: self.seed, thread_count: 1, allowance: self.allowance, report_progress: &|| {} };
         let record = simulate_with_firmware(&self.scenario, &self.quorum_sets, &options, open);
         std::mem::replace(&mut *first_violation.lock(), Ok(()))?;
         let record = record?;

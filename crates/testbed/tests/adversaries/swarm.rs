@@ -7,7 +7,7 @@ use std::panic::catch_unwind;
 use cowbridge_audit::{Outcome, RunRecord};
 use cowbridge_scenario::{DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, generate_scenario};
 use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse};
-use cowbridge_testbed::{SimOptions, simulate};
+use cowbridge_testbed::{AllowanceOptions, SimOptions, simulate};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -16,6 +16,9 @@ use crate::replay::Replay;
 
 const DEFAULT_SEEDS: Range<u64> = 0..150;
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
+const ALLOWANCE: AllowanceOptions = AllowanceOptions { mean_cap_wh: 50_000, driver_limit_wh: 15_000 };
+/// Less than the news of one day, in most scenarios.
+const TIGHT_WINDOW_BYTES: u32 = 8_000;
 
 fn read_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("COWBRIDGE_SWARM_SEEDS") else { return DEFAULT_SEEDS };
@@ -53,17 +56,23 @@ fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
     scenario
 }
 
-/// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, and a fork.
+/// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, a fork, a rescue
+/// allowance and tight windows.
 fn draw_replay(seed: u64) -> Replay {
     let options = GeneratorOptions::draw_from_seed(seed);
-    let scenario = match seed % 5 {
+    let mut scenario = match seed % 5 {
         0 | 1 => draw_forked_scenario(options),
         _ => generate_scenario(&options).expect("drawn options are valid"),
     };
+    // A flood's 130 kB would not pass through such windows within the drain.
+    if seed % 11 < 3 && scenario.faults.iter().all(|fault| fault.kind != FaultKind::Flood) {
+        scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = TIGHT_WINDOW_BYTES);
+    }
     let plan = if seed % 2 == 1 { plan_diverse } else { plan_backbone };
+    let allowance = if seed % 7 < 2 { ALLOWANCE } else { AllowanceOptions::default() };
     let first_tampered = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).map(|fault| fault.target);
     let twin_charger = first_tampered.filter(|_| seed.is_multiple_of(3));
-    Replay { quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)), scenario, seed, twin_charger }
+    Replay { quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)), scenario, seed, allowance, twin_charger }
 }
 
 /// Returns whether progress was demanded too.
@@ -101,12 +110,13 @@ fn build_every_fault_replay() -> Replay {
         quorum_sets: plan_backbone(&TrafficHistory::from_scenario(&scenario)),
         scenario,
         seed: 1,
+        allowance: ALLOWANCE,
         twin_charger: None,
     }
 }
 
 fn simulate_without_wall_times(replay: &Replay, thread_count: usize) -> RunRecord {
-    let options = SimOptions { seed: replay.seed, thread_count, report_progress: &|| {} };
+    let options = SimOptions { seed: replay.seed, thread_count, allowance: replay.allowance, report_progress: &|| {} };
     let mut record = simulate(&replay.scenario, &replay.quorum_sets, &options).unwrap();
     for plug_in in &mut record.plug_ins {
         if let Outcome::Receipt(receipt) = &mut plug_in.outcome {

@@ -74,8 +74,13 @@ impl Trace {
         let mut scenario = self.0.clone();
         scenario.sort_by_time();
         let quorum_set = QuorumSet { threshold: 5, validators: BACKBONE.into(), inner_sets: Vec::new() };
-        let replay =
-            Replay { scenario, quorum_sets: vec![quorum_set; CHARGER_COUNT as usize], seed: 1, twin_charger: None };
+        let replay = Replay {
+            scenario,
+            quorum_sets: vec![quorum_set; CHARGER_COUNT as usize],
+            seed: 1,
+            allowance: Default::default(),
+            twin_charger: None,
+        };
         assert!(replay.assess_faults().is_tolerated());
         replay
     }
