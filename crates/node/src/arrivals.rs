@@ -7,6 +7,7 @@ use crate::Replica;
 
 /// Older arrivals go to a phone only if it asks for them.
 pub(crate) const HORIZON_S: i64 = 96 * 3_600;
+const QUIET_INTERVAL_S: i64 = 2 * 3_600;
 const MIN_INTERVAL_S: i64 = 1_800;
 /// Snapshots of a given age are kept about this fraction of that age apart.
 const INTERVAL_DIVISOR: i64 = 6;
@@ -17,12 +18,16 @@ pub(crate) struct Arrivals {
     snapshots: VecDeque<(i64, Box<[u32]>)>,
     /// The lengths after the latest commit, which become a snapshot once enough time has passed.
     latest: Option<(i64, Box<[u32]>)>,
+    /// A moving average of the time between contacts.
+    mean_interval_s: i64,
 }
 
 impl Arrivals {
     pub fn record(&mut self, replica: &Replica, time: i64) {
         let lengths = replica.logs.iter().map(|log| log.held).collect();
         let previous = self.latest.replace((time, lengths));
+        let interval_s = previous.as_ref().map_or(0, |(previous_time, _)| (time - previous_time).clamp(0, HORIZON_S));
+        self.mean_interval_s += (interval_s - self.mean_interval_s) / 8;
         // Before the first commit nothing is known about ages, so everything that is not final counts as recent.
         let previous = previous.unwrap_or_else(|| (time, replica.logs.iter().map(|log| log.get_finalized()).collect()));
         if self.snapshots.front().is_some_and(|(front_time, _)| front_time.abs_diff(time) < MIN_INTERVAL_S as u64) {
@@ -43,6 +48,11 @@ impl Arrivals {
             }
             is_kept
         });
+    }
+
+    /// Returns whether so few phones come here that the node matters little as a relay.
+    pub fn is_quiet(&self) -> bool {
+        self.mean_interval_s > QUIET_INTERVAL_S
     }
 
     /// Returns held lengths of the past with their ages in seconds, newest first.

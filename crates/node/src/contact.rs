@@ -192,6 +192,7 @@ impl Node {
                 .get_tip()
                 .map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash)),
             is_closed: self.is_log_closed(id),
+            unauthorized_count: logs[id as usize].count_unauthorized_entries(),
         };
         let mut wanted_heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.wanted).copied());
         let rotation = salt.select_index(wanted_heads.len());
@@ -203,6 +204,7 @@ impl Node {
             wanted_heads: wanted_heads.into_iter().map(|(_, wanted)| wanted).take(MAX_WANTED_HEAD_COUNT).collect(),
             convicted: self.evidence.keys().copied().collect(),
             lag_entry_count: self.count_lag_entries(),
+            takes_stripped: self.takes_stripped_entries(),
             statements: self.board.summarize(time, salt),
             ..Summary::default()
         }
@@ -210,8 +212,7 @@ impl Node {
 
     /// Counts the entries that this node lacks although it, or a blocking set, has accepted them.
     pub(crate) fn count_lag_entries(&self) -> u32 {
-        let lags =
-            self.replica.logs.iter().map(|log| log.settled.max(log.ballot.get_accepted()).saturating_sub(log.held));
+        let lags = self.replica.logs.iter().map(|log| log.get_settled().saturating_sub(log.held));
         lags.fold(0, u32::saturating_add)
     }
 }

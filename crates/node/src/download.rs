@@ -15,6 +15,10 @@ const TYPICAL_ENTRY_BYTES: usize = 28;
 /// A phone takes the own log back at least this far: no other charger has it first.
 const OWN_LOG_AGE_S: i64 = 24 * 3_600;
 
+/// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this, a phone
+/// takes fewer groups.
+const MIN_DEPTH_S: i64 = 24 * 3_600;
+
 /// The entries of one log to send.
 #[derive(Clone, Default)]
 struct Piece {
@@ -35,14 +39,14 @@ impl Node {
     pub(crate) fn send_news(&mut self, mut sender: Sender, phone: &Summary, accused: &[ChargerId], salt: &Salt) {
         self.send_evidence(&mut sender, accused);
         self.send_records(&mut sender, phone, salt);
-        sender.send_statements(&self.board, &phone.statements, salt);
+        sender.send_statements(&self.board, &phone.statements, salt, 4);
         let floor_bytes = sender.count_remaining_bytes() * 3 / 4;
         for wanted in &phone.wanted_heads {
             self.send_wanted_branch(&mut sender, wanted, floor_bytes);
         }
         let has_needs = phone.lag_entry_count > 0;
         let budget_bytes = sender.count_remaining_bytes() / if has_needs { 2 } else { 1 };
-        let mut order = self.order_logs(salt);
+        let mut order = self.order_logs(phone.stripe);
         let pieces = self.plan_latest_arrivals(phone, salt, &order, budget_bytes);
         let need_bytes = sender.count_remaining_bytes()
             - pieces.iter().map(|piece| piece.byte_count).sum::<usize>().min(budget_bytes);
@@ -57,7 +61,10 @@ impl Node {
         let max_entry_count = (need_bytes / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
         for need in phone.needs.iter().filter(|need| need.log < self.replica.count_logs()) {
             let planned = &pieces[need.log as usize].entries;
-            let end = need.start.saturating_add(need.entry_count.min(max_entry_count));
+            let end = need
+                .start
+                .saturating_add(need.entry_count.min(max_entry_count))
+                .min(self.replica.logs[need.log as usize].find_relayable_length());
             let end = if planned.contains(&end.saturating_sub(1)) { end.min(planned.start) } else { end };
             if !self.send_entries(&mut sender, need.log, need.start..end, true) {
                 break;
@@ -66,16 +73,16 @@ impl Node {
         sender.finish();
     }
 
-    /// Returns the own log, then the others from a random group on, so that groups arrive whole and phones differ.
-    fn order_logs(&self, salt: &Salt) -> Vec<ChargerId> {
+    /// Returns the own log, then the others from the phone's stripe on, so that groups arrive whole and phones differ.
+    fn order_logs(&self, stripe: u8) -> Vec<ChargerId> {
         let (own_log, log_count) = (self.replica.own_log, self.replica.count_logs());
-        let first = (salt.select_index(self.replica.dirty_groups.len()) * GROUP_SIZE) as ChargerId;
+        let first = (usize::from(stripe) * self.replica.dirty_groups.len() / 256 * GROUP_SIZE) as ChargerId;
         own_log.into_iter().chain((first..log_count).chain(0..first).filter(|&id| Some(id) != own_log)).collect()
     }
 
     /// Sends the records that arrived last, then those that a lagging charger needs.
     fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt) {
-        let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / 6);
+        let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / 8);
         let latest = records.arrivals.iter().rev().map(|&(_, number)| number);
         let missing = latest.filter(|number| !phone.records.contains(number));
         let sent = sender.send_records(missing.filter_map(|number| self.replica.read_record(number)), budget_bytes);
@@ -140,7 +147,8 @@ impl Node {
         if sum_bytes(&excessive) <= budget_bytes {
             return excessive;
         }
-        let mut untested = 0..snapshots.len() - 1;
+        let mut untested =
+            snapshots.partition_point(|&(age_s, _)| age_s < MIN_DEPTH_S).min(snapshots.len() - 1)..snapshots.len() - 1;
         while !untested.is_empty() {
             let index = untested.start.midpoint(untested.end);
             let pieces = plan_all(index);
@@ -172,7 +180,8 @@ impl Node {
 
     /// Plans the entries from `start` on that a phone at `position` lacks.
     fn plan_piece(&self, id: ChargerId, start: u32, (position, is_forked): (LogPosition, bool)) -> Piece {
-        let held = self.replica.get_held_length(id);
+        let held = self.replica.logs[id as usize].find_relayable_length();
+
         // Sending a few more entries is cheaper than a start hash, and leaves the phone without a gap.
         let continues_tip = position.end > position.start && start <= position.end.saturating_add(2);
         let (entries, has_start_hash) = if is_forked {

@@ -104,16 +104,25 @@ impl Node {
             let neighbor = self.replica.read_segment(id, segment.get_start().min(held.saturating_sub(1)));
             if let Some(proof) = neighbor.and_then(|neighbor| Proof::from_segments(&neighbor, segment)) {
                 self.convict(id, Evidence::Proof(proof));
+            } else {
+                self.replica.restore_authorizations(segment);
             }
             return;
         }
         // Entries without authorizations cannot be voted for. Taking them before they are settled would let a liar keep
         // the authorized ones away from a voter.
         let log = &self.replica.logs[id as usize];
-        let is_usable = segment.get_authorized_start() <= log.held.max(log.settled).max(log.ballot.get_accepted());
+        let is_usable =
+            self.takes_stripped_entries() || segment.get_authorized_start() <= log.held.max(log.get_settled());
         if is_usable && !self.is_log_closed(id) {
             self.append_segment(segment);
         }
+    }
+
+    /// Returns whether the node takes unsettled entries without their authorizations, which are two thirds of the bytes. It
+    /// can finalize them by the blocking rule, but neither vote for them nor relay them, so it does only if neither matters.
+    pub(crate) fn takes_stripped_entries(&self) -> bool {
+        !self.is_voter() && self.arrivals.is_quiet()
     }
 
     /// Returns whether `segment` agrees with the tip of the followed branch and goes beyond it.
@@ -127,7 +136,7 @@ impl Node {
         let held = self.replica.get_held_length(segment.get_log());
         self.statistics.learned_segment_bytes += SegmentWriter::measure(segment, held, 0, false) as u64;
         self.store.segments.write(segment, held, 0, true);
-        self.replica.extend_chain(segment.narrow(held, 0));
+        self.replica.extend_chain(segment.clone());
     }
 
     /// Returns whether the node takes no more entries of this log for now.

@@ -2,7 +2,7 @@
 
 use cowbridge_fba::Ballot;
 use cowbridge_ledger::{Chain, LogState, Rejection};
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Signed, TransferOrder};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Segment, Signed, TransferOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Location;
@@ -87,6 +87,23 @@ impl Log {
 
     pub fn is_recovering(&self) -> bool {
         self.get_finalized() < self.ballot.get_finalized() || self.unrecovered_accept.is_some()
+    }
+
+    /// Returns the length up to which entries need no authorizations, here or at any voter.
+    pub fn get_settled(&self) -> u32 {
+        self.settled.max(self.ballot.get_accepted())
+    }
+
+    /// Returns the length up to which entries are settled or held with their authorizations. Only those are passed on, so
+    /// that a copy without authorizations cannot overtake the one that voters need.
+    pub fn find_relayable_length(&self) -> u32 {
+        let settled = self.get_settled();
+        let is_stripped = |segment: &&Segment| segment.get_authorized_start() > settled.max(segment.get_start());
+        self.chain.list_after(settled).iter().find(is_stripped).map_or(self.held, Segment::get_start)
+    }
+
+    pub fn count_unauthorized_entries(&self) -> u32 {
+        self.held.saturating_sub(self.find_relayable_length().max(self.get_settled()))
     }
 
     /// Returns the length below which no other branch can matter.

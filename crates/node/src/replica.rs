@@ -140,6 +140,19 @@ impl Replica {
         }
     }
 
+    /// Adds the authorizations in `segment` to entries that came without them. They are not journaled: phones can bring
+    /// them again.
+    pub(crate) fn restore_authorizations(&mut self, segment: &Segment) {
+        let log = &mut self.logs[segment.get_log() as usize];
+        let lacks_them = |held: &Segment| {
+            segment.get_authorized_start() < held.get_authorized_start() && segment.get_end() <= held.get_end()
+        };
+        if log.chain.find_segment(segment.get_start()).is_some_and(lacks_them) {
+            log.chain.insert(segment.clone());
+            self.mark_dirty(segment.get_log());
+        }
+    }
+
     /// Appends to the followed branch a segment that continues it.
     pub(crate) fn extend_chain(&mut self, segment: Segment) {
         let id = segment.get_log();

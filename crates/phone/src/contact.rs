@@ -7,6 +7,7 @@ use cowbridge_sync::{
 };
 
 use crate::Phone;
+
 use crate::wallet::TRANSFER_DURATION_S;
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +59,7 @@ impl PhoneContact {
     /// Returns the contact, and the first bytes to send.
     pub fn begin(phone: &mut Phone, plug_in: PlugIn) -> Result<(Self, Vec<u8>), ContactError> {
         phone.wallet.settle_transfers(plug_in.time);
+        phone.relay.stripe = u8::from_le_bytes(phone.wallet.key.derive("stripe", &()));
         phone.relay.expire_accusations(plug_in.time);
         let mut link = Link::initiate(&phone.wallet.network, plug_in.window_bytes)?;
         let output = link.take_output();

@@ -9,6 +9,7 @@ mod error;
 mod phone;
 mod relay;
 mod relay_store;
+mod segment_upload;
 mod upload;
 mod visits;
 mod wallet;

@@ -37,6 +37,8 @@ pub(crate) struct Relay {
     /// With the time of arrival.
     pub evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
     pub visits: Visits,
+    /// See [`Summary::stripe`](cowbridge_sync::Summary::stripe).
+    pub stripe: u8,
 }
 
 fn measure_segment(segment: &Segment) -> usize {

@@ -10,9 +10,8 @@ use crate::relay::Relay;
 use crate::visits::Visit;
 
 /// The upload leaves this fraction of the window, so that even a charger far behind gets its own news out.
-const DOWNLOAD_RESERVE_DIVISOR: usize = 8;
-/// One log gets at most this fraction of an upload until every other log has had its turn.
-const LOG_SHARE_DIVISOR: usize = 8;
+const DOWNLOAD_RESERVE_DIVISOR: usize = 16;
+const QUIET_DOWNLOAD_RESERVE_DIVISOR: usize = 64;
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
 const MIN_ENTRY_BYTES: usize = 8;
 
@@ -36,8 +35,12 @@ impl Relay {
         let own_summary = Message::Summary(
             self.summarize((charger, summary, salt), link.get_window_bytes(), time).encode(Some(summary)),
         );
+        // A quiet charger has little to pass on. While it lags, entries are worth more to it than fresh statements.
+        let reserve_divisor =
+            if summary.takes_stripped { QUIET_DOWNLOAD_RESERVE_DIVISOR } else { DOWNLOAD_RESERVE_DIVISOR };
+        let statement_divisor = if summary.takes_stripped && summary.lag_entry_count > 0 { 6 } else { 3 };
         let reserved_bytes =
-            cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / DOWNLOAD_RESERVE_DIVISOR;
+            cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / reserve_divisor;
         let mut sender = Sender::new(link, reserved_bytes);
         let evidence = self.evidence.iter().filter(|(accused, _)| !summary.convicted.contains(accused));
         sender.send_evidence(evidence.map(|(&accused, (evidence, _))| (accused, evidence)));
@@ -49,7 +52,7 @@ impl Relay {
         let sent_numbers = sender.send_records(missing_records, budget_bytes);
         let mut records = summary.records.clone();
         records.extend(sent_numbers.into_iter().map(|number| number..number + 1));
-        sender.send_statements(&self.board, &summary.statements, salt);
+        sender.send_statements(&self.board, &summary.statements, salt, statement_divisor);
         let floor_bytes = sender.count_remaining_bytes() / 2;
         for wanted in &summary.wanted_heads {
             sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
@@ -65,53 +68,6 @@ impl Relay {
             if sent_count >= summary.lag_entry_count.saturating_mul(4) { 0 } else { summary.lag_entry_count };
         self.visits.record(charger, lengths, records, lag_entry_count);
         link.send(&own_summary)
-    }
-
-    /// Sends each log oldest first, and returns the lengths that the charger then has.
-    fn send_segments(
-        &self,
-        sender: &mut Sender,
-        charger: Option<ChargerId>,
-        summary: &Summary,
-        salt: &Salt,
-    ) -> Box<[u32]> {
-        let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
-        let own_log = charger.filter(|&log| (log as usize) < lengths.len());
-        let mut queue = Vec::from_iter(
-            own_log.into_iter().chain(order_logs(lengths.len(), salt).filter(|&log| Some(log) != own_log)),
-        );
-        queue.retain(|&log| {
-            let (chain, position) = (self.get_chain(log), summary.logs[log as usize]);
-            if position.is_closed || chain.get_end() < position.end {
-                return false;
-            }
-            let hash = chain.get_hash(position.end).filter(|_| position.end > 0);
-            let is_forked = hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint);
-            if is_forked && !summary.convicted.contains(&log) {
-                // With this segment and its own head, the charger builds the proof.
-                let segment = chain.find_segment(position.end - 1).or(chain.find_segment(position.end));
-                segment.inspect(|segment| _ = sender.send_segment(segment, position.end - 1, 0, true));
-            }
-            !is_forked && chain.get_end() > position.end
-        });
-        for share_bytes in [sender.count_remaining_bytes() / LOG_SHARE_DIVISOR, usize::MAX] {
-            queue.retain(|&log| {
-                let (length, floor_bytes) =
-                    (&mut lengths[log as usize], sender.count_remaining_bytes().saturating_sub(share_bytes));
-                for (index, segment) in self.get_chain(log).list_contiguous(*length).iter().enumerate() {
-                    if sender.count_remaining_bytes() < floor_bytes {
-                        return true;
-                    }
-                    // A log's second turn may share a message with its first, of which the charger knows nothing yet.
-                    if !sender.send_segment(segment, *length, 0, index == 0 && share_bytes == usize::MAX) {
-                        break;
-                    }
-                    *length = segment.get_end();
-                }
-                false
-            });
-        }
-        lengths
     }
 
     fn merge_wanted_heads(&mut self, wanted_heads: &[WantedHead]) {
@@ -136,7 +92,7 @@ impl Relay {
         let describe_log = |log| {
             let chain = self.get_chain(log);
             let fingerprint = chain.get_tip().map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash));
-            LogPosition { start: chain.find_run_start(), end: chain.get_end(), fingerprint, is_closed: false }
+            LogPosition { start: chain.find_run_start(), end: chain.get_end(), fingerprint, ..LogPosition::default() }
         };
         let logs = (0..summary.logs.len() as ChargerId).map(describe_log).collect();
         let missing_heads = Vec::from_iter(self.wanted_heads.iter().map(|wanted| self.trace_wanted_head(wanted).1));
@@ -153,6 +109,8 @@ impl Relay {
             records: self.record_set.clone(),
             wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
             convicted: Vec::new(),
+            takes_stripped: false,
+            stripe: self.stripe,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
             needs: self.list_needs(&served, lagging, summary, salt, window_bytes),
             needed_records: self.list_needed_records(&served, summary),
@@ -179,12 +137,21 @@ impl Relay {
                 .min(summary.get_log(log).end);
             (start < end).then(|| Need { log, start, entry_count: end - start })
         };
+        // Spare budget closes the gaps that short downloads have left, for the quiet charger that the driver visits by chance.
+        let find_gap = |log: ChargerId| {
+            let mut pairs =
+                self.get_chain(log).list_segments().windows(2).map(|pair| pair[0].get_end()..pair[1].get_start());
+            let gap = pairs
+                .rfind(|gap| !gap.is_empty())
+                .filter(|gap| lagging.is_none() && gap.start < summary.get_log(log).end)?;
+            Some(Need { log, start: gap.start, entry_count: gap.end - gap.start })
+        };
         // A recovering charger sells again once it has its own log.
         let own_log = lagging.and_then(|visit| visit.charger);
         let needs = own_log
             .into_iter()
             .chain(order_logs(summary.logs.len(), salt).filter(|&log| Some(log) != own_log))
-            .filter_map(find_need);
+            .filter_map(|log| find_need(log).or_else(|| find_gap(log)));
         let mut total_bytes = 0;
         let fits_window = |need: &Need| {
             let fits = total_bytes < window_bytes;

@@ -17,6 +17,7 @@ pub use file::{SlicesFileError, read_slices, read_slices_for_analysis, write_sli
 pub use limit::{FINALITY_EXCHANGE_COUNT, Limit, LimitSummary, SCP_EXCHANGE_COUNT, compute_limit};
 pub use named::{NamedQuorumSet, ResolveError};
 pub use plan::{
-    TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse, plan_search,
+    TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse, plan_one_exchange,
+    plan_search,
 };
 pub use traffic::{PlugIn, TrafficHistory};

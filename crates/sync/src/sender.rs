@@ -43,9 +43,9 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// Sends the statements that a peer with `positions` lacks, within a third of what is left.
-    pub fn send_statements(&mut self, board: &Board, positions: &[StatementPosition], salt: &Salt) {
-        for statement in board.select_statements(positions, salt, self.count_remaining_bytes() / 3) {
+    /// Sends the statements that a peer with `positions` lacks, within `1 / divisor` of what is left.
+    pub fn send_statements(&mut self, board: &Board, positions: &[StatementPosition], salt: &Salt, divisor: usize) {
+        for statement in board.select_statements(positions, salt, self.count_remaining_bytes() / divisor) {
             self.send_message(&Message::Statement(statement.as_bytes().to_vec()));
         }
     }

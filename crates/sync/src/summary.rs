@@ -42,6 +42,8 @@ pub struct LogPosition {
     pub fingerprint: u8,
     /// A charger takes no more of this log: it is convicted, or far ahead of its votes.
     pub is_closed: bool,
+    /// A charger lacks authorizations among this many last entries, which are not yet settled.
+    pub unauthorized_count: u32,
 }
 
 /// Entries that a phone fetches for a charger that lagged at an earlier visit.
@@ -63,6 +65,10 @@ pub struct Summary {
     /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old news.
     /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its needs are not urgent.
     pub lag_entry_count: u32,
+    /// From a charger: if the window is too short, it prefers more entries to their authorizations.
+    pub takes_stripped: bool,
+    /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with all.
+    pub stripe: u8,
     /// From a phone, most urgent first.
     pub needs: Vec<Need>,
     /// From a phone.
@@ -79,6 +85,8 @@ pub struct WireSummary {
     pub wanted_heads: Vec<WantedHead>,
     pub convicted: Vec<ChargerId>,
     pub lag_entry_count: u32,
+    pub takes_stripped: bool,
+    pub stripe: u8,
     pub needs: Vec<Need>,
     pub needed_records: Vec<(u32, u32)>,
 }
@@ -119,7 +127,15 @@ impl Summary {
         let mut logs = Vec::with_capacity(4 * self.logs.len());
         for (log, position) in (0..).zip(&self.logs) {
             match reference {
-                None => logs.write_varint(position.end << 1 | u32::from(position.is_closed)),
+                None => {
+                    let has_unauthorized = position.unauthorized_count > 0;
+                    logs.write_varint(
+                        position.end << 2 | u32::from(has_unauthorized) << 1 | u32::from(position.is_closed),
+                    );
+                    if has_unauthorized {
+                        logs.write_varint(position.unauthorized_count);
+                    }
+                }
                 Some(reference) => {
                     logs.write_difference(position.end, reference.get_log(log).end);
                     logs.write_varint(position.end - position.start);
@@ -134,6 +150,8 @@ impl Summary {
             wanted_heads: self.wanted_heads.clone(),
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
+            takes_stripped: self.takes_stripped,
+            stripe: self.stripe,
             needs: self.needs.clone(),
             needed_records: encode_runs(&self.needed_records),
         })
@@ -143,14 +161,18 @@ impl Summary {
         let (mut reader, mut logs) = (Reader::new(&wire.logs), Vec::new());
         while !reader.is_empty() {
             require_range(logs.len() < MAX_CHARGER_COUNT, "log_count", logs.len())?;
-            let (start, end, is_closed) = match reference {
-                None => reader.read_varint().map(|field| (0, field >> 1, field & 1 == 1))?,
-                Some(reference) => {
-                    let end = reader.read_difference(reference.get_log(logs.len() as ChargerId).end)?;
-                    (end - reader.read_bounded("run_length", end as usize)?, end, false)
+            let mut position = LogPosition::default();
+            if let Some(reference) = reference {
+                position.end = reader.read_difference(reference.get_log(logs.len() as ChargerId).end)?;
+                position.start = position.end - reader.read_bounded("run_length", position.end as usize)?;
+            } else {
+                let field = reader.read_varint()?;
+                (position.end, position.is_closed) = (field >> 2, field & 1 == 1);
+                if field & 2 != 0 {
+                    position.unauthorized_count = reader.read_bounded("unauthorized_count", position.end as usize)?;
                 }
-            };
-            logs.push(LogPosition { start, end, fingerprint: reader.read_byte()?, is_closed });
+            }
+            logs.push(LogPosition { fingerprint: reader.read_byte()?, ..position });
         }
         for (field, count, maximum) in [
             ("statement_count", wire.statements.len(), MAX_CHARGER_COUNT),
@@ -167,6 +189,8 @@ impl Summary {
             wanted_heads: wire.wanted_heads,
             convicted: wire.convicted,
             lag_entry_count: wire.lag_entry_count,
+            takes_stripped: wire.takes_stripped,
+            stripe: wire.stripe,
             needs: wire.needs,
             needed_records: decode_runs(&wire.needed_records)?,
         })

@@ -27,6 +27,7 @@ pub struct SimOptions<'a> {
     pub seed: u64,
     pub thread_count: usize,
     pub allowance: AllowanceOptions,
+    pub is_one_exchange: bool,
     /// Called after each contact.
     pub report_progress: &'a (dyn Fn() + Sync),
 }
@@ -57,7 +58,10 @@ pub fn simulate_with_firmware(
     open: &FirmwareOpener,
 ) -> anyhow::Result<RunRecord> {
     let histories = Histories::new(scenario);
-    let world = World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed)?;
+    let world = World {
+        is_one_exchange: options.is_one_exchange,
+        ..World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed)?
+    };
     let create_site = |charger: u32| {
         let has_fault = scenario.faults.iter().any(|fault| !fault.kind.targets_driver() && fault.target == charger);
         let is_restartable = has_fault || charger == 0 || scenario.chargers.len() <= MAX_RESTARTABLE_CHARGER_COUNT;

@@ -8,7 +8,7 @@ use cowbridge_audit::{Report, RunRecord, write_report};
 use cowbridge_fba::QuorumSet;
 use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
-use cowbridge_slices::{TrafficHistory, plan_default, read_slices, write_slices};
+use cowbridge_slices::{TrafficHistory, plan_default, plan_one_exchange, read_slices, write_slices};
 use cowbridge_testbed::AllowanceOptions;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -31,6 +31,9 @@ pub struct ReplayArguments {
     /// The most that one driver may owe under the rescue allowance
     #[arg(long, value_name = "WH", default_value_t = DEFAULT_DRIVER_LIMIT_WH)]
     pub driver_limit_wh: u32,
+    /// Also finalize on a fast quorum of votes. The report's limit stays that of two exchanges
+    #[arg(long)]
+    pub one_exchange: bool,
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
@@ -46,8 +49,12 @@ impl ReplayArguments {
         let scenario = Scenario::load(&self.scenario)?;
         let quorum_sets = match &self.slices {
             Some(path) => read_slices(path, &list_charger_ids(&scenario))?,
+            None if self.one_exchange => plan_one_exchange(&TrafficHistory::from_scenario(&scenario)),
             None => plan_default(&TrafficHistory::from_scenario(&scenario)),
         };
+        if self.one_exchange {
+            cowbridge_fba::check_one_exchange(&quorum_sets).context("these quorum sets do not allow --one-exchange")?;
+        }
         save_quorum_sets(&scenario, &quorum_sets, &self.output_directory)?;
         Ok((scenario, quorum_sets))
     }

@@ -21,7 +21,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let progress = create_progress_bar(&scenario)?;
     let (seed, allowance) = (arguments.replay.seed, arguments.replay.get_allowance());
-    let options = SimOptions { seed, thread_count, allowance, report_progress: &|| progress.inc(1) };
+    let options = SimOptions {
+        seed,
+        thread_count,
+        allowance,
+        is_one_exchange: arguments.replay.one_exchange,
+        report_progress: &|| progress.inc(1),
+    };
     let record = simulate(&scenario, &quorum_sets, &options)?;
     progress.finish_and_clear();
     let directory = &arguments.replay.output_directory;

@@ -93,10 +93,7 @@ impl LatencyModel {
         let mut lanes = vec![0; self.column_count];
         members.iter().enumerate().for_each(|(lane, &column)| lanes[column] = lane);
         let estimate_session = |(hour, deliveries): &(usize, Vec<u8>)| {
-            let get_hops = |column: usize, delay: u8| {
-                let row = (hour + usize::from(delay)) % self.period_hours;
-                &self.hops[column - WIDTH][row * self.column_count..][..self.column_count]
-            };
+            let get_hops = |column, delay| self.get_hops(column, hour + usize::from(delay));
             let accepts = select_quorum_delays(backbone, &|voter| {
                 let column = self.columns[voter as usize];
                 let (mut delays, hops) = ([0; WIDTH], get_hops(column, deliveries[column]));
@@ -109,10 +106,31 @@ impl LatencyModel {
                 let hops = &get_hops(column, accept)[..WIDTH];
                 std::array::from_fn(|observer| hops[observer].saturating_add(accept))
             });
-            finals.iter().map(|&delay| u64::from(u32::from(delay).pow(4))).sum::<u64>()
+            sum_costs(&finals)
         };
         self.sessions.iter().map(estimate_session).sum()
     }
+
+    /// Like [`Self::estimate_cost`], for finality on the votes of `fast_set`.
+    pub fn estimate_one_exchange_cost(&self, fast_set: &QuorumSet) -> u64 {
+        let estimate_session = |(hour, deliveries): &(usize, Vec<u8>)| {
+            sum_costs(&select_quorum_delays(fast_set, &|voter| {
+                let column = self.columns[voter as usize];
+                let hops = self.get_hops(column, hour + usize::from(deliveries[column]));
+                std::array::from_fn(|observer| hops[observer].saturating_add(deliveries[column]))
+            }))
+        };
+        self.sessions.iter().map(estimate_session).sum()
+    }
+
+    /// Returns the delays to every column of news that leaves `column` at `hour`.
+    fn get_hops(&self, column: usize, hour: usize) -> &[u8] {
+        &self.hops[column - WIDTH][hour % self.period_hours * self.column_count..][..self.column_count]
+    }
+}
+
+fn sum_costs(delays: &Delays) -> u64 {
+    delays.iter().map(|&delay| u64::from(u32::from(delay).pow(4))).sum()
 }
 
 fn round_to_hours(duration_s: i64) -> i64 {

@@ -31,7 +31,16 @@ pub fn plan_diverse(traffic: &TrafficHistory) -> Vec<QuorumSet> {
 /// Searches for a shared backbone with a lower limit on past traffic than `plan_backbone`, and no less tolerance.
 /// Returns that of `plan_backbone` if it finds none, or has less than a week of history.
 pub fn plan_search(traffic: &TrafficHistory) -> Vec<QuorumSet> {
+    plan_for_goal(traffic, search::Goal::TwoExchanges)
+}
+
+/// Like [`plan_search`], for chargers that finalize on a fast quorum of votes.
+pub fn plan_one_exchange(traffic: &TrafficHistory) -> Vec<QuorumSet> {
+    plan_for_goal(traffic, search::Goal::OneExchange)
+}
+
+fn plan_for_goal(traffic: &TrafficHistory, goal: search::Goal) -> Vec<QuorumSet> {
     let valleys = ranking::rank_candidates(traffic);
     let baseline = backbone::choose_backbone(&valleys);
-    vec![search::search_backbone(traffic, &valleys, &baseline).unwrap_or(baseline); traffic.valleys.len()]
+    vec![search::search_backbone(traffic, &valleys, &baseline, goal).unwrap_or(baseline); traffic.valleys.len()]
 }

@@ -23,9 +23,20 @@ const MAX_SWEEP_COUNT: usize = 2;
 /// The share of the roster that the system is designed to have lying.
 const LIAR_PERCENT: usize = 5;
 
+/// A fast quorum spares as many members as the backbone has beyond its minimum, so it gains from a wider backbone.
+const MAX_ONE_EXCHANGE_MEMBER_COUNT: usize = 47;
+
+/// Which finality rule the search optimizes for.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Goal {
+    TwoExchanges,
+    OneExchange,
+}
+
 /// What a flat backbone must satisfy to tolerate as much as the baseline, up to the targets.
 struct Constraints<'a> {
     valleys: &'a [u32],
+    members_per_valley: usize,
     /// The faulty members that the threshold must tolerate.
     faulty_count: usize,
     /// The busiest chargers, as many as the baseline tolerates as liars. Speed alone would make them all members.
@@ -34,7 +45,7 @@ struct Constraints<'a> {
 
 impl<'a> Constraints<'a> {
     /// Returns `None` if `baseline` tolerates no whole valley.
-    fn from_baseline(traffic: &'a TrafficHistory, baseline: &QuorumSet) -> Option<Self> {
+    fn from_baseline(traffic: &'a TrafficHistory, baseline: &QuorumSet, members_per_valley: usize) -> Option<Self> {
         let charger_count = traffic.valleys.len();
         let sets = vec![baseline.clone(); charger_count];
         let count_tolerated = |domains: &[u32], target: usize| {
@@ -47,7 +58,8 @@ impl<'a> Constraints<'a> {
             .partition_point(|&count| assess_faults(&sets, &chargers[..count], &[]).is_tolerated());
         Some(Self {
             valleys: &traffic.valleys,
-            faulty_count: liar_count.max(valley_count * MAX_MEMBERS_PER_VALLEY),
+            members_per_valley,
+            faulty_count: liar_count.max(valley_count * members_per_valley),
             busiest_chargers: chargers[..busiest_count].iter().copied().collect(),
         })
     }
@@ -56,7 +68,7 @@ impl<'a> Constraints<'a> {
         let shares_valley = |member: &&NodeIndex| self.valleys[**member as usize] == self.valleys[charger as usize];
         let is_busiest = |member: &&NodeIndex| self.busiest_chargers.contains(member);
         !members.contains(&charger)
-            && members.iter().filter(shares_valley).count() < MAX_MEMBERS_PER_VALLEY
+            && members.iter().filter(shares_valley).count() < self.members_per_valley
             && members.iter().chain([&charger]).filter(is_busiest).count() <= self.faulty_count
     }
 
@@ -74,27 +86,45 @@ pub(super) fn search_backbone(
     traffic: &TrafficHistory,
     valleys: &[Vec<NodeIndex>],
     baseline: &QuorumSet,
+    goal: Goal,
 ) -> Option<QuorumSet> {
-    let constraints = Constraints::from_baseline(traffic, baseline)?;
+    let (max_member_count, members_per_valley) = match goal {
+        Goal::TwoExchanges => (MAX_MEMBER_COUNT, MAX_MEMBERS_PER_VALLEY),
+        Goal::OneExchange => (
+            MAX_ONE_EXCHANGE_MEMBER_COUNT,
+            MAX_ONE_EXCHANGE_MEMBER_COUNT.div_ceil(valleys.len().max(1)).clamp(2, MAX_MEMBERS_PER_VALLEY),
+        ),
+    };
+    let constraints = Constraints::from_baseline(traffic, baseline, members_per_valley)?;
     let searched_valleys = valleys.iter().take(MAX_VALLEY_COUNT);
     let candidates: Vec<NodeIndex> =
         searched_valleys.flat_map(|members| members.iter().copied().take(CANDIDATES_PER_VALLEY)).collect();
     let mut members = Vec::new();
     for &charger in &candidates {
-        if members.len() < MAX_MEMBER_COUNT && constraints.can_add_member(&members, charger) {
+        if members.len() < max_member_count && constraints.can_add_member(&members, charger) {
             members.push(charger);
         }
+    }
+    // Rounding the threshold up would add one member to a quorum, and two to a fast quorum.
+    if goal == Goal::OneExchange && (members.len() + constraints.faulty_count).is_multiple_of(2) {
+        members.pop();
     }
     let threshold = constraints.compute_threshold(members.len())?;
 
     let mut modelled_chargers = baseline.collect_nodes();
     modelled_chargers.extend(&candidates);
     let model = LatencyModel::new(traffic, &Vec::from_iter(modelled_chargers))?;
+    let estimate_set_cost = |set: &QuorumSet| match goal {
+        Goal::TwoExchanges => model.estimate_cost(set),
+        Goal::OneExchange => {
+            set.derive_fast_set().map_or(u64::MAX, |fast_set| model.estimate_one_exchange_cost(&fast_set))
+        }
+    };
     // Each step removes the last member and puts the best possible one first, which may be the same charger.
     for _ in 0..MAX_SWEEP_COUNT * members.len() {
         members.pop();
         let estimate_cost =
-            |charger| model.estimate_cost(&QuorumSet::new_flat(threshold, members.iter().copied().chain([charger])));
+            |charger| estimate_set_cost(&QuorumSet::new_flat(threshold, members.iter().copied().chain([charger])));
         let allowed = candidates.par_iter().copied().filter(|&charger| constraints.can_add_member(&members, charger));
         // Ties are broken by index, so the result does not depend on the thread count.
         let best = allowed.min_by_key(|&charger| (estimate_cost(charger), charger));
@@ -102,5 +132,5 @@ pub(super) fn search_backbone(
     }
     members.sort_unstable();
     let backbone = QuorumSet::new_flat(threshold, members);
-    (model.estimate_cost(&backbone) < model.estimate_cost(baseline)).then_some(backbone)
+    (estimate_set_cost(&backbone) < estimate_set_cost(baseline)).then_some(backbone)
 }

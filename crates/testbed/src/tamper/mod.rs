@@ -34,7 +34,11 @@ pub fn open_firmware(
     faults: &[Fault],
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
-    let honest = HonestFirmware::new(Charger::open(world.network.clone(), quorum_set.clone(), disks)?, meter_disk)?;
+    let mut charger_core = Charger::open(world.network.clone(), quorum_set.clone(), disks)?;
+    if world.is_one_exchange {
+        charger_core.get_node_mut().enable_one_exchange();
+    }
+    let honest = HonestFirmware::new(charger_core, meter_disk)?;
     let own_faults =
         Vec::from_iter(faults.iter().filter(|fault| fault.target == charger && fault.kind.is_tampering()).cloned());
     Ok(match own_faults.is_empty() {

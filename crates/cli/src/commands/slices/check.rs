@@ -18,6 +18,9 @@ pub struct Arguments {
     /// The quorum sets now in use: also check that changing from them to FILE, one charger at a time, is safe
     #[arg(long, value_name = "OLD_FILE")]
     from: Option<PathBuf>,
+    /// Also require what `one_exchange = true` needs: one backbone that every charger follows
+    #[arg(long)]
+    one_exchange: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -34,6 +37,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     progress.enable_steady_tick(Duration::from_millis(100));
     let paths: Vec<&Path> = [arguments.file.as_path()].into_iter().chain(arguments.from.as_deref()).collect();
     let (names, configurations) = read_slices_for_analysis(&paths)?;
+    if arguments.one_exchange {
+        cowbridge_fba::check_one_exchange(&configurations[0])?;
+    }
     let report = Report {
         names,
         analysis: analyze_quorum_sets(&configurations[0]),

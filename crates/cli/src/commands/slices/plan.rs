@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use cowbridge_scenario::{load_roster, load_traffic};
-use cowbridge_slices::{TrafficHistory, compute_tolerance, plan_backbone, plan_diverse, plan_search, write_slices};
+use cowbridge_slices::{
+    TrafficHistory, compute_tolerance, plan_backbone, plan_diverse, plan_one_exchange, plan_search, write_slices,
+};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -33,6 +35,8 @@ pub struct Arguments {
 enum Style {
     /// One shared backbone, searched for the earliest finality on past traffic
     Search,
+    /// The same search, for chargers with `one_exchange = true`
+    OneExchange,
     /// One shared backbone: the chargers with the most cross-valley visits
     Backbone,
     /// Sets that differ from charger to charger, with no common backbone
@@ -54,9 +58,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let traffic = TrafficHistory::new(&chargers, &visits);
     let quorum_sets = match arguments.style {
         Style::Search => plan_search(&traffic),
+        Style::OneExchange => plan_one_exchange(&traffic),
         Style::Backbone => plan_backbone(&traffic),
         Style::Diverse => plan_diverse(&traffic),
     };
+    if matches!(arguments.style, Style::OneExchange) {
+        cowbridge_fba::check_one_exchange(&quorum_sets).context("this roster allows no one-exchange plan")?;
+    }
     let prove_tolerance = |domains: &[u32]| {
         compute_tolerance(&quorum_sets, domains).context("cannot prove quorum intersection; no plan was written")
     };

@@ -1,0 +1,123 @@
+//! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees few
+//! phones, and those set the 99th percentile of the time to finality.
+
+use cowbridge_protocol::{ChargerId, GROUP_SIZE, Segment, SegmentWriter, Side};
+use cowbridge_sync::{Salt, Sender, Summary};
+
+use crate::relay::Relay;
+
+/// One log gets at most this fraction of an upload until every other log has had its turn.
+const LOG_SHARE_DIVISOR: usize = 8;
+
+/// The segments of one log that are still to be sent.
+struct Backlog<'a> {
+    log: ChargerId,
+    segments: &'a [Segment],
+}
+
+impl Relay {
+    /// Sends each log oldest first, and returns the lengths that the charger then has.
+    pub(crate) fn send_segments(
+        &self,
+        sender: &mut Sender,
+        charger: Option<ChargerId>,
+        summary: &Summary,
+        salt: &Salt,
+    ) -> Box<[u32]> {
+        let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
+        let mut backlogs = Vec::from_iter(
+            (0..lengths.len() as ChargerId).filter_map(|log| self.find_backlog(sender, log, summary, salt)),
+        );
+        let measure = |backlog: &Backlog| -> usize {
+            backlog
+                .segments
+                .iter()
+                .map(|segment| SegmentWriter::measure(segment, lengths[backlog.log as usize], 0, false))
+                .sum()
+        };
+        let is_short = backlogs.iter().map(measure).sum::<usize>() > sender.count_remaining_bytes();
+
+        let authorized_start = if is_short && summary.takes_stripped { u32::MAX } else { 0 };
+        let share_bytes = sender.count_remaining_bytes() / LOG_SHARE_DIVISOR;
+        let mut send_pass = |backlogs: &mut [Backlog], get_end: &dyn Fn(ChargerId) -> u32, share_bytes: usize| {
+            for Backlog { log, segments } in backlogs {
+                let (length, end) = (&mut lengths[*log as usize], get_end(*log));
+                let floor_bytes = sender.count_remaining_bytes().saturating_sub(share_bytes);
+                // An earlier pass may share a message with this one, so the charger may not know that hash yet.
+                let mut has_start_hash = *length != summary.logs[*log as usize].end;
+                while let Some(segment) =
+                    segments.first().filter(|_| *length < end && sender.count_remaining_bytes() >= floor_bytes)
+                    && sender.send_segment(segment, *length, authorized_start, std::mem::take(&mut has_start_hash))
+                {
+                    (*length, *segments) = (segment.get_end(), &segments[1..]);
+                }
+            }
+        };
+        if is_short {
+            let leads = compute_group_leads(
+                (0..).zip(&summary.logs).map(|(log, position)| (self.get_chain(log).get_end(), position.end)),
+            );
+            // A recovering charger sells again once it has its own log.
+            backlogs.sort_by_key(|backlog| {
+                (Some(backlog.log) != charger, std::cmp::Reverse(leads[backlog.log as usize / GROUP_SIZE]))
+            });
+            // What can become final at once goes first.
+            let find_accepted =
+                |log| self.board.list_statements().map(|statement| statement.get_length(log, Side::Accepted)).max();
+
+            send_pass(
+                &mut backlogs,
+                &|log| find_accepted(log).filter(|_| Some(log) != charger).unwrap_or(u32::MAX),
+                share_bytes,
+            );
+            send_pass(&mut backlogs, &|_| u32::MAX, share_bytes);
+        }
+        send_pass(&mut backlogs, &|_| u32::MAX, usize::MAX);
+        if !is_short {
+            self.send_authorizations(sender, summary);
+        }
+        lengths
+    }
+
+    /// Returns what continues the charger's tip of `log`. If the tips conflict, sends the evidence instead.
+    fn find_backlog(&self, sender: &mut Sender, log: ChargerId, summary: &Summary, salt: &Salt) -> Option<Backlog<'_>> {
+        let (chain, position) = (self.get_chain(log), summary.logs[log as usize]);
+        if position.is_closed || chain.get_end() < position.end {
+            return None;
+        }
+        let hash = chain.get_hash(position.end).filter(|_| position.end > 0);
+        if hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint) {
+            // With this segment and its own head, the charger builds the proof.
+            let segment = chain.find_segment(position.end - 1).or(chain.find_segment(position.end));
+            if let Some(segment) = segment.filter(|_| !summary.convicted.contains(&log)) {
+                sender.send_segment(segment, position.end - 1, 0, true);
+            }
+            return None;
+        }
+        Some(Backlog { log, segments: chain.list_contiguous(position.end) })
+            .filter(|backlog| !backlog.segments.is_empty())
+    }
+
+    /// Sends again, with authorizations, what the charger took without. It passes on only authorized or settled entries.
+    fn send_authorizations(&self, sender: &mut Sender, summary: &Summary) {
+        for (log, position) in (0..).zip(&summary.logs).filter(|(_, position)| position.unauthorized_count > 0) {
+            let start = position.end - position.unauthorized_count;
+            let segments = self.get_chain(log).list_contiguous(start).iter();
+            for segment in segments.take_while(|segment| segment.get_start() < position.end) {
+                if segment.get_authorized_start() <= start.max(segment.get_start()) {
+                    sender.send_segment(segment, start, 0, true);
+                }
+            }
+        }
+    }
+}
+
+/// Takes two lengths per log, and returns per group how far the first is ahead of the second, as a share of its entries.
+/// Logs grow steadily, so that share is proportional to the lead in time.
+fn compute_group_leads(lengths: impl Iterator<Item = (u32, u32)>) -> Vec<u64> {
+    let compute_lead = |group: &[(u32, u32)]| {
+        let lead_count: u64 = group.iter().map(|&(ahead, behind)| u64::from(ahead.saturating_sub(behind))).sum();
+        (lead_count << 20) / (1 + group.iter().map(|&(ahead, behind)| u64::from(ahead.max(behind))).sum::<u64>())
+    };
+    Vec::from_iter(lengths).chunks(GROUP_SIZE).map(compute_lead).collect()
+}
