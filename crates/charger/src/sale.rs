@@ -2,7 +2,9 @@
 
 use cowbridge_ledger::{Account, Rejection, Violation};
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{DriverId, Operation, Receipt, ReceiptTerms, Signed, TransferOrder, count_steps};
+use cowbridge_protocol::{
+    CHANNEL_STEP_COUNT, DriverId, Operation, Receipt, ReceiptTerms, Signed, TransferOrder, count_steps,
+};
 use cowbridge_sync::{ChannelOffer, Offer, Payment, Refusal};
 
 use crate::{Charger, Session};
@@ -12,8 +14,8 @@ impl Charger {
         let draft = self.draft_account(driver)?;
         let channel = Some(draft.account.channel).filter(|channel| channel.number > 0).map(|channel| ChannelOffer {
             number: channel.number,
-            position: channel.position.into(),
-            link: (channel.verified_position == channel.position).then_some(channel.verified_link),
+            position: if channel.has_current_link() { channel.position.into() } else { CHANNEL_STEP_COUNT },
+            link: channel.has_current_link().then_some(channel.verified_link),
         });
         let last_receipt = lacks_receipt.then(|| self.reissue_receipt(&draft.account)).flatten().map(|receipt| {
             let is_running = self.list_open_sessions().any(|session| session.sequence == receipt.terms.sequence);
@@ -60,6 +62,7 @@ impl Charger {
             .map_or((channel.number, channel.position), |opening| (opening.value.channel.number, 0));
         let admission = if (number, u32::from(position) + count_steps(payment.amount_wh))
             != (payment.channel_number, payment.position)
+            || !(payment.opening.is_some() || channel.has_current_link())
         {
             Err(Refusal::InvalidPayment)
         } else if payment.amount_wh > draft.account.escrow_wh && repayment_orders.is_empty() {

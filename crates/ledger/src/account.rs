@@ -48,6 +48,11 @@ pub struct Channel {
 }
 
 impl Channel {
+    /// Returns whether the link at `position` is known. A charger extends its own channel only then: against an older
+    /// link, a driver who has found a collision could pay with a link that voters holding the newer one reject.
+    pub fn has_current_link(&self) -> bool {
+        self.verified_position == self.position
+    }
     pub fn new(number: u32, root: ChannelLink) -> Self {
         Self { number, position: 0, verified_position: 0, verified_link: root }
     }

@@ -7,6 +7,7 @@ use cowbridge_sync::{
 };
 
 use crate::Node;
+use crate::log::Log;
 
 const MAX_ACCUSATION_COUNT: usize = 64;
 
@@ -193,6 +194,7 @@ impl Node {
                 .map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash)),
             is_closed: self.is_log_closed(id),
             unauthorized_count: logs[id as usize].count_unauthorized_entries(),
+            missing_count: logs[id as usize].count_missing_entries(),
         };
         let mut wanted_heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.wanted).copied());
         let rotation = salt.select_index(wanted_heads.len());
@@ -212,7 +214,7 @@ impl Node {
 
     /// Counts the entries that this node lacks although it, or a blocking set, has accepted them.
     pub(crate) fn count_lag_entries(&self) -> u32 {
-        let lags = self.replica.logs.iter().map(|log| log.get_settled().saturating_sub(log.held));
+        let lags = self.replica.logs.iter().map(Log::count_missing_entries);
         lags.fold(0, u32::saturating_add)
     }
 }

@@ -102,6 +102,10 @@ impl Log {
         self.chain.list_after(settled).iter().find(is_stripped).map_or(self.held, Segment::get_start)
     }
 
+    pub fn count_missing_entries(&self) -> u32 {
+        self.get_settled().saturating_sub(self.held)
+    }
+
     pub fn count_unauthorized_entries(&self) -> u32 {
         self.held.saturating_sub(self.find_relayable_length().max(self.get_settled()))
     }

@@ -62,7 +62,7 @@ impl Node {
             voted: log.get_voted(),
             accepted: log.get_accepted(),
             finalized: log.get_finalized(),
-            missing_count: log.settled.saturating_sub(log.held),
+            missing_count: log.count_missing_entries(),
             is_stopped: log.ballot.is_stopped(),
             is_recovering: log.is_recovering(),
             last_entry_time: (log.get_checked() > 0).then(|| self.convert_minute(log.state.get_minute())),

@@ -53,7 +53,7 @@ impl Replica {
             let operations = segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer);
             entry.decode_from(operations.expect("the segment holds this sequence number"))?;
             let is_known = segment.is_known_authorized(sequence);
-            let authorizations = (sequence >= trusted_length)
+            let authorizations = (sequence >= trusted_length || Some(state.get_log()) == self.own_log)
                 .then(|| segment.decrypt(&self.ledger_key, Stream::Authorizations, sequence, &mut buffer))
                 .flatten()
                 .map_or(Authorizations::Absent, if is_known { Authorizations::Known } else { Authorizations::Verify });

@@ -28,16 +28,19 @@ impl Relay {
         let mut backlogs = Vec::from_iter(
             (0..lengths.len() as ChargerId).filter_map(|log| self.find_backlog(sender, log, summary, salt)),
         );
+        let get_settled = |log: ChargerId| summary.logs[log as usize].end + summary.logs[log as usize].missing_count;
         let measure = |backlog: &Backlog| -> usize {
             backlog
                 .segments
                 .iter()
-                .map(|segment| SegmentWriter::measure(segment, lengths[backlog.log as usize], 0, false))
+                .map(|segment| {
+                    SegmentWriter::measure(segment, lengths[backlog.log as usize], get_settled(backlog.log), false)
+                })
                 .sum()
         };
         let is_short = backlogs.iter().map(measure).sum::<usize>() > sender.count_remaining_bytes();
 
-        let authorized_start = if is_short && summary.takes_stripped { u32::MAX } else { 0 };
+        let get_authorized_start = |log| if is_short && summary.takes_stripped { u32::MAX } else { get_settled(log) };
         let share_bytes = sender.count_remaining_bytes() / LOG_SHARE_DIVISOR;
         let mut send_pass = |backlogs: &mut [Backlog], get_end: &dyn Fn(ChargerId) -> u32, share_bytes: usize| {
             for Backlog { log, segments } in backlogs {
@@ -47,7 +50,12 @@ impl Relay {
                 let mut has_start_hash = *length != summary.logs[*log as usize].end;
                 while let Some(segment) =
                     segments.first().filter(|_| *length < end && sender.count_remaining_bytes() >= floor_bytes)
-                    && sender.send_segment(segment, *length, authorized_start, std::mem::take(&mut has_start_hash))
+                    && sender.send_segment(
+                        segment,
+                        *length,
+                        get_authorized_start(*log),
+                        std::mem::take(&mut has_start_hash),
+                    )
                 {
                     (*length, *segments) = (segment.get_end(), &segments[1..]);
                 }

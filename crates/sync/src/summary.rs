@@ -44,6 +44,8 @@ pub struct LogPosition {
     pub is_closed: bool,
     /// A charger lacks authorizations among this many last entries, which are not yet settled.
     pub unauthorized_count: u32,
+    /// A charger lacks this many entries that are settled, and so need no authorizations. 0 if `unauthorized_count` is not.
+    pub missing_count: u32,
 }
 
 /// Entries that a phone fetches for a charger that lagged at an earlier visit.
@@ -128,12 +130,10 @@ impl Summary {
         for (log, position) in (0..).zip(&self.logs) {
             match reference {
                 None => {
-                    let has_unauthorized = position.unauthorized_count > 0;
-                    logs.write_varint(
-                        position.end << 2 | u32::from(has_unauthorized) << 1 | u32::from(position.is_closed),
-                    );
-                    if has_unauthorized {
-                        logs.write_varint(position.unauthorized_count);
+                    let has_counts = position.unauthorized_count != position.missing_count;
+                    logs.write_varint(position.end << 2 | u32::from(has_counts) << 1 | u32::from(position.is_closed));
+                    if has_counts {
+                        logs.write_difference(position.missing_count, position.unauthorized_count);
                     }
                 }
                 Some(reference) => {
@@ -169,7 +169,14 @@ impl Summary {
                 let field = reader.read_varint()?;
                 (position.end, position.is_closed) = (field >> 2, field & 1 == 1);
                 if field & 2 != 0 {
-                    position.unauthorized_count = reader.read_bounded("unauthorized_count", position.end as usize)?;
+                    let count = reader.read_difference(0)? as i32;
+                    (position.missing_count, position.unauthorized_count) =
+                        (count.max(0) as u32, count.min(0).unsigned_abs());
+                    require_range(
+                        position.unauthorized_count <= position.end,
+                        "unauthorized_count",
+                        position.unauthorized_count,
+                    )?;
                 }
             }
             logs.push(LogPosition { fingerprint: reader.read_byte()?, ..position });

@@ -152,7 +152,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn create_setup(replay: &ReplayArguments) -> anyhow::Result<(Scenario, Setup)> {
     let (scenario, quorum_sets) = replay.prepare_replay()?;
-    Setup::new(&scenario, quorum_sets, replay.seed, replay.get_allowance()).map(|setup| (scenario, setup))
+    let mut setup = Setup::new(&scenario, quorum_sets, replay.seed, replay.get_allowance())?;
+    setup.is_one_exchange = replay.one_exchange;
+    Ok((scenario, setup))
 }
 
 impl HostInputs {

@@ -211,11 +211,19 @@ impl Adversary {
 
     /// Returns a phone's summary if there is a charger's `reference` to code it against, and else a charger's.
     pub fn generate_summary(&self, input: &mut Unstructured, reference: Option<&Summary>) -> Result<Message> {
-        let mut summary = Summary { takes_stripped: input.arbitrary()?, stripe: input.arbitrary()?, ..Summary::default() };
+        let mut summary =
+            Summary { takes_stripped: input.arbitrary()?, stripe: input.arbitrary()?, ..Summary::default() };
         let generate_position = |input: &mut Unstructured| {
             let (end, (fingerprint, is_closed)) = (generate_number(input)?, input.arbitrary()?);
             let (start, unauthorized_count) = (generate_number(input)?.min(end), generate_number(input)?.min(end));
-Ok(LogPosition { start, end, fingerprint, is_closed, unauthorized_count })
+            Ok(LogPosition {
+                start,
+                end,
+                fingerprint,
+                is_closed,
+                unauthorized_count,
+                missing_count: generate_number(input)?,
+            })
         };
         summary.logs = generate_list(input, 6, generate_position)?;
         summary.logs.resize(summary.logs.len().max(input.int_in_range(0..=1)? * 4), LogPosition::default());

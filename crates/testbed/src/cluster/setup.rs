@@ -19,6 +19,8 @@ pub(super) type RunId = [u8; 8];
 pub struct Setup {
     pub quorum_sets: Vec<QuorumSet>,
     pub(super) seed: u64,
+    /// Whether chargers also finalize on a fast quorum of votes.
+    pub is_one_exchange: bool,
     pub(super) allowance: AllowanceOptions,
     pub(super) genesis: Genesis,
 }
@@ -33,6 +35,7 @@ impl Setup {
         Ok(Self {
             quorum_sets,
             seed,
+            is_one_exchange: false,
             allowance,
             genesis: World::create_genesis(scenario, &Histories::new(scenario), seed)?,
         })
@@ -54,7 +57,14 @@ impl Setup {
     pub(super) fn compute_run_id(&self, scenario: &Scenario, host_count: usize) -> RunId {
         let network = self.genesis.roster.compute_network_id();
         let sizes = (scenario.contacts.len(), scenario.topups.len(), scenario.plans.len(), host_count);
-        let hash = blake3::hash(&encode(&(network, &self.quorum_sets, self.allowance, &scenario.faults, sizes)));
+        let hash = blake3::hash(&encode(&(
+            network,
+            &self.quorum_sets,
+            self.allowance,
+            self.is_one_exchange,
+            &scenario.faults,
+            sizes,
+        )));
         *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 }

@@ -173,6 +173,7 @@ impl<'a> Parties<'a> {
             let machine = Machine::new(ChargerOptions {
                 run_id: self.connector.run_id,
                 seed: setup.seed,
+                is_one_exchange: setup.is_one_exchange,
                 charger: charger as u32,
                 is_honest: !scenario.is_tampered(charger as u32),
                 quorum_set: setup.quorum_sets[charger].clone(),

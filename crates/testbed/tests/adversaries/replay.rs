@@ -72,6 +72,10 @@ impl Firmware for InspectedFirmware {
 }
 
 impl Replay {
+    /// Every third seed also finalizes on fast quorums, where its quorum sets allow that.
+    pub fn is_one_exchange(&self) -> bool {
+        self.seed.is_multiple_of(3) && cowbridge_fba::check_one_exchange(&self.quorum_sets).is_ok()
+    }
     pub fn assess_faults(&self) -> FaultImpact {
         let list_chargers = |select: fn(&Scenario, u32) -> bool| {
             Vec::from_iter((0..self.quorum_sets.len() as u32).filter(|&charger| select(&self.scenario, charger)))
@@ -106,8 +110,13 @@ impl Replay {
             inspect(charger, 0, firmware.get_node());
             Ok(Box::new(InspectedFirmware { firmware, charger, time: 0, inspect: inspect.clone() }))
         };
-        let options =
-            SimOptions { seed: self.seed, thread_count: 1, allowance: self.allowance, report_progress: &|| {} };
+        let options = SimOptions {
+            seed: self.seed,
+            thread_count: 1,
+            allowance: self.allowance,
+            is_one_exchange: self.is_one_exchange(),
+            report_progress: &|| {},
+        };
         let record = simulate_with_firmware(&self.scenario, &self.quorum_sets, &options, open);
         std::mem::replace(&mut *first_violation.lock(), Ok(()))?;
         let record = record?;

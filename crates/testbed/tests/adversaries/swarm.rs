@@ -116,7 +116,13 @@ fn build_every_fault_replay() -> Replay {
 }
 
 fn simulate_without_wall_times(replay: &Replay, thread_count: usize) -> RunRecord {
-    let options = SimOptions { seed: replay.seed, thread_count, allowance: replay.allowance, report_progress: &|| {} };
+    let options = SimOptions {
+        seed: replay.seed,
+        thread_count,
+        allowance: replay.allowance,
+        is_one_exchange: replay.is_one_exchange(),
+        report_progress: &|| {},
+    };
     let mut record = simulate(&replay.scenario, &replay.quorum_sets, &options).unwrap();
     for plug_in in &mut record.plug_ins {
         if let Outcome::Receipt(receipt) = &mut plug_in.outcome {
