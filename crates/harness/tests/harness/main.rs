@@ -1,1 +1,12 @@
+mod agreement;
+mod credit;
+mod disks;
 mod hostile_bytes;
+mod interrupted_sales;
+mod membership;
+mod privacy;
+mod proofs;
+mod segments;
+mod statements;
+mod validity;
+mod wallet;

@@ -1,0 +1,63 @@
+//! Finality among real chargers. The voting rules themselves are model-checked in `cowbridge-fba`.
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Branch, Cooperative};
+use cowbridge_protocol::SegmentWriter;
+
+fn set_quorum_set(cooperative: &mut Cooperative, charger: usize, quorum_set: QuorumSet) {
+    cooperative.machines[charger].quorum_set = quorum_set;
+    cooperative.machines[charger].restart(0);
+}
+
+#[test]
+fn valley_without_a_quorum_sells_and_finalizes_nothing_until_the_road_opens() {
+    let mut cooperative = Cooperative::default();
+    let receipts = [0, 2].map(|charger| cooperative.buy_energy(charger, charger, 1_000).unwrap());
+    for valley in [[0, 1], [2, 3]] {
+        cooperative.replace_courier();
+        cooperative.gossip_among(&valley);
+    }
+    assert!(cooperative.machines.iter().all(|machine| machine.get_node().get_status().final_entry_count == 0));
+    cooperative.converge();
+    for terms in receipts.map(|receipt| receipt.terms) {
+        assert_eq!(cooperative.machines[1].list_final_payments(terms.charger), [(terms.sequence, terms.driver, 1_000)]);
+    }
+}
+
+#[test]
+fn quorum_needs_a_slice_of_each_of_its_members() {
+    let mut cooperative = Cooperative::default();
+    set_quorum_set(&mut cooperative, 0, QuorumSet::new_flat(2, 0..2));
+    set_quorum_set(&mut cooperative, 1, QuorumSet::new_flat(3, 0..3));
+    cooperative.buy_energy(0, 0, 1_000).unwrap();
+    cooperative.gossip_among(&[0, 1]);
+    assert_eq!(cooperative.machines[0].get_node().get_log_status(0).unwrap().accepted, 0);
+    cooperative.converge();
+}
+
+#[test]
+fn changed_quorum_set_keeps_old_finality_and_governs_new_entries() {
+    let mut cooperative = Cooperative::default();
+    cooperative.buy_energy(0, 1, 1_000).unwrap();
+    cooperative.converge();
+    let final_claims = cooperative.machines[0].list_final_claims();
+    set_quorum_set(&mut cooperative, 0, QuorumSet::new_flat(4, 0..4));
+    cooperative.buy_energy(0, 1, 1_000).unwrap();
+    cooperative.gossip_among(&[0, 1, 2]);
+    assert_eq!(cooperative.machines[0].list_final_claims(), final_claims);
+    cooperative.converge();
+}
+
+#[test]
+fn entries_without_authorizations_get_no_vote_and_do_not_block_the_authorized_ones() {
+    let mut cooperative = Cooperative::default();
+    let mut branch = Branch::new(cooperative.founding, 3);
+    branch.append_payment(0, 1_000, 0);
+    let stripped = SegmentWriter::encode_all([&branch.get_tip_at(1).narrow(0, 1)]);
+    let node = cooperative.machines[0].charger.get_node_mut();
+    for (bytes, expected_vote) in [(stripped, 0), (branch.encode(), 1)] {
+        node.receive_segments(&bytes).unwrap();
+        node.commit(0).unwrap();
+        assert_eq!(node.get_log_status(3).unwrap().voted, expected_vote);
+    }
+}

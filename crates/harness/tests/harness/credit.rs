@@ -1,0 +1,112 @@
+//! Escrow bounds what a driver can spend, whatever the wallet or a source charger does.
+
+use std::sync::LazyLock;
+
+use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone};
+use cowbridge_protocol::{ChargerId, Operation, TransferOrder};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, OrderResult};
+
+/// Hands over `orders` as driver 0. Returns the (escrow, incoming) Wh that the charger offered first, and the results.
+fn hand_over(cooperative: &mut Cooperative, id: ChargerId, orders: &[TransferOrder]) -> ((u32, u32), Vec<OrderResult>) {
+    let (founding, charger) = (cooperative.founding, &mut cooperative.machines[id as usize].charger);
+    let mut phone = ScriptedPhone::connect(founding, charger, DEFAULT_WINDOW_BYTES, cooperative.time).unwrap();
+    let orders = Message::Orders(orders.iter().map(|&order| founding.sign_order(order)).collect());
+    let answers = phone.exchange(charger, &[phone.build_customer(0, false), orders]).unwrap();
+    phone.disconnect(charger);
+    let [Message::Offer(offer), Message::OrderResults(results)] = &answers[..] else { panic!("{answers:?}") };
+    ((offer.escrow_wh, offer.incoming_wh), results.clone())
+}
+
+fn request_offer(cooperative: &mut Cooperative, charger: ChargerId) -> (u32, u32) {
+    hand_over(cooperative, charger, &[]).0
+}
+
+const ORDER: TransferOrder = TransferOrder { driver: 0, source: 0, destination: 1, limit_wh: 20_000, nonce: 1 };
+
+#[test]
+fn cloned_wallet_at_six_chargers_spends_no_more_than_its_cap() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    let (backup, cap_wh, mut receipted_wh) = (cooperative.phones[0].back_up_wallet(), 6 * OPENING_WH, 0);
+    for _ in 0..5 {
+        for charger in (0..6).chain(0..6) {
+            cooperative.phones[0].restore_wallet(&backup).unwrap();
+            receipted_wh += cooperative.buy_energy(0, charger, 30_000).map_or(0, |receipt| receipt.terms.paid_wh);
+        }
+        assert!(receipted_wh <= cap_wh, "receipted_wh={receipted_wh}");
+        cooperative.converge();
+    }
+    let payments = (0..6).flat_map(|log| cooperative.machines[5].list_final_payments(log));
+    assert_eq!((payments.map(|(.., amount_wh)| amount_wh).sum::<u32>(), receipted_wh), (cap_wh, cap_wh));
+}
+
+#[test]
+fn transfer_counts_only_once_it_is_final_and_only_once() {
+    let mut cooperative = Cooperative::default();
+    let results = hand_over(&mut cooperative, 0, &[ORDER, ORDER]).1;
+    assert_eq!(results, [OrderResult::Executed { amount_wh: 20_000 }, OrderResult::Declined]);
+    cooperative.gossip_among(&[0, 1]);
+    assert_eq!(request_offer(&mut cooperative, 1), (OPENING_WH, 20_000));
+    cooperative.converge();
+    assert_eq!(request_offer(&mut cooperative, 1), (OPENING_WH + 20_000, 0));
+    assert_eq!(cooperative.buy_energy(0, 1, 99_000).unwrap().terms.paid_wh, OPENING_WH + 20_000);
+    cooperative.machines[1].restart(0);
+    assert_eq!([0, 1].map(|charger| request_offer(&mut cooperative, charger).0), [OPENING_WH - 20_000, 0]);
+    cooperative.converge();
+}
+
+#[test]
+fn nobody_votes_for_an_entry_that_cites_a_transfer_before_it_is_final() {
+    let (mut cooperative, founding) = (Cooperative::default(), Founding::get_default());
+    let (mut source, mut destination) = (Branch::new(founding, 2), Branch::new(founding, 3));
+    source.append_transfer(0, 3, 20_000);
+    let operations =
+        vec![Operation::OpenAccount { driver: 0 }, Operation::TransferIn { account: 0, source: 2, sequence: 0 }];
+    destination.append_operations(operations, &[]);
+    let node = cooperative.machines[0].charger.get_node_mut();
+    [source, destination].iter().for_each(|branch| _ = node.receive_segments(&branch.encode()).unwrap());
+    cooperative.gossip_among(&[0, 1]);
+    let statuses = [2, 3].map(|log| cooperative.machines[1].get_node().get_log_status(log).unwrap());
+    assert_eq!(statuses.map(|status| (status.held, status.voted)), [(1, 1), (1, 0)]);
+}
+
+#[test]
+fn credit_that_a_source_signs_over_twice_counts_at_most_once() {
+    let mut cooperative = Cooperative::default();
+    for destination in [0, 1] {
+        let mut branch = Branch::new(cooperative.founding, 3);
+        branch.append_transfer(0, destination, OPENING_WH);
+        let node = cooperative.machines[destination as usize].charger.get_node_mut();
+        node.receive_segments(&branch.encode()).unwrap();
+        node.commit(0).unwrap();
+    }
+    for _ in 0..2 {
+        let escrow_wh: u32 = [0, 1].map(|charger| request_offer(&mut cooperative, charger).0).iter().sum();
+        assert!(escrow_wh <= 3 * OPENING_WH, "escrow_wh={escrow_wh}");
+        cooperative.gossip_among(&[0, 1, 2]);
+    }
+}
+
+#[test]
+fn order_travels_to_its_source_and_is_executed_once() {
+    let mut cooperative = Cooperative::default();
+    for charger in [2, 3] {
+        assert_eq!(hand_over(&mut cooperative, charger, &[ORDER]).1, [OrderResult::Forwarded]);
+    }
+    cooperative.converge();
+    let offers = [0, 1].map(|charger| request_offer(&mut cooperative, charger));
+    assert_eq!(offers, [(OPENING_WH - 20_000, 0), (OPENING_WH + 20_000, 0)]);
+}
+
+#[test]
+fn flood_of_orders_cannot_stop_a_charger_from_selling() {
+    let mut cooperative = Cooperative::default();
+    // Each day resets the driver's own limit, and no sale refills the write budget in between.
+    for _ in 0..180 {
+        hand_over(&mut cooperative, 2, &[ORDER; 8]);
+        cooperative.time += 86_400;
+    }
+    for driver in 0..3 {
+        cooperative.plug_in(driver, 2, 1, usize::MAX).outcome.sale.unwrap().unwrap();
+    }
+}

@@ -1,0 +1,230 @@
+//! Old, empty, damaged and failing disks: a refusal or a repair, never a wrong answer.
+
+use std::sync::LazyLock;
+
+use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
+use cowbridge_ledger::{Citations, LogState};
+use cowbridge_node::{NodeError, Unavailable};
+use cowbridge_protocol::{PublicRecord, RecordContent, TopUpRequest};
+use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk, StorageError};
+use cowbridge_sync::Refusal;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// Gives a machine enough records, of a kind that no release knows, to make a snapshot due at its next commit.
+fn fill_journal(machine: &mut Machine) {
+    for number in 1_000..1_010 {
+        let content = RecordContent { number, is_sealed: false, body: vec![0x7f; 30_000] };
+        let record = derive_key("office", 0).sign(Founding::get_default().get_network(), content);
+        machine.charger.get_node_mut().receive_record(record.into(), 0).unwrap();
+    }
+}
+
+/// Lets chargers 0 and 1 sell, so that each log has three blocks, and cites a grant in log 0.
+fn sell_for_three_blocks(cooperative: &mut Cooperative) {
+    let key = cooperative.phones[0].get_public_key();
+    let update =
+        cooperative.office.top_up(&TopUpRequest { key, parts_wh: vec![(0, 9_000)], last_record: None }, "a", 0);
+    cooperative.phones[0].apply_update(&update.unwrap()).unwrap();
+    for index in 0..280 {
+        cooperative.buy_energy(index % 3, index % 2, 10).unwrap();
+    }
+}
+
+/// Chargers whose ledgers are final. Charger 0 has a snapshot, archived blocks and records, and a journal.
+static SETTLED: LazyLock<Vec<[MemoryDisk; 2]>> = LazyLock::new(|| {
+    let mut cooperative = Cooperative::default();
+    sell_for_three_blocks(&mut cooperative);
+    cooperative.converge();
+    fill_journal(&mut cooperative.machines[0]);
+    for charger in [0, 1, 0] {
+        cooperative.buy_energy(0, charger, 10).unwrap();
+    }
+    cooperative.converge();
+    assert_eq!(cooperative.machines[0].data.list_files(), ["archive", "journal", "snapshot"]);
+    cooperative.machines.iter().map(|machine| [&machine.data, &machine.secure].map(MemoryDisk::copy_contents)).collect()
+});
+
+fn load_settled() -> Cooperative {
+    let mut cooperative = Cooperative { time: 86_400, ..Cooperative::default() };
+    for (machine, disks) in cooperative.machines.iter_mut().zip(&*SETTLED) {
+        [machine.data, machine.secure] = disks.each_ref().map(MemoryDisk::copy_contents);
+        machine.restart(0);
+    }
+    cooperative
+}
+
+/// Asserts that charger 0 ends with the ledger that charger 1 has finalized, and then sells again.
+#[track_caller]
+fn assert_repaired(cooperative: &mut Cooperative, case: &str) {
+    let claims = cooperative.machines[1].list_final_claims();
+    for (log, claim) in (0..).zip(cooperative.machines[0].list_final_claims()) {
+        let hash = cooperative.machines[1].get_node().get_replica().get_hash(log, claim.length);
+        assert_eq!(hash, Some(claim.hash), "{case}");
+    }
+    cooperative.converge();
+    for (log, claim) in (0..).zip(claims) {
+        assert_eq!(cooperative.machines[0].get_node().get_replica().get_hash(log, claim.length), Some(claim.hash));
+        let payments = [0, 1].map(|charger| cooperative.machines[charger].list_final_payments(log));
+        assert_eq!(payments[0], payments[1], "{case}");
+    }
+    cooperative.buy_energy(1, 0, 10).expect(case);
+    cooperative.converge();
+}
+
+#[test]
+fn power_loss_loses_nothing_that_a_contact_confirmed() {
+    let mut cooperative = Cooperative::default();
+    sell_for_three_blocks(&mut cooperative);
+    cooperative.converge();
+    let machine = &mut cooperative.machines[0];
+    for is_snapshot_due in [false, true] {
+        if is_snapshot_due {
+            fill_journal(machine);
+            machine.charger.get_node_mut().commit(cooperative.time).unwrap();
+        }
+        let before = (machine.list_final_claims(), machine.list_final_payments(1));
+        machine.restart(0);
+        assert_eq!((machine.list_final_claims(), machine.list_final_payments(1)), before);
+    }
+}
+
+#[test]
+fn empty_disk_refuses_sales_until_phones_have_brought_the_history() {
+    let mut cooperative = load_settled();
+    cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+    assert_eq!(cooperative.buy_energy(0, 0, 10), Err(Refusal::Recovering));
+    assert_eq!(cooperative.machines[0].get_node().get_status().final_entry_count, 0);
+    assert_repaired(&mut cooperative, "empty disk");
+}
+
+#[test]
+fn old_disk_never_reuses_a_sequence_number() {
+    let mut cooperative = Cooperative::default();
+    cooperative.buy_energy(0, 0, 10).unwrap();
+    let old_disk = cooperative.machines[0].data.copy_contents();
+    sell_for_three_blocks(&mut cooperative);
+    cooperative.converge();
+    // This entry is in the guard and on one phone, which nobody else has met.
+    let receipt = cooperative.buy_energy(2, 0, 555).unwrap();
+    cooperative.machines[0].replace_data_disk(old_disk);
+    cooperative.phones[1] = cooperative.founding.create_phone(1, &MemoryDisk::new());
+    assert_eq!(cooperative.buy_energy(1, 0, 10), Err(Refusal::Recovering));
+    assert_repaired(&mut cooperative, "old disk");
+    assert!(cooperative.machines[3].list_final_payments(0).contains(&(receipt.terms.sequence, 2, 555)));
+}
+
+#[test]
+fn empty_disk_never_votes_for_a_second_branch() {
+    let mut cooperative = Cooperative::default();
+    let machine = &mut cooperative.machines[0];
+    for (variant, length, expected_vote) in [(0, 5, 5), (1, 3, 0), (1, 5, 0), (1, 9, 0)] {
+        let mut branch = Branch::new(cooperative.founding, 3);
+        branch.append_filler(length, variant);
+        machine.replace_data_disk(MemoryDisk::new());
+        let node = machine.charger.get_node_mut();
+        node.receive_segments(&branch.encode()).unwrap();
+        node.commit(0).unwrap();
+        assert_eq!(node.get_log_status(3).unwrap().voted, expected_vote, "variant={variant}, length={length}");
+    }
+}
+
+#[test]
+fn flipped_bit_in_the_data_directory_is_repaired() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    // The archive starts with its blocks and the cited grant; the rest is the filler.
+    for (file, byte_limit) in [("snapshot", u64::MAX), ("journal", u64::MAX), ("archive", 2_500)] {
+        for _ in 0..if file == "archive" { 12 } else { 3 } {
+            let mut cooperative = load_settled();
+            let machine = &mut cooperative.machines[0];
+            let bit = random.random_range(0..8 * machine.data.get_size(file).unwrap().min(byte_limit));
+            machine.data.flip_bit(file, bit);
+            machine.restart(0);
+            // Damage in the archive shows only when it is read.
+            let replica = machine.get_node().get_replica();
+            (0..4).for_each(|log| _ = replica.replay_final_entries(&mut LogState::new(log), |_| {}));
+            assert_repaired(&mut cooperative, &format!("{file}, bit={bit}"));
+        }
+    }
+}
+
+#[test]
+fn damaged_or_missing_file_in_the_secure_directory_prevents_the_start() {
+    let (cooperative, mut random) = (load_settled(), ChaCha8Rng::seed_from_u64(2));
+    for file in cooperative.machines[0].secure.list_files() {
+        let mut machine = cooperative.machines[0].duplicate().unwrap();
+        machine.secure.flip_bit(&file, random.random_range(0..8 * machine.secure.get_size(&file).unwrap()));
+        assert!(matches!(machine.duplicate(), Err(NodeError::Storage(StorageError::Corrupt { .. }))), "{file}");
+        machine.secure.replace(&file, &[]).unwrap();
+        assert!(matches!(machine.duplicate(), Err(NodeError::NotProvisioned(_))), "{file}");
+    }
+}
+
+#[test]
+fn failed_write_stops_all_answers_until_the_restart() {
+    for kind in [FaultKind::DiskFull, FaultKind::SyncFailed] {
+        let mut cooperative = load_settled();
+        cooperative.machines[0].fault_plan.fail_after(2, FaultTiming::Torn, kind);
+        for _ in 0..2 {
+            let exchange = cooperative.plug_in(0, 0, 10, usize::MAX);
+            assert!(exchange.error.is_some() && exchange.outcome.sale.is_none(), "{exchange:?}");
+            cooperative.machines[0].fault_plan.clear();
+        }
+        assert_eq!(cooperative.machines[0].get_node().get_status().unavailable, Some(Unavailable::StorageFailed));
+        cooperative.machines[0].restart(1);
+        assert_repaired(&mut cooperative, &format!("{kind:?}"));
+    }
+}
+
+#[test]
+fn crash_at_any_write_of_a_snapshot_loses_nothing() {
+    let cooperative = load_settled();
+    let expected = (cooperative.machines[1].list_final_claims(), cooperative.machines[1].list_final_payments(0));
+    for timing in FaultTiming::ALL {
+        for success_count in 0.. {
+            let mut machine = cooperative.machines[2].duplicate().unwrap();
+            fill_journal(&mut machine);
+            machine.fault_plan.fail_after(success_count, timing, FaultKind::DiskFull);
+            let is_complete = machine.charger.get_node_mut().commit(cooperative.time).is_ok();
+            machine.restart(success_count);
+            assert_eq!((machine.list_final_claims(), machine.list_final_payments(0)), expected, "{success_count}");
+            if is_complete {
+                assert!(machine.data.get_size("snapshot").unwrap() > 0);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn data_directory_of_another_cooperative_is_refused() {
+    let (foreign, mut cooperative) = (Founding::new(5), Cooperative::default());
+    let mut machine =
+        Machine::provision(&foreign.network, &foreign.derive_identity(0), cooperative.machines[0].quorum_set.clone());
+    let content = RecordContent::new_public(0, &PublicRecord::RetireCharger { charger: 1 });
+    let node = machine.charger.get_node_mut();
+    node.receive_record(derive_key("office", 0).sign(foreign.get_network(), content).into(), 0).unwrap();
+    node.commit(0).unwrap();
+    cooperative.machines[0].data = machine.data;
+    assert!(matches!(cooperative.machines[0].duplicate(), Err(NodeError::ForeignNetwork(_))));
+}
+
+#[test]
+fn charger_that_meets_its_signature_beyond_its_guard_stops_for_good() {
+    // With a sale the twin has signed an entry; without one, only a statement.
+    for requested_wh in [1_000, 0] {
+        let mut cooperative = Cooperative::default();
+        cooperative.converge();
+        let original = cooperative.machines[0].duplicate().unwrap();
+        cooperative.buy_energy(1, 1, 1_000).unwrap();
+        cooperative.gossip_among(&[0, 1]);
+        cooperative.plug_in(0, 0, requested_wh, usize::MAX);
+        cooperative.send_courier(0);
+        cooperative.machines[0] = original;
+        cooperative.send_courier(0);
+        cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+        let status = cooperative.machines[0].get_node().get_status();
+        assert_eq!((status.unavailable, status.is_voter), (Some(Unavailable::Halted), false));
+        assert_eq!(cooperative.buy_energy(2, 0, 1_000), Err(Refusal::OutOfService));
+    }
+}

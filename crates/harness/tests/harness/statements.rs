@@ -1,0 +1,76 @@
+//! Seeded properties of statements and summaries.
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Founding, derive_key};
+use cowbridge_protocol::{Claim, GROUP_SIZE, Side, Statement, StatementDraft};
+use cowbridge_sync::{LogPosition, Summary};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+fn generate_length(random: &mut ChaCha8Rng) -> u32 {
+    let bit_count = random.random_range(0..28);
+    random.random_range(0..1 << bit_count)
+}
+
+#[test]
+fn statement_opens_to_exactly_the_claims_that_were_signed() {
+    let (directory, key) = (Founding::get_default().get_directory(), derive_key("charger", 1));
+    let quorum_set =
+        &QuorumSet { inner_sets: vec![QuorumSet::new_flat(2, [9, 3, 700])], ..QuorumSet::new_flat(2, 0..2) };
+    for seed in 0..60 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let log_count = random.random_range(0..100);
+        let mut generate_claims = |_| {
+            let (accepted, lead) = (generate_length(&mut random), generate_length(&mut random));
+            let lengths = [if lead == 0 { 0 } else { accepted + lead }, accepted];
+            lengths.map(|length| (length > 0).then(|| Claim { length, hash: random.random() }))
+        };
+        let claims = Vec::from_iter((0..log_count).map(&mut generate_claims));
+        let singles =
+            Vec::from_iter((0..log_count).filter_map(|log| random.random_bool(0.1).then(|| (log, random.random()))));
+        let draft =
+            StatementDraft { signer: 1, counter: random.random(), quorum_set, claims: &claims, singles: &singles };
+        let mut bytes = Statement::sign(directory, &key, &draft).as_bytes().to_vec();
+        let statement = Statement::verify(directory, &bytes).unwrap();
+        assert_eq!((statement.signer, statement.counter, &statement.quorum_set), (1, draft.counter, quorum_set));
+        assert_eq!(Vec::from_iter(statement.singles.iter().map(|single| (single.log, single.is_stopped))), singles);
+        for (log, side) in (0..log_count).flat_map(|log| Side::BOTH.map(|side| (log, side))) {
+            let is_digested = |log: &u32| statement.find_single(*log).is_none();
+            let group = (0..log_count).filter(|other| other / GROUP_SIZE as u32 == log / GROUP_SIZE as u32);
+            let get_claim = |log: u32| claims[log as usize][side as usize];
+            let mut opening = Vec::from_iter(group.filter(is_digested).filter_map(get_claim).map(|claim| claim.hash));
+            assert_eq!(statement.open_claim(log, side, &opening), get_claim(log), "seed={seed}, log={log}");
+            if is_digested(&log) && !opening.is_empty() {
+                let index = random.random_range(0..opening.len());
+                opening[index][0] ^= 1;
+                assert_eq!(statement.open_claim(log, side, &opening), None, "seed={seed}, log={log}");
+            }
+        }
+        let index = random.random_range(0..bytes.len());
+        bytes[index] ^= 1;
+        assert!(Statement::verify(directory, &bytes).is_err(), "seed={seed}");
+    }
+}
+
+#[test]
+fn summaries_keep_lengths_and_record_sets() {
+    for seed in 0..100 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let log_count = random.random_range(0..80);
+        let mut generate_summary = |is_phone: bool| {
+            let mut summary = Summary::default();
+            for _ in 0..log_count {
+                let (end, is_closed) = (generate_length(&mut random), !is_phone && random.random());
+                let start = if is_phone { end.saturating_sub(generate_length(&mut random)) } else { 0 };
+                summary.logs.push(LogPosition { start, end, fingerprint: random.random(), is_closed });
+                summary.records.insert(end..end + random.random_range(1..9));
+            }
+            summary
+        };
+        let (charger, phone) = (generate_summary(false), generate_summary(true));
+        for (summary, reference) in [(&charger, None), (&phone, Some(&charger))] {
+            let decoded = Summary::decode(*summary.encode(reference), reference).unwrap();
+            assert_eq!((&decoded.logs, &decoded.records), (&summary.logs, &summary.records), "seed={seed}");
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! The ledger's validity rules, one entry at a time.
+
+use std::collections::BTreeMap;
+
+use cowbridge_harness::{Founding, OPENING_WH, derive_key};
+use cowbridge_ledger::{
+    Authorizations, Citations, Dependency, LogState, MAX_OPEN_SESSION_COUNT, Rejection, Transfer, Violation,
+    WRITE_BUDGET_CAPACITY,
+};
+use cowbridge_protocol::Operation::{self, *};
+use cowbridge_protocol::{
+    CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DecodeError, Entry, Grant, GrantKind, Hash,
+    MAX_AMOUNT_WH, Openings, PrivateRecord, RecordNumber, STEP_WH, SecretKey, TransferOrder,
+};
+
+#[derive(Default)]
+struct Cited {
+    records: Vec<PrivateRecord>,
+    transfers: BTreeMap<(ChargerId, u32), Transfer>,
+}
+
+impl Citations for Cited {
+    fn get_network(&self) -> &Hash {
+        Founding::get_default().get_network()
+    }
+
+    fn get_openings(&self) -> &Openings {
+        Founding::get_default().get_openings()
+    }
+
+    fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
+        self.records.get(number as usize).cloned()
+    }
+
+    fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {
+        self.transfers.get(&(source, sequence)).copied()
+    }
+}
+
+/// The log of charger 0, in which account 0 belongs to driver 0.
+struct Log {
+    state: LogState,
+    cited: Cited,
+}
+
+impl Log {
+    fn new() -> Self {
+        let mut log = Self { state: LogState::new(0), cited: Cited::default() };
+        log.apply(&[OpenAccount { driver: 0 }], Some(&[])).unwrap();
+        log
+    }
+
+    /// Also asserts that a rejected entry changes nothing.
+    fn apply(&mut self, operations: &[Operation], authorizations: Option<&[u8]>) -> Result<(), Rejection> {
+        let (before, mut postings) = (self.state.clone(), Vec::new());
+        let entry = Entry { elapsed_minutes: 1, operations: operations.to_vec() };
+        let authorizations = authorizations.map_or(Authorizations::Absent, Authorizations::Verify);
+        let result = self.state.apply(&entry, authorizations, &self.cited, &mut postings);
+        match result {
+            Ok(()) => {
+                assert_eq!((self.state.get_length(), postings.len()), (before.get_length() + 1, operations.len()))
+            }
+            Err(_) => assert_eq!((&self.state, postings.len()), (&before, 0)),
+        }
+        result
+    }
+
+    #[track_caller]
+    fn assert_rejected(
+        &mut self,
+        operations: &[Operation],
+        authorizations: Option<&[u8]>,
+        expected: impl Into<Rejection>,
+    ) {
+        assert_eq!(self.apply(operations, authorizations), Err(expected.into()));
+    }
+
+    fn add_record(&mut self, record: PrivateRecord) -> RecordNumber {
+        self.cited.records.push(record);
+        self.cited.records.len() as u32 - 1
+    }
+
+    fn add_grant(&mut self, driver: u32, charger: ChargerId, total_wh: u32) -> RecordNumber {
+        let kind = GrantKind::TopUp { reference: [0; 8] };
+        self.add_record(PrivateRecord::Grant(Grant { driver, kind, totals_wh: vec![(charger, total_wh)] }))
+    }
+
+    fn get_escrow_wh(&self) -> u32 {
+        self.state.list_accounts()[0].escrow_wh
+    }
+}
+
+fn build_payment(amount_wh: u32) -> Operation {
+    Payment { account: 0, amount_wh }
+}
+
+fn build_close(session_index: u32, returned_wh: u32) -> Operation {
+    Close { session_index, returned_wh, duration_minutes: 5 }
+}
+
+fn build_opening(key: &SecretKey, number: u32) -> (Operation, Vec<u8>) {
+    let channel = ChannelId { driver: 0, charger: 0, number };
+    let root = channel.compute_link(key, 0);
+    let signed = key.sign(Founding::get_default().get_network(), ChannelOpening { channel, root });
+    (OpenChannel { account: 0, number, root }, signed.signature.as_bytes().to_vec())
+}
+
+fn build_transfer(destination: ChargerId, amount_wh: u32, nonce: u32) -> (Operation, Vec<u8>) {
+    let order = TransferOrder { driver: 0, source: 0, destination, limit_wh: 60_000, nonce };
+    let signature = Founding::get_default().sign_order(order).signature.as_bytes().to_vec();
+    (TransferOut { account: 0, destination, amount_wh, limit_wh: order.limit_wh, nonce }, signature)
+}
+
+#[test]
+fn opens_each_account_once() {
+    let mut log = Log::new();
+    assert_eq!(log.get_escrow_wh(), OPENING_WH);
+    log.assert_rejected(&[OpenAccount { driver: 0 }], None, Violation::DuplicateAccount(0));
+    log.assert_rejected(&[Payment { account: 1, amount_wh: 1 }], None, Violation::UnknownAccount(1));
+    log.apply(&[OpenAccount { driver: 77 }], None).unwrap();
+    assert_eq!(log.state.list_accounts()[1].escrow_wh, 0);
+}
+
+#[test]
+fn payment_needs_the_link_of_its_own_channel_and_position() {
+    let (mut log, link) = (Log::new(), Founding::compute_link(0, 0, 3));
+    let wrong_links = [(0, 0, 2), (0, 0, 4), (1, 0, 3), (0, 1, 3)];
+    for (driver, charger, position) in wrong_links {
+        let wrong_link = Founding::compute_link(driver, charger, position);
+        log.assert_rejected(&[build_payment(201)], Some(&wrong_link), Violation::Unauthorized(0));
+    }
+    log.assert_rejected(&[build_payment(201)], Some(&[]), Violation::Unauthorized(0));
+    let trailing_bytes = Violation::Malformed(DecodeError::TrailingBytes(16));
+    log.assert_rejected(&[build_payment(201)], Some(&[link, link].concat()), trailing_bytes);
+    log.apply(&[build_payment(201)], Some(&link)).unwrap();
+    // A close returns credit, not the authorization.
+    log.assert_rejected(&[build_close(0, 201), build_payment(201)], Some(&link), Violation::Unauthorized(0));
+}
+
+#[test]
+fn checks_a_link_across_payments_that_came_without_theirs() {
+    let mut log = Log::new();
+    log.apply(&[build_payment(500)], None).unwrap();
+    log.assert_rejected(&[build_payment(100)], Some(&Founding::compute_link(0, 0, 1)), Violation::Unauthorized(0));
+    log.apply(&[build_payment(100)], Some(&Founding::compute_link(0, 0, 6))).unwrap();
+}
+
+#[test]
+fn payment_stays_within_escrow_and_channel() {
+    let mut log = Log::new();
+    for amount_wh in [0, OPENING_WH + 1] {
+        let overdraft = Violation::Overdraft { driver: 0, amount_wh, escrow_wh: OPENING_WH };
+        log.assert_rejected(&[build_payment(amount_wh)], None, overdraft);
+    }
+    log.assert_rejected(&[build_payment(1), build_payment(1)], None, Violation::RepeatedOperation);
+    let record = log.add_grant(0, 0, 1_000_000);
+    log.apply(&[Deposit { account: 0, record }, build_payment(CHANNEL_STEP_COUNT * STEP_WH)], None).unwrap();
+    log.assert_rejected(&[build_payment(1)], None, Violation::ChannelExhausted(0));
+}
+
+#[test]
+fn close_returns_at_most_its_payment_once() {
+    let mut log = Log::new();
+    log.apply(&[build_payment(700)], None).unwrap();
+    for (session_index, returned_wh) in [(0, 701), (1, 0)] {
+        let violation = Violation::MalformedClose { session_index, returned_wh };
+        log.assert_rejected(&[build_close(session_index, returned_wh)], None, violation);
+    }
+    log.apply(&[build_close(0, 250)], None).unwrap();
+    assert_eq!(log.get_escrow_wh(), OPENING_WH - 450);
+    log.assert_rejected(&[build_close(0, 1)], None, Violation::MalformedClose { session_index: 0, returned_wh: 1 });
+}
+
+#[test]
+fn bounds_open_sessions() {
+    let mut log = Log::new();
+    (0..MAX_OPEN_SESSION_COUNT).for_each(|_| log.apply(&[build_payment(1)], None).unwrap());
+    log.assert_rejected(&[build_payment(1)], None, Violation::TooManyOpenSessions);
+}
+
+#[test]
+fn channel_needs_the_drivers_signature_and_a_new_number() {
+    let (mut log, key) = (Log::new(), derive_key("driver", 0));
+    let (operation, signature) = build_opening(&derive_key("driver", 1), 2);
+    log.assert_rejected(&[operation], Some(&signature), Violation::Unauthorized(0));
+    let (operation, signature) = build_opening(&key, 2);
+    log.assert_rejected(&[build_opening(&key, 3).0], Some(&signature), Violation::Unauthorized(0));
+    log.apply(std::slice::from_ref(&operation), Some(&signature)).unwrap();
+    log.assert_rejected(&[operation], Some(&signature), Violation::ChannelReused { number: 2, previous_number: 2 });
+}
+
+#[test]
+fn deposit_counts_each_grant_once_and_only_where_it_is_named() {
+    let mut log = Log::new();
+    for record in [log.add_grant(1, 0, 90_000), log.add_grant(0, 1, 90_000), 99] {
+        log.assert_rejected(&[Deposit { account: 0, record }], None, Dependency::Record(record));
+    }
+    let records = [log.add_grant(0, 0, 60_000), log.add_grant(0, 0, 75_000)];
+    log.apply(&[Deposit { account: 0, record: records[1] }], None).unwrap();
+    assert_eq!(log.get_escrow_wh(), 75_000);
+    for record in records {
+        log.assert_rejected(&[Deposit { account: 0, record }], None, Violation::StaleRecord(record));
+    }
+}
+
+#[test]
+fn new_key_ends_the_channel_and_the_old_keys_authority() {
+    let (mut log, new_key) = (Log::new(), derive_key("replacement", 0));
+    let foreign = log.add_record(PrivateRecord::DriverKey { driver: 1, key: None });
+    let record = log.add_record(PrivateRecord::DriverKey { driver: 0, key: Some(new_key.get_public_key()) });
+    log.assert_rejected(&[BindKey { account: 0, record: foreign }], None, Dependency::Record(foreign));
+    log.apply(&[BindKey { account: 0, record }], None).unwrap();
+    log.assert_rejected(&[BindKey { account: 0, record }], None, Violation::StaleRecord(record));
+    log.assert_rejected(&[build_payment(1)], None, Violation::ChannelExhausted(0));
+    for (operation, signature) in [build_opening(&derive_key("driver", 0), 1), build_transfer(1, 1, 1)] {
+        log.assert_rejected(&[operation], Some(&signature), Violation::Unauthorized(0));
+    }
+    let (operation, signature) = build_opening(&new_key, 1);
+    log.apply(std::slice::from_ref(&operation), Some(&signature)).unwrap();
+    let blocking = log.add_record(PrivateRecord::DriverKey { driver: 0, key: None });
+    let operations = [BindKey { account: 0, record: blocking }, operation];
+    log.assert_rejected(&operations, Some(&signature), Violation::Unauthorized(0));
+}
+
+#[test]
+fn transfer_out_follows_one_signed_order_once() {
+    let mut log = Log::new();
+    let (transfer, signature) = build_transfer(1, 4_000, 7);
+    let overdraft = Violation::Overdraft { driver: 0, amount_wh: 50_001, escrow_wh: OPENING_WH };
+    for (operation, violation) in [
+        (build_transfer(0, 4_000, 7).0, Violation::MalformedTransfer),
+        (build_transfer(1, 60_001, 7).0, Violation::MalformedTransfer),
+        (build_transfer(1, 50_001, 7).0, overdraft),
+        (build_transfer(2, 4_000, 7).0, Violation::Unauthorized(0)),
+        (build_transfer(1, 4_000, 8).0, Violation::Unauthorized(0)),
+    ] {
+        log.assert_rejected(&[operation], Some(&signature), violation);
+    }
+    log.assert_rejected(&[transfer.clone(), build_transfer(1, 1, 8).0], None, Violation::RepeatedOperation);
+    log.apply(std::slice::from_ref(&transfer), Some(&signature)).unwrap();
+    assert_eq!(log.get_escrow_wh(), OPENING_WH - 4_000);
+    log.assert_rejected(&[transfer], Some(&signature), Violation::OrderReused { nonce: 7, previous_nonce: 7 });
+}
+
+#[test]
+fn transfer_in_needs_a_matching_final_entry_and_counts_once() {
+    let mut log = Log::new();
+    let transfers = [(1, 0, 300), (0, 2, 300), (0, 0, 300), (0, 0, 300), (0, 0, MAX_AMOUNT_WH)];
+    for (sequence, (driver, destination, amount_wh)) in (0..).zip(transfers) {
+        log.cited.transfers.insert((1, sequence), Transfer { driver, destination, amount_wh });
+    }
+    let take = |sequence| [TransferIn { account: 0, source: 1, sequence }];
+    for sequence in [0, 1, 9] {
+        log.assert_rejected(&take(sequence), None, Dependency::Transfer { log: 1, sequence });
+    }
+    log.assert_rejected(&[TransferIn { account: 0, source: 0, sequence: 0 }], None, Violation::MalformedTransfer);
+    log.assert_rejected(&take(4), None, Violation::Overflow(0));
+    log.apply(&take(3), None).unwrap();
+    assert_eq!(log.get_escrow_wh(), OPENING_WH + 300);
+    for sequence in [2, 3] {
+        log.assert_rejected(&take(sequence), None, Violation::TransferReused { log: 1, sequence });
+    }
+}
+
+#[test]
+fn flood_exhausts_the_write_budget_and_delivered_energy_refills_it() {
+    let mut log = Log::new();
+    log.apply(&[build_payment(40_000)], None).unwrap();
+    let order = TransferOrder { driver: 0, source: 1, destination: 2, limit_wh: 1, nonce: 1 };
+    let request = [TransferRequest(Founding::get_default().sign_order(order).into())];
+    let rejection = (0..WRITE_BUDGET_CAPACITY).find_map(|_| log.apply(&request, None).err());
+    assert_eq!(rejection, Some(Violation::WriteBudgetExhausted.into()));
+    log.assert_rejected(&[build_close(0, 40_000), request[0].clone()], None, Violation::WriteBudgetExhausted);
+    log.apply(&[build_close(0, 0), request[0].clone()], None).unwrap();
+}
+
+#[test]
+fn rolls_back_every_kind_of_operation() {
+    let mut log = Log::new();
+    for (source, sequence) in [(1, 0), (1, 1), (2, 0)] {
+        log.cited.transfers.insert((source, sequence), Transfer { driver: 0, destination: 0, amount_wh: 10 });
+    }
+    (0..2).for_each(|_| log.apply(&[build_payment(100)], None).unwrap());
+    log.apply(&[TransferIn { account: 0, source: 1, sequence: 0 }], None).unwrap();
+    let valid = [
+        OpenAccount { driver: 1 },
+        build_close(0, 40),
+        BindKey { account: 0, record: log.add_record(PrivateRecord::DriverKey { driver: 0, key: None }) },
+        Deposit { account: 0, record: log.add_grant(0, 0, 70_000) },
+        OpenChannel { account: 0, number: 5, root: [1; 16] },
+        build_payment(300),
+        build_transfer(1, 500, 1).0,
+        TransferIn { account: 0, source: 1, sequence: 1 },
+        TransferIn { account: 0, source: 2, sequence: 0 },
+    ];
+    for count in 1..=valid.len() {
+        let operations = [&valid[..count], &[OpenAccount { driver: 0 }]].concat();
+        log.assert_rejected(&operations, None, Violation::DuplicateAccount(0));
+    }
+    log.apply(&valid, None).unwrap();
+}
+
+#[test]
+fn unknown_operation_is_pending_and_a_malformed_one_is_invalid() {
+    let decode = |bytes: &[u8]| Rejection::from(Entry::default().decode_from(bytes).unwrap_err());
+    assert_eq!(decode(&[0, 15]), Dependency::Release.into());
+    assert_eq!(decode(&[0, 4]), Violation::Malformed(DecodeError::Truncated).into());
+    assert!(matches!(decode(&[0]), Rejection::Invalid(Violation::Malformed(_))));
+}
