@@ -6,10 +6,10 @@ use std::sync::Arc;
 use cowbridge_placement::{Atlas, Site};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
-    ChannelId, ChargerId, Directory, DriverId, Evidence, Opening, OpeningMember, PublicKey, Receipt, SecretKey,
-    TopUpRequest, WalletUpdate,
+    ChannelId, ChargerId, Directory, DriverId, Evidence, Opening, OpeningMember, PublicKey, Receipt, ReceiptTerms,
+    SecretKey, TopUpRequest, WalletUpdate,
 };
-use cowbridge_storage::frames::{encode_frame, read_frames};
+use cowbridge_storage::frames::{encode_frame, salvage_frames};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use cowbridge_sync::ReceiptStatus;
 
@@ -59,7 +59,6 @@ pub struct Phone {
     pub(crate) wallet: Wallet,
     pub(crate) relay: Relay,
     pub(crate) disk: Box<dyn Disk>,
-    is_receipts_file_checked: bool,
 }
 
 fn name_receipts_file(error: std::io::Error) -> StorageError {
@@ -73,7 +72,7 @@ impl Phone {
             return Err(PhoneError::WalletExists);
         }
         let wallet = Wallet::new(*region.directory.get_network(), key);
-        let mut phone = Self { region, wallet, relay: Relay::default(), disk, is_receipts_file_checked: false };
+        let mut phone = Self { region, wallet, relay: Relay::default(), disk };
         phone.save_wallet().map(|()| phone)
     }
 
@@ -82,7 +81,7 @@ impl Phone {
         if wallet.network != *region.directory.get_network() {
             return Err(PhoneError::ForeignNetwork);
         }
-        let mut phone = Self { region, wallet, relay: Relay::default(), disk, is_receipts_file_checked: false };
+        let mut phone = Self { region, wallet, relay: Relay::default(), disk };
         phone.load_relay().map(|()| phone)
     }
 
@@ -210,43 +209,28 @@ impl Phone {
         self.save_wallet()
     }
 
-    /// Appends a verified receipt to the file of receipts, unless it is the last one from that charger again.
+    /// Appends a verified receipt to the file of receipts, unless it is there already.
     pub(crate) fn store_receipt(&mut self, receipt: &Receipt, time: i64) -> Result<(), PhoneError> {
-        if self.wallet.sites.entry(receipt.terms.charger).or_default().last_sequence == Some(receipt.terms.sequence)
-            && self.list_receipts()?.iter().any(|stored| stored.receipt == *receipt)
-        {
-            return Ok(());
-        }
-        if !self.is_receipts_file_checked {
-            // A torn frame at the end would hide every receipt appended after it.
-            let bytes = self.disk.read(RECEIPTS_FILE).map_err(name_receipts_file)?;
-            let (_, valid_bytes) = read_frames(&bytes);
-            if valid_bytes < bytes.len() {
-                let damaged_file = format!("{RECEIPTS_FILE}-damaged-{time}");
-                self.disk.replace(&damaged_file, &bytes[valid_bytes..]).map_err(name_receipts_file)?;
-                self.disk.truncate(RECEIPTS_FILE, valid_bytes as u64).map_err(name_receipts_file)?;
+        let ReceiptTerms { charger, sequence, .. } = receipt.terms;
+        let is_watched = self.wallet.is_watching(receipt);
+        let may_be_stored = is_watched || self.wallet.sites.entry(charger).or_default().last_sequence == Some(sequence);
+        if !(may_be_stored && self.list_receipts()?.iter().any(|stored| stored.receipt == *receipt)) {
+            // The wallet goes first: a receipt in the file that the wallet does not watch counts as final.
+            if !is_watched {
+                let watched = WatchedReceipt { receipt: receipt.clone(), time, is_final: false, is_disputed: false };
+                self.wallet.watched_receipts.push(watched);
             }
+            self.save_wallet()?;
+            let frame = encode_frame(&encode(&(WALLET_VERSION, time, receipt)));
+            self.disk.append(RECEIPTS_FILE, &frame).map_err(name_receipts_file)?;
         }
-        // The wallet goes first: a receipt in the file that the wallet does not watch counts as final.
-        self.wallet.sites.entry(receipt.terms.charger).or_default().last_sequence = Some(receipt.terms.sequence);
-        self.wallet.watched_receipts.push(WatchedReceipt {
-            receipt: receipt.clone(),
-            time,
-            is_final: false,
-            is_disputed: false,
-        });
-        self.save_wallet()?;
-        self.is_receipts_file_checked = false;
-        let frame = encode_frame(&encode(&(WALLET_VERSION, time, receipt)));
-        self.disk
-            .append(RECEIPTS_FILE, &frame)
-            .and_then(|_| self.disk.sync(RECEIPTS_FILE))
-            .map_err(name_receipts_file)?;
-        self.is_receipts_file_checked = true;
+        self.disk.sync(RECEIPTS_FILE).map_err(name_receipts_file)?;
+        // Only now: after a crash up to here the driver has seen no receipt, and a retry must not buy a second time.
+        self.wallet.sites.entry(charger).or_default().last_sequence = Some(sequence);
         Ok(())
     }
 
-    /// Returns every receipt, oldest first.
+    /// Returns every intact receipt, oldest first. A torn or damaged one hides no other.
     pub fn list_receipts(&self) -> Result<Vec<StoredReceipt>, PhoneError> {
         let bytes = self.disk.read(RECEIPTS_FILE).map_err(name_receipts_file)?;
         let decode_receipt = |payload| {
@@ -259,6 +243,6 @@ impl Phone {
             };
             Ok(StoredReceipt { receipt, time, status })
         };
-        read_frames(&bytes).0.into_iter().map(decode_receipt).collect()
+        salvage_frames(&bytes).map(decode_receipt).collect()
     }
 }

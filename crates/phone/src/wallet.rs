@@ -92,6 +92,10 @@ impl Wallet {
         }
     }
 
+    pub fn is_watching(&self, receipt: &Receipt) -> bool {
+        self.watched_receipts.iter().any(|watched| watched.receipt == *receipt)
+    }
+
     pub fn add_credit(&mut self, charger: ChargerId, amount_wh: u32) -> &mut Site {
         let site = self.sites.entry(charger).or_default();
         site.available_wh = site.available_wh.saturating_add(amount_wh);

@@ -56,6 +56,16 @@ pub fn read_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
     (payloads, bytes.len() - remaining.len())
 }
 
+/// Returns the payload of every valid frame, searching byte by byte past invalid ones. Only for files of small,
+/// independent frames whose payloads hold no frames themselves.
+pub fn salvage_frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (payload, rest) = (0..bytes.len()).find_map(|offset| decode_frame(&bytes[offset..]).ok())?;
+        bytes = rest;
+        Some(payload)
+    })
+}
+
 /// Replaces `file`, atomically and durably, with one frame: `version` (`u16`), then `value` in postcard encoding.
 pub fn save_value<T: Serialize>(disk: &mut dyn Disk, file: &str, version: u16, value: &T) -> Result<(), StorageError> {
     postcard::to_extend(value, version.to_le_bytes().to_vec())

@@ -64,3 +64,13 @@ fn false_accusations_cannot_crowd_news_out_of_an_upload() {
     let byte_count = cooperative.send_courier(0).byte_count;
     assert!(byte_count < plug_in.window_bytes as usize / 8, "byte_count={byte_count}");
 }
+
+#[test]
+fn damaged_receipt_hides_no_other() {
+    let mut cooperative = Cooperative::default();
+    let mut receipts = Vec::from_iter((0..3).map(|charger| cooperative.buy_energy(0, charger, 1_000).unwrap()));
+    cooperative.phone_disks[0].flip_bit("receipts", 3);
+    receipts.push(cooperative.buy_energy(0, 3, 1_000).unwrap());
+    let stored = cooperative.phones[0].list_receipts().unwrap();
+    assert_eq!(Vec::from_iter(stored.into_iter().map(|stored| stored.receipt)), receipts[1..]);
+}
