@@ -97,13 +97,16 @@ impl Phone {
     /// Replaces the wallet by a backup. Chargers tell it what has happened since.
     pub fn restore_wallet(&mut self, backup: &[u8]) -> Result<(), PhoneError> {
         let corrupt = || StorageError::Corrupt { file: "wallet backup".into() };
-        let (_, wallet) = decode::<(u16, Wallet)>(backup)
+        let (_, mut wallet) = decode::<(u16, Wallet)>(backup)
             .ok()
             .filter(|(version, _)| *version == WALLET_VERSION)
             .ok_or_else(corrupt)?;
         if wallet.network != self.wallet.network {
             return Err(PhoneError::ForeignNetwork);
         }
+        // The file of receipts outlives the wallet, and a receipt in it that is not watched counts as final.
+        wallet.watched_receipts.retain(|watched| !self.wallet.is_watching(&watched.receipt));
+        wallet.watched_receipts.append(&mut self.wallet.watched_receipts);
         self.wallet = wallet;
         self.save_wallet()
     }
