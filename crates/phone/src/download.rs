@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     ChargerId, Evidence, Proof, PublicRecord, Record, Segment, SegmentReader, Statement, VerifyError,
 };
@@ -10,9 +11,9 @@ use cowbridge_sync::Insertion;
 use crate::relay::MAX_BRANCH_SEGMENT_COUNT;
 use crate::{Phone, Region};
 
-/// Accusations are taken on trust, so both their number and their size are bounded.
+/// Accusations are taken on trust and uploaded ahead of all news, so both their number and their total size are bounded.
 const MAX_ACCUSATION_COUNT: usize = 128;
-const MAX_ACCUSATION_BYTES: usize = 34 * 1_024;
+const MAX_ACCUSATION_BYTES: usize = 128 * 1_024;
 
 impl Phone {
     pub(crate) fn receive_record(&mut self, record: Arc<Record>) -> Result<(), VerifyError> {
@@ -39,12 +40,12 @@ impl Phone {
             Evidence::Proof(proof) => {
                 _ = self.relay.evidence.insert(proof.verify(&self.region.directory)?, (evidence, time))
             }
-            Evidence::Accusation(accusation) => {
+            Evidence::Accusation(_) => {
                 self.region.directory.get_key(accused)?;
                 let held = self.relay.evidence.values().filter(|(held, _)| matches!(**held, Evidence::Accusation(_)));
-                if held.count() < MAX_ACCUSATION_COUNT
-                    && cowbridge_protocol::codec::encode(accusation).len() <= MAX_ACCUSATION_BYTES
-                {
+                let sizes =
+                    Vec::from_iter(held.map(|(held, _)| held).chain([&evidence]).map(|item| encode(item).len()));
+                if sizes.len() <= MAX_ACCUSATION_COUNT && sizes.iter().sum::<usize>() <= MAX_ACCUSATION_BYTES {
                     self.relay.evidence.entry(accused).or_insert((evidence, time));
                 }
             }
