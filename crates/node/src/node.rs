@@ -168,9 +168,11 @@ impl Node {
         &self.evidence
     }
 
-    /// Returns whether `charger` is neither convicted nor retired.
+    /// Returns whether `charger` is neither convicted nor retired. The guard remembers either after the data directory
+    /// has lost the evidence or the record: a vote stops only for those reasons, or on a fork.
     pub fn is_in_good_standing(&self, charger: ChargerId) -> bool {
-        !self.evidence.contains_key(&charger) && !self.replica.directory.is_retired(charger)
+        let is_stopped = self.replica.logs.get(charger as usize).is_some_and(|log| log.ballot.is_stopped());
+        !is_stopped && !self.evidence.contains_key(&charger) && !self.replica.directory.is_retired(charger)
     }
 
     pub fn get_statistics(&self) -> Statistics {
