@@ -45,6 +45,8 @@ pub(crate) struct Store {
 #[derive(Deserialize, Serialize)]
 struct Batch {
     version: u16,
+    /// Replaying checks no signature, so a batch names its cooperative by a prefix of the network identifier.
+    network: [u8; 8],
     records: Vec<Arc<Record>>,
     #[serde(with = "serde_bytes")]
     segments: Vec<u8>,
@@ -146,6 +148,9 @@ impl Node {
 
     /// Replaying is idempotent, so a crash between a snapshot and the truncation of the journal is harmless.
     fn replay_batch(&mut self, batch: Batch) -> Result<(), NodeError> {
+        if !self.identity.network.starts_with(&batch.network) {
+            return Err(NodeError::ForeignNetwork("data directory"));
+        }
         batch.records.iter().for_each(|record| _ = self.replica.insert_record(record));
         let segments = SegmentReader::new(&self.replica.directory).read_stored(&batch.segments, |_, _| None);
         for segment in segments.map_err(|_| StorageError::Corrupt { file: JOURNAL_FILE.into() })? {
@@ -167,6 +172,7 @@ impl Node {
         }
         let frame = encode_frame(&encode(&Batch {
             version: STORE_VERSION,
+            network: std::array::from_fn(|index| self.identity.network[index]),
             records: std::mem::take(&mut store.records),
             segments: store.segments.take_bytes(),
             evidence: std::mem::take(&mut store.evidence),
