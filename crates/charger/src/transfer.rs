@@ -1,5 +1,6 @@
 //! Executes and forwards drivers' transfer orders.
 
+use cowbridge_ledger::WRITE_BUDGET_CAPACITY;
 use cowbridge_node::NoticeKind;
 use cowbridge_protocol::{ChargerId, Operation, Signed, TransferOrder};
 use cowbridge_sync::OrderResult;
@@ -8,6 +9,9 @@ use crate::Charger;
 
 /// Bounds the signatures that requests in other logs can make one contact verify.
 const MAX_REQUESTS_PER_CONTACT: usize = 32;
+/// Orders leave this much of the write budget to payments. Delivered energy refills the budget, so a log that could not
+/// pay for a payment could not recover.
+const PAYMENT_BUDGET_RESERVE: u32 = WRITE_BUDGET_CAPACITY / 4;
 
 impl Charger {
     /// Executes an order whose source is this charger, or puts it into the log, where its source will find it.
@@ -25,6 +29,7 @@ impl Charger {
                 .is_ok_and(|key| key.verify(directory.get_network(), &order.value, &order.signature))
         };
         (is_usable(source) && is_usable(destination) && self.find_outage().is_none() && is_signed()).then_some(())?;
+        self.node.get_own_state().ok().filter(|state| state.get_write_budget() > PAYMENT_BUDGET_RESERVE)?;
         self.admit_write(driver, time).ok()?;
         if source != self.id {
             let request = Operation::TransferRequest(order.clone().into());
