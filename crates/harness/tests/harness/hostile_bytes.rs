@@ -1,6 +1,7 @@
 //! The fuzz targets on seeded random input. `fuzz/` runs the same functions with coverage guidance.
 
-use cowbridge_harness::fuzzing;
+use cowbridge_harness::{Cooperative, ScriptedPhone, fuzzing};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -31,4 +32,19 @@ fn charger_keeps_its_promises_to_hostile_phones() {
 #[test]
 fn phone_keeps_its_promises_to_tampered_chargers() {
     run_seeds(fuzzing::fuzz_phone_contact, 400, 1_500);
+}
+
+#[test]
+fn interest_in_invented_signers_does_not_spread() {
+    let mut cooperative = Cooperative::default();
+    let charger = &mut cooperative.machines[0].charger;
+    let mut phone = ScriptedPhone::connect(cooperative.founding, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
+    let mut answers = phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]).unwrap();
+    let Some(Message::Summary(wire)) = answers.pop() else { panic!("{answers:?}") };
+    let invent = |signer| StatementPosition { signer, counter: 0, fingerprint: 0, interest_age_hours: 0 };
+    let summary = Summary { statements: (4..8_000).map(invent).collect(), ..Summary::default() };
+    let reference = Summary::decode(*wire, None).unwrap();
+    phone.exchange(charger, &[Message::Summary(summary.encode(Some(&reference)))]).unwrap();
+    let byte_count = cooperative.send_courier(0).byte_count;
+    assert!(byte_count < 2_000, "byte_count={byte_count}");
 }
