@@ -57,11 +57,48 @@ pub(crate) struct OwnGuard {
 pub(crate) struct BlockGuard(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
 #[derive(Clone, Copy, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(from = "PackedBallot", into = "PackedBallot")]
 pub(crate) struct GuardedBallot {
     pub ballot: Ballot,
     pub accepted: Fingerprint,
     /// Present if the vote is beyond the accepted length.
     pub voted: Option<Fingerprint>,
+}
+
+/// The encoding of a [`GuardedBallot`]. Differences keep it at about 20 bytes however long the log grows. A vote within
+/// the accepted prefix adds nothing to it, and is read back as the accepted length.
+#[derive(Deserialize, Serialize)]
+struct PackedBallot {
+    finalized: u32,
+    /// `(accepted - finalized) << 1 | is_stopped`.
+    accepted_lead: u32,
+    accepted: Fingerprint,
+    /// `voted - accepted`, and its fingerprint.
+    vote: Option<(u32, Fingerprint)>,
+}
+
+impl From<GuardedBallot> for PackedBallot {
+    fn from(GuardedBallot { ballot, accepted, voted }: GuardedBallot) -> Self {
+        Self {
+            finalized: ballot.get_finalized(),
+            accepted_lead: (ballot.get_accepted() - ballot.get_finalized()) << 1 | u32::from(ballot.is_stopped()),
+            accepted,
+            vote: voted.map(|fingerprint| (ballot.get_voted() - ballot.get_accepted(), fingerprint)),
+        }
+    }
+}
+
+impl From<PackedBallot> for GuardedBallot {
+    fn from(PackedBallot { finalized, accepted_lead, accepted, vote }: PackedBallot) -> Self {
+        let mut ballot = Ballot::default();
+        ballot.accept(finalized + (accepted_lead >> 1));
+        ballot.finalize(finalized);
+        ballot.vote(ballot.get_accepted() + vote.map_or(0, |(lead, _)| lead));
+        if accepted_lead & 1 == 1 {
+            ballot.stop_voting();
+        }
+        Self { ballot, accepted, voted: vote.map(|(_, fingerprint)| fingerprint) }
+    }
 }
 
 /// What this node has said about every log.
@@ -112,4 +149,30 @@ pub fn provision_identity(secure_disk: &mut dyn Disk, identity: &Identity) -> Re
 
 pub fn load_identity(secure_disk: &dyn Disk) -> Result<Identity, NodeError> {
     Identity::load(secure_disk)
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_storage::MemoryDisk;
+
+    use super::*;
+    use crate::own_log::MAX_GUARDED_BLOCK_BYTES;
+
+    /// Real logs this long would take minutes to sign, so this test fills the guard directly.
+    #[test]
+    fn guard_of_5400_busy_logs_fits_into_128_kb() {
+        let mut ballot = Ballot::default();
+        ballot.vote(2_010_000);
+        ballot.accept(2_005_000);
+        ballot.finalize(2_000_000);
+        ballot.stop_voting();
+        let ballots = vec![GuardedBallot { ballot, accepted: [1; 6], voted: Some([2; 6]) }; 5_400];
+        let (mut disk, head) = (MemoryDisk::new(), Some(Claim { length: 2_010_000, hash: [3; 32] }));
+        VoteGuard { statement_counter: u32::MAX, ballots: ballots.clone() }.save(&mut disk).unwrap();
+        // A block of sales takes about 4 kB, and the blocks may exceed their limit by one. The data is 100 sessions.
+        BlockGuard(vec![0; MAX_GUARDED_BLOCK_BYTES + 4_000]).save(&mut disk).unwrap();
+        OwnGuard { head, tail: vec![0; 4_000], is_halted: false, data: vec![0; 2_500] }.save(&mut disk).unwrap();
+        assert!(disk.get_written_bytes() <= 128_000, "written_bytes={}", disk.get_written_bytes());
+        assert!(VoteGuard::load(&disk).unwrap().ballots == ballots);
+    }
 }

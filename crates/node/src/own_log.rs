@@ -10,7 +10,7 @@ use crate::log::Notice;
 use crate::{Node, NodeError, Unavailable};
 
 /// The guard keeps the entries that are not yet final, up to this size. Older ones have had hundreds of contacts to leave.
-const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
+pub(crate) const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
 
 impl Node {
     /// Returns the state of the own log, if it is complete and the node may extend it.
