@@ -26,8 +26,7 @@ fn statement_opens_to_exactly_the_claims_that_were_signed() {
             lengths.map(|length| (length > 0).then(|| Claim { length, hash: random.random() }))
         };
         let claims = Vec::from_iter((0..log_count).map(&mut generate_claims));
-        let singles =
-            Vec::from_iter((0..log_count).filter_map(|log| random.random_bool(0.1).then(|| (log, random.random()))));
+        let singles = Vec::from_iter((0..log_count).filter(|_| random.random_bool(0.1)).map(|log| (log, log % 2 == 0)));
         let draft =
             StatementDraft { signer: 1, counter: random.random(), quorum_set, claims: &claims, singles: &singles };
         let mut bytes = Statement::sign(directory, &key, &draft).as_bytes().to_vec();
