@@ -87,7 +87,7 @@ pub fn render_member(treasury: &Treasury, parameters: &Parameters) -> Result<Pag
     };
     let body = html! {
         p { "Member " (member.format_key()) @if let Some(driver) = member.driver { ", driver #" (driver) } ", " (member.format_state()) "." }
-        .tiles { @for (name, amount_wh) in statement.balance.list_terms() { div { b { (format_kwh(amount_wh)) } (name) } } }
+        .tiles { @for (name, amount_wh) in statement.list_terms() { div { b { (format_kwh(amount_wh)) } (name) } } }
         section #sessions { h2 { "Sessions" } (render_sessions(statement.sessions.iter().rev(), currency)) }
         section {
             h2 { "Payments" }

@@ -52,7 +52,7 @@ impl Bookkeeper {
     }
 
     /// Like [`Self::refresh`], for work that needs the office's records but not its ledger.
-    pub(crate) fn refresh_if_complete(&mut self, time: i64) -> Result<()> {
+    pub fn refresh_if_complete(&mut self, time: i64) -> Result<()> {
         match self.refresh(time) {
             Err(TreasuryError::Office(OfficeError::LedgerIncomplete { .. })) => Ok(()),
             result => result,

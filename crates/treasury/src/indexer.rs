@@ -150,6 +150,12 @@ impl Treasury {
                 )?;
                 (tariff, 0)
             }
+            // A charger is paid for an advance once the driver has repaid it.
+            PostingKind::Advance { .. } | PostingKind::Repayment { .. } => {
+                let sql = "INSERT INTO debts VALUES (?1, ?2) ON CONFLICT DO UPDATE SET owed_wh = owed_wh + ?2";
+                self.execute(sql, (driver, -kind.get_debit_wh()))?;
+                (booking.tariff, 0)
+            }
             _ => return Ok(()),
         };
         let total = booking.totals.entry((charger, tariff)).or_default();

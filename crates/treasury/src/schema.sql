@@ -56,6 +56,9 @@ CREATE TABLE charger_totals (
     PRIMARY KEY (period, charger, tariff)
 ) STRICT, WITHOUT ROWID;
 
+-- Advanced under a rescue allowance and not repaid.
+CREATE TABLE debts (driver INTEGER PRIMARY KEY, owed_wh INTEGER NOT NULL) STRICT;
+
 CREATE TABLE grants (
     record INTEGER PRIMARY KEY, driver INTEGER NOT NULL, amount_wh INTEGER NOT NULL, stranded_at INTEGER
 ) STRICT;

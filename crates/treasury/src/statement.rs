@@ -82,9 +82,18 @@ pub struct Statement {
     pub currency: Option<Currency>,
     /// Over all periods.
     pub balance: Totals,
+    /// Advanced and not repaid. The sessions add up to this plus the balance's `spent_wh`.
+    pub owed_wh: i64,
     pub payments: Vec<PaymentRow>,
     pub grants: Vec<GrantRow>,
     pub sessions: Vec<SessionRow>,
+}
+
+impl Statement {
+    /// Returns the terms of the balance, and any debt.
+    pub fn list_terms(&self) -> impl Iterator<Item = (&'static str, i64)> {
+        self.balance.list_terms().into_iter().chain((self.owed_wh != 0).then_some(("Owed for advances", self.owed_wh)))
+    }
 }
 
 const MEMBERS_SQL: &str = "SELECT member_id, name, driver, block_time, coalesce(is_closed, 0) AS is_closed
@@ -140,6 +149,7 @@ impl Treasury {
                 status: self.get_status()?,
                 currency: self.find_currency()?,
                 balance: self.find_row(balance_sql, [member.driver])?.unwrap_or_default(),
+                owed_wh: self.find_row("SELECT owed_wh FROM debts WHERE driver = ?", [member.driver])?.unwrap_or(0),
                 payments: self.query_rows(
                     "SELECT *, iif(void_period, 'void', iif(record IS NULL, 'uncollected', 'collected')) AS state
                      FROM payments WHERE member_id = ?1 AND (?2 IS NULL OR ?2 IN (period, void_period))

@@ -1,21 +1,26 @@
 //! The layout of the office's directory.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::fs::DirBuilder;
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, anyhow, ensure};
 use cowbridge_node::{Disks, load_identity};
 use cowbridge_office::Office;
 use cowbridge_protocol::{PublicKey, SecretKey};
 use cowbridge_runtime::{FileFormat, GenesisFile, get_unix_time, read_toml, resolve_quorum_set};
 use cowbridge_slices::NamedQuorumSet;
 use cowbridge_storage::FileDisk;
+use cowbridge_treasury::{Bookkeeper, Treasury};
 use serde::{Deserialize, Serialize};
 
 pub const GENESIS_FILE: &str = "genesis";
 pub const ROSTER_FILE: &str = "roster";
 pub const CONFIG_FILE: &str = "office.toml";
 pub const DATA_DIRECTORY: &str = "data";
+pub const TREASURY_DIRECTORY: &str = "treasury";
+pub const DATABASE_FILE: &str = "treasury.sqlite";
 pub const SECURE_DIRECTORY: &str = "secure";
 /// The keys of enrolled chargers that have not been issued yet. Never restore it from a backup: a key that is issued
 /// twice makes two machines sign as one charger.
@@ -46,22 +51,50 @@ impl FileFormat for UnissuedKey {
 impl OfficeDirectory {
     /// Opens the office, and locks its directories until it is dropped.
     pub fn open_office(&self) -> anyhow::Result<Office> {
-        self.open_disks(FileDisk::open)
-    }
-
-    fn open_disks(&self, open_disk: fn(&Path) -> io::Result<FileDisk>) -> anyhow::Result<Office> {
-        let secure_path = self.path.join(SECURE_DIRECTORY);
-        ensure!(
-            secure_path.is_dir(),
-            "{} holds no office; pass --directory, or run `office init`",
-            self.path.display()
-        );
-        let secure = open_disk(&secure_path)?;
+        let secure = self.lock_secure_directory()?;
         let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(&secure)?)?;
         let config_path = self.path.join(CONFIG_FILE);
         let quorum_set = resolve_quorum_set(&self.read_config()?.quorum_set, &network.directory, &config_path)?;
-        let disks = Disks { data: Box::new(open_disk(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
+        let disks =
+            Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
         Ok(Office::open(network, quorum_set, disks, get_unix_time())?)
+    }
+
+    fn require_office(&self) -> anyhow::Result<()> {
+        let (is_office, path) = (self.path.join(SECURE_DIRECTORY).is_dir(), self.path.display());
+        ensure!(is_office, "{path} holds no office; pass --directory, or run `office init`");
+        Ok(())
+    }
+
+    pub fn lock_secure_directory(&self) -> anyhow::Result<FileDisk> {
+        self.require_office()?;
+        FileDisk::open(&self.path.join(SECURE_DIRECTORY)).map_err(|error| match error.kind() {
+            ErrorKind::ResourceBusy => {
+                anyhow!(error).context("this command needs the office to itself; stop `office serve`")
+            }
+            _ => error.into(),
+        })
+    }
+
+    /// Opens or creates the treasury database. It takes no lock.
+    pub fn open_treasury(&self) -> anyhow::Result<Treasury> {
+        self.require_office()?;
+        DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(TREASURY_DIRECTORY))?;
+        let path = self.get_database_path();
+        Treasury::open(&path).with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    pub fn open_bookkeeper(&self) -> anyhow::Result<Bookkeeper> {
+        Ok(Bookkeeper::new(self.open_office()?, self.open_treasury()?))
+    }
+
+    pub fn get_database_path(&self) -> PathBuf {
+        self.path.join(TREASURY_DIRECTORY).join(DATABASE_FILE)
+    }
+
+    /// The socket is in a directory that only its owner can enter.
+    pub fn get_socket_path(&self) -> PathBuf {
+        self.path.join(TREASURY_DIRECTORY).join("socket")
     }
 
     pub fn read_config(&self) -> anyhow::Result<OfficeConfig> {

@@ -41,8 +41,7 @@ pub struct Arguments {
     /// The longitude of a new charger, in degrees
     #[arg(long, requires = "latitude", allow_negative_numbers = true)]
     longitude: Option<f32>,
-    /// Print the result as JSON
-    #[arg(long)]
+    #[arg(from_global)]
     json: bool,
 }
 

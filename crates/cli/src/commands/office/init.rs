@@ -27,8 +27,7 @@ pub struct Arguments {
     /// Past plug-ins with the columns time, driver_id and charger_id, for the quorum sets and the wallets' forecasts
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// Print the summary as JSON
-    #[arg(long)]
+    #[arg(from_global)]
     json: bool,
 }
 

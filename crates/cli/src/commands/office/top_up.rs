@@ -1,29 +1,30 @@
 //! `cowbridge office enroll-driver` and `office top-up`: answers to a phone's request file.
 
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use cowbridge_office::Office;
 use cowbridge_protocol::TopUpRequest;
-use cowbridge_runtime::{FileFormat, RequestFile, get_unix_time};
+use cowbridge_runtime::{FileFormat, RequestFile};
+use cowbridge_treasury::Bookkeeper;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::directory::OfficeDirectory;
+use super::action::parse_absolute_path;
+use super::output::Output;
 use crate::units::{format_kwh, parse_kwh};
 
-#[derive(clap::Args)]
+#[derive(Deserialize, Serialize, clap::Args)]
 pub struct EnrollArguments {
     /// The file written by `phone top-up request`
+    #[arg(value_parser = parse_absolute_path)]
     request: PathBuf,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
 }
 
-#[derive(clap::Args)]
+#[derive(Deserialize, Serialize, clap::Args)]
 pub struct Arguments {
     /// The file written by `phone top-up request`
+    #[arg(value_parser = parse_absolute_path)]
     request: PathBuf,
     /// The energy that the driver has paid for. The request must ask for exactly this much
     #[arg(long = "kwh", value_name = "KWH", value_parser = parse_kwh)]
@@ -32,11 +33,8 @@ pub struct Arguments {
     #[arg(long)]
     reference: String,
     /// Where to write the answer for `phone top-up apply`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
     output: PathBuf,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
 }
 
 pub fn read_request(office: &Office, path: &Path) -> anyhow::Result<TopUpRequest> {
@@ -49,23 +47,18 @@ pub fn read_request(office: &Office, path: &Path) -> anyhow::Result<TopUpRequest
     Ok(request.top_up)
 }
 
-pub fn enroll_driver(directory: &OfficeDirectory, arguments: EnrollArguments) -> anyhow::Result<ExitCode> {
-    let mut office = directory.open_office()?;
-    let request = read_request(&office, &arguments.request)?;
-    let driver = office.enroll_driver(request.key, get_unix_time())?.driver;
-    if arguments.json {
-        println!("{:#}", json!({ "driver": driver }));
-    } else {
-        println!("Enrolled driver {driver}");
-    }
-    Ok(ExitCode::SUCCESS)
+pub fn enroll_driver(books: &mut Bookkeeper, arguments: EnrollArguments, time: i64) -> anyhow::Result<Output> {
+    let request = read_request(&books.office, &arguments.request)?;
+    let driver = books.office.enroll_driver(request.key, time)?.driver;
+    books.refresh_if_complete(time)?;
+    Ok(Output::new(&json!({ "driver": driver }), format!("Enrolled driver {driver}")))
 }
 
-pub fn run_command(directory: &OfficeDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn credit_energy(books: &mut Bookkeeper, arguments: Arguments, time: i64) -> anyhow::Result<Output> {
     let (amount_wh, reference) = (arguments.amount_wh, arguments.reference.trim());
     ensure!(!reference.is_empty(), "--reference is empty");
-    let mut office = directory.open_office()?;
-    let request = read_request(&office, &arguments.request)?;
+    let office = &mut books.office;
+    let request = read_request(office, &arguments.request)?;
     let requested_wh: u64 = request.parts_wh.iter().map(|&(_, part_wh)| u64::from(part_wh)).sum();
     ensure!(
         requested_wh == u64::from(amount_wh),
@@ -77,17 +70,11 @@ pub fn run_command(directory: &OfficeDirectory, arguments: Arguments) -> anyhow:
     let driver = office.get_registry()?.find_driver(&request.key);
     let driver =
         driver.context("this wallet is not enrolled, or was replaced; run `office enroll-driver` for a new one")?;
-    let count_grants =
-        |office: &Office| office.get_registry().map(|registry| registry.list_members()[driver as usize].grants.len());
-    let previous_grant_count = count_grants(&office)?;
-    let update = office.top_up(&request, reference, get_unix_time())?;
-    let is_repeated = count_grants(&office)? == previous_grant_count;
+    let is_repeated = office.find_top_up(reference)?.is_some();
+    let update = office.top_up(&request, reference, time)?;
     update.write(&arguments.output).context("the payment is credited; repeat the command to write the answer")?;
-    if arguments.json {
-        println!("{:#}", json!({ "driver": driver, "amount_wh": amount_wh, "is_repeated": is_repeated }));
-    } else {
-        let verb = if is_repeated { "Already credited" } else { "Credited" };
-        println!("{verb} {} to driver {driver}; wrote {}", format_kwh(amount_wh), arguments.output.display());
-    }
-    Ok(ExitCode::SUCCESS)
+    books.refresh_if_complete(time)?;
+    let verb = if is_repeated { "Already credited" } else { "Credited" };
+    let text = format!("{verb} {} to driver {driver}; wrote {}", format_kwh(amount_wh), arguments.output.display());
+    Ok(Output::new(&json!({ "driver": driver, "amount_wh": amount_wh, "is_repeated": is_repeated }), text))
 }

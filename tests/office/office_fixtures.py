@@ -1,0 +1,49 @@
+import json
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cooperative import Cooperative
+from playwright.sync_api import Browser, Page, sync_playwright
+
+
+@pytest.fixture(scope="session")
+def cowbridge_executable() -> str:
+    command = ["cargo", "build", "-p", "cowbridge", "--message-format=json"]
+    output = subprocess.check_output(command, cwd=Path(__file__).parent, text=True)
+    return next(str(path) for line in output.splitlines() if (path := json.loads(line).get("executable")))
+
+
+@pytest.fixture
+def cooperative(cowbridge_executable: str) -> Iterator[Cooperative]:
+    # The paths of `tmp_path` can be too long for a Unix socket.
+    with tempfile.TemporaryDirectory() as directory:
+        cooperative = Cooperative(cowbridge_executable, Path(directory))
+        yield cooperative
+        for name in list(cooperative.processes):
+            cooperative.stop_process(name)
+
+
+@pytest.fixture(scope="session")
+def browser() -> Iterator[Browser]:
+    executable = shutil.which("chromium")
+    assert executable, "the console's tests need chromium on PATH (Debian package chromium)"
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable)
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """A page that fails the test if it requests anything beyond loopback or violates its content security policy."""
+    page = browser.new_page()
+    urls: list[str] = []
+    messages: list[str] = []
+    page.on("request", lambda request: urls.append(request.url))
+    page.on("console", lambda message: messages.append(message.text))
+    yield page
+    page.close()
+    assert [url for url in urls if not url.startswith("http://127.0.0.1:")] == []
+    assert [message for message in messages if "Content Security Policy" in message] == []
