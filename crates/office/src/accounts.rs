@@ -1,5 +1,7 @@
 //! A driver's account from enrolment to closure, and what the office tells the driver's wallet.
 
+use std::collections::BTreeSet;
+
 use cowbridge_protocol::{
     ChargerId, DriverId, GrantKind, GrantSlip, PrivateRecord, PublicKey, RecordNumber, WalletUpdate,
 };
@@ -76,8 +78,20 @@ impl Office {
             })
         };
         let grants = member.grants.iter().filter(|grant| Some(grant.record) > last_record.max(key_record));
+        // A grant may have reached no charger before the old phone was lost. Its amounts are already in the holdings.
+        let mut unseen_chargers = BTreeSet::from_iter(holdings_wh.iter().map(|&(charger, _)| charger));
+        let hand_over = |grant: &IssuedGrant| {
+            let chargers = grant.parts_wh.iter().map(|part| part.0).filter(|charger| unseen_chargers.remove(charger));
+            let parts_wh =
+                Some(Vec::from_iter(chargers.map(|charger| (charger, 0)))).filter(|parts| !parts.is_empty())?;
+            Some(GrantSlip { record: replica.read_record(grant.record)?, parts_wh, stranded_at: None })
+        };
+        let earlier_grants = member.grants.iter().rev().filter(|grant| Some(grant.record) < key_record);
+        let mut slips = Vec::from_iter(earlier_grants.filter_map(hand_over));
+        slips.reverse();
+        slips.extend(grants.filter_map(build_slip));
         let key_record = key_record.and_then(|record| replica.read_record(record));
-        Ok(WalletUpdate { driver, key, key_record, holdings_wh, grants: grants.filter_map(build_slip).collect() })
+        Ok(WalletUpdate { driver, key, key_record, holdings_wh, grants: slips })
     }
 
     /// Returns the driver's credit without the grants after the current key, which the wallet adds itself.

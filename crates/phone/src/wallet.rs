@@ -106,7 +106,7 @@ impl Wallet {
     pub fn apply_update(&mut self, update: &WalletUpdate) {
         self.driver = Some(update.driver);
         if let Some(record) = update.key_record.as_ref().filter(|_| self.key_record.is_none()) {
-            (self.key_record, self.last_record) = (Some(record.clone()), Some(record.value.number));
+            self.key_record = Some(record.clone());
             update.holdings_wh.iter().for_each(|&(charger, amount_wh)| _ = self.add_credit(charger, amount_wh));
         }
         for slip in &update.grants {
@@ -123,6 +123,8 @@ impl Wallet {
                 site.available_wh = site.available_wh.saturating_sub(slip.parts_wh.iter().map(|part| part.1).sum());
             }
         }
+        // Only now, because a replacement phone also gets grants from before its key record.
+        self.last_record = self.last_record.max(self.key_record.as_ref().map(|record| record.value.number));
         self.grants.retain(|&number, _| self.sites.values().any(|site| site.unseen_grant == Some(number)));
     }
 

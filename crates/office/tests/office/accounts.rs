@@ -23,6 +23,19 @@ fn tells_a_replacement_phone_where_the_credit_is() {
 }
 
 #[test]
+fn hands_a_replacement_phone_the_grants_that_no_charger_has_seen() {
+    let mut cooperative = Cooperative::new();
+    let mut lost_phone = cooperative.enroll_phone(&[(4, 10_000), (5, 1_000)]);
+    cooperative.top_up(&mut lost_phone, &[(4, 500)]);
+    let mut phone = cooperative.create_phone();
+    let update = cooperative.office.replace_key(0, phone.get_public_key(), cooperative.time).unwrap();
+    (0..2).for_each(|_| phone.apply_update(&update).unwrap());
+    let available = phone.get_balance(cooperative.time).available;
+    assert_eq!(Vec::from_iter(available.iter().map(|credit| credit.amount_wh)), [10_500, 1_000]);
+    assert_eq!([4, 5].map(|charger| cooperative.pay(&phone, charger, 20_000).unwrap().terms.paid_wh), [10_500, 1_000]);
+}
+
+#[test]
 fn unblocks_only_with_a_new_key() {
     let mut cooperative = Cooperative::new();
     let old_phone = cooperative.enroll_phone(&[(4, 10_000)]);
