@@ -75,4 +75,4 @@ def test_explains_a_proof_and_withholds_the_payout(cooperative: Cooperative, pag
     expect(page.locator("#map circle.convicted")).to_have_count(1)
     page.get_by_role("link", name="Proofs").click()
     expect(page.locator("section")).to_contain_text("C0 in Upper: convicted")
-    expect(page.locator("section")).to_contain_text("two different histories")
+    expect(page.locator("section")).to_contain_text("a history that contradicts that receipt")

@@ -28,7 +28,7 @@ def test_every_report_shows_the_delivered_energy(cooperative: Cooperative, page:
     assert cooperative.get_terms_wh() == [50_000, 7_350, 42_650, 0, 0]
     [session] = cooperative.run_office("statement", "M1")["sessions"]
     assert (session["sequence"], session["paid_wh"], session["spent_wh"]) == (receipt["sequence"], 20_000, 7_350)
-    assert "-7.350  -2.94" in cooperative.run_command("office", "statement", "M1")
+    assert "entry 0  -7.350   -2.94" in cooperative.run_command("office", "statement", "M1")
     [cdr] = cooperative.export_cdrs()
     assert (cdr["total_energy"], cdr["currency"]) == (7.35, "CHF")
     assert cdr["total_cost"] == {"incl_vat": 2.94, "excl_vat": 2.352}

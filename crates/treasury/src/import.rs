@@ -99,12 +99,12 @@ impl Treasury {
                     choice.ok_or_else(|| cell.reject(format!("is not one of {}", choices.join(", "))))
                 })?);
             }
-            let stored: Option<Vec<Option<String>>> = self.find_row("SELECT * FROM sites WHERE name = ?", [&name])?;
+            let stored: Option<[Option<String>; 9]> = self.find_row("SELECT * FROM sites WHERE name = ?", [&name])?;
             for (value, stored_value) in values.iter_mut().zip(stored.iter().flatten()) {
                 *value = value.take().or_else(|| stored_value.clone());
             }
             self.execute("REPLACE INTO sites VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", params_from_iter(&values))?;
-            Ok((name, stored != Some(values)))
+            Ok((name, stored.is_none_or(|stored| values != stored)))
         })
     }
 

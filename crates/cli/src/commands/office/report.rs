@@ -136,7 +136,8 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
     };
     let payments = statement.payments.iter().map(describe_payment);
     let mut rows = Vec::from_iter(payments.chain(statement.sessions.iter().map(describe_session)));
-    rows.sort_by_key(|&(time, _)| time);
+    // Sessions have whole minutes, so one may seem to precede the payment that funded it.
+    rows.sort_by_key(|(time, cells)| time + 59 * i64::from(cells[0].starts_with("session")));
     let rows = rows.into_iter().map(|(time, cells)| [format_time(time)].into_iter().chain(cells).collect()).collect();
     let table = csv.emit_table(&Table { columns: &["time", "kind", "reference", "kwh", "amount"], rows })?;
     let terms = statement.list_terms().map(|(name, amount_wh)| format!("{name}: {} kWh", format_energy(amount_wh)));
