@@ -61,7 +61,17 @@ fn summaries_keep_lengths_and_record_sets() {
             for _ in 0..log_count {
                 let (end, is_closed) = (generate_length(&mut random), !is_phone && random.random());
                 let start = if is_phone { end.saturating_sub(generate_length(&mut random)) } else { 0 };
-                summary.logs.push(LogPosition { start, end, fingerprint: random.random(), is_closed });
+                let count = if is_phone { 0 } else { generate_length(&mut random).min(end) };
+                let (unauthorized_count, missing_count) = if random.random() { (count, 0) } else { (0, count) };
+                let fingerprint = random.random();
+                summary.logs.push(LogPosition {
+                    start,
+                    end,
+                    fingerprint,
+                    is_closed,
+                    unauthorized_count,
+                    missing_count,
+                });
                 summary.records.insert(end..end + random.random_range(1..9));
             }
             summary
