@@ -1,0 +1,77 @@
+use std::process::Stdio;
+
+use cowbridge_scenario::{Fault, FaultKind, GeneratorOptions, Scenario};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::fixture::{Fixture, Process, has_exited, is_stopped, wait_until};
+
+fn count_data_directories(fixture: &Fixture, record: &str) -> usize {
+    let entries = std::fs::read_dir(fixture.get_path(record)).unwrap();
+    entries.filter(|entry| entry.as_ref().unwrap().file_name().to_string_lossy().starts_with("data-")).count()
+}
+
+#[test]
+fn demo_reports_each_fault_and_passes_the_check() {
+    let fixture = Fixture::new();
+    let output = fixture.run_command("demo");
+    for expected in ["11 of 11 honest chargers held one", "asked 6 chargers", "SIGKILL", "cowbridge-demo/report.html"] {
+        assert!(output.contains(expected), "{expected:?} is not in:\n{output}");
+    }
+    assert_eq!(count_data_directories(&fixture, "cowbridge-demo"), 0);
+    fixture.run_command("check cowbridge-demo/scenario cowbridge-demo");
+}
+
+/// A crash is left out: the simulator cuts the power at a write, and the cluster kills between two messages.
+#[test]
+fn gives_the_record_of_the_simulator_under_disk_faults() {
+    let fault_kinds = vec![
+        FaultKind::Pause,
+        FaultKind::OldDisk { age_s: 0 },
+        FaultKind::EmptyDisk,
+        FaultKind::Destroy,
+        FaultKind::LosePhone,
+        FaultKind::CloneWallet,
+    ];
+    let options = GeneratorOptions { charger_count: 12, valley_count: 3, fault_kinds, ..GeneratorOptions::default() };
+    let fixture = Fixture::with_scenario(&options);
+    fixture.run_command("sim scenario --output-directory sim --allowance-wh 20000");
+    fixture.run_command("cluster scenario --output-directory cluster --allowance-wh 20000");
+    fixture.assert_same_record("sim", "cluster");
+    assert_eq!(fixture.read_file("sim/allowances.csv"), fixture.read_file("cluster/allowances.csv"));
+}
+
+/// Starts a long replay, and returns once its paused charger is stopped.
+fn start_long_replay() -> (Fixture, Process, Vec<u32>) {
+    let fixture = Fixture::with_scenario(&GeneratorOptions { day_count: 1_000, ..GeneratorOptions::default() });
+    let mut scenario = Scenario::load(&fixture.get_path("scenario")).unwrap();
+    scenario.faults.push(Fault { time: 0, until: None, target: 1, kind: FaultKind::Pause });
+    scenario.write(&fixture.get_path("scenario")).unwrap();
+    let mut command = fixture.create_command("cluster scenario --output-directory record");
+    let process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    wait_until("a charger is stopped", || process.list_children().into_iter().any(|id| is_stopped(id)));
+    let children = process.list_children();
+    assert_eq!((children.len(), count_data_directories(&fixture, "record")), (scenario.chargers.len() + 1, 1));
+    (fixture, process, children)
+}
+
+#[test]
+fn leaves_no_process_and_no_data_after_a_signal() {
+    for signal in [Signal::SIGINT, Signal::SIGKILL] {
+        let (fixture, process, children) = start_long_replay();
+        process.send_signal(signal);
+        wait_until("the children have exited", || children.iter().all(|&id| has_exited(id)));
+        assert_eq!(count_data_directories(&fixture, "record"), 0, "{signal}");
+    }
+}
+
+#[test]
+fn fails_when_a_charger_process_dies_unexpectedly() {
+    let (fixture, mut process, children) = start_long_replay();
+    let charger = children.into_iter().find(|&id| is_stopped(id)).unwrap();
+    kill(Pid::from_raw(charger as i32), Signal::SIGKILL).unwrap();
+    let stderr = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(!process.0.wait().unwrap().success());
+    assert!(stderr.contains("the process of charger=1 ended unexpectedly"), "{stderr}");
+    assert_eq!(count_data_directories(&fixture, "record"), 0);
+}
