@@ -152,7 +152,13 @@ impl Simulation<'_> {
             (self.sites[contact.charger as usize].lock(), self.drivers[contact.driver as usize].lock());
         let mut metrics = std::mem::take(&mut site.metrics);
         let preamble = self.schedule.build_preamble(self.scenario, index);
-        let row = site.host_contact(&preamble, crash_seed, |radio| driver.plug_in(contact, radio, &mut metrics))?;
+        // Without a phone, the charger notices nothing.
+        let row = match driver.get_phone() {
+            Some(_) => {
+                site.host_contact(&preamble, crash_seed, |radio| driver.plug_in(contact, radio, &mut metrics))?
+            }
+            None => Driver::describe_failure(contact),
+        };
         std::mem::replace(&mut site.metrics, metrics)
             .counters
             .iter()
