@@ -192,7 +192,8 @@ impl Node {
         } else if continues_tip && start < position.start && Some(id) == self.replica.own_log {
             (start..held, true)
         } else if continues_tip {
-            (position.end..held, false)
+            // `check_position` does not read the archive. With the start hash the phone finds a fork there by itself.
+            (position.end..held, position.end < self.replica.logs[id as usize].get_archived_length())
         } else {
             (start..held, start > 0)
         };
