@@ -6,10 +6,12 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::{Error, Result, Unstructured};
 use cowbridge_ledger::Citations;
+use cowbridge_node::Identity;
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    Accusation, Attestation, ChargerId, Claim, Entry, Evidence, MAX_ENTRY_BYTES, Proof, Receipt, ReceiptTerms, Record,
-    Segment, SegmentWriter, Side, Statement, StatementDraft, TopUpRequest,
+    Accusation, Allowance, Attestation, ChargerId, Claim, Entry, Evidence, MAX_ENTRY_BYTES, PrivateRecord, Proof,
+    Receipt, ReceiptTerms, Record, RecordContent, Segment, SegmentWriter, Side, Statement, StatementDraft,
+    TopUpRequest,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{LogPosition, Message, Need, StatementPosition, Summary, WantedHead};
@@ -29,7 +31,8 @@ pub struct History {
     segments: Vec<Segment>,
     statements: Vec<Vec<u8>>,
     receipts: Vec<Receipt>,
-    records: Vec<Arc<Record>>,
+    /// A grant, a blocked account, an enrolment, a retirement and an allowance. Charger 0 holds none of them.
+    pub records: Vec<Arc<Record>>,
 }
 
 pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
@@ -44,12 +47,17 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     office.retire_charger(3, 0).unwrap();
     let (machine, office_replica) = (&cooperative.machines[0], cooperative.office.get_node().get_replica());
     let (replica, board) = (machine.get_node().get_replica(), machine.get_node().get_board());
+    let mut records = Vec::from_iter((0..4).map(|number| office_replica.read_record(number).unwrap()));
+    let Identity { network, secret_key, ledger_key, .. } = &cooperative.founding.office_identity;
+    let allowance = Allowance { driver_limit_wh: 20_000, caps_wh: (0..4).map(|charger| (charger, 30_000)).collect() };
+    let content = RecordContent::new_private(4, &PrivateRecord::Allowance(allowance), network, ledger_key);
+    records.push(secret_key.sign(network, content).into());
     History {
         disks: [&machine.data, &machine.secure].map(MemoryDisk::copy_contents),
         segments: HONEST_CHARGERS.map(|log| replica.read_segment(log, 0).unwrap().into_owned()).into(),
         statements: board.list_statements().map(|statement| statement.as_bytes().to_vec()).collect(),
         receipts,
-        records: (0..4).map(|number| office_replica.read_record(number).unwrap()).collect(),
+        records,
     }
 });
 
@@ -250,6 +258,7 @@ impl Adversary {
             let runs = generate_list(input, 2, |input| Ok(generate_number(input)?..generate_number(input)?))?;
             set.extend(runs.into_iter().filter(|run| !run.is_empty()));
         }
+        (summary.takes_stripped, summary.stripe) = input.arbitrary()?;
         Ok(Message::Summary(summary.encode(reference)))
     }
 }

@@ -4,7 +4,7 @@ use arbitrary::{Result, Unstructured};
 use cowbridge_fba::QuorumSet;
 use cowbridge_ledger::Citations;
 use cowbridge_node::Unavailable;
-use cowbridge_protocol::{ChannelId, ChannelOpening, Claim, count_steps};
+use cowbridge_protocol::{ChannelId, ChannelOpening, Claim, TransferOrder, count_steps};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
 
@@ -64,9 +64,18 @@ impl Run {
             return Ok(());
         }
         let (founding, charger, driver) = (Founding::get_default(), &mut self.machine.charger, generate_number(input)?);
-        let answers = phone.exchange(charger, &[phone.build_customer(driver, input.arbitrary()?)]).unwrap_or_default();
-        let [Message::Offer(offer)] = &answers[..] else { return Ok(()) };
-        let (key, amount_wh) = (derive_key("driver", driver), generate_number(input)?);
+        let generate_orders =
+            |input: &mut Unstructured| generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)));
+        let messages = [
+            Message::Records(generate_list(input, 2, |input| input.choose(&HISTORY.records).cloned())?),
+            Message::RepaymentOrders(generate_orders(input)?),
+            phone.build_customer(driver, input.arbitrary()?),
+        ];
+        let Some(Message::Offer(offer)) = phone.exchange(charger, &messages).unwrap_or_default().pop() else {
+            return Ok(());
+        };
+        let amount_wh = generate_number(input)?.wrapping_add(*input.choose(&[0, offer.escrow_wh])?);
+        let key = derive_key("driver", driver);
         let (mut number, mut position) = offer.channel.map_or((0, 0), |channel| (channel.number, channel.position));
         let is_opening = input.arbitrary()?;
         if is_opening {
@@ -78,8 +87,10 @@ impl Run {
         let position = position + if input.arbitrary()? { input.int_in_range(0..=2)? } else { count_steps(amount_wh) };
         let (opening, link) = (is_opening.then(sign_opening), channel.compute_link(&key, position));
         let payment = Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link });
-        let orders = generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)))?;
-        _ = phone.exchange(charger, &[payment, Message::Orders(orders)]);
+        let repayment =
+            TransferOrder { driver, source: input.int_in_range(0..=4)?, destination: 0, ..generate_order(input)? };
+        let repayments = Message::RepaymentOrders(vec![founding.sign_order(repayment); input.int_in_range(0..=2)?]);
+        _ = phone.exchange(charger, &[repayments, payment, Message::Orders(generate_orders(input)?)]);
         Ok(())
     }
 

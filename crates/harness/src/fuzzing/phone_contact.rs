@@ -8,7 +8,7 @@ use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{ChannelLink, ChargerId, Receipt, ReceiptTerms, count_steps};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{
-    ChannelOffer, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus, Refusal, Summary,
+    AdvanceOffer, ChannelOffer, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus, Refusal, Summary,
 };
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
@@ -68,7 +68,7 @@ impl Run {
 
     fn sign_receipt(id: ChargerId, paid_wh: u32, input: &mut Unstructured) -> Result<Receipt> {
         let terms = ReceiptTerms {
-            advanced_wh: 0,
+            advanced_wh: generate_number(input)?,
             charger: id,
             sequence: generate_number(input)?,
             entry_hash: [0; 32],
@@ -95,8 +95,14 @@ impl Run {
             channel: (!input.arbitrary::<bool>()?).then_some(ChannelOffer { number, position, link }),
             last_receipt: last_receipt.filter(|_| input.arbitrary().unwrap_or(false)),
         };
-        let answers = charger.exchange(&mut self.phone, &[Message::Offer(offer)]).unwrap_or_default();
-        let [Message::Payment(payment)] = &answers[..] else { return Ok(()) };
+        let generate_amounts = |input: &mut Unstructured| {
+            generate_list(input, 3, |input| Ok((generate_number(input)?, generate_number(input)?)))
+        };
+        let (limit_wh, sources_wh, debts_wh) =
+            (generate_number(input)?, generate_amounts(input)?, generate_amounts(input)?);
+        let messages = [Message::AdvanceOffer(AdvanceOffer { limit_wh, sources_wh, debts_wh }), Message::Offer(offer)];
+        let answers = charger.exchange(&mut self.phone, &messages).unwrap_or_default();
+        let Some(Message::Payment(payment)) = answers.last() else { return Ok(()) };
         let revealed = self.links.entry((id, payment.channel_number)).or_default();
         assert!(payment.amount_wh <= requested_wh, "{payment:?}");
         assert!(payment.position <= revealed.0 + count_steps(requested_wh), "{payment:?} after {revealed:?}");

@@ -4,7 +4,7 @@ use arbitrary::{Result, Unstructured};
 use cowbridge_fba::QuorumSet;
 use cowbridge_protocol::{MAX_AMOUNT_WH, Operation, TransferOrder};
 
-use crate::Founding;
+use crate::{Founding, OPENING_WH};
 
 pub fn generate_number(input: &mut Unstructured) -> Result<u32> {
     Ok(match input.int_in_range(0..=7)? {
@@ -40,7 +40,7 @@ pub fn generate_order(input: &mut Unstructured) -> Result<TransferOrder> {
 }
 
 pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
-    let (kind, account, number) = (input.int_in_range(0..=8)?, generate_number(input)?, generate_number(input)?);
+    let (kind, account, number) = (input.int_in_range(0..=9)?, generate_number(input)?, generate_number(input)?);
     Ok(match kind {
         0 => Operation::OpenAccount { driver: number },
         1 => Operation::BindKey { account, record: number },
@@ -55,6 +55,10 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
             Operation::TransferOut { account, destination, amount_wh: number, limit_wh, nonce }
         }
         7 => Operation::TransferIn { account, source: number, sequence: generate_number(input)? },
+        8 => {
+            let advanced_wh = generate_number(input)?;
+            Operation::AdvancedPayment { account, amount_wh: OPENING_WH.saturating_add(number), advanced_wh, record: 4 }
+        }
         _ => Operation::TransferRequest(Founding::get_default().sign_order(generate_order(input)?).into()),
     })
 }

@@ -228,3 +228,66 @@ fn charger_that_meets_its_signature_beyond_its_guard_stops_for_good() {
         assert_eq!(cooperative.buy_energy(2, 0, 1_000), Err(Refusal::OutOfService));
     }
 }
+
+#[test]
+fn crash_at_any_write_of_a_branch_switch_ends_on_the_final_branch() {
+    for (timing, loses_disk) in FaultTiming::ALL.into_iter().flat_map(|timing| [(timing, false), (timing, true)]) {
+        for success_count in 0.. {
+            // Charger 0 votes for a branch of log 3 while the others finalize another.
+            let (mut cooperative, case) =
+                (Cooperative::default(), format!("{success_count}, {timing:?}, {loses_disk}"));
+            let mut branch = Branch::new(cooperative.founding, 3);
+            branch.append_filler(70, 0);
+            cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+            cooperative.machines[0].charger.get_node_mut().commit(0).unwrap();
+            let receipt = cooperative.buy_energy(0, 3, 1_000).unwrap();
+            cooperative.gossip_among(&[1, 2, 3]);
+            cooperative.machines[0].fault_plan.fail_after(success_count, timing, FaultKind::SyncFailed);
+            let is_complete = [0, 1, 2].repeat(6).into_iter().all(|id| cooperative.send_courier(id).outcome.is_synced);
+            match loses_disk {
+                true => cooperative.machines[0].replace_data_disk(MemoryDisk::new()),
+                false => cooperative.machines[0].restart(success_count),
+            }
+            cooperative.gossip_among(&[0, 1, 2]);
+            for machine in &cooperative.machines[..3] {
+                assert_eq!(machine.list_final_payments(3), [(receipt.terms.sequence, 0, 1_000)], "{case}");
+                // The lost disk may have held the only copy of the other branch.
+                assert!(loses_disk || machine.get_node().get_status().convicted == [3], "{case}");
+            }
+            if is_complete {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn empty_disk_that_is_first_given_the_losing_branch_recovers_the_final_one() {
+    let mut cooperative = Cooperative::default();
+    let receipt = cooperative.buy_energy(0, 3, 1_000).unwrap();
+    cooperative.converge();
+    let mut branch = Branch::new(cooperative.founding, 3);
+    branch.append_filler(70, 0);
+    cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+    let node = cooperative.machines[0].charger.get_node_mut();
+    node.receive_segments(&branch.encode()).unwrap();
+    node.commit(cooperative.time).unwrap();
+    assert_eq!(node.get_replica().get_final_length(3), 0);
+    cooperative.gossip_among(&[0, 1, 2]);
+    assert_eq!(cooperative.machines[0].list_final_payments(3), [(receipt.terms.sequence, 0, 1_000)]);
+}
+
+#[test]
+fn empty_disk_recovers_a_branch_that_is_archived_everywhere_else() {
+    let mut cooperative = load_settled();
+    for machine in &mut cooperative.machines[1..] {
+        fill_journal(machine);
+        machine.charger.get_node_mut().commit(cooperative.time).unwrap();
+    }
+    let mut branch = Branch::new(cooperative.founding, 1);
+    branch.append_filler(5, 0);
+    cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+    cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+    (0..2).for_each(|_| cooperative.gossip_among(&[0, 2, 3]));
+    assert_eq!(cooperative.machines[0].list_final_claims(), cooperative.machines[2].list_final_claims());
+}

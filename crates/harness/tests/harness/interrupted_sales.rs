@@ -2,7 +2,7 @@
 
 use cowbridge_harness::{Cooperative, Exchange, OPENING_WH, ScriptedPhone};
 use cowbridge_phone::Phone;
-use cowbridge_protocol::Receipt;
+use cowbridge_protocol::{BLOCK_LENGTH, Receipt};
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment};
 
@@ -38,7 +38,9 @@ fn assert_only_final_payment(cooperative: &mut Cooperative, receipt: &Receipt, c
     // The phone passes on whatever the charger signed before the crash, which would expose a second entry at one number.
     cooperative.plug_in(0, 1, 0, usize::MAX);
     cooperative.converge();
-    assert_eq!(cooperative.machines[2].list_final_payments(0), [(receipt.terms.sequence, 0, AMOUNT_WH)], "{case}");
+    let mut payments = cooperative.machines[2].list_final_payments(0);
+    payments.retain(|&(_, driver, _)| driver == 0);
+    assert_eq!(payments, [(receipt.terms.sequence, 0, AMOUNT_WH)], "{case}");
 }
 
 #[test]
@@ -67,9 +69,14 @@ fn visit_crash_points(mut run: impl FnMut(u64, FaultTiming) -> bool) {
 #[test]
 fn charger_crash_at_any_write_leads_to_one_payment() {
     // The data disk keeps different parts of its unsynced bytes, or is lost in the same crash.
-    for seed in [Some(0), Some(1), Some(2), None] {
+    // The sale's entry is the first of the log, or the first of its second block.
+    for (earlier_count, seed) in
+        [(0, Some(0)), (0, Some(1)), (0, Some(2)), (0, None), (BLOCK_LENGTH, Some(1)), (BLOCK_LENGTH, None)]
+    {
         visit_crash_points(|success_count, timing| {
-            let (mut cooperative, case) = (Cooperative::default(), format!("{success_count}, {timing:?}, {seed:?}"));
+            let (mut cooperative, case) =
+                (Cooperative::default(), format!("{earlier_count}, {success_count}, {timing:?}, {seed:?}"));
+            (0..earlier_count).for_each(|_| _ = cooperative.buy_energy(1, 0, 10).unwrap());
             cooperative.machines[0].fault_plan.fail_after(success_count, timing, FaultKind::SyncFailed);
             let exchange = cooperative.plug_in(0, 0, AMOUNT_WH, usize::MAX);
             let machine = &mut cooperative.machines[0];

@@ -9,7 +9,7 @@ use cowbridge_ledger::{
 };
 use cowbridge_protocol::Operation::{self, *};
 use cowbridge_protocol::{
-    CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DecodeError, Entry, Grant, GrantKind, Hash,
+    Allowance, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DecodeError, Entry, Grant, GrantKind, Hash,
     MAX_AMOUNT_WH, Openings, PrivateRecord, RecordNumber, STEP_WH, SecretKey, TransferOrder,
 };
 
@@ -57,9 +57,8 @@ impl Log {
         let authorizations = authorizations.map_or(Authorizations::Absent, Authorizations::Verify);
         let result = self.state.apply(&entry, authorizations, &self.cited, &mut postings);
         match result {
-            Ok(()) => {
-                assert_eq!((self.state.get_length(), postings.len()), (before.get_length() + 1, operations.len()))
-            }
+            Ok(()) => assert!(self.state.get_length() == before.get_length() + 1 && postings.len() >= operations.len()),
+
             Err(_) => assert_eq!((&self.state, postings.len()), (&before, 0)),
         }
         result
@@ -306,4 +305,27 @@ fn unknown_operation_is_pending_and_a_malformed_one_is_invalid() {
     assert_eq!(decode(&[0, 15]), Dependency::Release.into());
     assert_eq!(decode(&[0, 4]), Violation::Malformed(DecodeError::Truncated).into());
     assert!(matches!(decode(&[0]), Rejection::Invalid(Violation::Malformed(_))));
+}
+
+#[test]
+fn advance_covers_exactly_the_shortfall_within_the_newest_allowance() {
+    let mut log = Log::new();
+    let [foreign, old, record] = [(1, 900), (0, 900), (0, 500)]
+        .map(|cap| log.add_record(PrivateRecord::Allowance(Allowance { driver_limit_wh: 400, caps_wh: vec![cap] })));
+    let borrow = |account, amount_wh, advanced_wh, record| AdvancedPayment { account, amount_wh, advanced_wh, record };
+    log.assert_rejected(&[borrow(0, 50_300, 300, foreign)], None, Dependency::Record(foreign));
+    for (amount_wh, advanced_wh) in [(50_300, 301), (50_300, 299), (OPENING_WH, 0)] {
+        let violation = Violation::MalformedAdvance { advanced_wh, amount_wh, escrow_wh: OPENING_WH };
+        log.assert_rejected(&[borrow(0, amount_wh, advanced_wh, record)], None, violation);
+    }
+    let exceeded = |driver, advanced_wh, headroom_wh| Violation::AllowanceExceeded { driver, advanced_wh, headroom_wh };
+    log.assert_rejected(&[borrow(0, 50_401, 401, record)], None, exceeded(0, 401, 400));
+    log.assert_rejected(&[borrow(0, 50_300, 300, record)], Some(&[0; 16]), Violation::Unauthorized(0));
+    log.apply(&[borrow(0, 50_300, 300, record), OpenAccount { driver: 1 }], None).unwrap();
+    log.assert_rejected(&[borrow(1, 50_201, 201, record)], None, exceeded(1, 201, 200));
+    log.assert_rejected(&[borrow(1, 50_201, 201, old)], None, Violation::StaleRecord(old));
+    // Returned energy repays the debt first, and a rejected entry undoes that too.
+    log.assert_rejected(&[build_close(0, 350), OpenAccount { driver: 1 }], None, Violation::DuplicateAccount(1));
+    log.apply(&[build_close(0, 350)], None).unwrap();
+    assert_eq!((log.get_escrow_wh(), log.state.get_advances().get_debt_wh(0)), (50, 0));
 }
