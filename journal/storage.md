@@ -1,0 +1,24 @@
+# Journal, snapshot, archive and guard
+
+**Problem.** A charger on flash may write at most three times what it learns, must restart in seconds, and must not grow in memory with the ledger's age.
+
+| Option | Verdict |
+| --- | --- |
+| Rows in SQLite or redb | 81 to 177 times the size of the rows, measured before this project began |
+| One append-only file, replayed at start | Restart time grows with age |
+| Journal, plus a snapshot whenever the journal outgrows it, plus an archive of final blocks | Chosen: about 2.3 times for the data directory |
+
+**The guard was the surprise.** Bytes written over bytes learned (segments, records and statements), `medium` seed 1, all chargers:
+
+| Version | Ratio |
+| --- | --- |
+| The whole unfinalized tail rewritten at each sale and close; the ballots at each contact | 3.06 |
+| Completed blocks in a file of their own; ballots at most every 20 minutes unless a guard's worth of news has arrived | 2.15 |
+
+The two changes were measured together. The p50 of the time to finality moved from 74.9 to 75.2 h in the same step, which also changed the upload order.
+
+An append-only guard would write less still. It was rejected because a flipped bit in its last frame looks like a torn write, that is, like a rollback, which is the one thing a guard must never do.
+
+**Every start is a recovery.** There is no clean-shutdown flag. The data is always compared with the guard's fingerprints, so the path for old and empty disks runs at every restart and in every test.
+
+**One state per log, not two.** Accounts are kept only at the checked prefix. A branch switch replays that one log from the archive, and the office replays final entries for its books. A second state at the final prefix would double the largest structure in memory for an event that happens once per liar.
