@@ -149,6 +149,7 @@ impl Contact {
             (Phase::Upload(own_summary), Message::Summary(wire)) => {
                 let summary = Summary::decode(*wire, Some(own_summary))?.retain_known_signers(&node.replica.directory);
                 node.board.merge_interest(&summary.statements, time);
+                node.note_taken_entries(&summary);
                 node.check_accusations(std::mem::take(&mut self.accusations));
                 self.phase = Phase::Download(summary.into());
                 return Ok(Some(Event::NewsReceived));

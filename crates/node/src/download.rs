@@ -53,10 +53,7 @@ impl Node {
         order.retain(|&id| !pieces[id as usize].entries.is_empty());
         for &id in &order {
             let Piece { entries, has_start_hash, .. } = &pieces[id as usize];
-            let is_sent = self.send_entries(&mut sender, id, entries.clone(), *has_start_hash);
-            if is_sent && Some(id) == self.replica.own_log {
-                self.taken_length = self.replica.get_held_length(id);
-            }
+            self.send_entries(&mut sender, id, entries.clone(), *has_start_hash);
         }
         let max_entry_count = (need_bytes / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
         for need in phone.needs.iter().filter(|need| need.log < self.replica.count_logs()) {

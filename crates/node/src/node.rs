@@ -74,7 +74,7 @@ pub struct Node {
     is_vote_guard_dirty: bool,
     /// What this node claims has changed since its last statement.
     pub(crate) is_statement_stale: bool,
-    /// Own entries below this length have left with a phone.
+    /// Phones have reported holding the own entries below this length.
     pub(crate) taken_length: u32,
     pub(crate) has_failed: bool,
     /// The time of the last commit, and the bytes learned until then.

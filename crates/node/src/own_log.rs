@@ -4,6 +4,7 @@ use cowbridge_ledger::{Authorizations, LogState};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Claim, Entry, MAX_ENTRY_BYTES, Operation, Segment, SegmentReader, SegmentWriter,
 };
+use cowbridge_sync::Summary;
 
 use crate::guard::{BlockGuard, GuardFile};
 use crate::log::Notice;
@@ -127,11 +128,22 @@ impl Node {
         }
     }
 
+    fn find_first_untaken(&self, id: ChargerId) -> u32 {
+        self.taken_length.max(self.replica.get_held_length(id).saturating_sub(2 * BLOCK_LENGTH))
+    }
+
+    /// Counts the own entries in a phone's summary as taken. Sending them is not enough: the link may have been cut.
+    pub(crate) fn note_taken_entries(&mut self, phone: &Summary) {
+        if let Some(id) = self.replica.own_log.filter(|&id| phone.get_log(id).start <= self.find_first_untaken(id)) {
+            self.taken_length = self.taken_length.max(phone.get_log(id).end.min(self.replica.get_held_length(id)));
+        }
+    }
+
     /// Returns the encoded own entries that no phone has taken yet, at most the last few blocks.
     pub fn encode_untaken_entries(&self) -> Vec<u8> {
         let mut writer = SegmentWriter::default();
         if let Some(id) = self.replica.own_log {
-            let start = self.taken_length.max(self.replica.get_held_length(id).saturating_sub(2 * BLOCK_LENGTH));
+            let start = self.find_first_untaken(id);
             for (index, segment) in self.replica.read_segments(id, start, u32::MAX).enumerate() {
                 writer.write(&segment, start, 0, index == 0);
             }

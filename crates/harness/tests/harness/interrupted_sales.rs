@@ -1,8 +1,8 @@
 //! A sale with the link cut at every byte, and with a crash at every write of either end.
 
-use cowbridge_harness::{Cooperative, Exchange, OPENING_WH, ScriptedPhone};
+use cowbridge_harness::{Cooperative, Exchange, Founding, OPENING_WH, ScriptedPhone};
 use cowbridge_phone::Phone;
-use cowbridge_protocol::{BLOCK_LENGTH, Receipt};
+use cowbridge_protocol::{BLOCK_LENGTH, Receipt, SegmentReader};
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment};
 
@@ -114,7 +114,7 @@ fn phone_crash_at_any_write_leads_to_one_payment() {
 fn replayed_payment_returns_the_same_receipt_and_starts_no_session() {
     let mut cooperative = Cooperative::default();
     let (founding, machine) = (cooperative.founding, &mut cooperative.machines[0]);
-    let link = cowbridge_harness::Founding::compute_link(0, 0, 20);
+    let link = Founding::compute_link(0, 0, 20);
     let payment = Payment { amount_wh: 2_000, opening: None, channel_number: 1, position: 20, link };
     let mut receipts = Vec::new();
     for open_session_count in [1, 0, 0] {
@@ -148,4 +148,25 @@ fn receipt_becomes_final_although_its_charger_is_destroyed_at_once() {
     cooperative.plug_in(0, 1, 0, usize::MAX);
     cooperative.gossip_among(&[1, 2, 3]);
     assert_eq!(cooperative.machines[3].list_final_payments(0), [(0, 1, 900), (receipt.terms.sequence, 0, AMOUNT_WH)]);
+}
+
+#[test]
+fn receipt_leaves_with_entries_whose_download_was_cut() {
+    let prepare = |byte_limit| {
+        let mut cooperative = Cooperative::default();
+        cooperative.buy_energy(1, 0, 900).unwrap();
+        // This contact writes the close.
+        let byte_count = cooperative.plug_in(2, 0, 0, byte_limit).byte_count;
+        (cooperative, byte_count)
+    };
+    let (mut cooperative, _) = prepare(prepare(usize::MAX).1 - 1);
+    let (founding, charger) = (cooperative.founding, &mut cooperative.machines[0].charger);
+    assert_eq!(charger.get_node().get_replica().get_held_length(0), 2);
+    let mut phone = ScriptedPhone::connect(founding, charger, DEFAULT_WINDOW_BYTES, 600).unwrap();
+    let link = Founding::compute_link(0, 0, 1);
+    let payment = Payment { amount_wh: 100, opening: None, channel_number: 1, position: 1, link };
+    let answers = phone.exchange(charger, &[phone.build_customer(0, false), Message::Payment(payment)]).unwrap();
+    let [.., Message::Segments(bytes), Message::Receipt(_)] = &answers[..] else { panic!("{answers:?}") };
+    let segment = SegmentReader::new(founding.get_directory()).read_single(bytes).unwrap();
+    assert_eq!((segment.get_start(), segment.get_end()), (1, 3));
 }
