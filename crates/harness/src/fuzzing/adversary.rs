@@ -5,6 +5,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arbitrary::{Error, Result, Unstructured};
+use cowbridge_fba::QuorumSet;
 use cowbridge_ledger::Citations;
 use cowbridge_node::Identity;
 use cowbridge_protocol::codec::decode;
@@ -79,7 +80,8 @@ impl Adversary {
 
     /// Returns the next messages of an upload or a download. Some steps only sign more entries.
     pub fn generate_news(&mut self, input: &mut Unstructured) -> Result<Vec<Message>> {
-        Ok(match input.int_in_range(0..=11)? {
+        Ok(match input.int_in_range(0..=15)? {
+            12..=15 => self.promote_branch(input)?,
             0..=2 => self.extend_branch(input).map(|()| Vec::new())?,
             3 => vec![Message::Segments(input.choose(&self.branches)?.encode())],
             4 => vec![Message::Branches(input.choose(&self.branches)?.encode())],
@@ -154,14 +156,40 @@ impl Adversary {
         let singles = (0..claims.len() as ChargerId).filter(|log| digested_mask >> (log % 8) & 1 == 0);
         let singles = Vec::from_iter(singles.map(|log| (log, is_stopped)));
         self.counter = self.counter.saturating_add(*input.choose(&[1, 1, 1, 1, 1, 1, 0, u32::MAX])?);
-        let (counter, quorum_set) = (self.counter, &generate_quorum_set(input, 3)?);
+        let quorum_set = generate_quorum_set(input, 3)?;
+        Ok(self.sign_claims(&LIARS[input.choose_index(2)?..], &quorum_set, &claims, &singles))
+    }
+
+    /// Lets both liars back the tip of one branch, and sends that branch. Independent choices rarely agree this well.
+    fn promote_branch(&mut self, input: &mut Unstructured) -> Result<Vec<Message>> {
+        if input.arbitrary()? {
+            self.extend_branch(input)?;
+        }
+        let (branch, mut claims) = (input.choose(&self.branches)?, [[None; 2]; 4]);
+        claims[branch.log as usize][input.choose_index(2)?] = Some(branch.get_claim(branch.get_length()));
+        let (singles, bytes) = ([(branch.log, input.arbitrary()?)], branch.encode());
+        self.counter = self.counter.saturating_add(1);
+        let mut messages = self.sign_claims(&LIARS, &QuorumSet::new_flat(3, 0..4), &claims, &singles);
+        // A charger keeps another branch only after it has asked for it, which takes a contact.
+        messages.push(Message::Branches(SegmentWriter::encode_all(self.branches.iter().flat_map(Branch::list_blocks))));
+        messages.insert(0, Message::Segments(bytes));
+        Ok(messages)
+    }
+
+    fn sign_claims(
+        &mut self,
+        signers: &[ChargerId],
+        quorum_set: &QuorumSet,
+        claims: &[[Option<Claim>; 2]],
+        singles: &[(ChargerId, bool)],
+    ) -> Vec<Message> {
         let sign = |&signer: &ChargerId| {
-            let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &singles };
+            let draft = StatementDraft { signer, counter: self.counter, quorum_set, claims, singles };
             Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
         };
-        let statements = Vec::from_iter(LIARS[input.choose_index(2)?..].iter().map(sign));
+        let statements = Vec::from_iter(signers.iter().map(sign));
         self.statements.extend_from_slice(&statements);
-        Ok(statements.into_iter().map(Message::Statement).collect())
+        statements.into_iter().map(Message::Statement).collect()
     }
 
     /// Returns a liar's receipt with any terms, or an honest one whose terms may be altered.

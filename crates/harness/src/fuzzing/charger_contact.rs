@@ -60,14 +60,14 @@ impl Run {
     }
 
     fn run_sale(&mut self, phone: &mut ScriptedPhone, input: &mut Unstructured) -> Result<()> {
-        if input.int_in_range(0..=2)? < 2 {
+        if !input.arbitrary::<bool>()? {
             return Ok(());
         }
         let (founding, charger, driver) = (Founding::get_default(), &mut self.machine.charger, generate_number(input)?);
         let generate_orders =
             |input: &mut Unstructured| generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)));
         let messages = [
-            Message::Records(generate_list(input, 2, |input| input.choose(&HISTORY.records).cloned())?),
+            Message::Records(HISTORY.records[input.choose_index(HISTORY.records.len() + 1)?..].to_vec()),
             Message::RepaymentOrders(generate_orders(input)?),
             phone.build_customer(driver, input.arbitrary()?),
         ];
@@ -87,9 +87,14 @@ impl Run {
         let position = position + if input.arbitrary()? { input.int_in_range(0..=2)? } else { count_steps(amount_wh) };
         let (opening, link) = (is_opening.then(sign_opening), channel.compute_link(&key, position));
         let payment = Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link });
-        let repayment =
-            TransferOrder { driver, source: input.int_in_range(0..=4)?, destination: 0, ..generate_order(input)? };
-        let repayments = Message::RepaymentOrders(vec![founding.sign_order(repayment); input.int_in_range(0..=2)?]);
+        let repayment = TransferOrder {
+            driver,
+            source: input.int_in_range(0..=4)?,
+            destination: 0,
+            limit_wh: amount_wh,
+            nonce: generate_number(input)?,
+        };
+        let repayments = Message::RepaymentOrders(vec![founding.sign_order(repayment); *input.choose(&[1, 1, 0, 2])?]);
         _ = phone.exchange(charger, &[repayments, payment, Message::Orders(generate_orders(input)?)]);
         Ok(())
     }
