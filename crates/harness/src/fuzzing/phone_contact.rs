@@ -8,7 +8,8 @@ use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{ChannelLink, ChargerId, Receipt, ReceiptTerms, count_steps};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{
-    AdvanceOffer, ChannelOffer, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus, Refusal, Summary,
+    AdvanceOffer, ChannelOffer, ContactError, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus,
+    Refusal, Summary,
 };
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
@@ -23,7 +24,14 @@ const DRIVER: u32 = 0;
 pub fn fuzz_phone_contact(bytes: &[u8]) {
     let (founding, disk, mut input) = (Founding::get_default(), MemoryDisk::new(), Unstructured::new(bytes));
     let phone = founding.create_phone(DRIVER, &disk);
-    let mut run = Run { phone, disk, adversary: Adversary::new(), time: 3_600, links: BTreeMap::new() };
+    let mut run = Run {
+        phone,
+        disk,
+        adversary: Adversary::new(),
+        time: 3_600,
+        links: BTreeMap::new(),
+        undelivered_step_count: 0,
+    };
     for _ in 0..MAX_CONTACT_COUNT {
         if input.is_empty() || run.run_step(&mut input).is_err() {
             break;
@@ -43,6 +51,8 @@ struct Run {
     time: i64,
     /// Per (charger, channel number), the furthest position that the wallet has revealed, with its link.
     links: BTreeMap<(ChargerId, u32), (u32, ChannelLink)>,
+    /// Steps that the driver asked for and that may not have fit into the window. The wallet counts them as revealed.
+    undelivered_step_count: u32,
 }
 
 impl Run {
@@ -101,11 +111,18 @@ impl Run {
         let (limit_wh, sources_wh, debts_wh) =
             (generate_number(input)?, generate_amounts(input)?, generate_amounts(input)?);
         let messages = [Message::AdvanceOffer(AdvanceOffer { limit_wh, sources_wh, debts_wh }), Message::Offer(offer)];
-        let answers = charger.exchange(&mut self.phone, &messages).unwrap_or_default();
+        let result = charger.exchange(&mut self.phone, &messages);
+        if matches!(result, Err(ContactError::WindowExhausted(_))) {
+            self.undelivered_step_count += count_steps(requested_wh);
+        }
+        let answers = result.unwrap_or_default();
         let Some(Message::Payment(payment)) = answers.last() else { return Ok(()) };
         let revealed = self.links.entry((id, payment.channel_number)).or_default();
         assert!(payment.amount_wh <= requested_wh, "{payment:?}");
-        assert!(payment.position <= revealed.0 + count_steps(requested_wh), "{payment:?} after {revealed:?}");
+        assert!(
+            payment.position <= revealed.0 + self.undelivered_step_count + count_steps(requested_wh),
+            "{payment:?} after {revealed:?}"
+        );
         *revealed = (payment.position, payment.link).max(*revealed);
         let reply = match input.arbitrary()? {
             false => Message::Receipt(Self::sign_receipt(id, payment.amount_wh, input)?),
