@@ -66,9 +66,13 @@ fn name_receipts_file(error: std::io::Error) -> StorageError {
 }
 
 impl Phone {
+    pub fn is_installed(disk: &dyn Disk) -> Result<bool, PhoneError> {
+        Ok(load_value::<Wallet>(disk, WALLET_FILE, WALLET_VERSION)?.is_some())
+    }
+
     /// Creates a wallet with a fresh `key` on an empty disk.
     pub fn create(region: Region, key: SecretKey, disk: Box<dyn Disk>) -> Result<Self, PhoneError> {
-        if load_value::<Wallet>(&*disk, WALLET_FILE, WALLET_VERSION)?.is_some() {
+        if Self::is_installed(&*disk)? {
             return Err(PhoneError::WalletExists);
         }
         let wallet = Wallet::new(*region.directory.get_network(), key);

@@ -8,9 +8,11 @@ use std::path::{self, Path};
 use std::sync::Arc;
 
 use cowbridge_node::{Identity, Network, NodeError};
+use cowbridge_phone::{PortableFile, RosterFile};
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{Directory, Genesis, Hash, Record, Roster, TopUpRequest, VerifyError, WalletUpdate};
+use cowbridge_protocol::{Genesis, Record, VerifyError};
 use cowbridge_storage::frames::{FRAME_OVERHEAD, decode_frame, encode_frame};
+use cowbridge_storage::header::{MAX_HEADER_BYTES, check_header, format_header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,24 +20,16 @@ use crate::RuntimeError;
 
 /// Well above the genesis file of 40,000 drivers with 64 openings each.
 const MAX_FRAME_BYTES: u32 = 256 << 20;
-const MAX_HEADER_BYTES: u64 = 64;
 
-/// A value that is stored as a whole file.
-pub trait FileFormat: Serialize + DeserializeOwned {
-    /// One word.
-    const KIND: &'static str;
-    const VERSION: u16;
-
+/// Reads and writes a [`PortableFile`] on disk.
+pub trait FileFormat: PortableFile {
     fn read(path: &Path) -> Result<Self, RuntimeError> {
         FrameReader::open(path, Self::KIND, Self::VERSION)?.read_value()
     }
 
     /// Replaces `path` atomically and durably. Only the owner may read the file.
     fn write(&self, path: &Path) -> Result<(), RuntimeError> {
-        write_atomically(path, |output| {
-            write_header(output, Self::KIND, Self::VERSION)?;
-            write_value(output, self)
-        })
+        write_atomically(path, |output| output.write_all(&self.encode_file()))
     }
 }
 
@@ -47,39 +41,12 @@ pub struct GenesisFile {
     pub enrolments: Vec<Arc<Record>>,
 }
 
-/// The public part of [`GenesisFile`], which a phone is installed with.
-#[derive(Deserialize, Serialize)]
-pub struct RosterFile {
-    pub roster: Roster,
-    pub enrolments: Vec<Arc<Record>>,
-}
-
-/// What a phone hands to the office, for enrolment and for a top-up. It holds no secret.
-#[derive(Deserialize, Serialize)]
-pub struct RequestFile {
-    pub network: Hash,
-    pub top_up: TopUpRequest,
-}
-
-impl FileFormat for GenesisFile {
+impl PortableFile for GenesisFile {
     const KIND: &'static str = "genesis";
     const VERSION: u16 = 1;
 }
 
-impl FileFormat for RosterFile {
-    const KIND: &'static str = "roster";
-    const VERSION: u16 = 1;
-}
-
-impl FileFormat for RequestFile {
-    const KIND: &'static str = "request";
-    const VERSION: u16 = 1;
-}
-
-impl FileFormat for WalletUpdate {
-    const KIND: &'static str = "answer";
-    const VERSION: u16 = 1;
-}
+impl<T: PortableFile> FileFormat for T {}
 
 impl GenesisFile {
     pub fn extract_roster(&self) -> RosterFile {
@@ -94,17 +61,6 @@ impl GenesisFile {
         }
         let openings = self.genesis.unseal_openings(&identity.ledger_key).map_err(VerifyError::from)?;
         Ok(Network { directory, openings: openings.into() })
-    }
-}
-
-impl RosterFile {
-    /// Verifies the enrolments against the office's key.
-    pub fn build_directory(&self) -> Result<Directory, VerifyError> {
-        let mut directory = Directory::new(self.roster.clone());
-        for enrolment in &self.enrolments {
-            directory.apply_record(&directory.verify_record(Record::clone(enrolment))?);
-        }
-        Ok(directory)
     }
 }
 
@@ -127,7 +83,7 @@ pub fn write_atomically<T>(
 }
 
 pub(crate) fn write_header(output: &mut dyn Write, kind: &str, version: u16) -> io::Result<()> {
-    writeln!(output, "cowbridge {kind} {version}")
+    output.write_all(format_header(kind, version).as_bytes())
 }
 
 pub(crate) fn write_value(output: &mut dyn Write, value: &impl Serialize) -> io::Result<()> {
@@ -143,19 +99,16 @@ pub(crate) struct FrameReader<'a> {
 }
 
 impl<'a> FrameReader<'a> {
-    pub fn open(path: &'a Path, kind: &str, version: u16) -> Result<Self, RuntimeError> {
+    pub fn open(path: &'a Path, kind: &'static str, version: u16) -> Result<Self, RuntimeError> {
         let mut input = BufReader::new(File::open(path).map_err(RuntimeError::from_io(path))?);
         let mut header = Vec::new();
-        input.by_ref().take(MAX_HEADER_BYTES).read_until(b'\n', &mut header).map_err(RuntimeError::from_io(path))?;
-        let reason = match String::from_utf8_lossy(&header).split_whitespace().collect::<Vec<_>>()[..] {
-            ["cowbridge", found, _] if found != kind => format!("expected a file of kind {kind}, found kind {found}"),
-            ["cowbridge", _, found] if found != version.to_string() => {
-                format!("the file has format version {found}, but this release supports version {version}")
-            }
-            ["cowbridge", _, _] => return Ok(Self { path, input, offset: header.len() as u64 }),
-            _ => format!("expected a cowbridge file of kind {kind}"),
-        };
-        Err(RuntimeError::reject_file(path, reason))
+        input
+            .by_ref()
+            .take(MAX_HEADER_BYTES as u64)
+            .read_until(b'\n', &mut header)
+            .map_err(RuntimeError::from_io(path))?;
+        check_header(&header, kind, version).map_err(|error| RuntimeError::reject_file(path, error.to_string()))?;
+        Ok(Self { path, input, offset: header.len() as u64 })
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> Result<T, RuntimeError> {

@@ -7,6 +7,7 @@ mod error;
 mod fault_plan;
 mod file_disk;
 pub mod frames;
+pub mod header;
 mod memory_disk;
 
 use std::io;

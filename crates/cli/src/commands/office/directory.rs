@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, ensure};
 use cowbridge_node::{Disks, load_identity};
 use cowbridge_office::Office;
 use cowbridge_protocol::{PublicKey, SecretKey};
-use cowbridge_runtime::{FileFormat, GenesisFile, get_unix_time, read_toml, resolve_quorum_set};
+use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, get_unix_time, read_toml, resolve_quorum_set};
 use cowbridge_slices::NamedQuorumSet;
 use cowbridge_storage::FileDisk;
 use cowbridge_treasury::{Bookkeeper, Treasury};
@@ -43,7 +43,7 @@ pub struct OfficeConfig {
 #[derive(Deserialize, Serialize)]
 pub struct UnissuedKey(pub SecretKey);
 
-impl FileFormat for UnissuedKey {
+impl PortableFile for UnissuedKey {
     const KIND: &'static str = "key";
     const VERSION: u16 = 1;
 }

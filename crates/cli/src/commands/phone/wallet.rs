@@ -4,10 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use cowbridge_phone::{Phone, Region};
+use cowbridge_phone::{BackupFile, Phone, Region};
 use cowbridge_runtime::{FileFormat, RosterFile};
 use cowbridge_storage::MemoryDisk;
-use serde::{Deserialize, Serialize};
 
 use super::directory::PhoneDirectory;
 use crate::files::create_empty_directory;
@@ -33,17 +32,6 @@ pub struct RestoreArguments {
     backup: PathBuf,
 }
 
-#[derive(Deserialize, Serialize)]
-struct BackupFile {
-    roster: RosterFile,
-    wallet: Vec<u8>,
-}
-
-impl FileFormat for BackupFile {
-    const KIND: &'static str = "wallet-backup";
-    const VERSION: u16 = 1;
-}
-
 pub fn create_wallet(directory: &PhoneDirectory, arguments: InitArguments) -> anyhow::Result<ExitCode> {
     install_wallet(directory, &RosterFile::read(&arguments.roster)?, |phone| {
         if let Some(valley) = &arguments.home_valley {
@@ -57,11 +45,8 @@ pub fn create_wallet(directory: &PhoneDirectory, arguments: InitArguments) -> an
 
 pub fn back_up_wallet(directory: &PhoneDirectory, arguments: BackupArguments) -> anyhow::Result<ExitCode> {
     let phone = directory.inspect_phone()?;
-    let known = phone.get_directory();
-    let roster =
-        RosterFile { roster: known.get_roster().clone(), enrolments: known.list_public_records().cloned().collect() };
     ensure!(!arguments.output.exists(), "{} exists; refusing to overwrite it", arguments.output.display());
-    BackupFile { roster, wallet: phone.back_up_wallet() }.write(&arguments.output)?;
+    BackupFile::new(&phone).write(&arguments.output)?;
     println!("Wrote {}. It holds the secret key and no receipts.", arguments.output.display());
     Ok(ExitCode::SUCCESS)
 }

@@ -61,7 +61,7 @@ struct ProofFile {
     evidence: Arc<Evidence>,
 }
 
-impl FileFormat for ProofFile {
+impl PortableFile for ProofFile {
     const KIND: &'static str = "proof";
     const VERSION: u16 = 1;
 }

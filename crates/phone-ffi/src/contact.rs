@@ -1,0 +1,84 @@
+//! One plug-in.
+
+use std::sync::Arc;
+
+use cowbridge_phone::{PhoneContact, PlugIn};
+use cowbridge_sync::Peer;
+use parking_lot::Mutex;
+
+use crate::error::WalletError;
+use crate::types::{Outcome, Receipt, name_credits};
+use crate::wallet::Wallet;
+
+/// The phone's end of a contact. The app moves its bytes over any reliable, ordered stream.
+#[derive(uniffi::Object)]
+pub struct Contact {
+    wallet: Arc<Wallet>,
+    time: i64,
+    /// Always locked before the wallet.
+    state: Mutex<State>,
+}
+
+struct State {
+    contact: PhoneContact,
+    output: Vec<u8>,
+    /// After an error or `finish`. The core must get no input after an error.
+    has_ended: bool,
+}
+
+impl Contact {
+    pub(crate) fn begin(wallet: Arc<Wallet>, plug_in: PlugIn) -> Result<Self, WalletError> {
+        let (contact, output) = PhoneContact::begin(&mut wallet.phone.lock(), plug_in)?;
+        Ok(Self { wallet, time: plug_in.time, state: State { contact, output, has_ended: false }.into() })
+    }
+}
+
+#[uniffi::export]
+impl Contact {
+    /// Removes and returns the bytes to send, which may be none.
+    pub fn take_output(&self) -> Vec<u8> {
+        std::mem::take(&mut self.state.lock().output)
+    }
+
+    /// Takes bytes from the charger, in any fragmentation. An error ends the contact.
+    pub fn receive_bytes(&self, input: Vec<u8>) -> Result<(), WalletError> {
+        let mut state = self.state.lock();
+        if state.has_ended {
+            return Err(WalletError::Contact { reason: "the contact has ended".into() });
+        }
+        let result = state.contact.receive(&mut self.wallet.phone.lock(), &input);
+        state.has_ended = result.is_err();
+        state.output.extend(result?);
+        Ok(())
+    }
+
+    /// Returns whether the contact needs no more input.
+    pub fn is_done(&self) -> bool {
+        let state = self.state.lock();
+        state.has_ended || state.contact.is_done()
+    }
+
+    /// Call it at any time: the receipt arrives long before the news.
+    pub fn get_outcome(&self) -> Outcome {
+        let state = self.state.lock();
+        let (outcome, phone) = (state.contact.get_outcome(), self.wallet.phone.lock());
+        let charger = match outcome.peer {
+            Some(Peer::Charger(charger)) => Some(charger),
+            _ => None,
+        };
+        let nearest_credit = charger.map(|charger| phone.find_nearest_credit(charger, self.time)).unwrap_or_default();
+        Outcome {
+            charger: charger.map(|charger| phone.get_directory().format_charger(charger)),
+            receipt: outcome.sale.as_ref().and_then(|sale| Some(Receipt::new(&phone, sale.as_ref().ok()?))),
+            refusal: outcome.sale.as_ref().and_then(|sale| sale.as_ref().err().copied()),
+            nearest_credit: name_credits(&phone, &nearest_credit),
+            is_synced: outcome.is_synced,
+        }
+    }
+
+    /// Ends the contact, complete or not, and saves the news that it brought. A receipt is on disk without it.
+    pub fn finish(&self) -> Result<(), WalletError> {
+        self.state.lock().has_ended = true;
+        Ok(self.wallet.phone.lock().save_relay(self.time)?)
+    }
+}

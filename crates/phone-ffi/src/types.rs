@@ -1,0 +1,135 @@
+//! The values that cross the language boundary. A `remote` type mirrors a core type, and fails to compile if they differ.
+
+use cowbridge_phone::Phone;
+pub use cowbridge_phone::{PlanOutlook, PlugIn};
+use cowbridge_protocol::codec::encode;
+pub use cowbridge_sync::{ReceiptStatus, Refusal};
+
+#[uniffi::remote(Record)]
+pub struct PlugIn {
+    pub time: i64,
+    /// 0 to exchange news only.
+    pub requested_wh: u32,
+    /// The site-wide connector number; 0 at a charger that controls no station.
+    pub connector: u16,
+    /// The most bytes to exchange, in both directions together.
+    pub window_bytes: u32,
+}
+
+/// Why a charger sold nothing. `describe_refusal` gives a sentence for each.
+#[uniffi::remote(Enum)]
+pub enum Refusal {
+    NoEscrow,
+    CreditInTransit,
+    UnknownKey,
+    AccountBlocked,
+    ConnectorUnavailable,
+    Recovering,
+    OutOfService,
+    Untrusted,
+    RateLimited,
+    InvalidPayment,
+}
+
+#[uniffi::export]
+pub fn describe_refusal(refusal: Refusal) -> String {
+    refusal.to_string()
+}
+
+/// On the word of the chargers visited since the sale.
+#[uniffi::remote(Enum)]
+pub enum ReceiptStatus {
+    Pending,
+    Final,
+    Disputed,
+}
+
+/// Whether a planned stop can be funded.
+#[uniffi::remote(Enum)]
+pub enum PlanOutlook {
+    Funded,
+    /// By transfers, if the driver plugs in somewhere today. A top-up funds it at once.
+    Expected {
+        arrival_time: i64,
+    },
+    Unfunded {
+        shortfall_wh: u32,
+    },
+}
+
+#[derive(uniffi::Record)]
+pub struct Receipt {
+    pub charger: String,
+    pub sequence: u32,
+    pub entry_hash: Vec<u8>,
+    pub driver: u32,
+    pub paid_wh: u32,
+    /// The part of `paid_wh` that the charger advanced from its rescue allowance.
+    pub advanced_wh: u32,
+    /// The signed receipt, which `Wallet.verify_receipt` checks on any phone of the cooperative.
+    pub encoded: Vec<u8>,
+}
+
+impl Receipt {
+    pub(crate) fn new(phone: &Phone, receipt: &cowbridge_protocol::Receipt) -> Self {
+        let terms = receipt.terms;
+        Self {
+            charger: phone.get_directory().format_charger(terms.charger),
+            sequence: terms.sequence,
+            entry_hash: terms.entry_hash.into(),
+            driver: terms.driver,
+            paid_wh: terms.paid_wh,
+            advanced_wh: terms.advanced_wh,
+            encoded: encode(receipt),
+        }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct StoredReceipt {
+    pub receipt: Receipt,
+    pub time: i64,
+    pub status: ReceiptStatus,
+}
+
+#[derive(uniffi::Record)]
+pub struct Credit {
+    pub charger: String,
+    pub amount_wh: u32,
+}
+
+pub(crate) fn name_credits(phone: &Phone, credits: &[cowbridge_phone::Credit]) -> Vec<Credit> {
+    let get_name = |charger| phone.get_directory().format_charger(charger);
+    credits.iter().map(|credit| Credit { charger: get_name(credit.charger), amount_wh: credit.amount_wh }).collect()
+}
+
+#[derive(uniffi::Record)]
+pub struct Transit {
+    pub destination: String,
+    pub amount_wh: u32,
+    pub arrival_time: i64,
+}
+
+/// The wallet's estimate. Each charger corrects it at the next purchase.
+#[derive(uniffi::Record)]
+pub struct Balance {
+    /// Largest first.
+    pub available: Vec<Credit>,
+    pub in_transit: Vec<Transit>,
+    /// At convicted or retired chargers, until the office replaces it.
+    pub stranded: Vec<Credit>,
+}
+
+/// What a contact has achieved so far. It stays valid if the contact fails later.
+#[derive(uniffi::Record)]
+pub struct Outcome {
+    /// Set once a charger has authenticated itself.
+    pub charger: Option<String>,
+    /// Verified, and on disk.
+    pub receipt: Option<Receipt>,
+    pub refusal: Option<Refusal>,
+    /// The other chargers that hold the driver's credit, nearest first.
+    pub nearest_credit: Vec<Credit>,
+    /// The exchange of news is complete.
+    pub is_synced: bool,
+}

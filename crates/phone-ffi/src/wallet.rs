@@ -1,0 +1,152 @@
+//! Everything that happens away from a charger.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use cowbridge_phone::{BackupFile, Phone, PortableFile, Region, RequestFile, RosterFile};
+use cowbridge_protocol::codec::decode;
+use cowbridge_protocol::{MAX_AMOUNT_WH, WalletUpdate};
+use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
+use parking_lot::Mutex;
+
+use crate::contact::Contact;
+use crate::error::WalletError;
+use crate::types::{Balance, PlanOutlook, PlugIn, Receipt, StoredReceipt, Transit, name_credits};
+
+/// The same name as in a directory of `cowbridge phone`, so that either opens the other's wallet.
+const ROSTER_FILE: &str = "roster";
+
+/// A driver's key, credit and receipts, and a bounded cache of other people's news. It locks its directory until it is
+/// destroyed.
+#[derive(uniffi::Object)]
+pub struct Wallet {
+    pub(crate) phone: Mutex<Phone>,
+}
+
+fn check_amount(amount_wh: u32) -> Result<(), WalletError> {
+    let reject = || WalletError::reject_input(format!("amount_wh={amount_wh} must be between 1 and {MAX_AMOUNT_WH}"));
+    (1..=MAX_AMOUNT_WH).contains(&amount_wh).then_some(()).ok_or_else(reject)
+}
+
+impl Wallet {
+    /// A dry run in memory comes first, so that bad input leaves no wallet behind.
+    fn install_wallet(directory: &str, roster: &RosterFile, backup: Option<&[u8]>) -> Result<Self, WalletError> {
+        let region = Region::new(roster.build_directory()?);
+        let create_phone = |disk: Box<dyn Disk>| {
+            let mut phone = Phone::create(region.clone(), rand::random::<[u8; 32]>().into(), disk)?;
+            backup.map_or(Ok(()), |backup| phone.restore_wallet(backup)).map(|()| phone)
+        };
+        create_phone(Box::new(MemoryDisk::new())).map_err(WalletError::reject_input)?;
+        let mut disk = FileDisk::open(Path::new(directory))?;
+        if Phone::is_installed(&disk)? {
+            return Err(WalletError::WalletExists);
+        }
+        disk.replace(ROSTER_FILE, &roster.encode_file())?;
+        Ok(Self { phone: create_phone(Box::new(disk))?.into() })
+    }
+}
+
+#[uniffi::export]
+impl Wallet {
+    /// Creates a wallet with a fresh key in `directory`. `roster` is the content of the office's roster file.
+    #[uniffi::constructor]
+    pub fn create(directory: String, roster: Vec<u8>) -> Result<Self, WalletError> {
+        Self::install_wallet(&directory, &RosterFile::decode_file(&roster)?, None)
+    }
+
+    /// Creates a wallet in `directory` from the result of `back_up`.
+    #[uniffi::constructor]
+    pub fn restore(directory: String, backup: Vec<u8>) -> Result<Self, WalletError> {
+        let backup = BackupFile::decode_file(&backup)?;
+        Self::install_wallet(&directory, &backup.roster, Some(&backup.wallet))
+    }
+
+    #[uniffi::constructor]
+    pub fn load(directory: String) -> Result<Self, WalletError> {
+        let disk = FileDisk::open(Path::new(&directory))?;
+        if !Phone::is_installed(&disk)? {
+            return Err(WalletError::NoWallet);
+        }
+        let region = Region::new(RosterFile::decode_file(&disk.read(ROSTER_FILE)?)?.build_directory()?);
+        Ok(Self { phone: Phone::open(region, Box::new(disk))?.into() })
+    }
+
+    /// Returns the wallet with its secret key and without its receipts. Whoever holds it can spend the driver's credit.
+    pub fn back_up(&self) -> Vec<u8> {
+        BackupFile::new(&self.phone.lock()).encode_file()
+    }
+
+    /// Returns the driver's number, once the office has enrolled this wallet.
+    pub fn get_driver(&self) -> Option<u32> {
+        self.phone.lock().get_driver()
+    }
+
+    /// Names the valley where a driver without history expects to charge. It guides the first top-up.
+    pub fn set_home_valley(&self, valley: String) -> Result<(), WalletError> {
+        let is_known = self.phone.lock().set_home_valley(&valley)?;
+        is_known
+            .then_some(())
+            .ok_or_else(|| WalletError::reject_input(format!("valley={valley:?} is not in the roster")))
+    }
+
+    /// Returns the request file for the office, which splits `amount_wh` among likely chargers. It holds no secret.
+    pub fn request_top_up(&self, amount_wh: u32, time: i64) -> Result<Vec<u8>, WalletError> {
+        check_amount(amount_wh)?;
+        let phone = self.phone.lock();
+        let (network, top_up) = (*phone.get_directory().get_network(), phone.request_top_up(amount_wh, time));
+        Ok(RequestFile { network, top_up }.encode_file())
+    }
+
+    /// Verifies and applies the office's answer file. Applying one twice changes nothing.
+    pub fn apply_answer(&self, answer: Vec<u8>, time: i64) -> Result<(), WalletError> {
+        let mut phone = self.phone.lock();
+        phone.apply_update(&WalletUpdate::decode_file(&answer)?)?;
+        Ok(phone.save_relay(time)?)
+    }
+
+    pub fn get_balance(&self, time: i64) -> Balance {
+        let phone = self.phone.lock();
+        let balance = phone.get_balance(time);
+        let name_transit = |transit: &cowbridge_phone::Transit| Transit {
+            destination: phone.get_directory().format_charger(transit.destination),
+            amount_wh: transit.amount_wh,
+            arrival_time: transit.arrival_time,
+        };
+        Balance {
+            available: name_credits(&phone, &balance.available),
+            in_transit: balance.in_transit.iter().map(name_transit).collect(),
+            stranded: name_credits(&phone, &balance.stranded),
+        }
+    }
+
+    /// Notes an intended stop. The wallet moves credit there at the next plug-in or top-up.
+    pub fn plan_stop(&self, charger: String, amount_wh: u32, time: i64) -> Result<PlanOutlook, WalletError> {
+        check_amount(amount_wh)?;
+        let mut phone = self.phone.lock();
+        let id = phone.get_directory().find_charger(&charger).filter(|&id| phone.is_usable(id));
+        Ok(phone.plan_stop(id.ok_or(WalletError::UnusableCharger { charger })?, amount_wh, time)?)
+    }
+
+    /// Returns every receipt, oldest first.
+    pub fn list_receipts(&self) -> Result<Vec<StoredReceipt>, WalletError> {
+        let phone = self.phone.lock();
+        let convert_receipt = |stored: cowbridge_phone::StoredReceipt| StoredReceipt {
+            receipt: Receipt::new(&phone, &stored.receipt),
+            time: stored.time,
+            status: stored.status,
+        };
+        Ok(phone.list_receipts()?.into_iter().map(convert_receipt).collect())
+    }
+
+    /// Checks the charger's signature on any driver's `Receipt.encoded`, offline, and returns what it says.
+    pub fn verify_receipt(&self, encoded: Vec<u8>) -> Result<Receipt, WalletError> {
+        let (phone, receipt) = (self.phone.lock(), decode::<cowbridge_protocol::Receipt>(&encoded)?);
+        receipt.verify(phone.get_directory())?;
+        Ok(Receipt::new(&phone, &receipt))
+    }
+
+    /// Starts a contact with a charger. Send `Contact.take_output()` first.
+    pub fn begin_contact(self: Arc<Self>, plug_in: PlugIn) -> Result<Contact, WalletError> {
+        Contact::begin(self, plug_in)
+    }
+}

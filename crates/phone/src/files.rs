@@ -1,0 +1,101 @@
+//! The files that enter and leave a phone, as bytes.
+//!
+//! Layout: the line `cowbridge KIND VERSION`, then one checksummed frame with the value in postcard encoding.
+
+use std::sync::Arc;
+
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{DecodeError, Directory, Hash, Record, Roster, TopUpRequest, VerifyError, WalletUpdate};
+use cowbridge_storage::frames::{FrameError, decode_frame, encode_frame};
+use cowbridge_storage::header::{HeaderError, MAX_HEADER_BYTES, check_header, format_header};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Phone;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+    #[error("the file is truncated or corrupt: {0}")]
+    Frame(#[from] FrameError),
+    #[error("the file is malformed: {0}")]
+    Decode(#[from] DecodeError),
+}
+
+pub trait PortableFile: Serialize + DeserializeOwned {
+    /// One word.
+    const KIND: &'static str;
+    const VERSION: u16;
+
+    fn encode_file(&self) -> Vec<u8> {
+        [format_header(Self::KIND, Self::VERSION).into_bytes(), encode_frame(&encode(self))].concat()
+    }
+
+    fn decode_file(bytes: &[u8]) -> Result<Self, FileError> {
+        let header_end = bytes.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\n').map_or(0, |end| end + 1);
+        let (header, frame) = bytes.split_at(header_end);
+        check_header(header, Self::KIND, Self::VERSION)?;
+        Ok(decode(decode_frame(frame)?.0)?)
+    }
+}
+
+/// The public part of the genesis file, which a phone is installed with.
+#[derive(Deserialize, Serialize)]
+pub struct RosterFile {
+    pub roster: Roster,
+    pub enrolments: Vec<Arc<Record>>,
+}
+
+/// What a phone hands to the office, for enrolment and for a top-up. It holds no secret.
+#[derive(Deserialize, Serialize)]
+pub struct RequestFile {
+    pub network: Hash,
+    pub top_up: TopUpRequest,
+}
+
+/// All that a new phone needs to continue as this one, the secret key included.
+#[derive(Deserialize, Serialize)]
+pub struct BackupFile {
+    pub roster: RosterFile,
+    pub wallet: Vec<u8>,
+}
+
+impl PortableFile for RosterFile {
+    const KIND: &'static str = "roster";
+    const VERSION: u16 = 1;
+}
+
+impl PortableFile for RequestFile {
+    const KIND: &'static str = "request";
+    const VERSION: u16 = 1;
+}
+
+impl PortableFile for WalletUpdate {
+    const KIND: &'static str = "answer";
+    const VERSION: u16 = 1;
+}
+
+impl PortableFile for BackupFile {
+    const KIND: &'static str = "wallet-backup";
+    const VERSION: u16 = 1;
+}
+
+impl RosterFile {
+    /// Verifies the enrolments against the office's key.
+    pub fn build_directory(&self) -> Result<Directory, VerifyError> {
+        let mut directory = Directory::new(self.roster.clone());
+        for enrolment in &self.enrolments {
+            directory.apply_record(&directory.verify_record(Record::clone(enrolment))?);
+        }
+        Ok(directory)
+    }
+}
+
+impl BackupFile {
+    pub fn new(phone: &Phone) -> Self {
+        let directory = phone.get_directory();
+        let (roster, enrolments) = (directory.get_roster().clone(), directory.list_public_records().cloned().collect());
+        Self { roster: RosterFile { roster, enrolments }, wallet: phone.back_up_wallet() }
+    }
+}
