@@ -10,3 +10,5 @@ mod segments;
 mod statements;
 mod validity;
 mod wallet;
+mod rescue_allowance;
+mod wire_vectors;

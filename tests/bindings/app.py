@@ -1,0 +1,71 @@
+"""A minimal driver's app on the Python bindings. `App.kt` is the same program in Kotlin.
+
+Usage: app.py WALLET_DIRECTORY COMMAND ARGUMENT...
+"""
+
+import socket
+import sys
+import time
+from pathlib import Path
+
+from cowbridge_phone import Outcome, PlugIn, Receipt, Wallet, WalletError
+
+TIMEOUT_S = 30
+WINDOW_BYTES = 2_000_000
+
+
+def run_contact(wallet: Wallet, port: int, requested_wh: int) -> Outcome:
+    plug_in = PlugIn(time=int(time.time()), requested_wh=requested_wh, connector=0, window_bytes=WINDOW_BYTES)
+    with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as link:
+        contact = wallet.begin_contact(plug_in)
+        try:
+            link.sendall(contact.take_output())
+            while not contact.is_done() and (received := link.recv(32_768)):
+                contact.receive_bytes(received)
+                link.sendall(contact.take_output())
+        finally:
+            contact.finish()
+    return contact.get_outcome()
+
+
+def format_receipt(receipt: Receipt) -> str:
+    return f"{receipt.charger} paid_wh={receipt.paid_wh} advanced_wh={receipt.advanced_wh}"
+
+
+def run_command(directory: str, command: str, arguments: list[str]) -> None:
+    if command == "create":
+        Wallet.create(directory, Path(arguments[0]).read_bytes()).set_home_valley(arguments[1])
+        return
+    wallet, now = Wallet.load(directory), int(time.time())
+    match command:
+        case "plan":
+            wallet.plan_stop(arguments[0], int(arguments[1]), now)
+        case "request":
+            Path(arguments[1]).write_bytes(wallet.request_top_up(int(arguments[0]), now))
+        case "apply":
+            wallet.apply_answer(Path(arguments[0]).read_bytes(), now)
+            for credit in wallet.get_balance(now).available:
+                print(credit.charger, credit.amount_wh)
+        case "plug-in":
+            outcome = run_contact(wallet, int(arguments[0]), int(arguments[1]))
+            if outcome.receipt:
+                Path(arguments[2]).write_bytes(outcome.receipt.encoded)
+                print(format_receipt(outcome.receipt))
+            if outcome.refusal is not None:
+                print(outcome.refusal.name, *(credit.charger for credit in outcome.nearest_credit))
+        case "verify":
+            print(format_receipt(wallet.verify_receipt(Path(arguments[0]).read_bytes())))
+        case "receipts":
+            for stored in wallet.list_receipts():
+                print(format_receipt(stored.receipt), stored.status.name)
+        case "back-up":
+            print(Wallet.restore(arguments[0], wallet.back_up()).get_driver())
+        case _:
+            sys.exit(f"unknown command={command}")
+
+
+if __name__ == "__main__":
+    try:
+        run_command(sys.argv[1], sys.argv[2], sys.argv[3:])
+    except WalletError as error:
+        print(type(error).__name__.split(".")[-1])
