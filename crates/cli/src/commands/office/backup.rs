@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use cowbridge_node::load_identity;
 use cowbridge_protocol::Hash;
-use cowbridge_runtime::{FileFormat, get_unix_time};
+use cowbridge_runtime::{FileFormat, PortableFile, get_unix_time};
 use cowbridge_storage::FileDisk;
 use cowbridge_treasury::Bookkeeper;
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ struct Manifest {
     files: Vec<(PathBuf, Hash)>,
 }
 
-impl FileFormat for Manifest {
+impl PortableFile for Manifest {
     const KIND: &'static str = "backup";
     const VERSION: u16 = 1;
 }

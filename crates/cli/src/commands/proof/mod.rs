@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use cowbridge_protocol::{ChargerId, Evidence, Hash, Record};
-use cowbridge_runtime::{ChargerConfig, FileFormat, RosterFile};
+use cowbridge_runtime::{ChargerConfig, FileFormat, PortableFile, RosterFile};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

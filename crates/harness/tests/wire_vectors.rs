@@ -1,5 +1,5 @@
 //! Keeps `docs/test-vectors.json` equal to what this release encodes. After an intended change of an encoding, run
-//! `UPDATE_TEST_VECTORS=1 cargo test -p cowbridge-harness wire_vectors`.
+//! `UPDATE_TEST_VECTORS=1 cargo test -p cowbridge-harness --test wire_vectors`.
 
 use std::fmt::Debug;
 
