@@ -49,7 +49,7 @@ fn start_long_replay() -> (Fixture, Process, Vec<u32>) {
     scenario.write(&fixture.get_path("scenario")).unwrap();
     let mut command = fixture.create_command("cluster scenario --output-directory record");
     let process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
-    wait_until("a charger is stopped", || process.list_children().into_iter().any(|id| is_stopped(id)));
+    wait_until("a charger is stopped", || process.list_children().into_iter().any(is_stopped));
     let children = process.list_children();
     assert_eq!((children.len(), count_data_directories(&fixture, "record")), (scenario.chargers.len() + 1, 1));
     (fixture, process, children)
