@@ -1,0 +1,234 @@
+//! Everything outside the measured charger: the other logs, the office's grants and the backbone's statements.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Founding, ScriptedCharger, derive_key};
+use cowbridge_node::{Network, provision_identity};
+use cowbridge_office::create_genesis;
+use cowbridge_phone::{Phone, PlugIn, Region};
+use cowbridge_protocol::{
+    ChargerId, Claim, Directory, GROUP_SIZE, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord, Record,
+    RecordContent, SegmentWriter, SharedCache, Statement, StatementDraft,
+};
+use cowbridge_runtime::{FileFormat, GenesisFile};
+use cowbridge_storage::{FileDisk, MemoryDisk};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::origin::{DAY_S, DRIVER_COUNT, Origin, compute_total_wh, count_grants};
+
+pub const HOUR_S: i64 = 3_600;
+pub const MEASURED_CHARGER: ChargerId = 0;
+/// The drivers who visit the measured charger. They follow the synthetic ones in the genesis file.
+pub const VISITOR_COUNT: u32 = 24;
+const LOG_COUNT: u32 = 1_800;
+const DAILY_SESSION_COUNT: f64 = 120_000.0;
+const ACCOUNTS_PER_DRIVER: f64 = 9.0;
+const BACKBONE_SIZE: u32 = 43;
+const BACKBONE_THRESHOLD: u32 = 29;
+const STATEMENT_INTERVAL_S: i64 = 2 * HOUR_S;
+const MESSAGE_BYTES: usize = 32 * 1_024;
+
+type Claims = Vec<Option<Claim>>;
+
+pub struct World {
+    /// Its directory uses `cache`, which spares the phones that are not measured their verification.
+    founding: Founding,
+    cache: Arc<SharedCache>,
+    genesis: GenesisFile,
+    quorum_set: QuorumSet,
+    origins: Vec<Origin>,
+    history_s: i64,
+    pub elapsed_s: i64,
+    /// The tips of all logs by `elapsed_s`.
+    past_claims: BTreeMap<i64, Claims>,
+    /// The tip of the measured charger's log, from its latest receipt.
+    pub own_claim: Option<Claim>,
+    delivered_grant_count: u32,
+}
+
+impl World {
+    /// The measured charger is in the backbone if `is_voter`.
+    pub fn new(start_time: i64, history_s: i64, is_voter: bool) -> Self {
+        // Log-normal rates, with which the busiest tenth of the chargers has about 40% of the sessions.
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut draw_weight = || ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0).exp();
+        let weights = Vec::from_iter((1..LOG_COUNT).map(|_| draw_weight()));
+        let (weight_sum, mut account_end) = (weights.iter().sum::<f64>(), 0);
+        let origins = Vec::from_iter((1..).zip(&weights).map(|(log, weight)| {
+            let (share, account_start) = (weight / weight_sum, account_end);
+            account_end += (share * ACCOUNTS_PER_DRIVER * f64::from(DRIVER_COUNT)).ceil() as u32;
+            let drivers = (account_start..account_end).map(|index| index % DRIVER_COUNT);
+            Origin::new(log, share * DAILY_SESSION_COUNT, drivers, history_s)
+        }));
+        let create_member = |driver| {
+            let open_account = || Opening {
+                charger: MEASURED_CHARGER,
+                amount_wh: 100_000_000,
+                root: Founding::compute_link(driver, MEASURED_CHARGER, 0),
+            };
+            let openings = Vec::from_iter((driver >= DRIVER_COUNT).then(open_account));
+            OpeningMember { key: derive_key("driver", driver).get_public_key(), openings }
+        };
+        let mut openings = Openings((0..DRIVER_COUNT + VISITOR_COUNT).into_par_iter().map(create_member).collect());
+        for (driver, opening) in origins.par_iter().flat_map_iter(Origin::list_openings).collect::<Vec<_>>() {
+            openings.0[driver as usize].openings.push(opening);
+        }
+        let chargers = (0..LOG_COUNT).map(Founding::describe_charger).collect();
+        let (genesis, office_identity) = create_genesis(derive_key("office", 0), start_time, chargers, &openings);
+        let cache = Arc::<SharedCache>::default();
+        let directory = Directory::new(genesis.roster.clone()).with_cache(cache.clone());
+        let region = Region::new(directory.clone());
+        let first_member = u32::from(!is_voter);
+        Self {
+            founding: Founding { network: Network { directory, openings: openings.into() }, region, office_identity },
+            cache,
+            genesis: GenesisFile { genesis, enrolments: Vec::new() },
+            quorum_set: QuorumSet::new_flat(BACKBONE_THRESHOLD, first_member..first_member + BACKBONE_SIZE),
+            origins,
+            history_s,
+            elapsed_s: 0,
+            past_claims: BTreeMap::from([(0, vec![None; LOG_COUNT as usize])]),
+            own_claim: None,
+            delivered_grant_count: 0,
+        }
+    }
+
+    pub fn get_founding(&self) -> &Founding {
+        &self.founding
+    }
+
+    /// Installs the measured charger in `directory`, and returns the path of its configuration.
+    pub fn install_charger(&self, directory: &Path) -> Result<PathBuf> {
+        self.genesis.write(&directory.join("genesis"))?;
+        let identity = self.founding.derive_identity(MEASURED_CHARGER);
+        provision_identity(&mut FileDisk::open(&directory.join("secure"))?, &identity)?;
+        let names = Vec::from_iter(self.quorum_set.validators.iter().map(|&id| Founding::describe_charger(id).name));
+        let config = format!(
+            "genesis = 'genesis'\ndata_directory = 'data'\nsecure_directory = 'secure'\nlisten = '127.0.0.1:0'\n\
+             meter = 'full'\nsession_duration_s = 1\n[quorum_set]\nthreshold = {BACKBONE_THRESHOLD}\nvalidators = {names:?}\n"
+        );
+        let path = directory.join("charger.toml");
+        std::fs::write(&path, config)?;
+        Ok(path)
+    }
+
+    /// Returns the disk of a visitor's phone, with its wallet.
+    pub fn create_phone_disk(&self, visitor: u32) -> MemoryDisk {
+        let disk = MemoryDisk::new();
+        self.founding.create_phone(DRIVER_COUNT + visitor, &disk);
+        disk
+    }
+
+    /// Opens a phone with an empty relay cache. One that `is_measured` verifies everything itself.
+    pub fn open_phone(&self, disk: &MemoryDisk, is_measured: bool) -> Result<Phone> {
+        let region = match is_measured {
+            true => Region::new(Directory::new(self.genesis.genesis.roster.clone())),
+            false => self.founding.region.clone(),
+        };
+        Ok(Phone::open(region, Box::new(disk.clone()))?)
+    }
+
+    pub fn get_time(&self) -> i64 {
+        self.genesis.genesis.roster.start_time + self.elapsed_s
+    }
+
+    pub fn plan_plug_in(&self, requested_wh: u32) -> PlugIn {
+        PlugIn { time: self.get_time(), requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES }
+    }
+
+    pub fn advance_time(&mut self, duration_s: i64) {
+        let previous_day = self.elapsed_s / DAY_S;
+        self.elapsed_s += duration_s;
+        let uncached = (self.elapsed_s <= self.history_s).then(|| Directory::new(self.genesis.genesis.roster.clone()));
+        let directory = uncached.as_ref().unwrap_or(self.founding.get_directory());
+        let ledger_key = &self.founding.office_identity.ledger_key;
+        self.origins.par_iter_mut().for_each(|origin| origin.advance_log(directory, ledger_key, self.elapsed_s));
+        let claims = std::iter::once(self.own_claim).chain(self.origins.iter().map(Origin::get_claim));
+        self.past_claims.insert(self.elapsed_s, claims.collect());
+        if self.elapsed_s / DAY_S > previous_day {
+            self.cache.purge();
+        }
+    }
+
+    /// Takes the lengths and the number of records that the measured charger holds.
+    pub fn note_delivery(&mut self, held_lengths: &[u32], record_count: u32) {
+        self.origins.iter_mut().for_each(|origin| origin.delivered_length = held_lengths[origin.log as usize]);
+        self.delivered_grant_count = record_count;
+    }
+
+    fn sign_grant(&self, number: u32) -> Arc<Record> {
+        let (driver, office) = (number % DRIVER_COUNT, &self.founding.office_identity);
+        let openings = &self.founding.network.openings.0[driver as usize].openings;
+        let totals_wh = openings.iter().map(|opening| (opening.charger, compute_total_wh(number))).collect();
+        let grant = PrivateRecord::Grant(Grant { driver, kind: GrantKind::TopUp { reference: [0; 8] }, totals_wh });
+        let content = RecordContent::new_private(number, &grant, &office.network, &office.ledger_key);
+        office.secret_key.sign(&office.network, content).into()
+    }
+
+    /// Votes trail an entry's arrival at the measured charger by 12 to 33 h, and accepts by another 24 h.
+    fn sign_statement(&self, signer: ChargerId) -> Vec<u8> {
+        let is_history = self.elapsed_s <= self.history_s;
+        let offset_s = i64::from(signer) * STATEMENT_INTERVAL_S / i64::from(BACKBONE_SIZE);
+        let signing_s =
+            self.elapsed_s - if is_history { 0 } else { (self.elapsed_s + offset_s) % STATEMENT_INTERVAL_S };
+        let vote_lag_s = 12 * HOUR_S + i64::from(signer) * HOUR_S / 2;
+        let [voted, accepted] = [vote_lag_s, vote_lag_s + DAY_S].map(|lag_s| {
+            let claim_s = (signing_s - lag_s).max(self.history_s);
+            self.past_claims.range(..=claim_s).next_back().expect("past_claims starts at 0").1
+        });
+        let claims = Vec::from_iter(voted.iter().zip(accepted).map(|(&voted, &accepted)| [voted, accepted]));
+        let counter = 1 + (signing_s.max(self.history_s.min(self.elapsed_s)) / 60) as u32;
+        let draft = StatementDraft { signer, counter, quorum_set: &self.quorum_set, claims: &claims, singles: &[] };
+        Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
+    }
+
+    fn list_signers(&self) -> impl Iterator<Item = ChargerId> {
+        self.quorum_set.validators.iter().copied().filter(|&signer| signer != MEASURED_CHARGER)
+    }
+
+    /// Returns what the measured charger lacks: all grants, and part `index` of `part_count` of the statements and of
+    /// the groups of logs. History comes without authorizations.
+    pub fn collect_news(&self, index: u32, part_count: u32) -> Vec<Message> {
+        let is_selected = |number: u32| number % part_count == index % part_count;
+        let numbers = (self.delivered_grant_count..count_grants(self.elapsed_s)).into_par_iter();
+        let grants: Vec<_> = numbers.map(|number| self.sign_grant(number)).collect();
+        let mut messages = Vec::from_iter(grants.chunks(256).map(|grants| Message::Records(grants.to_vec())));
+        let signers = Vec::from_iter(self.list_signers().filter(|&signer| is_selected(signer)));
+        messages.par_extend(signers.into_par_iter().map(|signer| Message::Statement(self.sign_statement(signer))));
+        let authorized_start = if self.elapsed_s <= self.history_s { u32::MAX } else { 0 };
+        let mut writer = SegmentWriter::default();
+        for origin in self.origins.iter().filter(|origin| is_selected(origin.log / GROUP_SIZE as u32)) {
+            for segment in origin.list_undelivered() {
+                writer.write(segment, origin.delivered_length, authorized_start, true);
+                if writer.count_bytes() >= MESSAGE_BYTES {
+                    messages.push(Message::Segments(writer.take_bytes()));
+                }
+            }
+        }
+        messages.push(Message::Segments(writer.take_bytes()));
+        messages
+    }
+
+    /// Gives `news` to a phone in a contact with a scripted charger.
+    pub fn load_phone(&self, phone: &mut Phone, news: &[Message]) -> Result<()> {
+        let plug_in = PlugIn { window_bytes: 3 * DEFAULT_WINDOW_BYTES, ..self.plan_plug_in(0) };
+        let (mut source, _) = ScriptedCharger::connect(&self.founding, 1, phone, plug_in)?;
+        let request_statement =
+            |signer| StatementPosition { signer, counter: u32::MAX, fingerprint: 0, interest_age_hours: 0 };
+        let summary = Summary {
+            records: std::iter::once(0..u32::MAX).collect(),
+            statements: self.list_signers().map(request_statement).collect(),
+            ..Summary::default()
+        };
+        source.exchange(phone, &[Message::Summary(summary.encode(None))])?;
+        source.exchange(phone, news)?;
+        Ok(())
+    }
+}
