@@ -127,7 +127,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let replay = arguments.replay.context("give a scenario or a subcommand")?;
             let ((scenario, setup), directory) = (create_setup(&replay)?, &replay.output_directory);
             let run = replay_locally(&scenario, &setup, directory, &arguments.workers)?;
-            return print_report(&save_run(scenario, run, directory)?, directory, replay.json);
+            return print_report(&save_run(&scenario, run, directory)?, directory, replay.json);
         }
         Some(Command::Prepare(replay)) => {
             let path = replay.output_directory.join("setup.bin");
@@ -142,7 +142,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let (scenario, setup) = inputs.load_inputs()?;
             let run = merge_journals(&scenario, &setup, &inputs.data_directory)?;
             save_quorum_sets(&scenario, &setup.quorum_sets, &output_directory)?;
-            return print_report(&save_run(scenario, run, &output_directory)?, &output_directory, json);
+            return print_report(&save_run(&scenario, run, &output_directory)?, &output_directory, json);
         }
         Some(Command::ChargerProcess) => run_charger_process()?,
         Some(Command::TemporaryDirectory) => hold_temporary_directory()?,
@@ -253,7 +253,7 @@ fn play_host(arguments: HostArguments) -> anyhow::Result<()> {
 }
 
 /// Writes the record, its report and `cluster.json`, and the amended scenario if a host was lost.
-pub fn save_run(mut scenario: Scenario, run: MergedRun, directory: &Path) -> anyhow::Result<Report> {
+pub fn save_run(scenario: &Scenario, run: MergedRun, directory: &Path) -> anyhow::Result<Report> {
     let (summary, summary_path) = (run.summary, directory.join("cluster.json"));
     std::fs::write(&summary_path, serde_json::to_string_pretty(&summary)?)
         .with_context(|| format!("cannot write {}", summary_path.display()))?;
@@ -271,12 +271,10 @@ pub fn save_run(mut scenario: Scenario, run: MergedRun, directory: &Path) -> any
             summary_path.display()
         );
     }
-    if !run.added_faults.is_empty() {
+    if let Some(amended_scenario) = &run.amended_scenario {
         let scenario_directory = directory.join("amended-scenario");
-        scenario.faults.extend(run.added_faults);
-        scenario.sort_by_time();
-        scenario.write(&scenario_directory)?;
+        amended_scenario.write(&scenario_directory)?;
         eprintln!("The check uses {}, which has these losses as faults.", scenario_directory.display());
     }
-    save_record(&scenario, run.record, directory)
+    save_record(run.amended_scenario.as_ref().unwrap_or(scenario), run.record, directory)
 }

@@ -41,7 +41,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let run = replay_locally(&scenario, &setup, directory, &arguments.workers)?;
     let outcomes =
         Vec::from_iter(scenario.faults.iter().filter_map(|fault| describe_outcome(&scenario, &run.record, fault)));
-    let report = save_run(scenario, run, directory)?;
+    let report = save_run(&scenario, run, directory)?;
     if !arguments.json {
         println!("\n{}\n", outcomes.join("\n\n"));
     }

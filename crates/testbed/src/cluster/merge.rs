@@ -15,8 +15,9 @@ use crate::{Driver, EventKind, Schedule};
 
 pub struct MergedRun {
     pub record: RunRecord,
-    /// For each lost host, a `destroy` per charger and a `lose_phone` per driver. Add them to the scenario for the check.
-    pub added_faults: Vec<Fault>,
+    /// If a host was lost: the scenario with a `destroy` per charger and a `lose_phone` per driver of that host. The
+    /// record must be checked against it.
+    pub amended_scenario: Option<Scenario>,
     pub summary: ClusterSummary,
 }
 
@@ -96,8 +97,16 @@ pub fn merge_journals(scenario: &Scenario, setup: &Setup, data_directory: &Path)
     merge.complete_record();
     let party_hosts = assign_hosts(scenario, host_count);
     let replay_duration_s = merge.end_time_ms.saturating_sub(merge.start_time_ms).max(1) as f64 / 1e3;
+    let amended_scenario = (!unfinished_hosts.is_empty()).then(|| {
+        let mut amended = scenario.clone();
+        amended.faults.extend(merge.list_added_faults(|party| unfinished_hosts.contains(&party_hosts[party])));
+        amended.sort_by_time();
+        amended
+    });
+    Schedule::count_outages(amended_scenario.as_ref().unwrap_or(scenario), &mut merge.metrics);
+    merge.record.metrics = Some(std::mem::take(&mut merge.metrics));
     Ok(MergedRun {
-        added_faults: merge.list_added_faults(|party| unfinished_hosts.contains(&party_hosts[party])),
+        amended_scenario,
         summary: ClusterSummary {
             host_count,
             replay_duration_s,
@@ -166,8 +175,6 @@ impl Merge<'_> {
                 && seen_finality.insert((row.observer, row.charger, row.sequence, row.entry_hash))
         });
         record.convictions.retain(|row| seen_convictions.insert((row.observer, row.charger)));
-        Schedule::count_outages(scenario, &mut self.metrics);
-        record.metrics = Some(std::mem::take(&mut self.metrics));
     }
 
     /// Each lost party is gone from its first unrecorded event on, or from the end if it has none.

@@ -1,0 +1,34 @@
+# Replaying on many hosts
+
+**Problem.** A replay has one order per charger and one per driver. Hosts must keep both without a coordinator, while
+some of them restart, pause, are cut off or disappear. Only the chosen design was built; the alternatives were rejected
+by argument, and have no numbers.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Who keeps the order | The charger's host announces a turn; the phone's host runs the contact and releases it | A barrier per trace interval: every host would wait for the busiest charger in every interval. A blocking request per waiting driver: thousands of threads per host. |
+| Transport for turns | UDP datagrams that give state, repeated every 50 ms while a turn waits | A TCP mesh: 999 connections per host at full size, and retransmission backoff after a partition. Restarts need the state to be resent in any case. |
+| Bytes of a contact | Length-prefixed messages, one answer each | The byte stream of `charger run`: an adversary that falls silent would cost 30 s of wall time per contact, and tampered firmware rewrites whole messages. The cluster therefore uses the production accept loop, but not its `serve_contact`. |
+| Sampled receipts | On the datagrams that order events, as the difference from the peer's bit mask | Resolving them at the merge: it needs every charger's final frontier after every contact. |
+| Copy of what phones saw | Uploaded to the first host, asynchronously | Before each contact ends: that puts the first host on the path of every contact. The price is the rows since the last upload, which the merge counts. |
+| Cleanup | A child owns the temporary directory and removes it when its pipe closes; chargers get a parent-death signal | A signal handler: it cannot see SIGKILL. |
+
+## What the comparison with the simulator found
+
+With a lost phone in the scenario, two of 1180 rows differed from the simulator's, by 42 bytes each, on every run.
+First guess: the shared cache leaks between simulated chargers. Wrong: the simulator gave the same bytes without the
+cache. Removing one fault at a time pointed to `lose_phone`. The simulator began and aborted a contact at the charger
+although no phone came. It no longer does, and the tests now require equal records, byte counts included.
+
+## Rehearsal
+
+`small`, seed 2, on 8 hosts on loopback and tmpfs, with 4 workers each, a peer timeout of 2 s and a loss timeout of 15 s.
+Hosts 3 and 0 got SIGKILL and restarted 3 s later, host 5 and its chargers were stopped for 6 s, and host 7 was killed for
+good at trace hour 131. The replay took 75 s and passed every check. Seven sales were in flight at the two restarts.
+Host 7 took 7 chargers, 175 phones and 69 receipts with it, and one final payment has no receipt in the record. Time to
+finality was 1.05 (p50) and 1.02 (p99) of the limit. SIGKILL keeps the page cache, so this did not test the journal's fsyncs.
+
+## Where the time goes
+
+`docs/cluster.md` has the table. On the shared disk a contact took 40 ms, and on tmpfs 5.9 ms, so the disk accounts for
+most of it; the journal's own fsync is 2.9 ms of the 40. On tmpfs the run used 8 of its 10 cores.
