@@ -1,5 +1,7 @@
 //! The phone's turn: what it gives a charger, and what it asks for.
 
+use std::collections::BTreeSet;
+
 use cowbridge_protocol::{ChargerId, Claim, GROUP_SIZE, RecordNumber};
 use cowbridge_sync::{
     ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, Summary,
@@ -14,6 +16,8 @@ const DOWNLOAD_RESERVE_DIVISOR: usize = 16;
 const QUIET_DOWNLOAD_RESERVE_DIVISOR: usize = 64;
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
 const MIN_ENTRY_BYTES: usize = 8;
+/// These needs come last, so a charger that only pretends to refuse entries gets nothing but spare budget.
+const MAX_AUTHORIZATION_NEED_COUNT: usize = 128;
 
 /// Returns all logs from a random group on, so that groups arrive whole and phones differ.
 fn order_logs(log_count: usize, salt: &Salt) -> impl Iterator<Item = ChargerId> + Clone + use<> {
@@ -66,7 +70,8 @@ impl Relay {
             .fold(0, u32::saturating_add);
         let lag_entry_count =
             if sent_count >= summary.lag_entry_count.saturating_mul(4) { 0 } else { summary.lag_entry_count };
-        self.visits.record(charger, lengths, records, lag_entry_count);
+        let refused_entries = self.list_refused_entries(charger, summary);
+        self.visits.record(charger, lengths, records, lag_entry_count, refused_entries);
         link.send(&own_summary)
     }
 
@@ -104,6 +109,8 @@ impl Relay {
         let served = Vec::from_iter(
             lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
         );
+        let mut needs = self.list_needs(&served, lagging, summary, salt, window_bytes);
+        needs.extend(self.list_authorization_needs(charger, summary).take(MAX_AUTHORIZATION_NEED_COUNT));
         Summary {
             logs,
             records: self.record_set.clone(),
@@ -112,7 +119,7 @@ impl Relay {
             takes_stripped: false,
             stripe: self.stripe,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
-            needs: self.list_needs(&served, lagging, summary, salt, window_bytes),
+            needs,
             needed_records: self.list_needed_records(&served, summary),
             statements: self.board.summarize(time, salt),
         }
@@ -159,6 +166,30 @@ impl Relay {
             fits
         };
         needs.take_while(fits_window).collect()
+    }
+
+    fn is_stripped(&self, log: ChargerId, sequence: u32) -> bool {
+        self.get_chain(log).find_segment(sequence).is_some_and(|segment| sequence < segment.get_authorized_start())
+    }
+
+    /// Lists the stripped entries that the charger still lacks although the last visit offered them.
+    fn list_refused_entries(&self, charger: Option<ChargerId>, summary: &Summary) -> Vec<(ChargerId, u32)> {
+        let Some(visit) = self.visits.find_visit(charger) else { return Vec::new() };
+        let ends = (0..)
+            .zip(&summary.logs)
+            .filter(|(_, position)| !position.is_closed)
+            .map(|(log, position)| (log, position.end));
+        ends.filter(|&(log, end)| end < visit.get_length(log) && self.is_stripped(log, end)).collect()
+    }
+
+    /// Asks again for the entries that other chargers have refused. A liar can hand a phone unsettled entries without
+    /// their authorizations; no voter takes those, and no charger would otherwise send what the phone already lists.
+    fn list_authorization_needs(&self, charger: Option<ChargerId>, summary: &Summary) -> impl Iterator<Item = Need> {
+        let refused = BTreeSet::from_iter(self.visits.list_others(charger).flat_map(|visit| &visit.refused_entries));
+        refused.into_iter().filter_map(|&(log, start)| {
+            let end = self.get_chain(log).get_end().min(summary.get_log(log).end);
+            (start < end && self.is_stripped(log, start)).then(|| Need { log, start, entry_count: end - start })
+        })
     }
 
     fn list_needed_records(&self, served: &[&Visit], summary: &Summary) -> RecordSet {

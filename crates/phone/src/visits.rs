@@ -15,6 +15,8 @@ pub(crate) struct Visit {
     pub records: RecordSet,
     /// Entries that it lacked although its quorum had accepted them.
     pub lag_entry_count: u32,
+    /// Per log, the first entry that it has not taken from this phone, which holds it without authorizations.
+    pub refused_entries: Vec<(ChargerId, u32)>,
     /// Recent visits, decayed: 256 each.
     weight: u32,
 }
@@ -35,12 +37,17 @@ impl Visits {
         lengths: Box<[u32]>,
         records: RecordSet,
         lag_entry_count: u32,
+        refused_entries: Vec<(ChargerId, u32)>,
     ) {
         self.0.iter_mut().for_each(|visit| visit.weight -= visit.weight / 16);
         let old_weight = self.0.extract_if(.., |visit| visit.charger == charger).next().map_or(0, |visit| visit.weight);
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);
-        self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + 256 });
+        self.0.push(Visit { charger, lengths, records, lag_entry_count, refused_entries, weight: old_weight + 256 });
+    }
+
+    pub fn find_visit(&self, charger: Option<ChargerId>) -> Option<&Visit> {
+        self.0.iter().find(|visit| visit.charger == charger)
     }
 
     pub fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {

@@ -163,10 +163,12 @@ impl TamperedFirmware {
             }
             FaultKind::Flood => garbage::flood_requests(node, messages, rng),
             FaultKind::Garbage if is_last_turn => {
-                if rng.random_ratio(1, 4) {
+                // Half of these chargers strip at every contact, to starve voters of what they need to vote.
+                let is_stripping = rng.random_ratio(1, 4) || id % 2 == 1;
+                if is_stripping {
                     garbage::strip_authorizations(node, messages, |_| true);
                 }
-                messages.splice(0..0, garbage::frame_charger(node, rng));
+                messages.splice(0..0, garbage::frame_charger(node, is_stripping, rng));
                 if self.is_sale {
                     self.false_statement = statements::sign_fabricated_statement(node, rng);
                 }

@@ -156,7 +156,7 @@ pub(super) fn strip_authorizations(node: &Node, messages: &mut [Message], is_sel
 }
 
 /// Accuses a random charger with a segment that it really signed.
-pub(super) fn frame_charger(node: &Node, rng: &mut impl Rng) -> Option<Message> {
+pub(super) fn frame_charger(node: &Node, is_stripping: bool, rng: &mut impl Rng) -> Option<Message> {
     let replica = node.get_replica();
     let accused = rng.random_range(0..replica.count_logs());
     let sequence = rng.random_range(0..replica.get_held_length(accused).max(1));
@@ -169,7 +169,7 @@ pub(super) fn frame_charger(node: &Node, rng: &mut impl Rng) -> Option<Message> 
         )?)
     } else {
         // A valid entry without its authorizations must not pass for an unauthorized one.
-        let segment = segment.narrow(0, if rng.random() { u32::MAX } else { 0 });
+        let segment = segment.narrow(0, if is_stripping { u32::MAX } else { 0 });
         Evidence::Accusation(Accusation::InvalidEntry { sequence, segment: SegmentWriter::encode_all([&segment]) })
     };
     Some(Message::Evidence(accused, evidence.into()))

@@ -1,4 +1,4 @@
-//! Forged summaries must leave nothing behind that honest parties then spread.
+//! Garbage must cost its receiver no more than that contact.
 
 use cowbridge_protocol::MAX_CHARGER_COUNT;
 use cowbridge_scenario::FaultKind;
@@ -15,4 +15,16 @@ fn interest_in_chargers_that_do_not_exist_is_not_adopted() {
         assert_eq!(signer, None, "charger={charger}");
     };
     trace.build_replay().run_checked(inspect).unwrap();
+}
+
+/// Only driver 1 reaches the voters 4, 5 and 6, and gets the entry of charger 8 from the liar first.
+#[test]
+fn stripped_entries_on_the_only_bridge_do_not_starve_voters() {
+    let mut trace = Trace::new();
+    trace.add_fault(FaultKind::Garbage, 7, 0..99);
+    trace.add_tours(2, 0..1, &[8], 1_000).add_tours(2, 1..2, &[8, 0, 1, 2, 3, 7, 7, 7, 7], 0);
+    trace.add_tours(1, 2..3, &[7; 12], 0).add_tours(1, 3..12, &[7, 0, 1, 2, 3, 4, 5, 6], 0);
+    trace.add_tours(1, 12..16, &Vec::from_iter(0..CHARGER_COUNT), 0);
+    let record = trace.build_replay().run_checked(|_, _, _| {}).unwrap();
+    assert!(record.ledger.iter().any(|row| row.charger == 8 && row.debit_wh == 1_000));
 }
