@@ -80,7 +80,7 @@ impl Treasury {
             let (received_minor, made_good_wh) = self.query_row(
                 "SELECT coalesce(sum(sign * amount_minor), 0), coalesce(sum(sign * amount_wh * (reason IS NOT NULL)), 0)
                  FROM (SELECT *, (period = ?1) - (void_period IS ?1) AS sign FROM payments
-                       WHERE ?1 IN (period, void_period))",
+                       WHERE period = ?1 OR void_period = ?1)",
                 [period],
             )?;
             Ok(Reconciliation {

@@ -22,6 +22,8 @@ CREATE TABLE payments (
     period INTEGER NOT NULL, record INTEGER, void_period INTEGER
 ) STRICT;
 CREATE INDEX payments_by_member ON payments (member_id);
+CREATE INDEX payments_by_period ON payments (period);
+CREATE INDEX void_payments ON payments (void_period) WHERE void_period IS NOT NULL;
 CREATE INDEX uncollected_payments ON payments (member_id) WHERE record IS NULL AND void_period IS NULL;
 
 CREATE TABLE payout_corrections (
