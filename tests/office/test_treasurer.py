@@ -2,6 +2,8 @@
 
 import csv
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 from cooperative import MEMBERS, PAYMENTS, SITES, Cooperative
@@ -12,11 +14,15 @@ pytest_plugins = ["office_fixtures"]
 def test_repeated_imports_and_requests_change_nothing(cooperative: Cooperative) -> None:
     cooperative.fund_phone()
     cooperative.set_price(50)
-    for kind, text in [("members", MEMBERS), ("chargers", SITES), ("payments", PAYMENTS)]:
+    for kind, text in [
+        ("members", MEMBERS.replace("Änna ", "A\u0308nna\u00a0")),
+        ("chargers", SITES),
+        ("payments", PAYMENTS),
+    ]:
         assert cooperative.run_office(f"import-{kind}", cooperative.write_file("again.csv", text))["changed_count"] == 0
     saved = "\ufeffMarch;;\r\nReference;Member ID;Amount\r\n;;\r\nbank-1;m1;20,00\r\n0077;M1;0,05\r\n"
     assert cooperative.import_payments(saved) == {"changed_count": 1, "unchanged_count": 1}
-    assert cooperative.import_payments("reference,member_id,amount\n77,M1,0.05\n")["changed_count"] == 0
+    assert cooperative.import_payments("reference,member_id,amount\n77.0,M1,0.05\n")["changed_count"] == 0
     assert [cooperative.answer_request("phone", "collect")["amount_wh"] for _ in range(2)] == [100, 0]
     assert cooperative.get_terms_wh() == [50_100, 0, 50_100, 0, 0]
 
@@ -75,6 +81,13 @@ def test_books_late_entries_and_corrections_in_the_next_period(cooperative: Coop
     [row] = csv.DictReader((cooperative.directory / "payouts.csv").read_text().splitlines())
     assert (row["payee"], row["kwh"], row["corrections"], row["payable"]) == ("'=Dairy", "3.000", "-0.25", "0.65")
     assert cooperative.answer_request("phone", "collect")["amount_wh"] == 2_000
+
+
+def test_refuses_to_close_a_period_that_does_not_balance(cooperative: Cooperative) -> None:
+    with closing(sqlite3.connect(cooperative.directory / "office/treasury/treasury.sqlite")) as database, database:
+        database.execute("INSERT INTO charger_totals VALUES (1, 0, 1, 1, 1)")
+    cooperative.get_office_error("reconcile")
+    assert "period=1 does not balance" in cooperative.get_office_error("close-period")
 
 
 def test_counts_an_advance_as_spent_once_it_is_repaid(cooperative: Cooperative) -> None:

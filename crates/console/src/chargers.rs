@@ -42,10 +42,13 @@ pub fn render_proofs(treasury: &Treasury, _: &Parameters) -> Result<Page> {
     };
     let body = html! {
         p {
-            "A proof consists of a charger's own signatures, so none can exist against an honest one. Other chargers stop "
-            "voting for its entries, its payout is withheld, and drivers get their credit there back as replacement grants."
+            "A proof consists of a charger's own signatures, so none can exist against an honest one. Other "
+            "chargers stop voting for its entries, its payout is withheld, and drivers get their credit there back as "
+            "replacement grants."
         }
-        @if chargers.iter().all(|charger| charger.standing == Standing::Good) { p.note { "No charger is convicted or retired." } }
+        @if chargers.iter().all(|charger| charger.standing == Standing::Good) {
+            p.note { "No charger is convicted or retired." }
+        }
         @for charger in chargers.iter().filter(|charger| charger.standing != Standing::Good) {
             @let credits = Vec::from_iter(stranded.iter().filter(|credit| credit.charger == charger.name));
             section {
@@ -53,7 +56,10 @@ pub fn render_proofs(treasury: &Treasury, _: &Parameters) -> Result<Page> {
                 p { (charger.proof.as_deref().unwrap_or("The office retired it. There is no proof against it.")) }
                 details {
                     summary { "Drivers with credit that is not replaced: " (credits.len()) }
-                    (render_table(["Member", ">Waiting", ">In doubt", ">Paid without a close"], credits.into_iter().map(describe_credit)))
+                    (render_table(
+                        ["Member", ">Waiting", ">In doubt", ">Paid without a close"],
+                        credits.into_iter().map(describe_credit),
+                    ))
                 }
             }
         }

@@ -29,10 +29,14 @@ pub fn render_page(Page { title, body }: Page, status: Option<&Status>) -> Marku
                 header {
                     strong { "Cowbridge office" }
                     @if status.is_some() {
-                        nav { @for (path, name) in NAVIGATION { a href=(path) aria-current=[(name == title).then_some("page")] { (name) } } }
+                        nav {
+                            @for (path, name) in NAVIGATION {
+                                a href=(path) aria-current=[(name == title).then_some("page")] { (name) }
+                            }
+                        }
                         form action="/search" role="search" {
                             input type="search" name="q" aria-label="Search" required
-                                placeholder="Name, member ID, #driver, or charger and entry";
+                                placeholder="Name, member ID, #driver or receipt";
                             button { "Search" }
                         }
                         form method="post" action="/logout" { button { "Log out" } }
@@ -62,8 +66,20 @@ pub fn render_table<const N: usize>(columns: [&str; N], rows: impl IntoIterator<
             p.note { "None." }
         } @else {
             table {
-                thead { tr { @for (column, is_numeric) in columns.iter().zip(is_numeric) { th.number[is_numeric] { (column.trim_start_matches('>')) } } } }
-                tbody { @for row in rows { tr { @for (cell, is_numeric) in row.iter().zip(is_numeric) { td.number[is_numeric] { (cell) } } } } }
+                thead {
+                    tr {
+                        @for (column, is_numeric) in columns.iter().zip(is_numeric) {
+                            th.number[is_numeric] { (column.trim_start_matches('>')) }
+                        }
+                    }
+                }
+                tbody {
+                    @for row in rows {
+                        tr {
+                            @for (cell, is_numeric) in row.iter().zip(is_numeric) { td.number[is_numeric] { (cell) } }
+                        }
+                    }
+                }
             }
         }
     }
@@ -80,7 +96,12 @@ pub fn render_member_link(key: &str) -> Markup {
 }
 
 pub fn format_kwh(amount_wh: i64) -> String {
-    format!("{} kWh", format_decimal(amount_wh, 3))
+    let mut text = format_decimal(amount_wh, 3);
+    // Groups the whole kWh by thousands, from the right so that earlier indexes stay valid.
+    for index in (1 + usize::from(amount_wh < 0)..text.len().saturating_sub("00.000".len())).rev().step_by(3) {
+        text.insert(index, '\u{202f}');
+    }
+    text + " kWh"
 }
 
 pub fn format_local(time: i64, format: &str) -> String {
@@ -97,5 +118,15 @@ pub fn format_age(time: Option<i64>, now: i64) -> String {
         None => "never".into(),
         Some(hours @ ..72) => format!("{hours} h ago"),
         Some(hours) => format!("{} days ago", hours / 24),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn groups_kwh_by_thousands() {
+        let formatted =
+            [5, -999_000, 1_000_000, -1_234_567_890].map(|wh| super::format_kwh(wh).replace('\u{202f}', "_"));
+        assert_eq!(formatted, ["0.005 kWh", "-999.000 kWh", "1_000.000 kWh", "-1_234_567.890 kWh"]);
     }
 }

@@ -42,11 +42,16 @@ fn render_receipt(treasury: &Treasury, name: &str, sequence: u32) -> Result<Opti
         @match treasury.find_session(&charger.name, sequence)? {
             Some(session) => {
                 @let key = format!("#{}", session.driver);
-                p { "Final. Paid by " (render_member_link(&treasury.find_member(&key)?.map_or(key, |member| member.format_key()))) "." }
+                p {
+                    "Final. Paid by "
+                    (render_member_link(&treasury.find_member(&key)?.map_or(key, |member| member.format_key()))) "."
+                }
                 (render_sessions([&session].into_iter(), treasury.find_currency()?.as_ref()))
             }
             None if sequence < charger.final_length => p { "This entry is final, but it holds no payment." }
-            None if sequence < charger.held_length => p { "This entry has reached the office, but it is not final yet." }
+            None if sequence < charger.held_length => {
+                p { "This entry has reached the office, but it is not final yet." }
+            }
             None => p { "This entry has not reached the office yet." }
         }
     }))
@@ -86,14 +91,24 @@ pub fn render_member(treasury: &Treasury, parameters: &Parameters) -> Result<Pag
         render_cells![grant.record, kind, format_kwh(grant.amount_wh)]
     };
     let body = html! {
-        p { "Member " (member.format_key()) @if let Some(driver) = member.driver { ", driver #" (driver) } ", " (member.format_state()) "." }
+        p {
+            @if let Some(member_id) = &member.member_id { "Member " (member_id) ". " }
+            @if let Some(driver) = member.driver { "Driver #" (driver) ". " }
+            "Account: " (member.format_state()) "."
+        }
         .tiles { @for (name, amount_wh) in statement.list_terms() { div { b { (format_kwh(amount_wh)) } (name) } } }
         section #sessions { h2 { "Sessions" } (render_sessions(statement.sessions.iter().rev(), currency)) }
         section {
             h2 { "Payments" }
-            (render_table(["Date", "Reference", "State", ">Amount", ">Energy"], statement.payments.iter().rev().map(describe_payment)))
+            (render_table(
+                ["Date", "Reference", "State", ">Amount", ">Energy"],
+                statement.payments.iter().rev().map(describe_payment),
+            ))
         }
-        section { h2 { "Grants" } (render_table(["Record", "Kind", ">Energy"], statement.grants.iter().rev().map(describe_grant))) }
+        section {
+            h2 { "Grants" }
+            (render_table(["Record", "Kind", ">Energy"], statement.grants.iter().rev().map(describe_grant)))
+        }
     };
     Ok(Page { title: member.name.clone().unwrap_or_else(|| member.format_key()), body })
 }

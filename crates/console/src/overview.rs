@@ -30,16 +30,21 @@ pub fn render_overview(treasury: &Treasury, _: &Parameters) -> Result<Page> {
                 b { @if books.is_balanced { "Balanced" } @else { "Not balanced" } } "granted against spent and held"
             }
             a href="/chargers" { b { (waiting_count) } "entries waiting for finality" }
-            a.alert[convicted_count > 0] href="/proofs" { b { (convicted_count) " of " (chargers.len()) } "chargers convicted" }
+            a.alert[convicted_count > 0] href="/proofs" {
+                b { (convicted_count) " of " (chargers.len()) } "chargers convicted"
+            }
         }
         .columns {
             section {
                 h2 { "Age of each charger's news" }
                 (render_map(&chargers, now))
-                p.note { "A charger without news may be idle or behind a closed road. That is no reason to retire it." }
+                p.note { "A charger without news may be idle, or selling behind a closed road." }
             }
             div {
-                section { h2 { "Time from payment to finality at the office" } (render_lag_chart(&treasury.list_lags(LAG_DAY_COUNT)?)) }
+                section {
+                    h2 { "Time from payment to finality at the office" }
+                    (render_lag_chart(&treasury.list_lags(LAG_DAY_COUNT)?))
+                }
                 section #voters {
                     h2 { "Chargers that hold up finality" }
                     (render_table(

@@ -49,7 +49,7 @@ pub fn render_map(chargers: &[ChargerRow], now: i64) -> Markup {
     let (center_y, span_y) = find_range(points.iter().map(|point| point.2).collect());
     let aspect = center_y.to_radians().cos();
     let scale = ((MAP_SIZE.0 - 2.0 * MARGIN) / (span_x * aspect)).min((MAP_SIZE.1 - 2.0 * MARGIN) / span_y);
-    // Each label goes above its valley's northernmost charger.
+    // Each label goes above its valley's northernmost charger, unless it would cover another label.
     let mut labels = BTreeMap::new();
     for (charger, x, y) in &mut points {
         *x = round_pixel(MAP_SIZE.0 / 2.0 + (*x - center_x) * aspect * scale);
@@ -59,6 +59,14 @@ pub fn render_map(chargers: &[ChargerRow], now: i64) -> Markup {
             *label = (*x, *y);
         }
     }
+    let mut placed: Vec<(f64, f64)> = Vec::new();
+    labels.retain(|valley, &mut (x, y)| {
+        let overlaps =
+            |other: &(f64, f64)| (x - other.0).abs() < 9.0 * valley.len() as f64 && (y - other.1).abs() < 13.0;
+        let is_free = !placed.iter().any(overlaps);
+        placed.extend(is_free.then_some((x, y)));
+        is_free
+    });
     // Chargers that need attention are drawn last.
     points.sort_by_key(|point| classify_news(point.0, now));
     let radius = if points.len() > 500 { 3 } else { 5 };
@@ -66,7 +74,7 @@ pub fn render_map(chargers: &[ChargerRow], now: i64) -> Markup {
         svg #map viewBox={ "0 0 " (MAP_SIZE.0) " " (MAP_SIZE.1) } role="img" aria-label="Map of the chargers" {
             @for (charger, x, y) in &points {
                 circle class=(NEWS_CLASSES[classify_news(charger, now)].0) cx=(x) cy=(y) r=(radius) {
-                    title { (charger.name) ", last news " (format_age(charger.news_time, now)) }
+                    title { (charger.name) " in " (charger.valley) ", last news " (format_age(charger.news_time, now)) }
                 }
             }
             @for (valley, (x, y)) in labels { text x=(x) y=(round_pixel(y - 9.0)) text-anchor="middle" { (valley) } }

@@ -12,28 +12,38 @@ pub fn render_books(treasury: &Treasury, parameters: &Parameters) -> Result<Page
     let terms = terms.map(|((name, opening_wh), (_, closing_wh))| {
         render_cells![name, format_kwh(opening_wh), format_kwh(closing_wh - opening_wh), format_kwh(closing_wh)]
     });
+    let state = books.close_time.map_or("open".into(), |time| format!("closed {}", format_time(time)));
     let body = html! {
         nav { @for period in 1..=treasury.resolve_period(None)? {
-            a href={ "/books?period=" (period) } aria-current=[(period == books.period).then_some("page")] { "Period " (period) }
+            a href={ "/books?period=" (period) } aria-current=[(period == books.period).then_some("page")] {
+                "Period " (period)
+            }
         } }
         section {
-            h2 { "Period " (books.period) ", " (books.close_time.map_or("open".into(), |time| format!("closed {}", format_time(time)))) }
+            h2 { "Period " (books.period) ", " (state) }
             (render_table(["", ">Opening", ">Change", ">Closing"], terms))
             @if books.is_balanced {
                 p { "Granted equals spent, in escrow, in transit and written off, for every driver." }
             } @else {
                 p.alert {
-                    "The books do not balance: " (books.closing.unbalanced_driver_count) " drivers differ, and chargers sold "
-                    (format_kwh(books.sold_wh)) "."
+                    "The books do not balance: " (books.closing.unbalanced_driver_count) " drivers differ, and "
+                    "chargers sold " (format_kwh(books.sold_wh)) "."
                 }
             }
             @if let Some(currency) = &books.currency {
-                p { "Payments received: " (currency.format_amount(books.received_minor)) ". Made good: " (format_kwh(books.made_good_wh)) "." }
+                p {
+                    "Payments received: " (currency.format_amount(books.received_minor)) ". Made good: "
+                    (format_kwh(books.made_good_wh)) "."
+                }
             }
         }
         section {
             h2 { "Payouts" }
-            @if books.currency.is_some() { (render_payouts(treasury, books.period)?) } @else { p.note { "No price is set." } }
+            @if books.currency.is_some() {
+                (render_payouts(treasury, books.period)?)
+            } @else {
+                p.note { "No price is set." }
+            }
         }
     };
     Ok(Page { title: "Books".into(), body })

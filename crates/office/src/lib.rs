@@ -9,11 +9,13 @@ mod error;
 mod office;
 mod registry;
 mod replacement;
+mod text;
 
 pub use allowance::{AllowanceBalance, DEFAULT_DRIVER_LIMIT_WH};
 pub use books::Balance;
 pub use contact::OfficeContact;
 pub use error::OfficeError;
-pub use office::{Office, create_genesis, normalize_identifier};
+pub use office::{Office, create_genesis};
 pub use registry::{IssuedGrant, Member, Registry};
 pub use replacement::{Replacement, StrandedCredit, split_amount};
+pub use text::{normalize_identifier, normalize_text};

@@ -16,7 +16,7 @@ use cowbridge_sync::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::books::Books;
-use crate::{IssuedGrant, OfficeError, Registry};
+use crate::{IssuedGrant, OfficeError, Registry, normalize_identifier};
 
 /// The guard keeps the last records, up to this size, because one that never left the office cannot be fetched back.
 const MAX_TAIL_BYTES: usize = 64 * 1_024;
@@ -45,11 +45,6 @@ pub fn create_genesis(
     let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, openings, &ledger_key);
     let network = genesis.roster.compute_network_id();
     (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrolment: None })
-}
-
-/// Removes what a spreadsheet may change in a payment reference or a member ID: case, and a number's leading zeros.
-pub fn normalize_identifier(identifier: &str) -> String {
-    identifier.parse::<u128>().map_or_else(|_| identifier.to_uppercase(), |number| number.to_string())
 }
 
 impl Office {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use cowbridge_office::normalize_identifier;
+use cowbridge_office::{normalize_identifier, normalize_text};
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_tables::{Cell, Row, Table, TableError};
 use rusqlite::params_from_iter;
@@ -35,7 +35,7 @@ pub struct ImportSummary {
 fn parse_text(cell: Cell<'_>, max_length: usize) -> std::result::Result<String, TableError> {
     match cell.require_text()? {
         text if text.chars().count() > max_length => Err(cell.reject(format!("exceeds {max_length} characters"))),
-        text => Ok(text.into()),
+        text => Ok(normalize_text(text)),
     }
 }
 

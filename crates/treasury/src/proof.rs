@@ -26,8 +26,8 @@ pub(crate) fn explain_evidence(evidence: &Evidence, directory: &Directory) -> St
                 .into()
         }
         Evidence::Accusation(Accusation::InvalidEntry { sequence, .. }) => format!(
-            "It signed entry {sequence}, which breaks the ledger's rules, as a payment does that the driver did not \
-             authorize or that exceeds the driver's credit."
+            "It signed entry {sequence}, which breaks the ledger's rules, for example by taking a payment that the \
+             driver did not authorize."
         ),
         Evidence::Accusation(Accusation::FalseReceipt { .. }) => {
             "It gave a driver a receipt whose amount or driver differs from the entry that the receipt names.".into()

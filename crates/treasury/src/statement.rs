@@ -1,6 +1,6 @@
 //! Finding members and receipts, and a member's statement.
 
-use cowbridge_office::normalize_identifier;
+use cowbridge_office::{normalize_identifier, normalize_text};
 use cowbridge_protocol::{DriverId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +112,7 @@ impl Treasury {
                  FROM balances LEFT JOIN members USING (driver) WHERE driver = ?",
                 [driver.parse::<DriverId>().ok()],
             ),
-            None => self.find_row(&format!("{MEMBERS_SQL} WHERE member_id = ?"), [normalize_identifier(key.trim())]),
+            None => self.find_row(&format!("{MEMBERS_SQL} WHERE member_id = ?"), [normalize_identifier(key)]),
         }
     }
 
@@ -122,7 +122,7 @@ impl Treasury {
 
     /// Returns the member whose key is `text`, then those whose name contains it in any case.
     pub fn search_members(&self, text: &str, max_count: usize) -> Result<Vec<MemberRow>> {
-        let (mut members, text) = (Vec::from_iter(self.find_member(text)?), text.trim().to_lowercase());
+        let (mut members, text) = (Vec::from_iter(self.find_member(text)?), normalize_text(text).to_lowercase());
         // SQLite folds the case of ASCII letters only.
         self.visit_rows(&format!("{MEMBERS_SQL} ORDER BY member_id"), [], |member: MemberRow| {
             if members.len() < max_count && member.name.iter().any(|name| name.to_lowercase().contains(&text)) {

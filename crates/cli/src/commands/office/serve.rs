@@ -37,7 +37,7 @@ const IDLE_FACTOR: u32 = 9;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The address on which the office listens for phones
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7421")]
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7419")]
     listen: SocketAddr,
     /// The console's address. It speaks plain HTTP, so put a TLS proxy before any other address than loopback
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7480")]
