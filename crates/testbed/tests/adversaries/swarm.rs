@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use cowbridge_audit::{Outcome, RunRecord};
-use cowbridge_scenario::{DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, generate_scenario};
+use cowbridge_scenario::{Contact, DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, generate_scenario};
 use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse};
 use cowbridge_testbed::{AllowanceOptions, SimOptions, simulate};
 use rand::{Rng, SeedableRng};
@@ -56,14 +56,24 @@ fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
     scenario
 }
 
+/// Makes every driver stop at charger 0 at the start of the drain. Otherwise a driver who knows only a withholding
+/// or destroyed charger can keep its last entries until too late in the drain for two quorum exchanges.
+fn add_first_drain_stops(scenario: &mut Scenario, options: &GeneratorOptions) {
+    let (time, window_bytes) = (i64::from(options.day_count) * DAY_S, options.window_bytes);
+    let build_stop = |driver| Contact { time, driver, charger: 0, requested_wh: 0, delivered_wh: 0, window_bytes };
+    scenario.contacts.extend((0..scenario.driver_ids.len() as u32).map(build_stop));
+    scenario.sort_by_time();
+}
+
 /// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, a fork, a rescue
 /// allowance and tight windows.
 fn draw_replay(seed: u64) -> Replay {
     let options = GeneratorOptions::draw_from_seed(seed);
     let mut scenario = match seed % 5 {
-        0 | 1 => draw_forked_scenario(options),
+        0 | 1 => draw_forked_scenario(options.clone()),
         _ => generate_scenario(&options).expect("drawn options are valid"),
     };
+    add_first_drain_stops(&mut scenario, &options);
     // A flood's 130 kB would not pass through such windows within the drain.
     if seed % 11 < 3 && scenario.faults.iter().all(|fault| fault.kind != FaultKind::Flood) {
         scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = TIGHT_WINDOW_BYTES);
