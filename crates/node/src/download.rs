@@ -19,6 +19,28 @@ const OWN_LOG_AGE_S: i64 = 24 * 3_600;
 /// takes fewer groups.
 const MIN_DEPTH_S: i64 = 24 * 3_600;
 
+/// Each kind of news takes at most this fraction (one over the field) of what is left at its turn. The entries that the
+/// phone needs for other chargers come last and take the rest.
+struct Shares {
+    latest_records: usize,
+    needed_records: usize,
+    statements: usize,
+    latest_entries: usize,
+}
+
+impl Shares {
+    fn select(phone: &Summary, window_bytes: usize) -> Self {
+        let usual = Self { latest_records: 8, needed_records: 8, statements: 4, latest_entries: 1 };
+        match phone.lag_entry_count {
+            0 => usual,
+            _ if phone.is_far_behind(window_bytes) => {
+                Self { needed_records: 4, statements: 8, latest_entries: 8, ..usual }
+            }
+            _ => Self { latest_entries: 2, ..usual },
+        }
+    }
+}
+
 /// The entries of one log to send.
 #[derive(Clone, Default)]
 struct Piece {
@@ -38,14 +60,15 @@ impl Node {
 
     pub(crate) fn send_news(&mut self, mut sender: Sender, phone: &Summary, accused: &[ChargerId], salt: &Salt) {
         self.send_evidence(&mut sender, accused);
-        self.send_records(&mut sender, phone, salt);
-        sender.send_statements(&self.board, &phone.statements, salt, 4);
+        let shares = Shares::select(phone, sender.get_window_bytes());
+        self.send_records(&mut sender, phone, salt, &shares);
+        sender.send_statements(&self.board, &phone.statements, salt, shares.statements);
         let floor_bytes = sender.count_remaining_bytes() * 3 / 4;
         for wanted in &phone.wanted_heads {
             self.send_wanted_branch(&mut sender, wanted, floor_bytes);
         }
-        let has_needs = phone.lag_entry_count > 0;
-        let budget_bytes = sender.count_remaining_bytes() / if has_needs { 2 } else { 1 };
+
+        let budget_bytes = sender.count_remaining_bytes() / shares.latest_entries;
         let mut order = self.order_logs(phone.stripe);
         let pieces = self.plan_latest_arrivals(phone, salt, &order, budget_bytes);
         let need_bytes = sender.count_remaining_bytes()
@@ -78,8 +101,8 @@ impl Node {
     }
 
     /// Sends the records that arrived last, then those that a lagging charger needs.
-    fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt) {
-        let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / 8);
+    fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt, shares: &Shares) {
+        let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / shares.latest_records);
         let latest = records.arrivals.iter().rev().map(|&(_, number)| number);
         let missing = latest.filter(|number| !phone.records.contains(number));
         let sent = sender.send_records(missing.filter_map(|number| self.replica.read_record(number)), budget_bytes);
@@ -87,6 +110,7 @@ impl Node {
         let mut needed = Vec::from_iter(phone.needed_records.intersection(&records.held));
         let rotation = salt.select_index(needed.len());
         needed.rotate_left(rotation);
+        let budget_bytes = sender.count_remaining_bytes() / shares.needed_records;
         let needed = needed.into_iter().flatten().filter(|number| !sent.contains(number));
         sender.send_records(needed.filter_map(|number| self.replica.read_record(number)), budget_bytes);
     }

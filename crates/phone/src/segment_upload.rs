@@ -62,9 +62,13 @@ impl Relay {
             }
         };
         if is_short {
-            let leads = compute_group_leads(
+            let mut leads = compute_group_leads(
                 (0..).zip(&summary.logs).map(|(log, position)| (self.get_chain(log).get_end(), position.end)),
             );
+            // Without noise, all phones would bring the same groups into a valley that has been cut off.
+            for (group, lead) in leads.iter_mut().enumerate() {
+                *lead *= 64 + u64::from(salt.0[group % 16].rotate_left(group as u32 / 16));
+            }
             // A recovering charger sells again once it has its own log.
             backlogs.sort_by_key(|backlog| {
                 (Some(backlog.log) != charger, std::cmp::Reverse(leads[backlog.log as usize / GROUP_SIZE]))

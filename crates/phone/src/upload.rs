@@ -42,7 +42,13 @@ impl Relay {
         // A quiet charger has little to pass on. While it lags, entries are worth more to it than fresh statements.
         let reserve_divisor =
             if summary.takes_stripped { QUIET_DOWNLOAD_RESERVE_DIVISOR } else { DOWNLOAD_RESERVE_DIVISOR };
-        let statement_divisor = if summary.takes_stripped && summary.lag_entry_count > 0 { 6 } else { 3 };
+        let statement_divisor = if summary.is_far_behind(link.get_window_bytes()) {
+            8
+        } else if summary.takes_stripped && summary.lag_entry_count > 0 {
+            6
+        } else {
+            3
+        };
         let reserved_bytes =
             cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / reserve_divisor;
         let mut sender = Sender::new(link, reserved_bytes);

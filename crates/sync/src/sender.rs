@@ -26,6 +26,10 @@ impl<'a> Sender<'a> {
         Self { link, reserved_bytes, segments: SegmentWriter::default(), sent_branch_heads: HashSet::new() }
     }
 
+    pub fn get_window_bytes(&self) -> usize {
+        self.link.get_window_bytes()
+    }
+
     pub fn count_remaining_bytes(&self) -> usize {
         let claimed_bytes = self.reserved_bytes + self.segments.count_bytes() + ENVELOPE_BYTES;
         self.link.count_remaining_bytes().saturating_sub(claimed_bytes)

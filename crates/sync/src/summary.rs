@@ -13,6 +13,9 @@ pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 /// A summary with more runs of records names only the first ones, and costs its sender some duplicates.
 const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
+/// The typical size of an entry without authorizations.
+const FINAL_ENTRY_BYTES: usize = 10;
+
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct Salt(pub [u8; 16]);
@@ -112,6 +115,12 @@ fn decode_runs(runs: &[(u32, u32)]) -> Result<RecordSet, DecodeError> {
 }
 
 impl Summary {
+    /// Returns whether the lag is more than one window could make up. Then old entries and records are worth more than
+    /// fresh news, which cannot be used before them.
+    pub fn is_far_behind(&self, window_bytes: usize) -> bool {
+        self.lag_entry_count as usize > window_bytes / FINAL_ENTRY_BYTES
+    }
+
     /// Returns the position of `log`. A party that has not heard of a charger holds nothing of its log.
     pub fn get_log(&self, log: ChargerId) -> LogPosition {
         self.logs.get(log as usize).copied().unwrap_or_default()
