@@ -1,0 +1,40 @@
+# Fuzzing
+
+Raw bytes stop at the first signature check, but a tampered charger can sign anything. So besides four targets for the decoders
+there are two that hold real keys: those of every driver, and of two of four chargers, which block every slice of the victim. They
+drive a real `ChargerContact` or `PhoneContact` through an established link. The bodies are in `crates/harness/src/fuzzing`, and the
+ordinary tests run them on seeded random input.
+
+```sh
+cargo fuzz run -s none -O -a TARGET -- -max_total_time=600 -len_control=0 -max_len=2048 -timeout=10 -rss_limit_mb=1024 -malloc_limit_mb=64
+```
+
+`-a` turns on overflow checks and debug assertions. Each run took 10 minutes on one core of a shared 32-core AMD EPYC, and later runs
+continued from the corpus of earlier ones.
+
+| Target | Input, and what must hold besides no panic | Runs | Executions |
+| --- | --- | --- | --- |
+| `entry` | Entries applied to one log; they survive re-encoding, and a rejected one changes nothing | 2 | 18 million |
+| `segments` | Segment lists; none verifies, and unverified ones survive merging and re-encoding | 1 | 3.0 million |
+| `statement` | Statements, without the signature check | 1 | 41 million |
+| `message` | Messages, summaries, proofs, records, top-ups, the genesis file, storage frames, link bytes | 2 | 142 million |
+| `charger_contact` | Up to 12 contacts with restarts and disk rollbacks; no honest charger is convicted or halts, no finality is reversed | 5 | 174,000 |
+| `phone_contact` | Up to 8 contacts with restarts; no payment authorizes more than was requested, no honest charger is shunned | 3 | 121,000 |
+
+No run found a crash or a broken promise. No input took a second, and no process exceeded 61 MB. The bugs in `safeguard-removal.md`
+came from reading and from directed tests: most of them need a second honest party or a failing write, which these targets lack.
+
+## What went wrong
+
+- **Independent choices rarely reach the deep code.** After almost 20 minutes, replaying the 4,043 inputs of `charger_contact` gave 6
+  branch switches, no double vote proof and no advance. With one action that makes both liars back a branch and sends it, and with
+  repayment orders that match the payment, the 6,477 inputs gave 167, 50 and 292. Three of its five runs came after that.
+- **A wrong bound.** A seeded run reported that the wallet had skipped two steps. They belonged to a payment that did not fit into the
+  window: the wallet had counted it as revealed, as it must after a cut link, and the bound had not. The bound now allows for it.
+
+## Limits
+
+The contact targets manage only 50 to 75 executions a second. They use four logs of at most about 270 entries and messages of a few
+kilobytes, so they say nothing about time or memory at 1,800 logs or with full 2 MB windows. Snapshots, journals and wallet files are
+read behind a checksum and are not fuzzed; the tests flip bits in the first two. The office's contact is not fuzzed either, but shares
+all gossip code with the charger's.
