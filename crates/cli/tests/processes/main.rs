@@ -1,5 +1,6 @@
 //! The office, charger, phone and proof commands, on real processes, sockets and disks.
 
+mod allowances;
 mod configuration;
 mod cooperative;
 mod getting_started;

@@ -16,9 +16,6 @@ use crate::units::{format_kwh, parse_kwh};
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// Print the allowances as JSON
-    #[arg(long, global = true)]
-    json: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -45,7 +42,7 @@ enum Command {
     Show,
 }
 
-pub fn run_command(directory: &OfficeDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run_command(directory: &OfficeDirectory, arguments: Arguments, is_json: bool) -> anyhow::Result<ExitCode> {
     let (mut office, time) = (directory.open_office()?, get_unix_time());
     // This fails on an incomplete ledger, so it comes before anything is signed.
     let balances = office.list_allowance_balances()?;
@@ -63,7 +60,7 @@ pub fn run_command(directory: &OfficeDirectory, arguments: Arguments) -> anyhow:
         Command::Show => {}
     }
     let balances = office.list_allowance_balances()?;
-    print_balances(&office, &balances, arguments.json);
+    print_balances(&office, &balances, is_json);
     Ok(ExitCode::SUCCESS)
 }
 

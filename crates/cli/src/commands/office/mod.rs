@@ -53,7 +53,7 @@ pub fn run_command(Arguments { directory, json, command }: Arguments) -> anyhow:
     let output = match command {
         Command::Init(arguments) => return init::run_command(&directory, arguments),
         Command::EnrollCharger(arguments) => return enroll_charger::run_command(&directory, arguments),
-        Command::Allowance(arguments) => return allowance::run_command(&directory, arguments),
+        Command::Allowance(arguments) => return allowance::run_command(&directory, arguments, json),
         Command::Serve(arguments) => match serve::run_server(directory, arguments, json)? {},
         Command::Import(command) => import::run_command(&directory.open_treasury()?, command)?,
         Command::Report(command) => report::run_command(&directory.open_treasury()?, command)?,
