@@ -59,7 +59,7 @@ def render_panel(title: str, sizes_kwh: list[int], series: dict[str, list[float]
 
     parts = [
         f'<text x="{LEFT}" y="20" font-weight="bold" font-size="13">{title}</text>',
-        f'<text x="{(LEFT + RIGHT) / 2}" y="{BOTTOM + 36}" text-anchor="middle">mean cap per charger, kWh</text>',
+        f'<text x="{(LEFT + RIGHT) / 2}" y="{BOTTOM + 36}" text-anchor="middle">cap per charger, kWh</text>',
     ]
     for tick in y_ticks:
         parts.append(f'<path d="M{LEFT} {scale_y(tick)}H{RIGHT}" stroke="#ddd"/>')
@@ -94,7 +94,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `cowbridge sim`.")
     parser.add_argument("scenario", type=Path, help="scenario directory; its faults are ignored")
     parser.add_argument("output", type=Path, help="the SVG file to write")
-    parser.add_argument("--sizes-kwh", type=int, nargs="+", default=[0, 100, 250, 500, 750, 1_000, 1_500])
+    parser.add_argument("--sizes-kwh", type=int, nargs="+", default=[0, 50, 100, 250, 500])
     parser.add_argument("--cloned-share", type=float, default=0.01, help="share of the wallets that are cloned")
     parser.add_argument("--executable", default="cowbridge")
     arguments, sim_options = parser.parse_known_args()

@@ -3,7 +3,7 @@
 //! The ledger enforces the signed cap. Everything here is policy that keeps the loss far below it: a driver must have
 //! credit elsewhere and sign orders that move it here, and their debts at all chargers share one limit.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_ledger::Citations;
 use cowbridge_node::NoticeKind;
@@ -12,14 +12,8 @@ use cowbridge_sync::{AdvanceOffer, OrderResult, Refusal};
 
 use crate::Charger;
 
-/// An entry that cites a transfer holds up the rest of its log at every voter where that transfer is not final yet, so a
-/// repayment is collected this long after it became final here. See `journal/rescue-allowance.md`.
-const COLLECTION_DELAY_S: i64 = 12 * 3_600;
 /// Bounds the size of an offer.
 const MAX_LISTED_COUNT: usize = 32;
-
-/// When each uncollected repayment, by source and sequence number, was first seen final. A restart only restarts the delay.
-pub(crate) type FinalityTimes = HashMap<(ChargerId, u32), i64>;
 
 /// Keeps the largest non-zero amounts.
 fn select_largest(amounts_wh: impl Iterator<Item = (ChargerId, u32)>) -> Vec<(ChargerId, u32)> {
@@ -99,20 +93,12 @@ impl Charger {
     /// credit it does not wait for their next visit.
     pub(crate) fn collect_repayments(&mut self, time: i64) {
         let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return };
-        let (mut finality_times, mut debtors) = (FinalityTimes::new(), BTreeSet::new());
-        for (source, notice) in replica.list_notices() {
-            if matches!(notice.kind, NoticeKind::IncomingTransfer { .. })
+        let repayments = replica.list_notices().filter(|&(source, notice)| {
+            matches!(notice.kind, NoticeKind::IncomingTransfer { .. })
                 && state.get_advances().get_debt_wh(notice.driver) > 0
                 && notice.sequence < replica.get_final_length(source)
-            {
-                let finality_time = self.finality_times.get(&(source, notice.sequence)).copied().unwrap_or(time);
-                finality_times.insert((source, notice.sequence), finality_time);
-                if time.abs_diff(finality_time) >= COLLECTION_DELAY_S as u64 {
-                    debtors.insert(notice.driver);
-                }
-            }
-        }
-        self.finality_times = finality_times;
+        });
+        let debtors = BTreeSet::from_iter(repayments.map(|(_, notice)| notice.driver));
         for driver in debtors {
             if let Some(draft) = self.draft_account(driver).ok().filter(|draft| !draft.is_empty())
                 && let Err(error) = self.append_draft(draft, Vec::new(), &[], time)

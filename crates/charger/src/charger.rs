@@ -10,8 +10,6 @@ use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_sync::{Peer, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::advance::FinalityTimes;
-
 const DAY_S: i64 = 86_400;
 /// Applies only while the log's write budget is low, so that one driver cannot use it up with empty sessions.
 const MAX_DAILY_WRITE_COUNT: u32 = 16;
@@ -34,7 +32,6 @@ pub struct Charger {
     pub(crate) node: Node,
     pub(crate) id: ChargerId,
     pub(crate) sessions: Vec<Session>,
-    pub(crate) finality_times: FinalityTimes,
     day: i64,
     daily_write_counts: HashMap<DriverId, u32>,
 }
@@ -51,7 +48,7 @@ impl Charger {
             node,
             id,
             sessions,
-            finality_times: FinalityTimes::new(),
+            
             day: 0,
             daily_write_counts: HashMap::new(),
         })

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord, STEP_WH};
+use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord};
 use serde::Serialize;
 
 use crate::{Office, OfficeError};
@@ -11,8 +11,6 @@ use crate::{Office, OfficeError};
 pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
 /// Keeps each record under 2 kB, so that it fits a short contact.
 const MAX_CHARGERS_PER_RECORD: usize = 256;
-/// The part of a total that [`Office::split_allowance`] divides equally, for chargers whose traffic is low or unknown.
-const EQUAL_SHARE: f64 = 0.2;
 
 /// One charger's allowance according to the final ledger.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
@@ -51,20 +49,11 @@ impl Office {
         Ok(())
     }
 
-    /// Returns caps for all chargers in good standing, mostly in proportion to their traffic, that average at most
-    /// `mean_cap_wh`. Equal caps would leave most of the signed total idle at quiet chargers.
-    pub fn split_allowance(&self, mean_cap_wh: u32) -> BTreeMap<ChargerId, u32> {
-        let directory = self.node.get_replica().get_directory();
-        let chargers = (0..directory.count_logs() as ChargerId).filter(|&id| self.node.is_in_good_standing(id));
-        let get_traffic = |charger| Some((charger, f64::from(directory.get_charger(charger)?.daily_sessions.max(0.0))));
-        let traffic = Vec::from_iter(chargers.filter_map(get_traffic));
-        let mean_sessions = traffic.iter().map(|&(_, sessions)| sessions).sum::<f64>() / traffic.len() as f64;
-        let compute_cap = |(charger, sessions): (ChargerId, f64)| {
-            let relative_traffic = Some(sessions / mean_sessions).filter(|ratio| ratio.is_finite()).unwrap_or(1.0);
-            let cap_wh = f64::from(mean_cap_wh) * (EQUAL_SHARE + (1.0 - EQUAL_SHARE) * relative_traffic);
-            (charger, (cap_wh as u32).min(MAX_AMOUNT_WH) / STEP_WH * STEP_WH)
-        };
-        traffic.into_iter().map(compute_cap).collect()
+    /// Returns `cap_wh` for every charger in good standing. Caps in proportion to traffic serve less for the same total:
+    /// see `journal/rescue-allowance.md`.
+    pub fn assign_equal_caps(&self, cap_wh: u32) -> BTreeMap<ChargerId, u32> {
+        let chargers = 0..self.node.get_replica().get_directory().count_logs() as ChargerId;
+        chargers.filter(|&charger| self.node.is_in_good_standing(charger)).map(|charger| (charger, cap_wh)).collect()
     }
 
     /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost at

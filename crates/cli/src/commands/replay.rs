@@ -25,7 +25,7 @@ pub struct ReplayArguments {
     /// Seed of all keys and random choices
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Rescue allowance that the office signs at the start: the mean cap per charger, divided by traffic
+    /// Rescue allowance that the office signs at the start: the most that drivers may owe each charger
     #[arg(long, value_name = "WH", default_value_t = 0)]
     pub allowance_wh: u32,
     /// The most that one driver may owe under the rescue allowance

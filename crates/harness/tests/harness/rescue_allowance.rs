@@ -34,17 +34,22 @@ fn buy_energy(cooperative: &mut Cooperative, driver: DriverId, charger: ChargerI
 /// Returns driver 0's spending, and what is outstanding and lost at all chargers, by the office's balanced books.
 fn read_books(cooperative: &mut Cooperative) -> (i64, u32, u32) {
     cooperative.converge();
+    query_office(cooperative)
+}
+
+/// Charger 0 hands its news over and hears nothing more, while the others make that news and the transfer final.
+fn read_books_before_collection(cooperative: &mut Cooperative) -> (i64, u32, u32) {
+    cooperative.send_courier(0);
+    cooperative.gossip_among(&[1, 2, 3]);
+    query_office(cooperative)
+}
+
+fn query_office(cooperative: &mut Cooperative) -> (i64, u32, u32) {
     cooperative.send_courier_to_office();
     let (balances, rows) =
         (cooperative.office.list_balances().unwrap(), cooperative.office.list_allowance_balances().unwrap());
     assert!(balances.iter().all(|balance| balance.is_balanced()), "{balances:?}");
     (balances[0].spent_wh, rows.iter().map(|row| row.outstanding_wh).sum(), rows.iter().map(|row| row.lost_wh).sum())
-}
-
-/// Lets transfers become final, and then lets the delay before their collection pass.
-fn wait_for_collection(cooperative: &mut Cooperative) {
-    cooperative.converge();
-    cooperative.time += DAY_S;
 }
 
 #[test]
@@ -62,8 +67,8 @@ fn debits_an_advance_only_once_its_repayment_is_final_also_across_a_restart() {
     let mut cooperative = create_cooperative(30_000, 30_000);
     assert_eq!(buy_energy(&mut cooperative, 0, 0, 60_000), (60_000, 10_000));
     cooperative.machines[0].restart(1);
-    assert_eq!(read_books(&mut cooperative), (50_000, 10_000, 0));
-    wait_for_collection(&mut cooperative);
+    assert_eq!(read_books_before_collection(&mut cooperative), (50_000, 10_000, 0));
+    cooperative.converge();
     assert_eq!(read_books(&mut cooperative), (60_000, 0, 0));
 }
 
@@ -72,8 +77,8 @@ fn undelivered_energy_is_not_owed() {
     let mut cooperative = create_cooperative(30_000, 30_000);
     let receipt = cooperative.plug_in(0, 0, 60_000, usize::MAX).outcome.sale.unwrap().unwrap();
     cooperative.machines[0].charger.close_session(receipt.terms.sequence, 53_000, cooperative.time).unwrap();
-    assert_eq!(read_books(&mut cooperative), (50_000, 3_000, 0));
-    wait_for_collection(&mut cooperative);
+    assert_eq!(read_books_before_collection(&mut cooperative), (50_000, 3_000, 0));
+    cooperative.converge();
     assert_eq!(read_books(&mut cooperative), (53_000, 0, 0));
 }
 
@@ -83,7 +88,6 @@ fn drivers_share_the_cap_and_a_repayment_frees_it() {
     assert_eq!(buy_energy(&mut cooperative, 0, 0, 90_000), (70_000, 20_000));
     assert_eq!(buy_energy(&mut cooperative, 1, 0, 90_000), (60_000, 10_000));
     assert_eq!(buy_energy(&mut cooperative, 2, 0, 90_000), (OPENING_WH, 0));
-    wait_for_collection(&mut cooperative);
     cooperative.converge();
     assert_eq!(buy_energy(&mut cooperative, 2, 0, 5_000), (5_000, 5_000));
 }
@@ -103,7 +107,7 @@ fn a_cloned_wallet_gets_no_advance_once_the_news_has_spread() {
     }
     sign_allowances(&mut cooperative, 100_000, 100_000);
     assert!(cooperative.buy_energy(0, 0, 1_000).is_err());
-    wait_for_collection(&mut cooperative);
+    cooperative.converge();
     assert_eq!(read_books(&mut cooperative), (4 * i64::from(OPENING_WH), 80_000, 80_000));
 }
 
@@ -111,7 +115,7 @@ fn a_cloned_wallet_gets_no_advance_once_the_news_has_spread() {
 fn the_driver_limit_covers_debts_at_other_chargers() {
     let mut cooperative = create_cooperative(30_000, 20_000);
     assert_eq!(buy_energy(&mut cooperative, 0, 0, 65_000), (65_000, 15_000));
-    cooperative.converge();
+    read_books_before_collection(&mut cooperative);
     assert_eq!(buy_energy(&mut cooperative, 0, 1, 90_000).1, 5_000);
 }
 
@@ -127,11 +131,11 @@ fn the_wallet_orders_a_failed_repayment_again() {
         phone.exchange(charger, &[Message::RepaymentOrders(vec![founding.sign_order(order)])]).unwrap();
     }
     buy_energy(&mut cooperative, 0, 0, 60_000);
-    wait_for_collection(&mut cooperative);
+    cooperative.converge();
     assert_eq!(read_books(&mut cooperative), (50_000, 10_000, 0));
     cooperative.time += 10 * DAY_S;
     buy_energy(&mut cooperative, 0, 1, 1_000);
-    wait_for_collection(&mut cooperative);
+    cooperative.converge();
     assert_eq!(read_books(&mut cooperative), (61_000, 0, 0));
 }
 

@@ -22,7 +22,7 @@ pub struct Arguments {
 enum Command {
     /// Let chargers advance energy, at the cooperative's risk, to drivers whose credit is elsewhere
     Sign {
-        /// The most that drivers may owe one charger. Without --charger it is the mean over all, divided by traffic
+        /// The most that drivers may owe one charger.
         #[arg(long = "kwh", value_name = "KWH", value_parser = parse_kwh)]
         cap_wh: u32,
         /// The most that one driver may owe [default: 150]
@@ -49,7 +49,7 @@ pub fn run_command(directory: &OfficeDirectory, arguments: Arguments, is_json: b
     match arguments.command {
         Command::Sign { cap_wh, driver_limit_wh, names } => {
             let caps_wh =
-                if names.is_empty() { office.split_allowance(cap_wh) } else { assign_cap(&office, &names, cap_wh)? };
+                if names.is_empty() { office.assign_equal_caps(cap_wh) } else { assign_cap(&office, &names, cap_wh)? };
             office.sign_allowances(&caps_wh, driver_limit_wh.unwrap_or(DEFAULT_DRIVER_LIMIT_WH), time)?;
         }
         Command::Revoke { names } => {
