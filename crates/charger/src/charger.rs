@@ -44,14 +44,7 @@ impl Charger {
             [] => Vec::new(),
             bytes => decode(bytes).map_err(NodeError::GuardedData)?,
         };
-        Ok(Self {
-            node,
-            id,
-            sessions,
-            
-            day: 0,
-            daily_write_counts: HashMap::new(),
-        })
+        Ok(Self { node, id, sessions, day: 0, daily_write_counts: HashMap::new() })
     }
 
     pub fn get_id(&self) -> ChargerId {

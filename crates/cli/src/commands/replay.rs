@@ -41,7 +41,7 @@ pub struct ReplayArguments {
 
 impl ReplayArguments {
     pub fn get_allowance(&self) -> AllowanceOptions {
-        AllowanceOptions { mean_cap_wh: self.allowance_wh, driver_limit_wh: self.driver_limit_wh }
+        AllowanceOptions { cap_wh: self.allowance_wh, driver_limit_wh: self.driver_limit_wh }
     }
 
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.

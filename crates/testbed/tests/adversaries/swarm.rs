@@ -16,7 +16,7 @@ use crate::replay::Replay;
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
-const ALLOWANCE: AllowanceOptions = AllowanceOptions { mean_cap_wh: 50_000, driver_limit_wh: 15_000 };
+const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000 };
 /// Less than the news of one day, in most scenarios.
 const TIGHT_WINDOW_BYTES: u32 = 8_000;
 
