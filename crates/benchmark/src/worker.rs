@@ -95,9 +95,7 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
 fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<()> {
     for message in messages {
         match message {
-            Message::Records(records) => {
-                records.into_iter().try_for_each(|record| node.receive_record(record, time))?
-            }
+            Message::Records(records) => node.receive_records(records, time)?,
             Message::Statement(bytes) => node.receive_statement(&bytes, time)?,
             Message::Segments(bytes) => ensure!(node.receive_segments(&bytes)? == 0, "a signature is invalid"),
             _ => unreachable!("history consists of records, statements and segments"),

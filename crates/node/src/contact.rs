@@ -100,7 +100,7 @@ impl Contact {
     fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
         match (&self.phase, message) {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
-                records.into_iter().try_for_each(|record| node.receive_record(record, time))?;
+                node.receive_records(records, time)?;
             }
             (
                 Phase::Sale,

@@ -16,12 +16,19 @@ const MAX_UNCHECKED_ENTRY_COUNT: u32 = 4_096;
 
 impl Node {
     pub fn receive_record(&mut self, record: Arc<Record>, time: i64) -> Result<(), VerifyError> {
-        if !self.replica.records.held.contains(&record.value.number) {
-            let record = self.replica.directory.verify_record(Arc::unwrap_or_clone(record))?;
-            self.replica.insert_record(&record);
-            self.replica.records.arrivals.push_back((time, record.value.number));
-            self.statistics.learned_record_bytes += record.value.measure_wire_bytes() as u64;
-            self.store.records.push(record);
+        self.receive_records(vec![record], time)
+    }
+
+    /// Keeps the records before the first invalid one.
+    pub fn receive_records(&mut self, mut records: Vec<Arc<Record>>, time: i64) -> Result<(), VerifyError> {
+        records.retain(|record| !self.replica.records.held.contains(&record.value.number));
+        for result in self.replica.directory.verify_records(records) {
+            let record = result?;
+            if self.replica.insert_record(&record) {
+                self.replica.records.arrivals.push_back((time, record.value.number));
+                self.statistics.learned_record_bytes += record.value.measure_wire_bytes() as u64;
+                self.store.records.push(record);
+            }
         }
         Ok(())
     }

@@ -170,9 +170,7 @@ impl PhoneContact {
             (Phase::Download, Message::Statement(bytes)) => {
                 tolerate_unknown_charger(phone.receive_statement(&bytes, time))?
             }
-            (Phase::Download, Message::Records(records)) => {
-                records.into_iter().try_for_each(|record| phone.receive_record(record))?
-            }
+            (Phase::Download, Message::Records(records)) => phone.receive_records(records)?,
             (Phase::Download, Message::End) => (self.phase, self.outcome.is_synced) = (Phase::Done, true),
             _ => return Err(ContactError::Protocol("a message is out of order")),
         }
@@ -186,7 +184,7 @@ impl PhoneContact {
     }
 
     fn handle_hello(&mut self, phone: &mut Phone, hello: Hello) -> Result<(), ContactError> {
-        hello.enrolment.into_iter().try_for_each(|record| phone.receive_record(record))?;
+        phone.receive_records(hello.enrolment)?;
         let directory = &phone.region.directory;
         let key = match hello.peer {
             Peer::Charger(charger) => directory.get_key(charger)?,

@@ -16,16 +16,20 @@ const MAX_ACCUSATION_COUNT: usize = 128;
 const MAX_ACCUSATION_BYTES: usize = 128 * 1_024;
 
 impl Phone {
-    pub(crate) fn receive_record(&mut self, record: Arc<Record>) -> Result<(), VerifyError> {
-        if self.relay.records.get(&record.value.number).is_some_and(|held| *held == record) {
-            return Ok(());
-        }
-        let record = self.region.directory.verify_record(Arc::unwrap_or_clone(record))?;
-        if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
-            self.region = Region::new(self.region.directory.clone());
-        }
-        if !self.relay.records.contains_key(&record.value.number) {
-            self.relay.insert_record(record);
+    /// Keeps the records before the first invalid one.
+    pub(crate) fn receive_records(
+        &mut self,
+        records: impl IntoIterator<Item = Arc<Record>>,
+    ) -> Result<(), VerifyError> {
+        let is_new = |record: &Arc<Record>| self.relay.records.get(&record.value.number) != Some(record);
+        for result in self.region.directory.verify_records(records.into_iter().filter(is_new)) {
+            let record = result?;
+            if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
+                self.region = Region::new(self.region.directory.clone());
+            }
+            if !self.relay.records.contains_key(&record.value.number) {
+                self.relay.insert_record(record);
+            }
         }
         Ok(())
     }

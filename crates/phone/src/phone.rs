@@ -182,9 +182,7 @@ impl Phone {
         if update.key != self.get_public_key() {
             return Err(PhoneError::ForeignUpdate);
         }
-        for record in update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record)) {
-            self.receive_record(record.clone())?;
-        }
+        self.receive_records(update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record)).cloned())?;
         self.wallet.apply_update(update);
         self.save_wallet()
     }

@@ -21,7 +21,7 @@ impl Signature {
         self.0.as_flattened()
     }
 
-    pub(crate) fn to_ed25519(self) -> ed25519_zebra::Signature {
+    fn to_ed25519(self) -> ed25519_zebra::Signature {
         ed25519_zebra::Signature::from_components(self.0[0], self.0[1])
     }
 }
@@ -44,6 +44,20 @@ impl PublicKey {
     pub fn verify<T: Signable>(&self, network: &Hash, value: &T, signature: &Signature) -> bool {
         self.verify_digest(&value.compute_digest(network), signature)
     }
+}
+
+/// Returns whether every signature of its digest is valid, at less than half the cost of verifying each. Under ZIP 215
+/// the result is the same.
+pub(crate) fn verify_batch<'a>(items: impl Iterator<Item = (&'a PublicKey, Hash, &'a Signature)>) -> bool {
+    let items = Vec::from_iter(items);
+    if items.len() <= 1 {
+        return items.iter().all(|(key, digest, signature)| key.verify_digest(digest, signature));
+    }
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    for (key, digest, signature) in items {
+        batch.queue((ed25519_zebra::VerificationKeyBytes::from(key.0), signature.to_ed25519(), &digest));
+    }
+    batch.verify(rand_core::OsRng).is_ok()
 }
 
 /// The root secret of one party. Its signing key and all of its other secrets derive from it.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::crypto::verify_batch;
 use crate::{
     ChargerId, ChargerInfo, DecodeError, Hash, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record, RecordNumber,
     Roster, SharedCache, Signable, Signed,
@@ -107,18 +108,35 @@ impl Directory {
     }
 
     pub fn verify_record(&self, record: Record) -> Result<Arc<Record>, VerifyError> {
-        let cached = self.cache.as_ref().and_then(|cache| cache.records.get(&record.signature));
-        if let Some(cached) = cached.filter(|cached| **cached == record) {
-            return Ok(cached);
+        self.verify_records([record.into()]).pop().expect("one result per record")
+    }
+
+    /// Returns one result per record, up to the first error. All signatures are verified in one batch.
+    pub fn verify_records(
+        &self,
+        records: impl IntoIterator<Item = Arc<Record>>,
+    ) -> Vec<Result<Arc<Record>, VerifyError>> {
+        let find_cached = |record: Arc<Record>| {
+            let cached = self.cache.as_ref().and_then(|cache| cache.records.get(&record.signature));
+            cached.filter(|cached| *cached == record).map_or((record, false), |cached| (cached, true))
+        };
+        let (records, key) = (Vec::from_iter(records.into_iter().map(find_cached)), &self.roster.office_key);
+        let unverified = records.iter().filter(|(_, is_verified)| !is_verified);
+        let is_batch_valid = verify_batch(
+            unverified.map(|(record, _)| (key, record.value.compute_digest(&self.network), &record.signature)),
+        );
+        let mut results = Vec::with_capacity(records.len());
+        for (record, is_verified) in records {
+            if !(is_verified || is_batch_valid || key.verify(&self.network, &record.value, &record.signature)) {
+                results.push(Err(VerifyError::Signature("record")));
+                break;
+            }
+            if let Some(cache) = self.cache.as_ref().filter(|_| !is_verified) {
+                cache.records.insert(record.signature, &record);
+            }
+            results.push(Ok(record));
         }
-        if !self.roster.office_key.verify(&self.network, &record.value, &record.signature) {
-            return Err(VerifyError::Signature("record"));
-        }
-        let record = Arc::new(record);
-        if let Some(cache) = &self.cache {
-            cache.records.insert(record.signature, &record);
-        }
-        Ok(record)
+        results
     }
 
     /// Applies a verified record if it is public, and returns what it says.

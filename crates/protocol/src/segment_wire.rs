@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use crate::codec::{Reader, Writer, require_range};
+use crate::crypto::verify_batch;
 use crate::segment::{Run, Streams};
 use crate::{
     AuthorizationHash, BLOCK_LENGTH, ChargerId, DecodeError, Directory, Hash, MAX_CHARGER_COUNT, Segment, Signable,
@@ -181,23 +182,17 @@ impl<'a> SegmentReader<'a> {
         let network = self.directory.get_network();
         let get_key =
             |segment: &Segment| self.directory.get_key(segment.get_log()).expect("resolve skips unknown logs");
-        let unverified = || segments.iter().filter(|(_, is_verified)| !is_verified).map(|(segment, _)| segment);
-        let mut invalid_count = 0;
-        if unverified().next().is_some() {
-            let mut batch = ed25519_zebra::batch::Verifier::new();
-            for segment in unverified() {
-                let (head, key) = (segment.get_head(), ed25519_zebra::VerificationKeyBytes::from(get_key(segment).0));
-                batch.queue((key, head.signature.to_ed25519(), &head.value.compute_digest(network)));
-            }
-            if batch.verify(rand_core::OsRng).is_err() {
-                let count_before = segments.len();
-                segments.retain(|(segment, is_verified)| {
-                    let head = segment.get_head();
-                    *is_verified || get_key(segment).verify(network, &head.value, &head.signature)
-                });
-                invalid_count = count_before - segments.len();
-            }
+        let unverified = segments.iter().filter(|(_, is_verified)| !is_verified).map(|(segment, _)| {
+            (get_key(segment), segment.get_head().value.compute_digest(network), &segment.get_head().signature)
+        });
+        let count_before = segments.len();
+        if !verify_batch(unverified) {
+            segments.retain(|(segment, is_verified)| {
+                let head = segment.get_head();
+                *is_verified || get_key(segment).verify(network, &head.value, &head.signature)
+            });
         }
+        let invalid_count = count_before - segments.len();
         if let Some(cache) = &self.directory.cache {
             for (segment, _) in segments.iter().filter(|(_, is_verified)| !is_verified) {
                 cache.runs.insert(segment.get_head().signature, &segment.run);
