@@ -72,6 +72,7 @@ pub(crate) struct Streams<'a> {
     pub log: ChargerId,
     pub start: u32,
     pub authorized_start: u32,
+    pub end: u32,
     pub start_hash: Hash,
     pub start_authorization_hash: AuthorizationHash,
     pub operations: &'a [u8],
@@ -91,13 +92,14 @@ impl Run {
             operations_offset: 0,
             authorizations_offset: 0,
         };
-        let mut marks = vec![mark];
-        let mut length = streams.start;
-        while usize::from(mark.operations_offset) < streams.operations.len() {
+        // The capacity must be exact: an allocator need not release the excess of a boxed slice.
+        let mut marks = Vec::with_capacity((streams.end - streams.start + 1) as usize);
+        marks.push(mark);
+        for sequence in streams.start..streams.end {
             let operations = get_item(streams.operations, mark.operations_offset);
             mark.hash = hash_entry(&mark.hash, operations);
             mark.operations_offset += 1 + operations.len() as u16;
-            if length >= streams.authorized_start {
+            if sequence >= streams.authorized_start {
                 let authorizations = get_item(streams.authorizations, mark.authorizations_offset);
                 let mut previous = [0; 24];
                 previous[..16].copy_from_slice(&mark.authorization_hash);
@@ -106,10 +108,14 @@ impl Run {
                 mark.authorizations_offset += 1 + authorizations.len() as u16;
             }
             marks.push(mark);
-            length += 1;
         }
         Self {
-            head: sign(Head { log: streams.log, length, hash: mark.hash, authorization_hash: mark.authorization_hash }),
+            head: sign(Head {
+                log: streams.log,
+                length: streams.end,
+                hash: mark.hash,
+                authorization_hash: mark.authorization_hash,
+            }),
             start: streams.start,
             authorized_start: streams.authorized_start,
             operations: streams.operations.into(),
@@ -179,6 +185,7 @@ impl Segment {
             log,
             start,
             authorized_start: start,
+            end: start + 1,
             start_hash,
             start_authorization_hash: same_block.map_or([0; 16], |tip| tip.get_head().value.authorization_hash),
             operations: &operations,

@@ -126,6 +126,7 @@ impl<'a> WireSegment<'a> {
             log: self.log,
             start: self.start,
             authorized_start: self.authorized_start,
+            end: self.end,
             start_hash,
             start_authorization_hash: self.start_authorization_hash,
             operations: self.operations,
