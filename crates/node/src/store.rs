@@ -8,15 +8,16 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
-use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, Evidence, Hash, Record, Segment, SegmentReader, SegmentWriter};
-use cowbridge_storage::frames::{encode_frame, read_frames};
-use cowbridge_storage::{StorageError, load_value, save_value};
+use cowbridge_protocol::codec::{Reader, decode, encode};
+use cowbridge_protocol::{ChargerId, Evidence, GROUP_SIZE, Hash, Record, Segment, SegmentReader, SegmentWriter};
+use cowbridge_storage::StorageError;
+use cowbridge_storage::frames::{encode_frame, read_next_frame};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ARCHIVE_FILE, Location};
 use crate::arrivals::HORIZON_S;
-use crate::log::Notice;
+use crate::log::{Log, Notice};
 use crate::records::RecordIndex;
 use crate::{Node, NodeError};
 
@@ -53,15 +54,17 @@ struct Batch {
     evidence: Vec<(ChargerId, Arc<Evidence>)>,
 }
 
+/// The first frame of a snapshot. One frame per group of logs follows, so that a snapshot is never in memory as a whole.
 #[derive(Deserialize, Serialize)]
-struct Snapshot<'a> {
+struct SnapshotHeader<'a> {
+    version: u16,
     network: Hash,
     /// Notices and the grant index are specific to one charger.
     owner: Option<ChargerId>,
     public_records: Vec<Arc<Record>>,
     record_index: Cow<'a, RecordIndex>,
     evidence: Cow<'a, BTreeMap<ChargerId, Arc<Evidence>>>,
-    logs: Vec<LogSnapshot<'a>>,
+    log_count: usize,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -82,6 +85,16 @@ fn encode_chain(segments: &[Segment], final_length: u32) -> Vec<u8> {
     writer.take_bytes()
 }
 
+/// Decodes a payload that starts with its version.
+fn decode_versioned<T: DeserializeOwned>(file: &str, payload: &[u8]) -> Result<T, StorageError> {
+    match Reader::new(payload).read_value() {
+        Ok(found) if found != STORE_VERSION => {
+            Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: STORE_VERSION })
+        }
+        _ => decode(payload).map_err(|_| StorageError::Corrupt { file: file.into() }),
+    }
+}
+
 fn name_journal(error: std::io::Error) -> StorageError {
     StorageError::from_io(JOURNAL_FILE, error)
 }
@@ -89,36 +102,26 @@ fn name_journal(error: std::io::Error) -> StorageError {
 impl Node {
     /// Reads what is intact. Anything else counts as never received: the guard knows what must be fetched again.
     pub(crate) fn load_store(&mut self) -> Result<(), NodeError> {
-        let disk = &*self.replica.archive.disk;
-        self.store.snapshot_bytes =
-            disk.get_size(SNAPSHOT_FILE).map_err(|error| StorageError::from_io(SNAPSHOT_FILE, error))?;
-        match load_value(disk, SNAPSHOT_FILE, STORE_VERSION) {
-            Ok(Some(snapshot)) => self.restore_snapshot(snapshot)?,
-            Ok(None) => {}
-            Err(error @ StorageError::Corrupt { .. }) => tracing::warn!(%error, "ignoring the snapshot"),
-            Err(error) => return Err(error.into()),
+        let (mut snapshot_bytes, mut journal_bytes) = (0, 0);
+        self.restore_snapshot(&mut snapshot_bytes)?;
+        while let Some(payload) = read_next_frame(&*self.replica.archive.disk, JOURNAL_FILE, &mut journal_bytes)? {
+            self.replay_batch(decode_versioned(JOURNAL_FILE, &payload)?)?;
         }
-        let journal = self.replica.archive.disk.read(JOURNAL_FILE).map_err(name_journal)?;
-        let (payloads, valid_bytes) = read_frames(&journal);
-        for payload in payloads {
-            let batch: Batch = decode(payload).map_err(|_| StorageError::Corrupt { file: JOURNAL_FILE.into() })?;
-            if batch.version != STORE_VERSION {
-                let (file, found) = (JOURNAL_FILE.into(), batch.version);
-                return Err(StorageError::UnsupportedVersion { file, found, supported: STORE_VERSION }.into());
-            }
-            self.replay_batch(batch)?;
+        let get_size =
+            |file| self.replica.archive.disk.get_size(file).map_err(|error| StorageError::from_io(file, error));
+        if snapshot_bytes < get_size(SNAPSHOT_FILE)? {
+            tracing::warn!(offset = snapshot_bytes, "the snapshot is damaged; fetching the rest again from phones");
         }
-        self.store = Store {
-            journal_bytes: valid_bytes as u64,
-            snapshot_bytes: self.store.snapshot_bytes,
-            has_invalid_suffix: valid_bytes < journal.len(),
-            ..Store::default()
-        };
+        let has_invalid_suffix = journal_bytes < get_size(JOURNAL_FILE)?;
+        self.store = Store { journal_bytes, snapshot_bytes, has_invalid_suffix, ..Store::default() };
         self.statistics = Default::default();
         Ok(())
     }
 
-    fn restore_snapshot(&mut self, snapshot: Snapshot) -> Result<(), NodeError> {
+    /// Restores the frames before the first damaged one, and advances `offset` past them.
+    fn restore_snapshot(&mut self, offset: &mut u64) -> Result<(), NodeError> {
+        let Some(payload) = read_next_frame(&*self.replica.archive.disk, SNAPSHOT_FILE, offset)? else { return Ok(()) };
+        let snapshot: SnapshotHeader = decode_versioned(SNAPSHOT_FILE, &payload)?;
         if snapshot.network != self.identity.network {
             return Err(NodeError::ForeignNetwork("data directory"));
         }
@@ -134,14 +137,18 @@ impl Node {
             }
         }
         self.evidence = snapshot.evidence.into_owned();
-        replica.extend_logs(snapshot.logs.len());
-        for (id, stored) in snapshot.logs.into_iter().enumerate() {
-            let segments = SegmentReader::new(&replica.directory).read_stored(&stored.chain, |_, _| None);
-            let segments = segments.map_err(|_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() })?;
-            let log = &mut replica.logs[id];
-            (log.archived, log.state, log.notices) =
-                (stored.archived.into_owned(), stored.state.into_owned(), stored.notices.into_owned());
-            segments.into_iter().for_each(|segment| replica.extend_chain(segment));
+        replica.extend_logs(snapshot.log_count);
+        let report_corruption = |_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() };
+        for first_id in (0..snapshot.log_count).step_by(GROUP_SIZE) {
+            let Some(payload) = read_next_frame(&*replica.archive.disk, SNAPSHOT_FILE, offset)? else { break };
+            let group: Vec<LogSnapshot> = decode(&payload).map_err(report_corruption)?;
+            for (id, stored) in (first_id..snapshot.log_count).zip(group) {
+                let segments = SegmentReader::new(&replica.directory).read_stored(&stored.chain, |_, _| None);
+                let log = &mut replica.logs[id];
+                (log.archived, log.state, log.notices) =
+                    (stored.archived.into_owned(), stored.state.into_owned(), stored.notices.into_owned());
+                segments.map_err(report_corruption)?.into_iter().for_each(|segment| replica.extend_chain(segment));
+            }
         }
         Ok(())
     }
@@ -190,24 +197,29 @@ impl Node {
         self.archive_blocks()?;
         self.archive_records(time)?;
         let replica = &mut self.replica;
-        let snapshot = Snapshot {
+        let header = SnapshotHeader {
+            version: STORE_VERSION,
             network: self.identity.network,
             owner: replica.own_log,
             public_records: replica.directory.list_public_records().cloned().collect(),
             record_index: Cow::Borrowed(&replica.records.index),
             evidence: Cow::Borrowed(&self.evidence),
-            logs: Vec::from_iter(replica.logs.iter().map(|log| LogSnapshot {
+            log_count: replica.logs.len(),
+        };
+        let encode_group = |logs: &[Log]| {
+            encode(&Vec::from_iter(logs.iter().map(|log| LogSnapshot {
                 archived: Cow::Borrowed(&log.archived),
                 state: Cow::Borrowed(&log.state),
                 notices: Cow::Borrowed(&log.notices),
                 chain: encode_chain(log.chain.list_segments(), log.get_finalized()),
-            })),
+            })))
         };
-        let disk = &mut *replica.archive.disk;
-        save_value(disk, SNAPSHOT_FILE, STORE_VERSION, &snapshot)?;
+        let payloads = std::iter::once(encode(&header)).chain(replica.logs.chunks(GROUP_SIZE).map(encode_group));
+        let (disk, name_snapshot) = (&mut *replica.archive.disk, |error| StorageError::from_io(SNAPSHOT_FILE, error));
+        disk.replace_with_chunks(SNAPSHOT_FILE, &mut payloads.map(|payload| encode_frame(&payload)))
+            .map_err(name_snapshot)?;
         disk.truncate(JOURNAL_FILE, 0).map_err(name_journal)?;
-        let snapshot_bytes =
-            disk.get_size(SNAPSHOT_FILE).map_err(|error| StorageError::from_io(SNAPSHOT_FILE, error))?;
+        let snapshot_bytes = disk.get_size(SNAPSHOT_FILE).map_err(name_snapshot)?;
         self.store = Store { snapshot_bytes, ..Store::default() };
         Ok(())
     }

@@ -109,12 +109,14 @@ impl Disk for FileDisk {
         self.sync_handle(file, &handle)
     }
 
-    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
+    fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
         let mut staging = self.open_for_append(STAGING_FILE)?;
         staging.set_len(0)?;
-        staging.write_all(bytes)?;
+        for chunk in chunks {
+            staging.write_all(&chunk)?;
+            self.written_bytes += chunk.len() as u64;
+        }
         staging.sync_data()?;
-        self.written_bytes += bytes.len() as u64;
         fs::rename(self.path.join(STAGING_FILE), self.path.join(file))?;
         self.sync_directory()
     }

@@ -56,6 +56,22 @@ pub fn read_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
     (payloads, bytes.len() - remaining.len())
 }
 
+/// Returns the payload of the frame at `offset` and advances `offset` past it, or `None` if no valid frame is there.
+pub fn read_next_frame(disk: &dyn Disk, file: &str, offset: &mut u64) -> Result<Option<Vec<u8>>, StorageError> {
+    let read_frame = disk.read_at(file, *offset, size_of::<u32>()).and_then(|prefix| {
+        let (length, _) = split_u32(&prefix).expect("read_at returns the whole prefix");
+        disk.read_at(file, *offset, FRAME_OVERHEAD + length as usize)
+    });
+    match read_frame {
+        Ok(frame) if decode_frame(&frame).is_ok() => {
+            *offset += frame.len() as u64;
+            Ok(Some(frame[FRAME_OVERHEAD..].to_vec()))
+        }
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(StorageError::from_io(file, error)),
+        _ => Ok(None),
+    }
+}
+
 /// Returns the payload of every valid frame, searching byte by byte past invalid ones. Only for files of small,
 /// independent frames whose payloads hold no frames themselves.
 pub fn salvage_frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -40,7 +40,12 @@ pub trait Disk: Send {
     fn truncate(&mut self, file: &str, length: u64) -> io::Result<()>;
 
     /// Replaces the contents atomically and durably.
-    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()>;
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace_with_chunks(file, &mut std::iter::once(bytes.to_vec()))
+    }
+
+    /// Like [`Disk::replace`], for contents that are too large to hold in memory at once.
+    fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()>;
 
     /// Returns the bytes written by `append` and `replace` since the disk was opened.
     fn get_written_bytes(&self) -> u64;

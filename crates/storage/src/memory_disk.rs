@@ -148,16 +148,16 @@ impl Disk for MemoryDisk {
         })
     }
 
-    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
+    fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
         self.mutate_file(file, |stored, is_torn| {
             if is_torn {
                 return 0;
             }
             stored.truncate(0);
-            stored.append(bytes);
+            chunks.for_each(|chunk| stored.append(&chunk));
             stored.bytes.shrink_to_fit();
             stored.synced_size = stored.size;
-            bytes.len()
+            stored.size
         })
     }
 
