@@ -83,6 +83,7 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
                 for bytes in bytes.chunks(STEP_BYTES) {
                     let start = Instant::now();
                     response.output.append(&mut contact.receive(&mut charger, bytes, &|_| true, time)?);
+                    charger.get_node_mut().check_received_entries();
                     response.longest_step = response.longest_step.max(start.elapsed());
                 }
             }

@@ -127,7 +127,10 @@ impl Endpoint for ChargerResponder<'_> {
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
         let stations = self.service.stations.as_ref();
         let is_available = |connector| stations.is_none_or(|stations| stations.is_connector_available(connector));
-        self.contact.receive(&mut self.service.charger.lock(), bytes, &is_available, get_unix_time())
+        let mut charger = self.service.charger.lock();
+        let output = self.contact.receive(&mut charger, bytes, &is_available, get_unix_time())?;
+        charger.get_node_mut().check_received_entries();
+        Ok(output)
     }
 
     fn is_done(&self) -> bool {
