@@ -45,6 +45,10 @@ impl ChargerContact {
         self.contact.get_link()
     }
 
+    pub fn is_gossiping(&self) -> bool {
+        self.contact.is_gossiping()
+    }
+
     pub fn is_done(&self) -> bool {
         self.contact.is_done()
     }

@@ -56,6 +56,11 @@ impl Contact {
         &mut self.link
     }
 
+    /// Returns whether the sale, if there was one, is over.
+    pub fn is_gossiping(&self) -> bool {
+        !matches!(self.phase, Phase::Handshake | Phase::Sale)
+    }
+
     pub fn is_done(&self) -> bool {
         matches!(self.phase, Phase::Done)
     }

@@ -12,7 +12,7 @@ use cowbridge_charger::{Charger, ChargerContact};
 use cowbridge_stations::{Server, StatusHandle};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::ContactError;
-use parking_lot::Mutex;
+use parking_lot::{FairMutex, Mutex};
 
 use crate::contact_history::ContactHistory;
 use crate::meter::close_sessions_in_full;
@@ -26,6 +26,9 @@ use crate::{
 #[derive(Clone)]
 pub struct ChargerService {
     charger: SharedCharger,
+    /// Taken before `charger` for each step of gossip. A step of a sale then waits for one of those, however many
+    /// phones are syncing.
+    gossip_turn: Arc<FairMutex<()>>,
     stations: Option<StatusHandle>,
     limits: Limits,
     start: Instant,
@@ -43,7 +46,14 @@ impl ChargerService {
         let (fatal_errors, receiver) = channel();
         let charger = SharedCharger::new(charger, fatal_errors.clone());
         let stations = start_meter(config, charger.clone(), &fatal_errors)?;
-        let service = Self { charger, stations, limits: config.limits, start: Instant::now(), history: Arc::default() };
+        let service = Self {
+            charger,
+            gossip_turn: Arc::default(),
+            stations,
+            limits: config.limits,
+            start: Instant::now(),
+            history: Arc::default(),
+        };
         let status_service = service.clone();
         spawn_task(&fatal_errors, move || serve_live_state(&status_listener, || status_service.get_live_state()));
         spawn_task(&fatal_errors, move || {
@@ -127,6 +137,7 @@ impl Endpoint for ChargerResponder<'_> {
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
         let stations = self.service.stations.as_ref();
         let is_available = |connector| stations.is_none_or(|stations| stations.is_connector_available(connector));
+        let _turn = self.contact.is_gossiping().then(|| self.service.gossip_turn.lock());
         let mut charger = self.service.charger.lock();
         let output = self.contact.receive(&mut charger, bytes, &is_available, get_unix_time())?;
         charger.get_node_mut().check_received_entries();

@@ -11,7 +11,7 @@ use parking_lot::{FairMutex, FairMutexGuard};
 
 use crate::RuntimeError;
 
-/// The mutex is fair, so a payment waits for at most one step of each other contact.
+/// The mutex is fair, so a thread waits for at most one step of each other one.
 #[derive(Clone)]
 pub(crate) struct SharedCharger {
     charger: Arc<FairMutex<Charger>>,
