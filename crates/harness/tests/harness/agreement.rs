@@ -61,3 +61,18 @@ fn entries_without_authorizations_get_no_vote_and_do_not_block_the_authorized_on
         assert_eq!(node.get_log_status(3).unwrap().voted, expected_vote);
     }
 }
+
+#[test]
+fn checking_ahead_of_the_commit_casts_no_vote_and_still_convicts() {
+    let mut cooperative = Cooperative::default();
+    let mut branch = Branch::new(cooperative.founding, 3);
+    branch.append_payment(0, 1_000, 0);
+    branch.append_payment(1, 1_000, 2);
+    let node = cooperative.machines[0].charger.get_node_mut();
+    node.receive_segments(&branch.encode()).unwrap();
+    node.check_received_entries();
+    assert_eq!(node.get_replica().get_checked_state(3).unwrap().get_length(), 1);
+    assert_eq!(node.get_log_status(3).unwrap().voted, 0);
+    node.commit(0).unwrap();
+    assert_eq!((node.get_log_status(3).unwrap().voted, node.get_status().convicted), (1, vec![3]));
+}

@@ -1,11 +1,11 @@
 //! Old, empty, damaged and failing disks: a refusal or a repair, never a wrong answer.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
 use cowbridge_ledger::{Citations, LogState};
 use cowbridge_node::{NodeError, Unavailable};
-use cowbridge_protocol::{PublicRecord, RecordContent, TopUpRequest};
+use cowbridge_protocol::{PublicRecord, Record, RecordContent, TopUpRequest};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk, StorageError};
 use cowbridge_sync::Refusal;
 use rand::{Rng, SeedableRng};
@@ -13,11 +13,15 @@ use rand_chacha::ChaCha8Rng;
 
 /// Gives a machine enough records, of a kind that no release knows, to make a snapshot due at its next commit.
 fn fill_journal(machine: &mut Machine) {
-    for number in 1_000..1_010 {
-        let content = RecordContent { number, is_sealed: false, body: vec![0x7f; 30_000] };
-        let record = derive_key("office", 0).sign(Founding::get_default().get_network(), content);
-        machine.charger.get_node_mut().receive_record(record.into(), 0).unwrap();
-    }
+    let founding = Founding::get_default();
+    machine.charger.get_node_mut().receive_records(sign_filler_records(founding), 0).unwrap();
+}
+
+fn sign_filler_records(founding: &Founding) -> Vec<Arc<Record>> {
+    let create_content = |number| RecordContent { number, is_sealed: false, body: vec![0x7f; 30_000] };
+    (1_000..1_010)
+        .map(|number| derive_key("office", 0).sign(founding.get_network(), create_content(number)).into())
+        .collect()
 }
 
 /// Lets chargers 0 and 1 sell, so that each log has three blocks, and cites a grant in log 0.
@@ -146,6 +150,40 @@ fn flipped_bit_in_the_data_directory_is_repaired() {
             assert_repaired(&mut cooperative, &format!("{file}, bit={bit}"));
         }
     }
+}
+
+#[test]
+fn batch_of_records_is_kept_up_to_its_first_forgery() {
+    let (mut cooperative, mut records) = (Cooperative::default(), sign_filler_records(Founding::get_default()));
+    Arc::make_mut(&mut records[4]).value.body[0] ^= 1;
+    let node = cooperative.machines[0].charger.get_node_mut();
+    assert!(node.receive_records(records, 0).is_err());
+    assert_eq!(
+        Vec::from_iter(node.get_replica().get_held_records().iter().cloned().flatten()),
+        [1_000, 1_001, 1_002, 1_003]
+    );
+}
+
+#[test]
+fn damaged_snapshot_frame_loses_only_the_logs_from_there_on() {
+    let founding = &*Box::leak(Box::new(Founding::new(33)));
+    let mut cooperative = Cooperative::new(founding);
+    let machine = &mut cooperative.machines[0];
+    let node = machine.charger.get_node_mut();
+    for log in [1, 32] {
+        let mut branch = Branch::new(founding, log);
+        branch.append_filler(1, 0);
+        node.receive_segments(&branch.encode()).unwrap();
+    }
+    node.receive_records(sign_filler_records(founding), 0).unwrap();
+    node.commit(0).unwrap();
+    let list_lengths = |machine: &Machine| [1, 32].map(|log| machine.get_node().get_replica().get_held_length(log));
+    machine.restart(0);
+    assert_eq!(list_lengths(machine), [1, 1]);
+    machine.data.flip_bit("snapshot", 8 * machine.data.get_size("snapshot").unwrap() - 1);
+    machine.restart(0);
+    assert_eq!(list_lengths(machine), [1, 0]);
+    assert!(machine.get_node().get_log_status(32).unwrap().voted == 0 && machine.charger.find_outage().is_none());
 }
 
 #[test]
