@@ -1,0 +1,87 @@
+# Adversaries
+
+The promises are only as well tested as the liars are capable. A liar written from scratch would be a second, weaker implementation of
+the protocol. So each one wraps the production core (`crates/testbed/src/tamper/`): it runs one charger per signed history, signs extra
+entries and statements, and rewrites each turn's messages before they are encrypted. The hooks are in `crates/node/src/tamper.rs` and
+`crates/sync/src/link/tamper.rs`, behind a `tamper` feature that only the testbed enables.
+
+Tampered chargers suppress evidence against each other and never halt. They use their own keys and those of cheating drivers. They sign
+new lies only at contacts that request energy, so that a proof has the drain to spread.
+
+## What each attempts
+
+| Kind | What it does | One attempt is |
+| --- | --- | --- |
+| `equivocate` | Copies its disks, the rollback guard included, and serves one valley or every other visitor from the copy. | a contact served from the second history |
+| `double_vote` | Backs a random known branch of each forked log, mostly as an accept, under a fresh counter. If no accomplice forks, shows different statements under one counter. | a false statement |
+| `forge_debit` | In turn: a payment with a made-up link, an overdraft that a cheating driver really authorized, a channel opened in a driver's name, a receipt that names another entry. Strips its authorizations at half of the contacts, so that the forgery cannot be shown. | a forged entry or receipt |
+| `double_transfer` | Forks into three histories, each of which moves one whole escrow to another of the driver's usual chargers. With a cheating driver's key each history is valid by itself. | a transfer signed |
+| `withhold` | Sells, and sends no entries, records, statements or evidence. | a contact |
+| `garbage` | What `garbage_phone` does. Also strips the authorizations of every log, accuses honest chargers with their genuine segments, and signs statements with invented heads and quorum sets. | a contact |
+| `flood` | Writes 256 useless valid entries per sale: even indexes up to the write budget, odd ones beyond it. Asks for every record, every charger's statements and 64 invented heads, claims the greatest lag, and names every charger in its quorum set. | an entry |
+| `garbage_phone` | Flipped bits, truncated and oversized messages, corrupt frames, stale news, forged records, evidence and summaries. | a contact |
+
+## What they broke
+
+No attempt broke safety: no conflicting finality, no overspend, no honest conviction.
+
+1. **Stripped entries starved voters for good.** Voters refuse unsettled entries without authorizations, but a phone that got such a copy
+   from a liar listed those entries as held, so no charger sent them again. With one phone between two areas, an honest sale never became
+   final. Swarm seed 1079 showed the symptom: a forger's invalid entry surfaced 404 hours into the run. Now a phone notices that a charger
+   still lacks stripped entries that it was offered at the last visit, and asks other chargers for them with spare budget. Dropping the
+   stripped copy instead was rejected without a run: a liar could then erase the final entries that a phone carries to a lagging valley.
+   Test: `stripped_entries_on_the_only_bridge_do_not_starve_voters`. Its first version passed without the fix, because the liar's false
+   accusations carried the authorized segment.
+2. **One forged summary could add 8,192 signers to every summary for 180 days.** Found by reading. Interest in chargers that are not
+   enrolled is now dropped. Test: `interest_in_chargers_that_do_not_exist_is_not_adopted`.
+
+One failure was the test's own. In seed 1502 a driver who knew only a withholding charger first met an honest one at hour 358 of 408, so
+the drain was too short for the entries on that phone. Every driver now stops at charger 0 when the drain starts; the deadline and the
+checks are unchanged.
+
+## Not fixed
+
+- Interest in enrolled chargers is not authenticated. One flooder makes every charger publish statements, within the share that relayed
+  statements get. In `medium-faults` seed 1, statements were 23 of 72 GB downloaded.
+- An accusation convicts only where the entries before it have arrived. A flooder's took 245 hours to reach a charger with four contacts a
+  day, against 45 to 77 hours for the other convictions of that run. In `closure` seed 1, accusations reached the last chargers up to 214
+  hours after the proofs.
+- A lying backbone member can make others fetch and keep up to 1,024 blocks per side of each accomplice's log. No adversary tries this.
+
+## Runs
+
+`cowbridge sim` on a shared 32-core AMD EPYC. Every check passed in each run. Ratios are time to finality over the limit.
+
+| Workload | Seed | Ratio, p50 / p99 | Core-seconds |
+| --- | --- | --- | --- |
+| `small-faults` | 1 | 0.99 / 0.99 | 510 |
+| `small-faults` | 2 | 0.97 / 0.98 | 514 |
+| `small-faults` | 3 | 0.96 / 0.96 | 578 |
+| `small-faults` | 4 | 0.94 / 0.94 | 533 |
+| `small-faults` | 5 | 0.97 / 0.97 | 521 |
+| `medium-faults` | 1 | 1.00 / 1.08 | 1,635 |
+| `medium-faults` | 2 | 1.07 / 1.13 | 1,280 |
+| `medium-faults` | 3 | 1.02 / 1.07 | 1,268 |
+| `medium-faults` | 4 | 1.14 / 1.17 | 1,166 |
+| `medium-faults` | 5 | 1.05 / 1.10 | 1,238 |
+| `closure` | 1 | 1.05 / 1.20 | 3,370 |
+
+All of these ran before fix 1 and before the carry policy was tuned. Only `medium-faults` seeds 2 to 5 had fix 2 and the flooder's
+quorum set. `closure` seeds 2 to 5 were not run.
+
+The swarm (`cargo test -p cowbridge-testbed --test adversaries`, with `COWBRIDGE_SWARM_SEEDS=START..END`) takes about 1.4 core-seconds
+per seed, mostly in handshakes, signatures and hash chains. Before fix 1, 3 of seeds 0 to 2,249 failed: 1079, 1502 and 2177.
+Seed 2177, with two `garbage` chargers, was one entry short of equal ledgers; it passes on the same trace after fix 1 and the carry policy's
+tuning, and its cause was not isolated. With both fixes and the new drain, seeds 0 to 2,799 passed, 2,647 of them with progress demanded.
+The goal of 10,000 seeds was not reached.
+
+## The tests can fail
+
+Each change was made alone, and run against the fork, proof and garbage tests and swarm seeds 0 to 11.
+
+| Change | Caught by |
+| --- | --- |
+| A branch switch keeps the vote's length | `cut_off_valley_drops_the_branch_that_it_voted_for_three_weeks` |
+| A log with no data ignores its ballot in the guard | `charger_with_an_old_disk_returns_to_the_branch_that_it_switched_to`, and the swarm |
+| Entries are final once checked | all 12 swarm seeds |
+| Authorizations are not verified | `forged_debits_are_invalid_entries` |
