@@ -1,0 +1,190 @@
+"""One run: phones load the cooperative while its servers fail, and then all news is drained.
+
+The seed fixes each phone's choices and the order of the faults. The scheduler decides how they interleave.
+"""
+
+import json
+import random
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from deployment import Deployment, Server
+from history import CHARGERS, FORKED_CHARGER, HONEST_CHARGERS, OFFICE, Ledger
+from phone_client import Phone
+from server_faults import copy_directory, inject_fault, list_faults
+
+DRIVER_COUNT = 10
+CLONED_DRIVER_COUNT = 2
+RESTORING_DRIVER_COUNT = 2
+STEPS_PER_FAULT = 40
+MAX_DRAIN_ROUND_COUNT = 20
+FORKED_COPY = f"{FORKED_CHARGER}-copy"
+
+
+class LoadRun:
+    def __init__(self, deployment: Deployment, seed: int, fault_round_count: int) -> None:
+        self.deployment = deployment
+        self.history = deployment.history
+        self.seed = seed
+        self.random = random.Random(seed)
+        faults = list_faults()
+        self.faults = [fault for _ in range(fault_round_count) for fault in self.random.sample(faults, len(faults))]
+        self.phones: list[Phone] = []
+        self.reachable_chargers = list(CHARGERS)
+        self.executor = ThreadPoolExecutor(32)
+        self.clients: list[Future[None]] = []
+        self.step_count = 0
+        self.progress = threading.Condition()
+        self.is_loading = True
+
+    def execute_phases(self) -> None:
+        try:
+            self.deployment.start_servers()
+            self.create_phones()
+            self.inject_faults()
+            self.stop_load()
+            self.drain_news()
+            self.run_on_phones(self.buy_everywhere)
+            self.history.final_ledgers = self.drain_news()
+            self.record_final_state()
+        finally:
+            self.is_loading = False
+            self.executor.shutdown()
+            self.deployment.stop_servers()
+
+    def create_phone(self, name: str) -> Phone:
+        phone = Phone(self.deployment, name, -1, self.seed)
+        phone.enroll_wallet()
+        return phone
+
+    def clone_phone(self, original: Phone) -> Phone:
+        clone = Phone(self.deployment, f"{original.name}-clone", original.driver, self.seed)
+        clone.restore_wallet(original.back_up_wallet())
+        self.deployment.record_fault("clone_wallet", clone.name)
+        return clone
+
+    def create_phones(self) -> None:
+        phones = [self.create_phone(f"phone{index}") for index in range(DRIVER_COUNT)]
+        for phone in phones:
+            phone.top_up()
+        for phone in phones[-RESTORING_DRIVER_COUNT:]:
+            phone.restores_backups = True
+        for phone in [*phones, *map(self.clone_phone, phones[:CLONED_DRIVER_COUNT])]:
+            self.start_phone(phone)
+        self.clients.append(self.executor.submit(self.observe_servers))
+
+    def start_phone(self, phone: Phone) -> None:
+        def run_steps() -> None:
+            while self.is_loading:
+                phone.run_step(self.reachable_chargers)
+                with self.progress:
+                    self.step_count += 1
+                    self.progress.notify()
+
+        phone.has_link_faults = True
+        self.phones.append(phone)
+        self.clients.append(self.executor.submit(run_steps))
+
+    def observe_servers(self) -> None:
+        while self.is_loading:
+            for name in HONEST_CHARGERS:
+                self.deployment.record_status(name)
+                self.deployment.record_export(name)
+            self.deployment.record_reconciliation()
+
+    def wait_for_steps(self, step_count: int) -> None:
+        """Faults follow the load instead of the clock, so a slow machine runs the same test."""
+        with self.progress:
+            target_count = self.step_count + step_count
+            while self.step_count < target_count:
+                self.progress.wait(1)
+                for client in self.clients:
+                    if client.done():
+                        client.result()
+
+    def inject_faults(self) -> None:
+        original = self.create_phone("fork")
+        original.top_up(FORKED_CHARGER)
+        fork_index = self.random.randrange(len(self.faults) // 4, 3 * len(self.faults) // 4)
+        # Revealed at once, the branches compete for votes. Revealed late, the first is already final.
+        reveal_index = fork_index + self.random.choice([0, 0, 1, 5])
+        for index, (kind, name) in enumerate(self.faults):
+            self.wait_for_steps(self.random.randint(1, 2 * STEPS_PER_FAULT))
+            if index == fork_index:
+                clone = self.fork_charger(original)
+            if index == reveal_index:
+                self.reachable_chargers.append(FORKED_COPY)
+                self.start_phone(clone)
+            inject_fault(self.deployment.servers[name], kind, self.random)
+
+    def fork_charger(self, original: Phone) -> Phone:
+        """Run a copy of both directories, and spend the same credit at both. Return the phone that visited the copy."""
+        server, copy = self.deployment.servers[FORKED_CHARGER], Server(self.deployment, FORKED_COPY)
+        is_selling = any(self.wait_for_sale(original) for _ in range(MAX_DRAIN_ROUND_COUNT))
+        assert is_selling, f"{FORKED_CHARGER} does not recover from its disk faults"
+        self.deployment.record_fault("fork", FORKED_CHARGER)
+        server.kill_process()
+        copy_directory(server.directory, copy.directory)
+        self.deployment.servers[FORKED_COPY] = copy
+        clone = self.clone_phone(original)
+        for phone, branch, destination in [(clone, copy, "C3"), (original, server, "C4")]:
+            branch.start_process()
+            phone.plan_stop(destination, 10)
+            assert phone.buy_energy(branch.name).receipt, f"{branch.name} sells nothing after the fork"
+        self.start_phone(original)
+        return clone
+
+    def wait_for_sale(self, phone: Phone) -> bool:
+        self.wait_for_steps(STEPS_PER_FAULT)
+        return phone.buy_energy(FORKED_CHARGER).receipt is not None
+
+    def stop_load(self) -> None:
+        self.is_loading = False
+        for client in self.clients:
+            client.result()
+        for phone in self.phones:
+            phone.has_link_faults = False
+
+    def run_on_phones(self, action: Callable[[Phone], None]) -> None:
+        list(self.executor.map(action, self.phones))
+
+    def visit_servers(self, phone: Phone) -> None:
+        for name in phone.random.sample(list(self.deployment.servers), len(self.deployment.servers)):
+            phone.plug_in(name)
+        if phone.pending_top_up:
+            phone.top_up()
+
+    def drain_news(self) -> dict[str, Ledger]:
+        """Return the honest chargers' ledgers, once three rounds of all phones in a row give the same ones."""
+        rounds: list[dict[str, Ledger]] = []
+        for _ in range(MAX_DRAIN_ROUND_COUNT):
+            self.run_on_phones(self.visit_servers)
+            exports = {name: self.deployment.record_export(name) for name in HONEST_CHARGERS}
+            rounds = [*rounds[-2:], {name: ledger for name, ledger in exports.items() if ledger is not None}]
+            if rounds == 3 * rounds[-1:] and len(rounds[-1]) == len(exports):
+                break
+        return rounds[-1]
+
+    def buy_everywhere(self, phone: Phone) -> None:
+        """A clone could spend the fresh credit first, so only one phone per driver does this."""
+        if "clone" not in phone.name:
+            for name in HONEST_CHARGERS:
+                phone.top_up(name)
+                self.history.final_purchases.append(phone.buy_energy(name))
+
+    def record_final_state(self) -> None:
+        deployment, history = self.deployment, self.history
+        self.run_on_phones(Phone.record_receipts)
+        history.final_phones = [phone.name for phone in self.phones]
+        for name in HONEST_CHARGERS:
+            history.final_statuses[name] = deployment.record_status(name)
+            options = [f"--config={name}/charger.toml", f"--output={name}.proof"]
+            deployment.run_command("proof", "export", FORKED_CHARGER, *options)
+            result = deployment.run_command("proof", "verify", f"{name}.proof", f"--roster={OFFICE}/roster", "--json")
+            if result.returncode == 0:
+                history.final_proofs[name] = json.loads(result.stdout)["charger"]
+        deployment.require_command("office", "run-duties")
+        deployment.record_reconciliation()
+        for driver in {phone.driver for phone in self.phones}:
+            history.final_statements[driver] = deployment.run_office("statement", f"#{driver}")

@@ -1,0 +1,144 @@
+"""Checks the promises against what users of the real commands see while servers, links and phones fail under load.
+
+| Variable | Default | Meaning |
+| --- | --- | --- |
+| `ROBUSTNESS_SEED` | 1 | Seeds the phones' choices and the faults |
+| `ROBUSTNESS_ROUNDS` | 1 | How often each server suffers each fault |
+| `ROBUSTNESS_DIRECTORY` | temporary | A new directory with a short path, which keeps the disks, logs and commands |
+"""
+
+import copy
+import os
+import shutil
+import tempfile
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import promise_checks as checks
+import pytest
+from deployment import Deployment
+from history import FORKED_CHARGER, OPEN_SESSION_CHARGER, UNDAMAGED_CHARGER, History, Row, digest_log
+from load_run import LoadRun
+from server_faults import DISK_FAULTS, PROCESS_FAULTS
+
+pytest_plugins = ["office_fixtures"]
+
+
+@pytest.fixture(scope="module")
+def history(cowbridge_executable: str) -> History:
+    seed, round_count = (int(os.environ.get(f"ROBUSTNESS_{name}", "1")) for name in ["SEED", "ROUNDS"])
+    # The paths of `tmp_path` can be too long for a Unix socket.
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(os.environ.get("ROBUSTNESS_DIRECTORY", f"{temporary_directory}/run")).absolute()
+        directory.mkdir()
+        # With a copy, a build during a long run does not change the program under test.
+        deployment = Deployment(str(shutil.copy(cowbridge_executable, temporary_directory)), directory)
+        LoadRun(deployment, seed, round_count).execute_phases()
+    return deployment.history
+
+
+def test_run_covers_every_fault_and_operation(history: History) -> None:
+    faults = Counter(kind for kind, _ in history.faults)
+    operations = Counter(row.operation for rows in checks.get_reference_ledger(history).values() for row in rows)
+    outcomes = Counter("receipt" if item.receipt else item.refusal or "unknown" for item in history.purchases)
+    exports = Counter("refused" if export.error else "written" for export in history.exports)
+    print(f"\n{faults=}\n{operations=}\n{outcomes=}\n{exports=}\ntop_up_count={len(history.top_ups)}")
+    other_faults = ["cut_link", "kill_phone", "clone_wallet", "restore_wallet", "fork"]
+    assert set(faults) == {*PROCESS_FAULTS, *DISK_FAULTS, *other_faults}
+    assert set(operations) >= {"deposit", "payment", "close", "transfer_out", "transfer_in"}
+    assert set(outcomes) >= {"receipt", "NoEscrow", "Untrusted"}
+    assert any(len(top_up.answers) > 1 for top_up in history.top_ups)
+
+
+@pytest.mark.parametrize("check", checks.CHECKS)
+def test_promise_holds(history: History, check: checks.Check) -> None:
+    violations = list(check(history))
+    assert not violations, "\n".join([f"violation_count={len(violations)}", *violations[:10]])
+
+
+def get_rows(history: History, holder: str = UNDAMAGED_CHARGER) -> list[Row]:
+    return history.final_ledgers[holder][OPEN_SESSION_CHARGER]
+
+
+def lose_last_half_of_log(history: History) -> None:
+    rows = get_rows(history, "C3")
+    del rows[len(rows) // 2 :]
+
+
+def lose_first_entry(history: History) -> None:
+    get_rows(history)[:] = [row for row in get_rows(history) if row.sequence != 0]
+
+
+def change_exported_entry(history: History) -> None:
+    history.exports[-1].logs[OPEN_SESSION_CHARGER] = digest_log(
+        [row._replace(entry_hash="00") for row in get_rows(history)]
+    )
+
+
+def shrink_last_export(history: History) -> None:
+    del history.exports[-1].logs[OPEN_SESSION_CHARGER]
+
+
+def revert_final_receipt(history: History) -> None:
+    receipts = history.receipt_statuses["phone0"]
+    next(statuses for statuses in receipts.values() if "final" in statuses).append("pending")
+
+
+def convict_honest_charger(history: History) -> None:
+    history.statuses[0]["convicted"] = [FORKED_CHARGER, "C4"]
+
+
+def lose_proof(history: History) -> None:
+    del history.final_proofs["C4"]
+
+
+def exceed_cap(history: History) -> None:
+    rows = get_rows(history)
+    amount_wh = checks.sum_caps(history)[rows[-1].driver] + 1
+    rows.append(rows[-1]._replace(operation="deposit", debit_wh=0, amount_wh=amount_wh))
+    rows.append(rows[-1]._replace(operation="payment", debit_wh=amount_wh))
+
+
+def charge_twice(history: History) -> None:
+    rows = get_rows(history)
+    rows += [row._replace(sequence=row.sequence + len(rows)) for row in rows if row.operation == "payment"]
+
+
+def credit_twice(history: History) -> None:
+    top_up = history.top_ups[0]
+    history.final_statements[top_up.driver]["balance"]["granted_wh"] += top_up.amount_wh
+
+
+def lose_one_watt_hour(history: History) -> None:
+    history.reconciliations[-1]["closing"]["escrow_wh"] -= 1
+
+
+def refuse_after_drain(history: History) -> None:
+    history.final_purchases[0].receipt = None
+
+
+@pytest.mark.parametrize(
+    ("corrupt_history", "check"),
+    [
+        (lose_last_half_of_log, checks.check_receipts_are_durable),
+        (change_exported_entry, checks.check_finality_is_permanent),
+        (shrink_last_export, checks.check_finality_is_permanent),
+        (revert_final_receipt, checks.check_finality_is_permanent),
+        (convict_honest_charger, checks.check_only_fork_is_convicted),
+        (lose_proof, checks.check_only_fork_is_convicted),
+        (exceed_cap, checks.check_spending_is_within_cap),
+        (lose_first_entry, checks.check_sequences_are_gapless),
+        (lose_last_half_of_log, checks.check_ledgers_converge),
+        (charge_twice, checks.check_payments_were_requested),
+        (credit_twice, checks.check_top_ups_credit_once),
+        (lose_one_watt_hour, checks.check_books_balance),
+        (refuse_after_drain, checks.check_service_recovers),
+    ],
+)
+def test_check_detects_violation(
+    history: History, corrupt_history: Callable[[History], None], check: checks.Check
+) -> None:
+    corrupted = copy.deepcopy(history)
+    corrupt_history(corrupted)
+    assert set(check(corrupted)) > set(check(history))
