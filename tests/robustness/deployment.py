@@ -163,5 +163,7 @@ class Deployment:
         return ledger
 
     def record_reconciliation(self) -> None:
-        if reconciliation := self.run_office("reconcile"):
-            self.history.reconciliations.append(reconciliation)
+        with self.servers[OFFICE].directory_permits:
+            result = self.run_command("office", "--json", "reconcile")
+            assert result.stdout, result.stderr
+            self.history.reconciliations[-1].append(json.loads(result.stdout))

@@ -84,7 +84,8 @@ class History:
     top_ups: list[TopUp] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     statuses: list[Any] = field(default_factory=list)
-    reconciliations: list[Any] = field(default_factory=list)
+    # Each restore of an old treasury database starts a new list.
+    reconciliations: list[list[Any]] = field(default_factory=lambda: [[]])
     # Per phone directory, the receipts of its last `phone receipts`, with each status that one has had in turn.
     receipt_statuses: dict[str, dict[Receipt, list[str]]] = field(default_factory=dict)
     # Receipts that one `phone receipts` listed and the next one did not.
@@ -102,6 +103,7 @@ class History:
     # The charger that each honest charger's exported proof convicts.
     final_proofs: dict[str, str] = field(default_factory=dict)
     final_statements: dict[int, Any] = field(default_factory=dict)
+    final_stranded_credits: list[Any] = field(default_factory=list)
 
 
 def parse_receipt(fields: Any) -> Receipt:

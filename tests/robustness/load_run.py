@@ -12,7 +12,15 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from deployment import Deployment, Server
 from history import CHARGERS, FORKED_CHARGER, HONEST_CHARGERS, OFFICE, Ledger
 from phone_client import Phone
-from server_faults import copy_directory, inject_fault, list_faults
+from server_faults import (
+    AWAIT_ARCHIVES,
+    OFFICE_BACKUP,
+    PROCESS_FAULTS,
+    copy_directory,
+    inject_fault,
+    plan_archive_round,
+    plan_general_round,
+)
 
 DRIVER_COUNT = 10
 CLONED_DRIVER_COUNT = 2
@@ -28,8 +36,8 @@ class LoadRun:
         self.history = deployment.history
         self.seed = seed
         self.random = random.Random(seed)
-        faults = list_faults()
-        self.faults = [fault for _ in range(fault_round_count) for fault in self.random.sample(faults, len(faults))]
+        planners = [plan_general_round, plan_archive_round]
+        self.faults = [fault for index in range(fault_round_count) for fault in planners[index % 2](self.random)]
         self.phones: list[Phone] = []
         self.reachable_chargers = list(CHARGERS)
         self.executor = ThreadPoolExecutor(32)
@@ -106,6 +114,8 @@ class LoadRun:
     def inject_faults(self) -> None:
         original = self.create_phone("fork")
         original.top_up(FORKED_CHARGER)
+        self.wait_for_steps(2 * STEPS_PER_FAULT)
+        self.deployment.require_command("office", "backup", OFFICE_BACKUP)
         fork_index = self.random.randrange(len(self.faults) // 4, 3 * len(self.faults) // 4)
         # Revealed at once, the branches compete for votes. Revealed late, the first is already final.
         reveal_index = fork_index + self.random.choice([0, 0, 1, 5])
@@ -116,7 +126,19 @@ class LoadRun:
             if index == reveal_index:
                 self.reachable_chargers.append(FORKED_COPY)
                 self.start_phone(clone)
-            inject_fault(self.deployment.servers[name], kind, self.random)
+            if kind == AWAIT_ARCHIVES:
+                self.wait_for_archives()
+            else:
+                inject_fault(self.deployment.servers[name], kind, self.random)
+
+    def wait_for_archives(self) -> None:
+        self.deployment.record_fault(AWAIT_ARCHIVES, "all")
+        servers = [self.deployment.servers[name] for name in [*HONEST_CHARGERS, OFFICE]]
+        # The number of these faults depends on the scheduler, so they must not advance the run's generator.
+        generator = random.Random(self.random.random())
+        while not all((server.directory / "data/snapshot").exists() for server in servers):
+            self.wait_for_steps(4 * STEPS_PER_FAULT)
+            inject_fault(generator.choice(servers), generator.choice(PROCESS_FAULTS), generator)
 
     def fork_charger(self, original: Phone) -> Phone:
         """Run a copy of both directories, and spend the same credit at both. Return the phone that visited the copy."""
@@ -184,7 +206,8 @@ class LoadRun:
             result = deployment.run_command("proof", "verify", f"{name}.proof", f"--roster={OFFICE}/roster", "--json")
             if result.returncode == 0:
                 history.final_proofs[name] = json.loads(result.stdout)["charger"]
-        deployment.require_command("office", "run-duties")
+        deployment.run_office("run-duties")
         deployment.record_reconciliation()
+        history.final_stranded_credits = deployment.run_office("stranded")
         for driver in {phone.driver for phone in self.phones}:
             history.final_statements[driver] = deployment.run_office("statement", f"#{driver}")

@@ -1,5 +1,6 @@
 """Each check yields the violations of one promise in a history."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator
 
@@ -177,18 +178,21 @@ def check_top_ups_credit_once(history: History) -> Iterator[str]:
 
 def check_books_balance(history: History) -> Iterator[str]:
     """The books balance at every moment, never shrink, and end equal to the chargers' ledger."""
-    previous_wh = 0
-    for reconciliation in history.reconciliations:
+    for reconciliation in itertools.chain(*history.reconciliations):
         totals = reconciliation["closing"]
         if not reconciliation["is_balanced"] or totals["granted_wh"] != sum(totals[term] for term in BALANCE_TERMS):
             yield f"the books do not balance: {reconciliation}"
+    for reconciliations in history.reconciliations:
         # Every session closes in full, so no close lowers the spending.
-        if totals["spent_wh"] < previous_wh:
-            yield f"the office reports spent_wh={totals['spent_wh']} after {previous_wh}"
-        previous_wh = totals["spent_wh"]
+        for previous_wh, current_wh in itertools.pairwise(item["closing"]["spent_wh"] for item in reconciliations):
+            if current_wh < previous_wh:
+                yield f"the office reports spent_wh={current_wh} after {previous_wh}"
+    yield from (f"not replaced: {credit}" for credit in history.final_stranded_credits if credit["waiting_wh"] > 0)
     ledger = get_reference_ledger(history)
     spent_wh, payments = sum_spending(ledger), list_payments(ledger)
     for driver, statement in history.final_statements.items():
+        if statement["status"]["problem"]:
+            yield f"the office has not recovered: {statement['status']}"
         if statement["balance"]["spent_wh"] != spent_wh[driver]:
             yield f"driver={driver} has spent_wh={spent_wh[driver]} in the ledger, and {statement['balance']}"
         sessions = [(row["charger"], row["sequence"], row["paid_wh"]) for row in statement["sessions"]]

@@ -3,7 +3,7 @@
 | Variable | Default | Meaning |
 | --- | --- | --- |
 | `ROBUSTNESS_SEED` | 1 | Seeds the phones' choices and the faults |
-| `ROBUSTNESS_ROUNDS` | 1 | How often each server suffers each fault |
+| `ROBUSTNESS_ROUNDS` | 1 | Rounds of faults. Every second one waits for snapshots and archives, and damages them |
 | `ROBUSTNESS_DIRECTORY` | temporary | A new directory with a short path, which keeps the disks, logs and commands |
 """
 
@@ -20,7 +20,7 @@ import pytest
 from deployment import Deployment
 from history import FORKED_CHARGER, OPEN_SESSION_CHARGER, UNDAMAGED_CHARGER, History, Row, digest_log
 from load_run import LoadRun
-from server_faults import DISK_FAULTS, PROCESS_FAULTS
+from server_faults import AWAIT_ARCHIVES, DISK_FAULTS, PROCESS_FAULTS
 
 pytest_plugins = ["office_fixtures"]
 
@@ -45,7 +45,8 @@ def test_run_covers_every_fault_and_operation(history: History) -> None:
     exports = Counter("refused" if export.error else "written" for export in history.exports)
     print(f"\n{faults=}\n{operations=}\n{outcomes=}\n{exports=}\ntop_up_count={len(history.top_ups)}")
     other_faults = ["cut_link", "kill_phone", "clone_wallet", "restore_wallet", "fork"]
-    assert set(faults) == {*PROCESS_FAULTS, *DISK_FAULTS, *other_faults}
+    assert set(faults) >= {*PROCESS_FAULTS, *DISK_FAULTS, *other_faults, "damaged_journal"}
+    assert AWAIT_ARCHIVES not in faults or {"damaged_archive", "damaged_snapshot"} & set(faults)
     assert set(operations) >= {"deposit", "payment", "close", "transfer_out", "transfer_in"}
     assert set(outcomes) >= {"receipt", "NoEscrow", "Untrusted"}
     assert any(len(top_up.answers) > 1 for top_up in history.top_ups)
@@ -111,7 +112,7 @@ def credit_twice(history: History) -> None:
 
 
 def lose_one_watt_hour(history: History) -> None:
-    history.reconciliations[-1]["closing"]["escrow_wh"] -= 1
+    history.reconciliations[-1][-1]["closing"]["escrow_wh"] -= 1
 
 
 def refuse_after_drain(history: History) -> None:
