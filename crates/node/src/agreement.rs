@@ -94,7 +94,8 @@ impl Node {
             self.check_and_vote(id, 0);
         }
         let mut lengths = describe(self);
-        if collect_lanes(&self.replica, group, |log| log.held) != lengths[2] {
+        // Opening a node writes nothing, so it must not conclude more than the guard holds.
+        if self.last_commit.is_some() && collect_lanes(&self.replica, group, |log| log.held) != lengths[2] {
             // An accept by the blocking rule can unlock entries to vote for, and that vote can complete a quorum.
             let mut has_voted = true;
             while std::mem::take(&mut has_voted) {

@@ -178,11 +178,10 @@ impl Node {
 
     /// Notes that this node wants to hear from the members of its possible quorums.
     pub(crate) fn note_own_interest(&mut self, time: i64) {
-        let is_self_named = |own_log| self.federation.get_own_set().collect_nodes().contains(&own_log);
         for &member in self.federation.get_members() {
             // A liar's quorum set can name chargers that do not exist.
             let is_enrolled = self.replica.directory.get_charger(member).is_some();
-            if is_enrolled && (Some(member) != self.replica.own_log || is_self_named(member)) {
+            if is_enrolled && (Some(member) != self.replica.own_log || self.is_self_named) {
                 self.board.note_interest(member, time);
             }
         }

@@ -59,6 +59,8 @@ pub struct Node {
     pub(crate) identity: Identity,
     pub(crate) replica: Replica,
     pub(crate) federation: Federation,
+    /// Whether the own quorum set names this node, as that of a backbone member does.
+    pub(crate) is_self_named: bool,
     pub(crate) board: Board,
     pub(crate) peers: Peers,
     pub(crate) forks: BTreeMap<ChargerId, Fork>,
@@ -78,7 +80,7 @@ pub struct Node {
     pub(crate) taken_length: u32,
     pub(crate) has_failed: bool,
     /// The time of the last commit, and the bytes learned until then.
-    last_commit: Option<(i64, u64)>,
+    pub(crate) last_commit: Option<(i64, u64)>,
     pub(crate) is_one_exchange: bool,
     pub(crate) statistics: Statistics,
     #[cfg(feature = "tamper")]
@@ -110,6 +112,7 @@ impl Node {
                 dirty_groups: Vec::new(),
             },
             identity,
+            is_self_named: own_log.is_some_and(|log| quorum_set.collect_nodes().contains(&log)),
             federation: Federation::new(own_log, quorum_set),
             board: Board::default(),
             peers: Peers::default(),
@@ -143,6 +146,7 @@ impl Node {
             begin_recovery(log, guarded);
         }
         node.settle();
+        node.replica.dirty_groups.fill(true);
         node.taken_length = own_log.map_or(0, |log| node.replica.logs[log as usize].get_accepted());
         Ok(node)
     }

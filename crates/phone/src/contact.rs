@@ -205,7 +205,7 @@ impl PhoneContact {
             phone.wallet.forecast.record_visit(forecast_time, charger, self.plug_in.requested_wh);
         }
         let site = phone.wallet.sites.get(&charger).cloned().unwrap_or_default();
-        // A phone that only relays stays anonymous.
+        // A phone that only relays signs nothing.
         let has_business = is_purchase || site.lacks_receipt || !self.propose_transfers(phone, charger).is_empty();
         if !has_business || !phone.is_usable(charger) {
             self.refuse_sale(Refusal::Untrusted);
