@@ -217,7 +217,10 @@ impl Node {
         self.repair_damage();
         self.settle();
         self.arrivals.record(&self.replica, time);
-        let signer = self.replica.own_log.filter(|_| self.is_statement_stale && self.is_voter());
+        let signer = self
+            .replica
+            .own_log
+            .filter(|&log| self.is_voter() && (self.is_statement_stale || self.board.get_statement(log).is_none()));
         if signer.is_some() {
             let minute = self.replica.directory.get_roster().count_minutes(time);
             self.vote_guard.statement_counter = minute.max(self.vote_guard.statement_counter + 1);

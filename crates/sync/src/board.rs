@@ -15,8 +15,10 @@ use crate::Salt;
 const HOUR_S: i64 = 3_600;
 /// Longer than news needs to cross the sparsest known network.
 const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
-/// The signers that a phone's recent chargers want themselves come before those that are only relayed.
-const NEARBY_INTEREST_AGE_HOURS: u16 = 0;
+/// Anyone can claim an interest, so signers that the charger of the contact does not want itself get only this fraction of
+/// the bytes for statements, and only this many of their statements are kept.
+const RELAYED_SHARE_DIVISOR: usize = 16;
+const MAX_RELAYED_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct StatementPosition {
@@ -75,9 +77,14 @@ impl Board {
         }
     }
 
-    /// Forgets signers that nobody has wanted for long, and lists the others.
+    /// Forgets signers that nobody has wanted for long and the oldest relayed statements, and lists the signers.
     pub fn summarize(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
         self.slots.retain(|_, slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
+        let mut relayed = Vec::from_iter(
+            self.slots.values_mut().filter(|slot| slot.interest_time < time && slot.statement.is_some()),
+        );
+        relayed.sort_by_key(|slot| Reverse(slot.statement.as_ref().map(|statement| statement.counter)));
+        relayed.into_iter().skip(MAX_RELAYED_COUNT).for_each(|slot| slot.statement = None);
         let summarize_slot = |(&signer, slot): (&ChargerId, &Slot)| StatementPosition {
             signer,
             counter: slot.statement.as_ref().map_or(0, |statement| statement.counter),
@@ -102,8 +109,7 @@ impl Board {
     }
 
     /// Returns the statements that a peer with `positions` lacks, within `budget_bytes`: the most wanted first, and of
-    /// those the stalest. Signers that are only relayed get a third of the budget, so that a liar who claims to want
-    /// every charger cannot crowd out entries.
+    /// those the stalest.
     pub fn select_statements(
         &self,
         positions: &[StatementPosition],
@@ -124,8 +130,9 @@ impl Board {
         let mut selected = Vec::new();
         for (age_hours, _, statement) in candidates {
             let byte_count = statement.as_bytes().len();
-            let is_relayed = age_hours > NEARBY_INTEREST_AGE_HOURS;
-            let fits = total_bytes + byte_count <= budget_bytes && !(is_relayed && relayed_bytes > budget_bytes / 3);
+            let is_relayed = age_hours > 0;
+            let fits = total_bytes + byte_count <= budget_bytes
+                && !(is_relayed && relayed_bytes > budget_bytes / RELAYED_SHARE_DIVISOR);
             // One statement always goes, or a small window would never finalize anything.
             if fits || selected.is_empty() {
                 total_bytes += byte_count;
