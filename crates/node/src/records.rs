@@ -39,8 +39,11 @@ impl Records {
         self.index.archived.get(number as usize).copied().filter(|&location| location != Location::default())
     }
 
+    /// Drops the archived copy. One that is still in memory is archived again with the next snapshot.
     pub fn forget(&mut self, number: RecordNumber) {
-        self.held.remove(number..number + 1);
+        if !self.in_memory.contains_key(&number) {
+            self.held.remove(number..number + 1);
+        }
         self.index.archived[number as usize] = Location::default();
     }
 }
@@ -51,9 +54,13 @@ impl Replica {
     }
 
     pub fn read_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
-        self.records.in_memory.get(&number).cloned().or_else(|| {
-            self.archive.read(self.records.get_location(number)?, Damage::Record(number), |bytes| decode(bytes).ok())
-        })
+        self.records.in_memory.get(&number).cloned().or_else(|| self.read_archived_record(number))
+    }
+
+    pub(crate) fn read_archived_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
+        // After a truncation, later appends put other records, with valid checksums, at the lost ones' offsets.
+        let decode = |bytes: &[u8]| decode::<Arc<Record>>(bytes).ok().filter(|record| record.value.number == number);
+        self.archive.read(self.records.get_location(number)?, Damage::Record(number), decode)
     }
 
     pub fn read_private_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
