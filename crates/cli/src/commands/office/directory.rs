@@ -69,9 +69,8 @@ impl OfficeDirectory {
     pub fn lock_secure_directory(&self) -> anyhow::Result<FileDisk> {
         self.require_office()?;
         FileDisk::open(&self.path.join(SECURE_DIRECTORY)).map_err(|error| match error.kind() {
-            ErrorKind::ResourceBusy => {
-                anyhow!(error).context("this command needs the office to itself; stop `office serve`")
-            }
+            ErrorKind::ResourceBusy => anyhow!(error)
+                .context("this command needs the office to itself; stop `office serve`, or wait for the other command"),
             _ => error.into(),
         })
     }
