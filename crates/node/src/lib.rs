@@ -22,6 +22,7 @@ mod own_log;
 mod peers;
 mod records;
 mod replica;
+mod scrub;
 mod status;
 mod store;
 #[cfg(feature = "tamper")]
@@ -34,6 +35,7 @@ pub use guard::{Identity, load_identity, provision_identity};
 pub use log::{Notice, NoticeKind};
 pub use node::{Disks, Network, Node, Statistics};
 pub use replica::Replica;
+pub use scrub::ScrubCursor;
 pub use status::{LogStatus, MemberStatus, NodeStatus};
 pub use store::WRITE_ONLY_FILES;
 pub use validation::AppliedEntry;

@@ -298,7 +298,7 @@ impl Node {
     }
 
     /// Forgets whatever the archive could not return, so that the summary asks phones for it.
-    fn repair_damage(&mut self) {
+    pub(crate) fn repair_damage(&mut self) {
         for damage in self.replica.archive.damage.take() {
             tracing::warn!(?damage, "the archive is damaged; fetching this again from phones");
             self.store.is_snapshot_due = true;

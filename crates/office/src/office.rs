@@ -57,6 +57,8 @@ impl Office {
             [] => RecordGuard::default(),
             bytes => decode(bytes).map_err(NodeError::GuardedData)?,
         };
+        // The guard's records replace only those that are known to be lost.
+        node.scrub_whole_archive();
         for record in &guard.tail {
             node.receive_record(record.clone(), time).map_err(|_| NodeError::ForeignNetwork("rollback guard"))?;
         }

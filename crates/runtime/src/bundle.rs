@@ -114,6 +114,8 @@ pub fn import_bundle(
     if reader.read_value::<Hash>()? != node.get_identity().network {
         return Err(RuntimeError::reject_file(path, "the bundle belongs to another cooperative"));
     }
+    // What is damaged must be dropped first, or the bundle's copy would count as already held.
+    node.scrub_whole_archive();
     let (before, time, mut invalid_item_count) = (node.get_status(), get_unix_time(), 0);
     let lengths = loop {
         invalid_item_count += match reader.read_value()? {

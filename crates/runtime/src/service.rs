@@ -6,9 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_node::ScrubCursor;
 use cowbridge_stations::{Server, StatusHandle};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::ContactError;
@@ -22,6 +23,8 @@ use crate::{
     ChargerConfig, ChargerStatus, Endpoint, Limits, LiveState, MAX_CONNECTION_COUNT, Meter, Responder, RuntimeError,
     accept_connections, get_unix_time, serve_contact,
 };
+
+const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 86_400);
 
 #[derive(Clone)]
 pub struct ChargerService {
@@ -54,13 +57,27 @@ impl ChargerService {
             start: Instant::now(),
             history: Arc::default(),
         };
-        let status_service = service.clone();
+        let (status_service, scrub_service) = (service.clone(), service.clone());
+        spawn_task(&fatal_errors, move || scrub_service.scrub_archive_periodically());
         spawn_task(&fatal_errors, move || serve_live_state(&status_listener, || status_service.get_live_state()));
         spawn_task(&fatal_errors, move || {
             accept_connections(&listener, MAX_CONNECTION_COUNT, |stream| service.serve_phone(stream))
         });
         tracing::info!(charger = name, %address, "listening for phones");
         Err(receiver.recv().expect("this thread holds a sender"))
+    }
+
+    /// Each step queues like one of gossip, so a sale waits for at most one of them.
+    fn scrub_archive_periodically(&self) -> ! {
+        loop {
+            let mut cursor = ScrubCursor::default();
+            let mut run_step = || {
+                let _turn = self.gossip_turn.lock();
+                self.charger.lock().get_node().scrub_archive(&mut cursor)
+            };
+            while run_step() {}
+            thread::sleep(SCRUB_INTERVAL);
+        }
     }
 
     fn get_uptime_hours(&self) -> u64 {

@@ -3,8 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
-use cowbridge_ledger::{Citations, LogState};
-use cowbridge_node::{NodeError, Unavailable};
+use cowbridge_ledger::Citations;
+use cowbridge_node::{NodeError, ScrubCursor, Unavailable};
 use cowbridge_protocol::{PublicRecord, Record, RecordContent, TopUpRequest};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk, StorageError};
 use cowbridge_sync::Refusal;
@@ -18,8 +18,12 @@ fn fill_journal(machine: &mut Machine) {
 }
 
 fn sign_filler_records(founding: &Founding) -> Vec<Arc<Record>> {
+    sign_filler_records_from(founding, 1_000)
+}
+
+fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<Arc<Record>> {
     let create_content = |number| RecordContent { number, is_sealed: false, body: vec![0x7f; 30_000] };
-    (1_000..1_010)
+    (first_number..first_number + 10)
         .map(|number| derive_key("office", 0).sign(founding.get_network(), create_content(number)).into())
         .collect()
 }
@@ -144,12 +148,28 @@ fn flipped_bit_in_the_data_directory_is_repaired() {
             let bit = random.random_range(0..8 * machine.data.get_size(file).unwrap().min(byte_limit));
             machine.data.flip_bit(file, bit);
             machine.restart(0);
-            // Damage in the archive shows only when it is read.
-            let replica = machine.get_node().get_replica();
-            (0..4).for_each(|log| _ = replica.replay_final_entries(&mut LogState::new(log), |_| {}));
+            let mut cursor = ScrubCursor::default();
+            while machine.get_node().scrub_archive(&mut cursor) {}
             assert_repaired(&mut cooperative, &format!("{file}, bit={bit}"));
         }
     }
+}
+
+#[test]
+fn truncated_archive_never_returns_another_record() {
+    let (mut cooperative, founding) = (Cooperative::default(), Founding::get_default());
+    let machine = &mut cooperative.machines[0];
+    fill_journal(machine);
+    machine.charger.get_node_mut().commit(0).unwrap();
+    machine.data.truncate("archive", 0).unwrap();
+    machine.restart(0);
+    // Records of equal size now land exactly where the snapshot expects the lost ones.
+    let node = machine.charger.get_node_mut();
+    node.receive_records(sign_filler_records_from(founding, 2_000), 0).unwrap();
+    node.commit(0).unwrap();
+    assert_eq!(node.get_replica().read_record(1_000).map(|record| record.value.number), None);
+    node.commit(0).unwrap();
+    assert!(!node.get_replica().get_held_records().contains(&1_000));
 }
 
 #[test]

@@ -1,4 +1,5 @@
 use cowbridge_office::OfficeError;
+use cowbridge_storage::Disk;
 use cowbridge_sync::Refusal;
 
 use crate::cooperative::{ALL_CHARGERS, Cooperative};
@@ -62,4 +63,19 @@ fn writes_off_a_closed_account_and_still_counts_late_payments() {
     assert_eq!(cooperative.get_terms_wh(), [10_000, 3_000, 0, 0, 7_000]);
     let key = cooperative.create_phone().get_public_key();
     assert!(matches!(cooperative.office.replace_key(0, key, 0), Err(OfficeError::AccountClosed(0))));
+}
+
+#[test]
+fn restores_records_from_the_guard_after_the_archive_is_truncated() {
+    let mut cooperative = Cooperative::new();
+    let mut phone = cooperative.enroll_phone(&[(4, 1_000)]);
+    while cooperative.office_data_disk.get_size("archive").unwrap() == 0 {
+        cooperative.top_up(&mut phone, &[(4, 1_000)]);
+        cooperative.office.get_node_mut().commit(0).unwrap();
+    }
+    let (expected_terms_wh, mut disk) = (cooperative.get_terms_wh(), cooperative.office_data_disk.copy_contents());
+    // No charger has these last records.
+    disk.truncate("archive", disk.get_size("archive").unwrap() - 1_000).unwrap();
+    cooperative.restart_office(disk);
+    assert_eq!(cooperative.get_terms_wh(), expected_terms_wh);
 }

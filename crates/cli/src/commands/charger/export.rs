@@ -95,7 +95,9 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
         });
         result?;
         if !is_complete {
-            return Err(io::Error::other(format!("the archive is damaged in the log of charger {name}")));
+            return Err(io::Error::other(format!(
+                "the archive is damaged in the log of charger {name}; restart the charger and let phones visit, or use `charger import`"
+            )));
         }
         progress.inc(replica.get_final_length(log).into());
     }
