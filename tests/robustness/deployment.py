@@ -32,6 +32,11 @@ class Server:
         self.address: tuple[str, int] | None = None
         self.address_lock = threading.Lock()
 
+    def set_session_duration(self, duration_s: int) -> None:
+        path = self.directory / "charger.toml"
+        lines = [line for line in path.read_text().splitlines() if not line.startswith("session_duration_s")]
+        path.write_text("\n".join([f"session_duration_s = {duration_s}", *lines]))
+
     def start_process(self) -> None:
         arguments = ["charger", f"--config={self.name}/charger.toml", "run"]
         if self.name == OFFICE:
@@ -95,8 +100,7 @@ class Deployment:
         self.require_command("office", "init", "chargers.csv")
         for name in CHARGERS:
             self.require_command("office", "enroll-charger", name, f"--output-directory={name}", f"--listen={ANY_PORT}")
-            path = self.directory / name / "charger.toml"
-            path.write_text(f"session_duration_s = {86_400 * (name == OPEN_SESSION_CHARGER)}\n{path.read_text()}")
+            self.servers[name].set_session_duration(86_400 if name == OPEN_SESSION_CHARGER else 0)
         for server in self.servers.values():
             server.start_process()
 

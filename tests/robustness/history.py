@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 CHARGERS = ["C0", "C1", "C2", "C3", "C4", "C5"]
 # Is killed and paused, but its data directory is never damaged.
 UNDAMAGED_CHARGER = "C0"
-# Never closes a session, so a retried purchase must always find the first payment.
+# Closes no session before the drain, so a retried purchase must always find the first payment.
 OPEN_SESSION_CHARGER = "C1"
 FORKED_CHARGER = "C2"
 HONEST_CHARGERS = [name for name in CHARGERS if name != FORKED_CHARGER]

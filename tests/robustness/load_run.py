@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from deployment import Deployment, Server
-from history import CHARGERS, FORKED_CHARGER, HONEST_CHARGERS, OFFICE, Ledger
+from history import CHARGERS, FORKED_CHARGER, HONEST_CHARGERS, OFFICE, OPEN_SESSION_CHARGER, Ledger
 from phone_client import Phone
 from server_faults import (
     AWAIT_ARCHIVES,
@@ -52,6 +52,7 @@ class LoadRun:
             self.create_phones()
             self.inject_faults()
             self.stop_load()
+            self.close_open_sessions()
             self.drain_news()
             self.run_on_phones(self.buy_everywhere)
             self.history.final_ledgers = self.drain_news()
@@ -167,6 +168,13 @@ class LoadRun:
             client.result()
         for phone in self.phones:
             phone.has_link_faults = False
+
+    def close_open_sessions(self) -> None:
+        """A long run reaches the limit of 1,024 open sessions, at which a charger rightly stops selling."""
+        server = self.deployment.servers[OPEN_SESSION_CHARGER]
+        server.kill_process()
+        server.set_session_duration(0)
+        server.start_process()
 
     def run_on_phones(self, action: Callable[[Phone], None]) -> None:
         list(self.executor.map(action, self.phones))

@@ -208,7 +208,9 @@ def check_service_recovers(history: History) -> Iterator[str]:
         if export.error and export.charger == UNDAMAGED_CHARGER:
             yield f"{export.charger} has an intact disk and cannot export: {export.error}"
     for purchase in history.purchases:
-        causes = {None, "NoEscrow", "CreditInTransit", "OutOfService", "RateLimited"}
+        causes = {None, "NoEscrow", "CreditInTransit"}
+        # Open sessions are limited in number, and earn no write budget.
+        causes |= {"OutOfService", "RateLimited"} if purchase.charger == OPEN_SESSION_CHARGER else set()
         causes |= {"Recovering"} if purchase.charger != UNDAMAGED_CHARGER else set()
         causes |= {"InvalidPayment"} if purchase.driver in history.copied_drivers else set()
         if purchase.charger != FORKED_CHARGER and purchase.refusal not in causes:
