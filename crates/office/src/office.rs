@@ -32,6 +32,8 @@ pub struct Office {
     pub(crate) registry: Registry,
     pub(crate) books: Books,
     guard: RecordGuard,
+    /// During a batch, the size of the records signed since the last write.
+    unsaved_bytes: Option<usize>,
 }
 
 /// Founds a cooperative. Returns the genesis file, and the identity for the office's secure directory.
@@ -63,7 +65,7 @@ impl Office {
             node.receive_record(record.clone(), time).map_err(|_| NodeError::ForeignNetwork("rollback guard"))?;
         }
         let registry = Registry::new(node.get_replica().get_openings());
-        let mut office = Self { node, registry, books: Books::default(), guard };
+        let mut office = Self { node, registry, books: Books::default(), guard, unsaved_bytes: None };
         office.catch_up_registry();
         Ok(office)
     }
@@ -97,7 +99,24 @@ impl Office {
         }
     }
 
-    /// Signs the next record, and returns it once the guard and the journal hold it.
+    /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant for
+    /// each of the charger's drivers, and three syncs apiece would occupy the office for minutes.
+    pub(crate) fn sign_batch<T>(
+        &mut self,
+        sign: impl FnOnce(&mut Self) -> Result<T, OfficeError>,
+    ) -> Result<T, OfficeError> {
+        self.unsaved_bytes = Some(0);
+        let result = sign(self);
+        self.unsaved_bytes = None;
+        self.save_records().and(result)
+    }
+
+    fn save_records(&mut self) -> Result<(), OfficeError> {
+        self.node.set_guarded_data(encode(&self.guard));
+        Ok(self.node.persist_own_log()?)
+    }
+
+    /// Signs the next record. Outside a batch, it returns once the guard and the journal hold it.
     fn sign_record(
         &mut self,
         build: impl FnOnce(RecordNumber, &Identity) -> RecordContent,
@@ -112,9 +131,15 @@ impl Office {
         while tail_bytes > MAX_TAIL_BYTES && self.guard.tail.len() > 1 {
             tail_bytes -= self.guard.tail.pop_front().map_or(0, |record| record.value.measure_wire_bytes());
         }
-        self.node.set_guarded_data(encode(&self.guard));
         self.node.receive_record(record.clone(), time).expect("the office's own signature is valid");
-        self.node.persist_own_log()?;
+        // The guard is written before the journal, so its tail must hold every record that the journal lacks.
+        match self.unsaved_bytes.map(|bytes| bytes + record.value.measure_wire_bytes()) {
+            Some(bytes) if bytes < MAX_TAIL_BYTES / 2 => self.unsaved_bytes = Some(bytes),
+            unsaved_bytes => {
+                self.unsaved_bytes = unsaved_bytes.and(Some(0));
+                self.save_records()?;
+            }
+        }
         self.catch_up_registry();
         Ok(record)
     }

@@ -43,6 +43,10 @@ impl Office {
     /// Signs a replacement grant for all stranded credit that no branch can spend any more. Call it regularly: grants
     /// and transfers that reach a stopped charger later are replaced too.
     pub fn replace_stranded_credit(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
+        self.sign_batch(|office| office.sign_replacements(time))
+    }
+
+    fn sign_replacements(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
         let mut replacements = Vec::new();
         for StrandedCredit { driver, charger, replaceable_wh, .. } in self.list_stranded_credit()? {
             if replaceable_wh == 0 || self.registry.members[driver as usize].is_closed {
