@@ -117,10 +117,12 @@ impl Node {
             return;
         }
         // Entries without authorizations cannot be voted for. Taking them before they are settled would let a liar keep
-        // the authorized ones away from a voter.
+        // the authorized ones away from a voter. The exception is a segment that also holds a missing settled entry: a
+        // `Chain` keeps only the last head of each block, so no phone may have a shorter segment with that entry.
         let log = &self.replica.logs[id as usize];
-        let is_usable =
-            self.takes_stripped_entries() || segment.get_authorized_start() <= log.held.max(log.get_settled());
+        let is_usable = self.takes_stripped_entries()
+            || segment.get_authorized_start() <= log.held
+            || log.count_missing_entries() > 0;
         if is_usable && !self.is_log_closed(id) {
             self.append_segment(segment);
         }

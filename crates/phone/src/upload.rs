@@ -178,13 +178,16 @@ impl Relay {
         self.get_chain(log).find_segment(sequence).is_some_and(|segment| sequence < segment.get_authorized_start())
     }
 
-    /// Lists the stripped entries that the charger still lacks although the last visit offered them.
+    /// Lists, per log, the first stripped entry that the charger lacks although the last visit offered it, or that it took
+    /// only because its segment also held settled entries.
     fn list_refused_entries(&self, charger: Option<ChargerId>, summary: &Summary) -> Vec<(ChargerId, u32)> {
         let Some(visit) = self.visits.find_visit(charger) else { return Vec::new() };
+        let count_unusable =
+            |position: &LogPosition| if summary.takes_stripped { 0 } else { position.unauthorized_count };
         let ends = (0..)
             .zip(&summary.logs)
             .filter(|(_, position)| !position.is_closed)
-            .map(|(log, position)| (log, position.end));
+            .map(|(log, position)| (log, position.end - count_unusable(position)));
         ends.filter(|&(log, end)| end < visit.get_length(log) && self.is_stripped(log, end)).collect()
     }
 

@@ -15,6 +15,8 @@ use rayon::prelude::*;
 use crate::replay::Replay;
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
+/// Seeds that have failed before. `journal/adversaries.md` has the cause of each.
+const REGRESSION_SEEDS: [u64; 3] = [1373, 6487, 7979];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
 const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000 };
 /// Less than the news of one day, in most scenarios.
@@ -95,14 +97,22 @@ fn run_seed(seed: u64) -> Result<bool, String> {
     })
 }
 
-#[test]
-fn promises_hold_for_every_seed() {
-    let seeds = read_seeds().collect::<Vec<_>>();
+fn check_seeds(seeds: &[u64]) {
     let results: Vec<_> = seeds.par_iter().with_max_len(1).map(|&seed| run_seed(seed)).collect();
     let failures = Vec::from_iter(results.iter().filter_map(|result| result.clone().err()));
     let tolerated_count = results.iter().filter(|result| **result == Ok(true)).count();
     println!("{} seeds, {tolerated_count} of them with progress checked, {} failed", results.len(), failures.len());
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn promises_hold_for_every_seed() {
+    check_seeds(&Vec::from_iter(read_seeds()));
+}
+
+#[test]
+fn regression_seeds_pass() {
+    check_seeds(&REGRESSION_SEEDS);
 }
 
 fn build_every_fault_replay() -> Replay {
