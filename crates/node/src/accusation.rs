@@ -29,10 +29,18 @@ impl Node {
         Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
     }
 
-    /// Convicts the signer of a receipt that names another branch, or that misstates its entry.
+    /// Convicts the signer of a receipt that names another branch, misstates its entry, or conflicts with another receipt.
     pub fn receive_receipt(&mut self, receipt: &Receipt) -> Result<(), VerifyError> {
         let ReceiptTerms { charger, sequence, entry_hash, .. } = receipt.terms;
-        if self.evidence.contains_key(&charger) || self.compare_receipt(&receipt.terms) != Some(false) {
+        if self.evidence.contains_key(&charger) {
+            return Ok(());
+        }
+        if sequence >= self.replica.get_held_length(charger) {
+            let proof = self.unmatched_receipts.insert(receipt, &self.replica.directory)?;
+            proof.into_iter().for_each(|proof| self.convict(charger, Evidence::Proof(proof)));
+            return Ok(());
+        }
+        if self.compare_receipt(&receipt.terms) != Some(false) {
             return Ok(());
         }
         receipt.verify(&self.replica.directory)?;

@@ -140,7 +140,7 @@ impl Contact {
                 Evidence::Accusation(_) => {}
             },
             (Phase::Upload(_), Message::Receipts(receipts)) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
-                receipts.iter().try_for_each(|receipt| node.receive_receipt(receipt))?;
+                receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
             }
             (Phase::Upload(_), Message::Statement(bytes)) => {
                 tolerate_unknown_charger(node.receive_statement(&bytes, time))?

@@ -27,6 +27,7 @@ mod status;
 mod store;
 #[cfg(feature = "tamper")]
 mod tamper;
+mod unmatched_receipts;
 mod validation;
 
 pub use contact::{Contact, Event};

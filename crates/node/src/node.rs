@@ -15,6 +15,7 @@ use crate::guard::{BlockGuard, GuardFile, GuardedBallot, OwnGuard, VoteGuard};
 use crate::log::Log;
 use crate::peers::Peers;
 use crate::store::Store;
+use crate::unmatched_receipts::UnmatchedReceipts;
 use crate::{Identity, NodeError, Replica, Unavailable};
 
 /// A log with this many entries voted but not accepted is listed singly in statements, so that a flood or an unusually
@@ -65,6 +66,7 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) forks: BTreeMap<ChargerId, Fork>,
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
+    pub(crate) unmatched_receipts: UnmatchedReceipts,
     pub(crate) arrivals: Arrivals,
     pub(crate) store: Store,
     pub(crate) secure_disk: Box<dyn Disk>,
@@ -118,6 +120,7 @@ impl Node {
             peers: Peers::default(),
             forks: BTreeMap::new(),
             evidence: BTreeMap::new(),
+            unmatched_receipts: UnmatchedReceipts::default(),
             arrivals: Arrivals::default(),
             store: Store::default(),
             own_guard: OwnGuard::load(&*disks.secure)?,
@@ -216,6 +219,7 @@ impl Node {
         self.last_commit = Some((time, self.statistics.sum_learned_bytes()));
         self.repair_damage();
         self.settle();
+        self.unmatched_receipts.remove_held(&self.replica);
         self.arrivals.record(&self.replica, time);
         let signer = self
             .replica

@@ -10,6 +10,9 @@ use crate::Phone;
 
 use crate::wallet::TRANSFER_DURATION_S;
 
+/// Per contact. These receipts go ahead of the entries, and most are merely waiting for a lagging charger.
+const MAX_UNMATCHED_RECEIPT_COUNT: usize = 4;
+
 #[derive(Clone, Copy, Debug)]
 pub struct PlugIn {
     pub time: i64,
@@ -151,11 +154,13 @@ impl PhoneContact {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::Summary(wire)) => {
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
-                let disputed = std::mem::take(&mut self.disputed_receipts);
-                let disputed = (!disputed.is_empty()).then_some(Message::Receipts(disputed));
+                let mut receipts = std::mem::take(&mut self.disputed_receipts);
+                receipts.extend(self.select_unmatched_receipts(phone, &summary));
+                receipts.truncate(MAX_RECEIPT_QUERY_COUNT);
+                let receipts = (!receipts.is_empty()).then_some(Message::Receipts(receipts));
                 phone.relay.evict_segments(self.link.get_window_bytes());
                 let peer = (self.get_charger(), &summary, &self.salt);
-                phone.relay.upload(&mut self.link, peer, disputed.as_slice(), time)?;
+                phone.relay.upload(&mut self.link, peer, receipts.as_slice(), time)?;
                 self.phase = Phase::Download;
             }
             (Phase::Summary | Phase::Download, Message::Evidence(accused, evidence)) => {
@@ -322,6 +327,23 @@ impl PhoneContact {
             accused: phone.relay.evidence.keys().copied().collect(),
             receipts: self.queries.clone(),
         })
+    }
+
+    /// Selects receipts whose entries the peer lacks and this phone cannot supply. If the issuer withholds the entries,
+    /// the peer can still compare the receipts with those of other phones.
+    fn select_unmatched_receipts(&self, phone: &Phone, summary: &Summary) -> Vec<Receipt> {
+        let is_unmatched = |receipt: &&Receipt| {
+            let ReceiptTerms { charger, sequence, .. } = receipt.terms;
+            let peer_length = summary.get_log(charger).end;
+            let segments = phone.relay.get_chain(charger).list_contiguous(peer_length);
+            sequence >= segments.last().map_or(peer_length, |segment| segment.get_end())
+                && !summary.convicted.contains(&charger)
+        };
+        let receipts = phone.wallet.watched_receipts.iter().map(|watched| &watched.receipt);
+        let mut receipts = Vec::from_iter(receipts.filter(is_unmatched));
+        let rotation = self.salt.select_index(receipts.len());
+        receipts.rotate_left(rotation);
+        receipts.into_iter().take(MAX_UNMATCHED_RECEIPT_COUNT).cloned().collect()
     }
 
     fn handle_statuses(&mut self, phone: &mut Phone, statuses: &[ReceiptStatus]) -> Result<(), ContactError> {

@@ -104,6 +104,16 @@ impl Proof {
         Some(Self::Conflict { shorter: shorter.into(), longer, path: Path::from_segment(segment, length)? })
     }
 
+    /// Returns the proof from two receipts that name different hashes at one sequence number of one log.
+    pub fn from_receipts(first: Signed<ReceiptCommitment>, second: Signed<ReceiptCommitment>) -> Self {
+        let path = Path { start_hash: second.value.entry_hash, operations: Vec::new() };
+        Self::Conflict {
+            shorter: Attestation::Receipt(first).into(),
+            longer: Attestation::Receipt(second).into(),
+            path,
+        }
+    }
+
     /// Returns the charger that this proof convicts.
     pub fn verify(&self, directory: &Directory) -> Result<ChargerId, VerifyError> {
         let require = |condition: bool, reason| condition.then_some(()).ok_or(VerifyError::Unfounded(reason));

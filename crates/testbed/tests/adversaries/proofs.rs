@@ -106,3 +106,14 @@ fn backing_both_branches_is_a_double_vote() {
     trace.add_tours(2, 1..10, &[BACKBONE, BACKBONE].concat(), 500);
     assert_convicted_everywhere(&mut trace, 3, EvidenceKind::DoubleVote);
 }
+
+#[test]
+fn conflicting_receipts_convict_a_charger_that_releases_neither_entry() {
+    let mut trace = Trace::new();
+    trace.add_fault(equivocate_to_remote_valley(), 7, 0..99).add_fault(FaultKind::Withhold, 7, 0..99);
+    trace.add_tours(1, 0..1, &[7], 1_000).add_tours(2, 1..2, &[7], 2_000);
+    trace.add_tours(2, 2..3, &[0], 0).add_tours(1, 3..4, &[0], 0).add_drain(4..10);
+    let record = trace.build_replay().run_checked(|_, _, _| {}).unwrap();
+    assert!(record.ledger.iter().all(|row| row.charger != 7));
+    assert!(record.convictions.iter().any(|row| (row.observer, row.charger) == (0, 7)));
+}
