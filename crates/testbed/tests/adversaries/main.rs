@@ -3,6 +3,7 @@
 mod forks;
 mod garbage;
 mod invariants;
+mod late_transfers;
 mod proofs;
 mod replay;
 mod swarm;

@@ -1,5 +1,6 @@
 //! Runs a scenario in the simulator with the invariants checked at every step.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -26,6 +27,12 @@ const SAFETY_CHECKS: [&str; 2] = ["no_conflicting_finality", "spending_within_ca
 /// Gets the charger, the time and the node of an honest charger.
 type Inspector = Arc<dyn Fn(u32, i64, &Node) + Send + Sync>;
 
+/// The first finding of each promised check that failed, by the check's name.
+#[derive(Debug, thiserror::Error)]
+#[error("failed checks: {0:?}")]
+pub struct FailedChecks(pub BTreeMap<&'static str, String>);
+
+#[derive(Clone)]
 pub struct Replay {
     pub scenario: Scenario,
     pub quorum_sets: Vec<QuorumSet>,
@@ -128,8 +135,8 @@ impl Replay {
         let verdicts = check_record(&self.scenario, &record);
         let failures =
             verdicts.checks.iter().filter(|check| check.status == Status::Failed && is_promised(&check.name));
-        let failures = Vec::from_iter(failures.map(|check| format!("{}: {}", check.name, check.findings.examples[0])));
-        anyhow::ensure!(failures.is_empty(), "{}", failures.join("; "));
+        let failures = BTreeMap::from_iter(failures.map(|check| (check.name, check.findings.examples[0].clone())));
+        anyhow::ensure!(failures.is_empty(), FailedChecks(failures));
         Ok(record)
     }
 }

@@ -12,11 +12,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use crate::late_transfers::run_with_late_transfers;
 use crate::replay::Replay;
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 /// Seeds that have failed before. `journal/adversaries.md` has the cause of each.
-const REGRESSION_SEEDS: [u64; 3] = [1373, 6487, 7979];
+const REGRESSION_SEEDS: [u64; 5] = [1373, 4572, 6487, 7979, 9131];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
 const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000 };
 /// Less than the news of one day, in most scenarios.
@@ -90,7 +91,9 @@ fn draw_replay(seed: u64) -> Replay {
 /// Returns whether progress was demanded too.
 fn run_seed(seed: u64) -> Result<bool, String> {
     let replay = draw_replay(seed);
-    let result = catch_unwind(|| replay.run_checked(|_, _, _| {})).unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
+    let drain_start_time = i64::from(GeneratorOptions::draw_from_seed(seed).day_count) * DAY_S;
+    let result = catch_unwind(|| run_with_late_transfers(&replay, drain_start_time))
+        .unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
     result.map(|_| replay.assess_faults().is_tolerated()).map_err(|error| {
         let faults = replay.scenario.faults.iter().map(|fault| (fault.kind.get_name(), fault.target));
         format!("seed={seed} faults={:?} twin_charger={:?}: {error:#}", Vec::from_iter(faults), replay.twin_charger)
