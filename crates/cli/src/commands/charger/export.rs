@@ -1,13 +1,13 @@
 //! `cowbridge charger export`.
 
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
 use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{AppliedEntry, Replica};
-use cowbridge_runtime::{ChargerConfig, export_bundle, query_live_state, write_atomically};
+use cowbridge_runtime::{ChargerConfig, RuntimeError, export_bundle, query_live_state, write_atomically};
 use cowbridge_tables::{OrEmpty, TableWriter};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
@@ -37,7 +37,15 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
         let log_count = status.recovering_log_count;
         ensure!(log_count == 0, "{log_count} logs are behind the rollback guard, so the ledger would be incomplete");
         let progress = ProgressBar::new(status.final_entry_count);
-        write_atomically(path, |output| write_ledger(node.get_replica(), output, &progress))?;
+        write_atomically(path, |output| write_ledger(node.get_replica(), output, &progress)).map_err(|error| {
+            match error {
+                // The archive is at fault, not the output file.
+                RuntimeError::Io { source, .. } if source.kind() == ErrorKind::InvalidData => {
+                    anyhow::Error::new(source)
+                }
+                error => error.into(),
+            }
+        })?;
         progress.finish_and_clear();
         match arguments.json {
             true => println!("{:#}", json!({ "entry_count": status.final_entry_count })),
@@ -95,9 +103,12 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
         });
         result?;
         if !is_complete {
-            return Err(io::Error::other(format!(
-                "the archive is damaged in the log of charger {name}; restart the charger and let phones visit, or use `charger import`"
-            )));
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                format!(
+                    "the archive is damaged in the log of charger {name}; restart the charger and let phones visit, or use `charger import`"
+                ),
+            ));
         }
         progress.inc(replica.get_final_length(log).into());
     }
