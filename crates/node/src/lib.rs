@@ -38,5 +38,5 @@ pub use node::{Disks, Network, Node, Statistics};
 pub use replica::Replica;
 pub use scrub::ScrubCursor;
 pub use status::{LogStatus, MemberStatus, NodeStatus};
-pub use store::WRITE_ONLY_FILES;
+pub use store::{SNAPSHOT_FILE, WRITE_ONLY_FILES};
 pub use validation::AppliedEntry;

@@ -22,7 +22,7 @@ use crate::records::RecordIndex;
 use crate::{Node, NodeError};
 
 const STORE_VERSION: u16 = 1;
-const SNAPSHOT_FILE: &str = "snapshot";
+pub const SNAPSHOT_FILE: &str = "snapshot";
 const JOURNAL_FILE: &str = "journal";
 const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
 

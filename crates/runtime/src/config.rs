@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumSet;
-use cowbridge_node::{Disks, Network, load_identity};
+use cowbridge_node::{Disks, Network, SNAPSHOT_FILE, load_identity};
 use cowbridge_protocol::Directory;
 use cowbridge_slices::{NamedQuorumSet, ResolveError};
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
@@ -17,6 +17,7 @@ use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use crate::files::repeat_if_replaced;
 use crate::quorum_change::{count_tolerated_liars, load_quorum_set, record_quorum_set};
 use crate::{CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, RuntimeError};
 
@@ -151,6 +152,12 @@ impl ChargerConfig {
 
     /// Opens the charger's durable state for inspection. It takes no lock and writes nothing.
     pub fn inspect_charger(&self) -> Result<Charger, RuntimeError> {
+        // A running charger empties its journal after each snapshot. The old snapshot with the new journal would look
+        // like a damaged disk.
+        repeat_if_replaced(&self.data_directory.join(SNAPSHOT_FILE), || self.open_read_only())
+    }
+
+    fn open_read_only(&self) -> Result<Charger, RuntimeError> {
         let (network, configured_set) = self.load_network()?;
         let secure = FileDisk::open_read_only(&self.secure_directory)?;
         // An edit that has not been checked must not decide what is reported as final.

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path};
 use std::sync::Arc;
 
@@ -125,5 +126,35 @@ impl<'a> FrameReader<'a> {
         };
         let (payload, _) = decode_frame(&frame).map_err(|error| reject(&error))?;
         decode(payload).map_err(|error| reject(&error))
+    }
+}
+
+/// Returns the result of a call of `read` during which the file at `path` was neither created nor replaced.
+pub(crate) fn repeat_if_replaced<T>(path: &Path, mut read: impl FnMut() -> T) -> T {
+    let get_version = || path.metadata().ok().map(|metadata| (metadata.ino(), metadata.modified().ok()));
+    loop {
+        let (version, result) = (get_version(), read());
+        if get_version() == version {
+            return result;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_is_repeated_until_the_file_is_stable() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut call_count) = (directory.path().join("snapshot"), 0);
+        let result = repeat_if_replaced(&path, || {
+            call_count += 1;
+            if call_count < 3 {
+                write_atomically(&path, |output| output.write_all(b"new")).unwrap();
+            }
+            call_count
+        });
+        assert_eq!(result, 3);
     }
 }
