@@ -5,6 +5,7 @@ The seed fixes each phone's choices and the order of the faults. The scheduler d
 
 import json
 import random
+import shutil
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -140,6 +141,9 @@ class LoadRun:
         while not all((server.directory / "data/snapshot").exists() for server in servers):
             self.wait_for_steps(4 * STEPS_PER_FAULT)
             inject_fault(generator.choice(servers), generator.choice(PROCESS_FAULTS), generator)
+        # An old copy from before the compaction would take the archive away again.
+        for server in servers:
+            shutil.rmtree(server.directory / "data.old")
 
     def fork_charger(self, original: Phone) -> Phone:
         """Run a copy of both directories, and spend the same credit at both. Return the phone that visited the copy."""
