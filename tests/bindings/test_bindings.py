@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from tooling import build_executable, report_missing_tool
 
 TEST_DIRECTORY = Path(__file__).parent
 JNA_JAR = Path(os.environ.get("JNA_JAR", "/usr/share/java/jna.jar"))
@@ -38,9 +39,7 @@ class Cooperative:
 
 @pytest.fixture(scope="session")
 def executable() -> str:
-    command = ["cargo", "build", "-p", "cowbridge", "--message-format=json"]
-    output = subprocess.check_output(command, cwd=TEST_DIRECTORY, text=True)
-    return next(str(path) for line in output.splitlines() if (path := json.loads(line).get("executable")))
+    return build_executable("-p", "cowbridge")
 
 
 @pytest.fixture(scope="session")
@@ -55,8 +54,7 @@ def app_command(request: pytest.FixtureRequest, bindings: Path) -> list[str]:
     if request.param == "python":
         return ["env", f"PYTHONPATH={bindings / 'python'}", sys.executable, str(TEST_DIRECTORY / "app.py")]
     if not (shutil.which("kotlinc") and JNA_JAR.exists()):
-        reason = f"needs kotlinc on PATH and JNA_JAR={JNA_JAR}; .ci/run shows how to install them"
-        pytest.fail(reason) if os.environ.get("CI") else pytest.skip(reason)
+        report_missing_tool(f"kotlinc on PATH and JNA_JAR={JNA_JAR}")
     sources, jar = [*(bindings / "kotlin").rglob("*.kt"), TEST_DIRECTORY / "App.kt"], bindings / "app.jar"
     subprocess.run(["kotlinc", *sources, "-classpath", JNA_JAR, "-include-runtime", "-nowarn", "-d", jar], check=True)
     return ["java", f"-Djna.library.path={bindings}", "-classpath", f"{jar}:{JNA_JAR}", "AppKt"]

@@ -1,6 +1,4 @@
-import json
 import shutil
-import subprocess
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,13 +6,12 @@ from pathlib import Path
 import pytest
 from cooperative import Cooperative
 from playwright.sync_api import Browser, Page, sync_playwright
+from tooling import build_executable, report_missing_tool
 
 
 @pytest.fixture(scope="session")
 def cowbridge_executable() -> str:
-    command = ["cargo", "build", "-p", "cowbridge", "--message-format=json"]
-    output = subprocess.check_output(command, cwd=Path(__file__).parent, text=True)
-    return next(str(path) for line in output.splitlines() if (path := json.loads(line).get("executable")))
+    return build_executable("-p", "cowbridge")
 
 
 @pytest.fixture
@@ -30,7 +27,8 @@ def cooperative(cowbridge_executable: str) -> Iterator[Cooperative]:
 @pytest.fixture(scope="session")
 def browser() -> Iterator[Browser]:
     executable = shutil.which("chromium")
-    assert executable, "the console's tests need chromium on PATH (Debian package chromium)"
+    if not executable:
+        report_missing_tool("chromium on PATH")
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=executable)
 

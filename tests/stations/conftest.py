@@ -1,18 +1,15 @@
-import json
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from central_process import PASSWORD, CentralProcess
 from station import Station, Version
+from tooling import build_executable
 
 
 @pytest.fixture(scope="session")
 def central_executable() -> str:
-    command = ["cargo", "build", "-p", "cowbridge-stations", "--example", "file_ledger", "--message-format=json"]
-    output = subprocess.check_output(command, cwd=Path(__file__).parent, text=True)
-    return next(str(path) for line in output.splitlines() if (path := json.loads(line).get("executable")))
+    return build_executable("-p", "cowbridge-stations", "--example", "file_ledger")
 
 
 @pytest.fixture
