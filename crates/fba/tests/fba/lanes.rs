@@ -9,11 +9,11 @@ use rand_chacha::ChaCha8Rng;
 use crate::generators::{generate_backbone_set, generate_quorum_set};
 use crate::model::{NodeSet, contains_node};
 
-const NODE_COUNT: usize = 6;
-const ALL_NODES: NodeSet = (1 << NODE_COUNT) - 1;
+const MEMBER_COUNT: usize = 6;
+const ALL_NODES: NodeSet = (1 << MEMBER_COUNT) - 1;
 const LANE_COUNT: usize = 5;
 
-type Lengths = [[u32; LANE_COUNT]; NODE_COUNT];
+type Lengths = [[u32; LANE_COUNT]; MEMBER_COUNT];
 
 fn generate_lengths(random: &mut impl Rng) -> Lengths {
     array::from_fn(|_| array::from_fn(|_| [0, 1, 2, 3, 4, u32::MAX][random.random_range(0..6)]))
@@ -24,7 +24,7 @@ fn is_satisfied(set: &QuorumSet, nodes: NodeSet) -> bool {
 }
 
 fn list_nodes(nodes: NodeSet) -> impl Iterator<Item = usize> {
-    (0..NODE_COUNT).filter(move |&node| contains_node(nodes, node))
+    (0..MEMBER_COUNT).filter(move |&node| contains_node(nodes, node))
 }
 
 /// Returns, per lane, the greatest length that all nodes of some set selected by `qualifies` reach.
@@ -39,7 +39,7 @@ fn find_by_enumeration(lengths: &Lengths, qualifies: impl Fn(NodeSet) -> bool) -
 fn satisfied_and_blocking_lengths_match_enumeration() {
     for seed in 0..2_000 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let set = generate_quorum_set(&mut random, NODE_COUNT as NodeIndex, MAX_QUORUM_SET_DEPTH);
+        let set = generate_quorum_set(&mut random, MEMBER_COUNT as NodeIndex, MAX_QUORUM_SET_DEPTH);
         assert_eq!(set.validate(), Ok(()), "seed={seed}");
         let lengths = generate_lengths(&mut random);
         let get_lengths = |node| lengths[node as usize];
@@ -56,14 +56,14 @@ fn federation_matches_enumeration_after_every_declaration() {
     for seed in 0..1_000 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let pool: Vec<QuorumSet> = (0..random.random_range(1..=4))
-            .map(|_| generate_quorum_set(&mut random, NODE_COUNT as NodeIndex, 2))
+            .map(|_| generate_quorum_set(&mut random, MEMBER_COUNT as NodeIndex, 2))
             .collect();
         let (own_node, own_set) = (random.random_bool(0.7).then_some(0), &pool[0]);
         let mut federation = Federation::new(own_node, own_set.clone());
-        let mut declared_sets = [None; NODE_COUNT];
+        let mut declared_sets = [None; MEMBER_COUNT];
         declared_sets[0] = own_node.map(|_| own_set);
         for _ in 0..20 {
-            let (node, set) = (random.random_range(0..NODE_COUNT), &pool[random.random_range(0..pool.len())]);
+            let (node, set) = (random.random_range(0..MEMBER_COUNT), &pool[random.random_range(0..pool.len())]);
             let is_new = own_node != Some(node as NodeIndex) && declared_sets[node].replace(set) != Some(set);
             assert_eq!(federation.declare_quorum_set(node as NodeIndex, set), is_new, "seed={seed}");
 
