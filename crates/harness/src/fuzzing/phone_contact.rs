@@ -30,7 +30,7 @@ pub fn fuzz_phone_contact(bytes: &[u8]) {
         adversary: Adversary::new(),
         time: 3_600,
         links: BTreeMap::new(),
-        undelivered_step_count: 0,
+        authorized_positions: BTreeMap::new(),
     };
     for _ in 0..MAX_CONTACT_COUNT {
         if input.is_empty() || run.run_step(&mut input).is_err() {
@@ -51,8 +51,9 @@ struct Run {
     time: i64,
     /// Per (charger, channel number), the furthest position that the wallet has revealed, with its link.
     links: BTreeMap<(ChargerId, u32), (u32, ChannelLink)>,
-    /// Steps that the driver asked for and that may not have fit into the window. The wallet counts them as revealed.
-    undelivered_step_count: u32,
+    /// Per (charger, channel number), the furthest position that the driver has authorized. It includes payments that
+    /// may not have fit into the window, because the wallet counts those as revealed.
+    authorized_positions: BTreeMap<(ChargerId, u32), u32>,
 }
 
 impl Run {
@@ -110,19 +111,19 @@ impl Run {
         };
         let (limit_wh, sources_wh, debts_wh) =
             (generate_number(input)?, generate_amounts(input)?, generate_amounts(input)?);
+        let (offered_channel, step_count) = (offer.channel, count_steps(requested_wh));
         let messages = [Message::AdvanceOffer(AdvanceOffer { limit_wh, sources_wh, debts_wh }), Message::Offer(offer)];
         let result = charger.exchange(&mut self.phone, &messages);
         if matches!(result, Err(ContactError::WindowExhausted(_))) {
-            self.undelivered_step_count += count_steps(requested_wh);
+            self.record_undelivered_payment(id, offered_channel, step_count);
         }
         let answers = result.unwrap_or_default();
         let Some(Message::Payment(payment)) = answers.last() else { return Ok(()) };
         let revealed = self.links.entry((id, payment.channel_number)).or_default();
         assert!(payment.amount_wh <= requested_wh, "{payment:?}");
-        assert!(
-            payment.position <= revealed.0 + self.undelivered_step_count + count_steps(requested_wh),
-            "{payment:?} after {revealed:?}"
-        );
+        let authorized = self.authorized_positions.entry((id, payment.channel_number)).or_default();
+        assert!(payment.position <= *authorized + step_count, "{payment:?} after authorized_position={authorized}");
+        *authorized = payment.position.max(*authorized);
         *revealed = (payment.position, payment.link).max(*revealed);
         let reply = match input.arbitrary()? {
             false => Message::Receipt(Self::sign_receipt(id, payment.amount_wh, input)?),
@@ -130,6 +131,18 @@ impl Run {
         };
         _ = charger.exchange(&mut self.phone, &[reply]);
         Ok(())
+    }
+
+    /// The payment was either for the next channel, or for the offered one from a position that was already authorized.
+    fn record_undelivered_payment(&mut self, id: ChargerId, offered_channel: Option<ChannelOffer>, step_count: u32) {
+        let next_number = offered_channel.map_or(0, |channel| channel.number).checked_add(1);
+        let offered_start = offered_channel.map(|channel| (channel.number, channel.position));
+        for (number, position) in next_number.map(|number| (number, 0)).into_iter().chain(offered_start) {
+            let authorized = self.authorized_positions.entry((id, number)).or_default();
+            if position <= *authorized {
+                *authorized = (position + step_count).max(*authorized);
+            }
+        }
     }
 
     fn run_gossip(&mut self, charger: &mut ScriptedCharger, input: &mut Unstructured) -> Result<()> {
