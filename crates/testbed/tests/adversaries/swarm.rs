@@ -1,6 +1,7 @@
 //! Random topologies, quorum sets, traces and fault mixes. `COWBRIDGE_SWARM_SEEDS=17..18` replays seed 17, and
 //! `COWBRIDGE_SWARM_SEEDS=0..10000` runs more.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::catch_unwind;
 
@@ -19,6 +20,8 @@ const DEFAULT_SEEDS: Range<u64> = 0..100;
 /// Seeds that have failed before. `journal/adversaries.md` has the cause of each.
 const REGRESSION_SEEDS: [u64; 5] = [1373, 4572, 6487, 7979, 9131];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
+/// Leaves 8 days of the drain: two each for dissemination and both quorum exchanges, and two to spare.
+const DELIVERY_DEADLINE_DAYS: i64 = 4;
 const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000 };
 /// Less than the news of one day, in most scenarios.
 const TIGHT_WINDOW_BYTES: u32 = 8_000;
@@ -59,12 +62,20 @@ fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
     scenario
 }
 
-/// Makes every driver stop at charger 0 at the start of the drain. Otherwise a driver who knows only a withholding
-/// or destroyed charger can keep its last entries until too late in the drain for two quorum exchanges.
-fn add_first_drain_stops(scenario: &mut Scenario, options: &GeneratorOptions) {
-    let (time, window_bytes) = (i64::from(options.day_count) * DAY_S, options.window_bytes);
+/// Adds a stop at charger 0, at `DELIVERY_DEADLINE_DAYS` into the drain, for each driver who has met only tampered or
+/// destroyed chargers in the drain until then. Such a phone may hold the only copy of an entry, and no protocol can
+/// finalize an entry before its delivery. All other drivers keep their generated trace.
+fn add_delivery_stops(scenario: &mut Scenario, options: &GeneratorOptions) {
+    let (drain_start_time, window_bytes) = (i64::from(options.day_count) * DAY_S, options.window_bytes);
+    let time = drain_start_time + DELIVERY_DEADLINE_DAYS * DAY_S;
+    let mut isolated_drivers = BTreeSet::from_iter(0..scenario.driver_ids.len() as u32);
+    for contact in scenario.contacts.iter().filter(|contact| (drain_start_time..=time).contains(&contact.time)) {
+        if !scenario.is_tampered(contact.charger) && !scenario.is_destroyed(contact.charger) {
+            isolated_drivers.remove(&contact.driver);
+        }
+    }
     let build_stop = |driver| Contact { time, driver, charger: 0, requested_wh: 0, delivered_wh: 0, window_bytes };
-    scenario.contacts.extend((0..scenario.driver_ids.len() as u32).map(build_stop));
+    scenario.contacts.extend(isolated_drivers.into_iter().map(build_stop));
     scenario.sort_by_time();
 }
 
@@ -76,7 +87,7 @@ fn draw_replay(seed: u64) -> Replay {
         0 | 1 => draw_forked_scenario(options.clone()),
         _ => generate_scenario(&options).expect("drawn options are valid"),
     };
-    add_first_drain_stops(&mut scenario, &options);
+    add_delivery_stops(&mut scenario, &options);
     // A flood's 130 kB would not pass through such windows within the drain.
     if seed % 11 < 3 && scenario.faults.iter().all(|fault| fault.kind != FaultKind::Flood) {
         scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = TIGHT_WINDOW_BYTES);
