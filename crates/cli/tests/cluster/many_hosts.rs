@@ -16,6 +16,8 @@ struct Cluster {
     fixture: Fixture,
     host_list: String,
     timeouts: &'static str,
+    /// Its port selects the hosts' loopback addresses, which no concurrent test can then select.
+    _reservation: TcpListener,
 }
 
 struct Host {
@@ -40,11 +42,12 @@ impl Cluster {
         std::fs::write(fixture.get_path("slices.json"), slices.to_string()).unwrap();
         fixture.run_command("cluster prepare scenario --slices slices.json --output-directory prepared");
         // The hosts have loopback addresses of their own, so the port stays free there between their restarts.
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let reservation = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = reservation.local_addr().unwrap().port();
         let [high, low] = port.to_be_bytes();
         let host_list =
             Vec::from_iter((1..=HOST_COUNT).map(|host| format!("127.{high}.{low}.{host}:{port}"))).join(",");
-        Self { fixture, host_list, timeouts }
+        Self { fixture, host_list, timeouts, _reservation: reservation }
     }
 
     fn start_host(&self, index: usize) -> Host {

@@ -12,15 +12,11 @@ use crate::cooperative::{BINARY, TIMEOUT};
 #[test]
 fn documented_commands_make_a_payment_final() {
     let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/getting-started.md")).unwrap();
-    let mut script: String = page.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0).collect();
-    // Free ports replace the documented ones, so that concurrent runs do not collide.
-    let listeners = ["7421", "7422", "7423", "7424"].map(|port| (port, TcpListener::bind("127.0.0.1:0").unwrap()));
-    for (port, _) in &listeners {
-        script = script.replace(port, &format!("<{port}>"));
-    }
-    for (port, listener) in listeners {
-        script = script.replace(&format!("<{port}>"), &listener.local_addr().unwrap().port().to_string());
-    }
+    let script: String = page.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0).collect();
+    // The reserved port selects a loopback address that no concurrent test uses, so the documented ports are free.
+    let reservation = TcpListener::bind("127.0.0.1:0").unwrap();
+    let [high, low] = reservation.local_addr().unwrap().port().to_be_bytes();
+    let script = script.replace("127.0.0.1", &format!("127.{high}.{low}.1"));
     let directory = TempDir::new().unwrap();
     let output = Command::new("timeout")
         .args([&TIMEOUT.as_secs().to_string(), "bash", "-euc"])

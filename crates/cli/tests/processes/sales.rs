@@ -102,7 +102,7 @@ fn charger_enforces_its_timeout_and_its_window() {
     let mut stream = TcpStream::connect(&cooperative.processes["a"].address).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(stream.read(&mut [0]).unwrap(), 0);
-    let event = cooperative.find_event("a", "contact incomplete").unwrap();
+    let event = wait_until("the timeout is logged", || cooperative.find_event("a", "contact incomplete"));
     assert_eq!(event["error"], "the contact exceeded timeout=1s");
 
     // An incomplete frame of 65,535 bytes. The write may fail, because the charger stops reading.
