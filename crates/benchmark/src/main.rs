@@ -83,7 +83,8 @@ fn main() -> Result<()> {
     let start_time = get_unix_time() - (arguments.history_days + i64::from(arguments.days) + 2) * DAY_S;
     let costs = UnitCosts::measure_primitives(directory.path())?;
     println!(
-        "unit costs: signature_us={:.1} batched_us={:.1} record_us={:.1} hash_ns={:.0} link_byte_ns={:.2} fsync_us={:.0}",
+        "unit costs: signature_us={:.1} batched_us={:.1} record_us={:.1} hash_ns={:.0} link_byte_ns={:.2} \
+         fsync_us={:.0}",
         costs.single_signature_s * 1e6,
         costs.batched_signature_s * 1e6,
         costs.record_signature_s * 1e6,
@@ -156,7 +157,8 @@ impl Benchmark {
         let inspection = worker.inspect_charger()?;
         let held_entry_count: u64 = inspection.held_lengths.iter().copied().map(u64::from).sum();
         println!(
-            "store: entries={held_entry_count} final={} data_mb={:.0} written_over_learned={:.2} (without statements {:.2})",
+            "store: entries={held_entry_count} final={} data_mb={:.0} written_over_learned={:.2} (without statements \
+             {:.2})",
             inspection.final_entry_count,
             inspection.data_bytes as f64 / 1e6,
             inspection.written_bytes as f64 / inspection.learned_bytes as f64,

@@ -117,7 +117,8 @@ impl ChargerContact {
                 let payment = (&payment, &self.repayment_orders[..]);
                 match charger.take_payment((driver, connector), payment, is_connector_available, time)? {
                     Ok(receipt) => {
-                        // If this charger is destroyed next, the receipt is worth something only with the entries before it.
+                        // If this charger is destroyed next, the receipt is worth something only with the entries
+                        // before it.
                         self.get_link().try_send(&Message::Segments(charger.node.encode_untaken_entries()), 256);
                         Message::Receipt(receipt)
                     }

@@ -42,8 +42,8 @@ impl Charger {
         Some(OrderResult::Executed { amount_wh })
     }
 
-    /// Writes what has waited for a contact: closes, repayments, and the orders that have arrived in other logs. An order needs no
-    /// finality, because the driver's signature is all that it rests on.
+    /// Writes what has waited for a contact: closes, repayments, and the orders that have arrived in other logs. An
+    /// order needs no finality, because the driver's signature is all that it rests on.
     pub(crate) fn write_pending_operations(&mut self, time: i64) {
         if self.node.get_own_state().is_err() {
             return;

@@ -1,5 +1,5 @@
-//! When news reached this node. Phones take the latest arrivals first: whatever came here last has had the least time to
-//! reach the next charger.
+//! When news reached this node. Phones take the latest arrivals first: whatever came here last has had the least time
+//! to reach the next charger.
 
 use std::collections::VecDeque;
 
@@ -33,8 +33,9 @@ impl Arrivals {
         if self.snapshots.front().is_some_and(|(front_time, _)| front_time.abs_diff(time) < MIN_INTERVAL_S as u64) {
             return;
         }
-        // Nothing arrived between the two commits, so `previous` describes the moment before `time`. Ages count the time
-        // between contacts only up to the horizon, so that neither a long silence nor a clock step erases the history.
+        // Nothing arrived between the two commits, so `previous` describes the moment before `time`. Ages count the
+        // time between contacts only up to the horizon, so that neither a long silence nor a clock step erases the
+        // history.
         let elapsed_s = self.snapshots.front().map_or(0, |(front_time, _)| time - front_time);
         let shift_s = elapsed_s - elapsed_s.clamp(MIN_INTERVAL_S, HORIZON_S / 8);
         self.snapshots.iter_mut().for_each(|(snapshot_time, _)| *snapshot_time += shift_s);

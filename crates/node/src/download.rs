@@ -15,8 +15,8 @@ const TYPICAL_ENTRY_BYTES: usize = 28;
 /// A phone takes the own log back at least this far: no other charger has it first.
 const OWN_LOG_AGE_S: i64 = 24 * 3_600;
 
-/// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this, a phone
-/// takes fewer groups.
+/// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this, a
+/// phone takes fewer groups.
 const MIN_DEPTH_S: i64 = 24 * 3_600;
 
 /// Each kind of news takes at most this fraction (one over the field) of what is left at its turn. The entries that the
@@ -135,7 +135,8 @@ impl Node {
         }
     }
 
-    /// Chooses, per log, the entries that reached this node last and that the phone lacks, as far back as the budget allows.
+    /// Chooses, per log, the entries that reached this node last and that the phone lacks, as far back as the budget
+    /// allows.
     fn plan_latest_arrivals(
         &self,
         phone: &Summary,

@@ -8,7 +8,8 @@ pub enum NodeError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(
-        "the secure directory has no file {0}; without it this machine must be enrolled as a new charger, because it cannot know what it has signed"
+        "the secure directory has no file {0}; without it this machine must be enrolled as a new charger, because it \
+         cannot know what it has signed"
     )]
     NotProvisioned(&'static str),
     #[error("the secure directory already holds an identity; refusing to overwrite it")]

@@ -128,8 +128,9 @@ impl Node {
         }
     }
 
-    /// Returns whether the node takes unsettled entries without their authorizations, which are two thirds of the bytes. It
-    /// can finalize them by the blocking rule, but neither vote for them nor relay them, so it does only if neither matters.
+    /// Returns whether the node takes unsettled entries without their authorizations, which are two thirds of the
+    /// bytes. It can finalize them by the blocking rule, but neither vote for them nor relay them, so it does only if
+    /// neither matters.
     pub(crate) fn takes_stripped_entries(&self) -> bool {
         // Not `is_voter`: any phone can claim interest in this node, and would triple what it has to receive.
         self.arrivals.is_quiet() && !self.is_self_named

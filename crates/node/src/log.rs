@@ -94,8 +94,8 @@ impl Log {
         self.settled.max(self.ballot.get_accepted())
     }
 
-    /// Returns the length up to which entries are settled or held with their authorizations. Only those are passed on, so
-    /// that a copy without authorizations cannot overtake the one that voters need.
+    /// Returns the length up to which entries are settled or held with their authorizations. Only those are passed on,
+    /// so that a copy without authorizations cannot overtake the one that voters need.
     pub fn find_relayable_length(&self) -> u32 {
         let settled = self.get_settled();
         let is_stripped = |segment: &&Segment| segment.get_authorized_start() > settled.max(segment.get_start());

@@ -245,7 +245,8 @@ impl Node {
         Ok(())
     }
 
-    /// Runs `write`, and takes the node out of service if it fails: after a failed fsync nothing is known about the file.
+    /// Runs `write`, and takes the node out of service if it fails: after a failed fsync nothing is known about the
+    /// file.
     pub(crate) fn write_durably(
         &mut self,
         write: impl FnOnce(&mut Self) -> Result<(), NodeError>,

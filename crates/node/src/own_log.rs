@@ -10,7 +10,8 @@ use crate::guard::{BlockGuard, GuardFile};
 use crate::log::Notice;
 use crate::{Node, NodeError, Unavailable};
 
-/// The guard keeps the entries that are not yet final, up to this size. Older ones have had hundreds of contacts to leave.
+/// The guard keeps the entries that are not yet final, up to this size. Older ones have had hundreds of contacts to
+/// leave.
 pub(crate) const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
 
 impl Node {
@@ -33,8 +34,8 @@ impl Node {
 
     /// Validates, signs and appends an entry, and returns the prefix that ends with it.
     ///
-    /// The entry is not durable before [`Self::persist_own_log`] or [`Self::commit`]. Every path that sends something to
-    /// a phone calls one of them first.
+    /// The entry is not durable before [`Self::persist_own_log`] or [`Self::commit`]. Every path that sends something
+    /// to a phone calls one of them first.
     pub fn append_entry(
         &mut self,
         operations: Vec<Operation>,

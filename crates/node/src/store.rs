@@ -54,7 +54,8 @@ struct Batch {
     evidence: Vec<(ChargerId, Arc<Evidence>)>,
 }
 
-/// The first frame of a snapshot. One frame per group of logs follows, so that a snapshot is never in memory as a whole.
+/// The first frame of a snapshot. One frame per group of logs follows, so that a snapshot is never in memory as a
+/// whole.
 #[derive(Deserialize, Serialize)]
 struct SnapshotHeader<'a> {
     version: u16,

@@ -49,15 +49,15 @@ impl Office {
         Ok(())
     }
 
-    /// Returns `cap_wh` for every charger in good standing. Caps in proportion to traffic serve less for the same total:
-    /// see `journal/rescue-allowance.md`.
+    /// Returns `cap_wh` for every charger in good standing. Caps in proportion to traffic serve less for the same
+    /// total: see `journal/rescue-allowance.md`.
     pub fn assign_equal_caps(&self, cap_wh: u32) -> BTreeMap<ChargerId, u32> {
         let chargers = 0..self.node.get_replica().get_directory().count_logs() as ChargerId;
         chargers.filter(|&charger| self.node.is_in_good_standing(charger)).map(|charger| (charger, cap_wh)).collect()
     }
 
-    /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost at
-    /// the creditors with the highest indexes.
+    /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost
+    /// at the creditors with the highest indexes.
     pub fn list_allowance_balances(&mut self) -> Result<Vec<AllowanceBalance>, OfficeError> {
         let balances = self.list_balances()?;
         let mut credit_wh: HashMap<DriverId, i64> =

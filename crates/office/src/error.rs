@@ -8,7 +8,8 @@ pub enum OfficeError {
     #[error("the secure directory belongs to a charger, not to the office")]
     NotOffice,
     #[error(
-        "the data directory holds {held_count} of the {signed_count} records that the office has signed; restore a newer backup, or sync with a charger"
+        "the data directory holds {held_count} of the {signed_count} records that the office has signed; restore a \
+         newer backup, or sync with a charger"
     )]
     Recovering { held_count: u32, signed_count: u32 },
     #[error("another machine has signed with the office's key; this one signs nothing more")]

@@ -1,5 +1,5 @@
-//! What the office has signed, folded into one state. It is rebuilt from the records, which chargers hold too, so a lost
-//! data directory loses none of it.
+//! What the office has signed, folded into one state. It is rebuilt from the records, which chargers hold too, so a
+//! lost data directory loses none of it.
 
 use std::collections::{BTreeMap, HashMap};
 

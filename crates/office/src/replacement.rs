@@ -15,7 +15,8 @@ use crate::{Office, OfficeError};
 /// More parts would each be too small for a session.
 const MAX_PART_COUNT: usize = 4;
 
-/// A driver's credit at a charger that is convicted or retired. The three amounts add up to what the final ledger shows.
+/// A driver's credit at a charger that is convicted or retired. The three amounts add up to what the final ledger
+/// shows.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct StrandedCredit {
     pub driver: DriverId,
@@ -97,7 +98,8 @@ impl Office {
                 Some((position.funded_wh - peak_wh).clamp(0, MAX_AMOUNT_WH.into()) as u32)
             };
             // Any one quorum bounds what can become final, so take the one that leaves the driver most. Then a liar
-            // that backs an invented or unobtainable branch withholds nothing. 0 stands for a member that has not stopped.
+            // that backs an invented or unobtainable branch withholds nothing. 0 stands for a member that has not
+            // stopped.
             let [quorum_value] = self
                 .node
                 .get_federation()
@@ -143,7 +145,8 @@ impl Office {
     }
 }
 
-/// Splits in proportion to the weights, which must be positive, in whole payment steps. The first charger gets the remainder.
+/// Splits in proportion to the weights, which must be positive, in whole payment steps. The first charger gets the
+/// remainder.
 pub fn split_amount(amount_wh: u32, weights: &[(ChargerId, i64)]) -> Vec<(ChargerId, u32)> {
     let total_weight: i128 = weights.iter().map(|&(_, weight)| i128::from(weight)).sum();
     let compute_share = |weight| (i128::from(amount_wh) * i128::from(weight) / total_weight) as u32 / STEP_WH * STEP_WH;

@@ -1,4 +1,5 @@
-//! The values that cross the language boundary. A `remote` type mirrors a core type, and fails to compile if they differ.
+//! The values that cross the language boundary. A `remote` type mirrors a core type, and fails to compile if they
+//! differ.
 
 use cowbridge_phone::Phone;
 pub use cowbridge_phone::{PlanOutlook, PlugIn};

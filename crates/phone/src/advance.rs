@@ -1,4 +1,5 @@
-//! The wallet's side of the rescue allowance: it signs the orders that repay an advance, and sees that they take effect.
+//! The wallet's side of the rescue allowance: it signs the orders that repay an advance, and sees that they take
+//! effect.
 
 use cowbridge_protocol::{ChargerId, DriverId, Signed, TransferOrder};
 use cowbridge_sync::{AdvanceOffer, MAX_REPAYMENT_ORDER_COUNT};
@@ -25,8 +26,8 @@ pub(crate) struct Repayment {
 }
 
 impl Wallet {
-    /// Removes and returns the repayment orders whose source is `charger`, oldest first. They are handed over before the
-    /// offer, so that the driver does not spend the same credit.
+    /// Removes and returns the repayment orders whose source is `charger`, oldest first. They are handed over before
+    /// the offer, so that the driver does not spend the same credit.
     pub fn take_repayment_orders(&mut self, charger: ChargerId) -> Vec<Signed<TransferOrder>> {
         let is_source = |order: &mut Signed<TransferOrder>| order.value.source == charger;
         let orders = self.repayments.iter_mut().filter_map(|repayment| repayment.order.take_if(is_source));
@@ -49,8 +50,8 @@ impl Wallet {
         self.repayments.push(Repayment { creditor, amount_wh, due_time: time + REPAYMENT_DURATION_S, order });
     }
 
-    /// Compares reported debts with the repayments under way, and returns the overdue ones. An order fails if its source
-    /// had less than the wallet thought, has been stopped, or saw a later order first.
+    /// Compares reported debts with the repayments under way, and returns the overdue ones. An order fails if its
+    /// source had less than the wallet thought, has been stopped, or saw a later order first.
     pub fn find_overdue_debts(&mut self, debts_wh: &[(ChargerId, u32)], time: i64) -> Vec<(ChargerId, u32)> {
         let mut overdue_wh = Vec::new();
         for &(creditor, debt_wh) in debts_wh.iter().take(MAX_REPAYMENT_COUNT) {

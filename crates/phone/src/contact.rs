@@ -295,7 +295,8 @@ impl PhoneContact {
         let (driver, charger) = self.get_parties(phone);
         let minute = phone.region.directory.get_roster().count_minutes(self.plug_in.time);
         self.orders = phone.wallet.take_requests(charger).into_iter().take(4).map(|order| (order, true)).collect();
-        // The offer has not deducted a travelling order that is only now handed over, so new ones wait for the next stop.
+        // The offer has not deducted a travelling order that is only now handed over, so new ones wait for the next
+        // stop.
         let advance_offer = self.advance_offer.take().filter(|_| self.orders.is_empty());
         self.repayment_orders =
             advance_offer.map(|offer| phone.renew_repayment(driver, &offer, self.plug_in.time)).unwrap_or_default();

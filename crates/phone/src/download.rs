@@ -11,7 +11,8 @@ use cowbridge_sync::Insertion;
 use crate::relay::MAX_BRANCH_SEGMENT_COUNT;
 use crate::{Phone, Region};
 
-/// Accusations are taken on trust and uploaded ahead of all news, so both their number and their total size are bounded.
+/// Accusations are taken on trust and uploaded ahead of all news, so both their number and their total size are
+/// bounded.
 const MAX_ACCUSATION_COUNT: usize = 128;
 const MAX_ACCUSATION_BYTES: usize = 128 * 1_024;
 

@@ -1,5 +1,5 @@
-//! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees few
-//! phones, and those set the 99th percentile of the time to finality.
+//! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees
+//! few phones, and those set the 99th percentile of the time to finality.
 
 use cowbridge_protocol::{ChargerId, GROUP_SIZE, Segment, SegmentWriter, Side};
 use cowbridge_sync::{Salt, Sender, Summary};
@@ -110,7 +110,8 @@ impl Relay {
             .filter(|backlog| !backlog.segments.is_empty())
     }
 
-    /// Sends again, with authorizations, what the charger took without. It passes on only authorized or settled entries.
+    /// Sends again, with authorizations, what the charger took without. It passes on only authorized or settled
+    /// entries.
     fn send_authorizations(&self, sender: &mut Sender, summary: &Summary) {
         for (log, position) in (0..).zip(&summary.logs).filter(|(_, position)| position.unauthorized_count > 0) {
             let start = position.end - position.unauthorized_count;
@@ -124,8 +125,8 @@ impl Relay {
     }
 }
 
-/// Takes two lengths per log, and returns per group how far the first is ahead of the second, as a share of its entries.
-/// Logs grow steadily, so that share is proportional to the lead in time.
+/// Takes two lengths per log, and returns per group how far the first is ahead of the second, as a share of its
+/// entries. Logs grow steadily, so that share is proportional to the lead in time.
 fn compute_group_leads(lengths: impl Iterator<Item = (u32, u32)>) -> Vec<u64> {
     let compute_lead = |group: &[(u32, u32)]| {
         let lead_count: u64 = group.iter().map(|&(ahead, behind)| u64::from(ahead.saturating_sub(behind))).sum();

@@ -150,7 +150,8 @@ impl Relay {
                 .min(summary.get_log(log).end);
             (start < end).then(|| Need { log, start, entry_count: end - start })
         };
-        // Spare budget closes the gaps that short downloads have left, for the quiet charger that the driver visits by chance.
+        // Spare budget closes the gaps that short downloads have left, for the quiet charger that the driver visits by
+        // chance.
         let find_gap = |log: ChargerId| {
             let mut pairs =
                 self.get_chain(log).list_segments().windows(2).map(|pair| pair[0].get_end()..pair[1].get_start());

@@ -1,7 +1,7 @@
 //! The driver's key, channels and view of their own credit.
 //!
-//! The view is advice for placing credit. Chargers enforce the real escrow, so a stale or rolled-back wallet can lose no
-//! credit and spend none twice.
+//! The view is advice for placing credit. Chargers enforce the real escrow, so a stale or rolled-back wallet can lose
+//! no credit and spend none twice.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -186,7 +186,8 @@ impl Wallet {
         }
     }
 
-    /// Authorizes as much of `requested_wh` as the offer and `advance_wh` cover. Save the wallet before the payment leaves.
+    /// Authorizes as much of `requested_wh` as the offer and `advance_wh` cover. Save the wallet before the payment
+    /// leaves.
     pub fn authorize_payment(
         &mut self,
         (driver, charger): (DriverId, ChargerId),

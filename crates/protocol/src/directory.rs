@@ -58,7 +58,8 @@ impl Directory {
         &self.roster
     }
 
-    /// Returns one more than the greatest known charger index. Records arrive in any order, so lower ones may be unknown.
+    /// Returns one more than the greatest known charger index. Records arrive in any order, so lower ones may be
+    /// unknown.
     pub fn count_logs(&self) -> usize {
         self.joined.last_key_value().map_or(self.roster.chargers.len(), |(&charger, _)| charger as usize + 1)
     }

@@ -194,7 +194,8 @@ impl Entry {
         output
     }
 
-    /// Decodes into `self`, reusing its allocation. `Unsupported` means that a later release may have written the entry.
+    /// Decodes into `self`, reusing its allocation. `Unsupported` means that a later release may have written the
+    /// entry.
     pub fn decode_from(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
         let mut reader = Reader::new(bytes);
         self.elapsed_minutes = reader.read_difference(0)? as i32;

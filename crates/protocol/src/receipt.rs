@@ -19,7 +19,8 @@ pub struct ReceiptTerms {
     pub advanced_wh: u32,
 }
 
-/// The encoding of [`ReceiptTerms`]. Both amounts share one varint, so that an ordinary sale spends no byte on advances.
+/// The encoding of [`ReceiptTerms`]. Both amounts share one varint, so that an ordinary sale spends no byte on
+/// advances.
 #[derive(Deserialize, Serialize)]
 struct PackedTerms {
     charger: ChargerId,

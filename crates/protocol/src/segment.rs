@@ -143,7 +143,8 @@ impl Run {
 /// Entries `start..end` of one block, under a head whose signature has been verified. Authorizations are present for
 /// `authorized_start..end`.
 ///
-/// A segment is a view: with a shared cache its run may hold more than this node has received, and that is never exposed.
+/// A segment is a view: with a shared cache its run may hold more than this node has received, and that is never
+/// exposed.
 #[derive(Clone)]
 pub struct Segment {
     pub(crate) run: Arc<Run>,

@@ -72,7 +72,8 @@ pub struct ChargerConfig {
     pub meter: Meter,
     pub quorum_set: NamedQuorumSet,
     /// Lowers the time to finality by 10 to 20 h. Off by default, because it is safe only while every charger's quorum
-    /// set passes `slices check --one-exchange`; turn it on where the cooperative enforces that (`journal/one-exchange.md`).
+    /// set passes `slices check --one-exchange`; turn it on where the cooperative enforces that
+    /// (`journal/one-exchange.md`).
     pub is_one_exchange: bool,
 }
 

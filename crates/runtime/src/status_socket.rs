@@ -1,6 +1,7 @@
 //! A Unix socket in the data directory, through which commands read what exists only in the running process's memory.
 //!
-//! It takes no input: each connection gets one JSON [`LiveState`]. The directory's permissions restrict who can connect.
+//! It takes no input: each connection gets one JSON [`LiveState`]. The directory's permissions restrict who can
+//! connect.
 
 use std::fs;
 use std::io::{self, BufReader, ErrorKind, Write};

@@ -57,12 +57,14 @@ pub enum ImportError {
     #[error(transparent)]
     Table(#[from] TableError),
     #[error(
-        "{}: the log covers day_count={day_count}, which history_day_count={history_day_count} uses up; shorten the history",
+        "{}: the log covers day_count={day_count}, which history_day_count={history_day_count} uses up; shorten the \
+         history",
         path.display()
     )]
     TooShort { path: PathBuf, day_count: i64, history_day_count: u16 },
     #[error(
-        "{}: rows {first_row} and {last_row} are {day_count} days apart, above the limit of {MAX_SPAN_DAYS}; check their years",
+        "{}: rows {first_row} and {last_row} are {day_count} days apart, above the limit of {MAX_SPAN_DAYS}; check \
+         their years",
         path.display()
     )]
     TooLong { path: PathBuf, first_row: usize, last_row: usize, day_count: i64 },

@@ -122,7 +122,8 @@ pub fn read_slices(path: &Path, charger_ids: &[impl AsRef<str>]) -> Result<Vec<Q
     SlicesFile::read(path)?.resolve_roster(charger_ids)
 }
 
-/// Reads files without a roster. Returns every name in any of them, and each file's quorum sets, indexed by those names.
+/// Reads files without a roster. Returns every name in any of them, and each file's quorum sets, indexed by those
+/// names.
 ///
 /// Crawled files name nodes that they do not describe, and have thresholds above the member count. Both give an
 /// unsatisfiable set, so the result is for analysis only.

@@ -15,8 +15,8 @@ use crate::Salt;
 const HOUR_S: i64 = 3_600;
 /// Longer than news needs to cross the sparsest known network.
 const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
-/// Anyone can claim an interest, so signers that the charger of the contact does not want itself get only this fraction of
-/// the bytes for statements, and only this many of their statements are kept.
+/// Anyone can claim an interest, so signers that the charger of the contact does not want itself get only this fraction
+/// of the bytes for statements, and only this many of their statements are kept.
 const RELAYED_SHARE_DIVISOR: usize = 16;
 const MAX_RELAYED_COUNT: usize = 128;
 

@@ -74,7 +74,8 @@ pub enum Message {
     Branches(#[serde(with = "serde_bytes")] Vec<u8>),
     End,
     AdvanceOffer(AdvanceOffer),
-    /// Before `Customer`: travelling orders whose source is this charger. Before `Payment`: those that repay its advance.
+    /// Before `Customer`: travelling orders whose source is this charger. Before `Payment`: those that repay its
+    /// advance.
     RepaymentOrders(Vec<Signed<TransferOrder>>),
 }
 

@@ -47,7 +47,8 @@ pub struct LogPosition {
     pub is_closed: bool,
     /// A charger lacks authorizations among this many last entries, which are not yet settled.
     pub unauthorized_count: u32,
-    /// A charger lacks this many entries that are settled, and so need no authorizations. 0 if `unauthorized_count` is not.
+    /// A charger lacks this many entries that are settled, and so need no authorizations. 0 if `unauthorized_count` is
+    /// not.
     pub missing_count: u32,
 }
 
@@ -72,7 +73,8 @@ pub struct Summary {
     pub lag_entry_count: u32,
     /// From a charger: if the window is too short, it prefers more entries to their authorizations.
     pub takes_stripped: bool,
-    /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with all.
+    /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with
+    /// all.
     pub stripe: u8,
     /// From a phone, most urgent first.
     pub needs: Vec<Need>,

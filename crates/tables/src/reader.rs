@@ -133,7 +133,8 @@ impl Table {
             if let Some(extra) = record.iter().skip(self.columns.len()).find(|field| !field.trim().is_empty()) {
                 let column_count = self.columns.len();
                 let reason = format!(
-                    "value {extra:?} lies beyond the header's {column_count} columns; quote values that contain the separator"
+                    "value {extra:?} lies beyond the header's {column_count} columns; quote values that contain the \
+                     separator"
                 );
                 return Err(row.reject(reason).into());
             }

@@ -28,7 +28,8 @@ impl Drop for StopOnPanic<'_> {
     }
 }
 
-/// Calls `run` with the index of each event, once all earlier events of its parties have finished. Stops at the first error.
+/// Calls `run` with the index of each event, once all earlier events of its parties have finished. Stops at the first
+/// error.
 pub fn execute_in_order(
     parties: impl ExactSizeIterator<Item = [Option<usize>; 2]>,
     party_count: usize,

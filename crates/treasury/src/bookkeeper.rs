@@ -29,8 +29,8 @@ impl Bookkeeper {
         Self { office, treasury, states: Vec::new() }
     }
 
-    /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures stay
-    /// as they were, and the error is also stored for reports to show.
+    /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures
+    /// stay as they were, and the error is also stored for reports to show.
     pub fn refresh(&mut self, time: i64) -> Result<()> {
         let (office, treasury, mut states) = (&mut self.office, &self.treasury, std::mem::take(&mut self.states));
         let result = treasury.write_atomically(|| {

@@ -49,7 +49,8 @@ fn parse_identifier(cell: Cell<'_>) -> std::result::Result<String, TableError> {
 }
 
 impl Treasury {
-    /// Calls `import_row` for each row. It returns the row's key, which must be unique, and whether it changed anything.
+    /// Calls `import_row` for each row. It returns the row's key, which must be unique, and whether it changed
+    /// anything.
     fn import_rows(
         &self,
         table: &Table,

@@ -1,5 +1,5 @@
-//! The treasurer's database, in SQLite. It holds what only the office knows (names, payments, prices and periods) and an
-//! index of the final ledger.
+//! The treasurer's database, in SQLite. It holds what only the office knows (names, payments, prices and periods) and
+//! an index of the final ledger.
 //!
 //! Reports read the database alone, so they take milliseconds and need no lock on the office. Whoever holds the office
 //! keeps the index current through [`Bookkeeper::refresh`].

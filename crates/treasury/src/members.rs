@@ -101,7 +101,8 @@ impl Bookkeeper {
         self.describe_change(driver, time)
     }
 
-    /// Cancels a payment that has not been collected. It stays on the statement, and importing it again changes nothing.
+    /// Cancels a payment that has not been collected. It stays on the statement, and importing it again changes
+    /// nothing.
     pub fn void_payment(&mut self, reference: &str) -> Result<()> {
         let change_count = self.treasury.write_atomically(|| {
             self.treasury.mark_collected_payments(&self.office)?;

@@ -22,7 +22,8 @@ pub(crate) fn explain_evidence(evidence: &Evidence, directory: &Directory) -> St
             ),
         },
         Evidence::Proof(Proof::ReusedCounter(..)) => {
-            "It signed two different lists of votes under one serial number, telling different chargers different things."
+            "It signed two different lists of votes under one serial number, telling different chargers different \
+             things."
                 .into()
         }
         Evidence::Accusation(Accusation::InvalidEntry { sequence, .. }) => format!(

@@ -48,8 +48,8 @@ fn check_log_prefixes(run: &Run, findings: &mut Findings) {
 }
 
 /// "A charger refuses rather than risk going over": energy that left surviving honest chargers was paid for, once,
-/// from credit that existed at the time or from a rescue allowance. Other chargers are exempt, because credit spent there
-/// may be replaced.
+/// from credit that existed at the time or from a rescue allowance. Other chargers are exempt, because credit spent
+/// there may be replaced.
 fn check_deliveries(run: &Run, findings: &mut Findings) {
     let mut topups: Vec<_> = run.record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup).collect();
     topups.sort_by_key(|grant| grant.time);

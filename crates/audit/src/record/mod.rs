@@ -138,7 +138,8 @@ pub struct Balance {
 }
 
 /// Totals over a run, with dotted names such as `bytes.up.statements`, `attempts.crash` and `cpu_ms`. The report
-/// groups them by the part before the last dot. A name with a segment `max` or `peak` is not a total and is not averaged.
+/// groups them by the part before the last dot. A name with a segment `max` or `peak` is not a total and is not
+/// averaged.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Metrics {
     pub counters: BTreeMap<String, u64>,

@@ -35,7 +35,8 @@ fn finish_sale(cooperative: &mut Cooperative, seen: Option<Receipt>, case: &str)
 }
 
 fn assert_only_final_payment(cooperative: &mut Cooperative, receipt: &Receipt, case: &str) {
-    // The phone passes on whatever the charger signed before the crash, which would expose a second entry at one number.
+    // The phone passes on whatever the charger signed before the crash, which would expose a second entry at one
+    // number.
     cooperative.plug_in(0, 1, 0, usize::MAX);
     cooperative.converge();
     let mut payments = cooperative.machines[2].list_final_payments(0);

@@ -1,4 +1,5 @@
-//! The rescue allowance, from the office's record to the repayment. Each driver starts with 50 kWh at each of 4 chargers.
+//! The rescue allowance, from the office's record to the repayment. Each driver starts with 50 kWh at each of 4
+//! chargers.
 
 use std::collections::BTreeMap;
 

@@ -1,9 +1,9 @@
 //! The validity rules of the rescue allowance.
 //!
 //! An advance is a loan into the escrow, which the payment in the same operation spends at once. That payment needs the
-//! driver's authorization for its whole amount, like any other. Whatever reaches the escrow later repays the loan first,
-//! with no operation of its own, so a charger can neither skip a repayment nor collect more than is owed. That includes
-//! the energy that a close returns: what was not delivered is not owed.
+//! driver's authorization for its whole amount, like any other. Whatever reaches the escrow later repays the loan
+//! first, with no operation of its own, so a charger can neither skip a repayment nor collect more than is owed. That
+//! includes the energy that a close returns: what was not delivered is not owed.
 
 use cowbridge_protocol::{AllowanceTerms, DriverId, PrivateRecord, RecordNumber};
 

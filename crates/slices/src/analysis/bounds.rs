@@ -42,8 +42,8 @@ fn list_alternatives(set: &QuorumSet) -> Vec<&QuorumSet> {
     if set.threshold == 1 && set.validators.is_empty() { set.inner_sets.iter().collect() } else { vec![set] }
 }
 
-/// Returns sets without a repeated validator that every slice of `set` satisfies: `set` itself, and its inner sets if it
-/// requires them all, as a joint set during a change does.
+/// Returns sets without a repeated validator that every slice of `set` satisfies: `set` itself, and its inner sets if
+/// it requires them all, as a joint set during a change does.
 fn list_requirements(set: &QuorumSet) -> Vec<&QuorumSet> {
     let required_sets = set.inner_sets.iter().filter(|_| set.threshold as usize == set.count_members());
     required_sets.chain([set]).filter(|set| !has_repeated_validator(set)).collect()

@@ -1,5 +1,5 @@
-//! What a configuration tolerates. The problems are NP-hard in general, so counting gives lower bounds, and a SAT solver
-//! with a fixed budget gives examples and closes the gap where it can. Results are deterministic.
+//! What a configuration tolerates. The problems are NP-hard in general, so counting gives lower bounds, and a SAT
+//! solver with a fixed budget gives examples and closes the gap where it can. Results are deterministic.
 //!
 //! `quorum_sets` is indexed by node. Its sets may be unsatisfiable or deeply nested, but have no threshold of 0.
 

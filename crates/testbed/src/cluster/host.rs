@@ -96,7 +96,8 @@ enum Job {
     Finish,
 }
 
-/// Plays this host's share of `scenario`, from where its journal ends, and returns once the first host has the journals.
+/// Plays this host's share of `scenario`, from where its journal ends, and returns once the first host has the
+/// journals.
 ///
 /// Its listeners stay open until the process exits, so a process can call this once.
 pub fn run_host(scenario: &Scenario, setup: &Setup, options: &HostOptions) -> anyhow::Result<()> {

@@ -1,4 +1,5 @@
-//! A host's parties: how they are installed or reopened, what each event does to them, and how they are read at the end.
+//! A host's parties: how they are installed or reopened, what each event does to them, and how they are read at the
+//! end.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;

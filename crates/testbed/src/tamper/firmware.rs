@@ -101,8 +101,8 @@ impl TamperedFirmware {
         Ok(self.history_index == 1)
     }
 
-    /// Signs one escrow over to another destination in each history, once, and then shows the histories in turn. Returns
-    /// the number of transfers signed.
+    /// Signs one escrow over to another destination in each history, once, and then shows the histories in turn.
+    /// Returns the number of transfers signed.
     fn repeat_transfer(&mut self, time: i64) -> Result<usize, ContactError> {
         let mut transfer_count = 0;
         if self.is_sale

@@ -44,8 +44,8 @@ impl Garbler {
         Self { rng: ChaCha8Rng::from_seed(seed), stale_messages: Vec::new() }
     }
 
-    /// Returns the bytes for the peer. Most turns without a summary or news stay intact, and most garbage is well-formed,
-    /// so that it gets past the decoder.
+    /// Returns the bytes for the peer. Most turns without a summary or news stay intact, and most garbage is
+    /// well-formed, so that it gets past the decoder.
     pub fn send_turn(&mut self, link: &mut Link, mut messages: Vec<Message>) -> Vec<u8> {
         let Some(mut last) = messages.pop() else { return Vec::new() };
         let is_gossip = matches!(last, Message::Summary(_) | Message::End);

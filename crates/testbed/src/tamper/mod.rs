@@ -1,7 +1,8 @@
 //! Misbehaving chargers and phones. `journal/adversaries.md` lists what each attempts.
 //!
-//! Each one wraps the production core, and rewrites what it signs and sends. They use only the keys of tampered chargers
-//! and cheating drivers. They sign new lies only at contacts that request energy, so that a proof has the drain to spread.
+//! Each one wraps the production core, and rewrites what it signs and sends. They use only the keys of tampered
+//! chargers and cheating drivers. They sign new lies only at contacts that request energy, so that a proof has the
+//! drain to spread.
 
 mod entries;
 mod firmware;

@@ -90,8 +90,8 @@ impl Replay {
         assess_faults(&self.quorum_sets, &list_chargers(Scenario::is_tampered), &list_chargers(Scenario::is_destroyed))
     }
 
-    /// Fails on a broken invariant, and on a failed check that the quorum sets promise under these faults. `inspect` sees
-    /// each honest charger after each of its contacts, and at time 0 after each start.
+    /// Fails on a broken invariant, and on a failed check that the quorum sets promise under these faults. `inspect`
+    /// sees each honest charger after each of its contacts, and at time 0 after each start.
     pub fn run_checked(&self, inspect: impl Fn(u32, i64, &Node) + Send + Sync + 'static) -> anyhow::Result<RunRecord> {
         let impact = self.assess_faults();
         let is_intertwined = impact.can_split == Some(false);

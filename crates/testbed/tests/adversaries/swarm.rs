@@ -79,8 +79,8 @@ fn add_delivery_stops(scenario: &mut Scenario, options: &GeneratorOptions) {
     scenario.sort_by_time();
 }
 
-/// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, a fork, a rescue
-/// allowance and tight windows.
+/// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, a fork, a
+/// rescue allowance and tight windows.
 fn draw_replay(seed: u64) -> Replay {
     let options = GeneratorOptions::draw_from_seed(seed);
     let mut scenario = match seed % 5 {

@@ -128,7 +128,8 @@ pub fn restore_office(directory: &OfficeDirectory, arguments: RestoreArguments) 
     let files = manifest.files.iter().map(|(file, _)| file);
     copy_files(source, target, files.filter(|file| !target.join(file).exists()))?;
     let text = format!(
-        "Restored the ledger of {}. {} Replaced files are in {}. Run `office serve` until phones have brought the rest.",
+        "Restored the ledger of {}. {} Replaced files are in {}. Run `office serve` until phones have brought the \
+         rest.",
         format_time(manifest.time),
         if restores_treasury {
             "Restored the treasury database."
