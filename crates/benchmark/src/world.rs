@@ -112,7 +112,8 @@ impl World {
         let names = Vec::from_iter(self.quorum_set.validators.iter().map(|&id| Founding::describe_charger(id).name));
         let config = format!(
             "genesis = 'genesis'\ndata_directory = 'data'\nsecure_directory = 'secure'\nlisten = '127.0.0.1:0'\n\
-             meter = 'full'\nsession_duration_s = 1\n[quorum_set]\nthreshold = {BACKBONE_THRESHOLD}\nvalidators = {names:?}\n"
+             meter = 'full'\nsession_duration_s = 1\n[quorum_set]\nthreshold = {BACKBONE_THRESHOLD}\n\
+             validators = {names:?}\n"
         );
         let path = directory.join("charger.toml");
         std::fs::write(&path, config)?;

@@ -240,11 +240,14 @@ fn generate_case() -> impl Strategy<Value = Case> {
 }
 
 proptest! {
-    #![proptest_config(Config { cases: 1_000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() })]
+    #![proptest_config(Config {
+        cases: 1_000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default()
+    })]
 
     #[test]
     fn prediction_is_a_distribution(case in generate_case()) {
-        let candidates = case.forecast.predict_demand(&case.atlas, case.time, &|charger| !case.unusable.contains(&charger)).candidates;
+        let is_usable = |charger| !case.unusable.contains(&charger);
+        let candidates = case.forecast.predict_demand(&case.atlas, case.time, &is_usable).candidates;
         prop_assert!((candidates.iter().map(|candidate| candidate.probability).sum::<f64>() - 1.0).abs() < 1e-9);
         prop_assert!(candidates.iter().all(|candidate| candidate.probability >= 0.0));
         prop_assert!(candidates.iter().all(|candidate| (0.0..f64::INFINITY).contains(&candidate.relative_variance)));
@@ -265,7 +268,8 @@ proptest! {
     fn transfers_are_valid_and_covered_by_available_credit(case in generate_case(), index: usize, is_purchase: bool) {
         let is_usable = |charger| !case.unusable.contains(&charger);
         let current_charger = case.holdings.get(index % 12).map_or(0, |holding| holding.charger);
-        let transfers = case.forecast.propose_transfers(&case.atlas, case.time, current_charger, is_purchase, &case.holdings, &is_usable);
+        let transfers =
+            case.forecast.propose_transfers(&case.atlas, case.time, current_charger, is_purchase, &case.holdings, &is_usable);
         prop_assert!(transfers.len() <= MAX_TRANSFERS);
         let mut remaining_wh: BTreeMap<u32, i64> =
             case.holdings.iter().map(|holding| (holding.charger, i64::from(holding.available_wh))).collect();

@@ -85,13 +85,16 @@ struct HostArguments {
     #[command(flatten)]
     workers: WorkerArguments,
     /// Timeout of one contact
-    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().contact.as_secs(), value_parser = parse_timeout())]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout())]
+    #[arg(default_value_t = Timeouts::default().contact.as_secs())]
     contact_timeout: u64,
     /// Silence after which contacts with another host fail instead of waiting
-    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().peer.as_secs(), value_parser = parse_timeout())]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout())]
+    #[arg(default_value_t = Timeouts::default().peer.as_secs())]
     peer_timeout: u64,
     /// Silence after which the replay goes on without another host; allow for its start-up and its restarts
-    #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().host_loss.as_secs(), value_parser = parse_timeout())]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout())]
+    #[arg(default_value_t = Timeouts::default().host_loss.as_secs())]
     host_loss_timeout: u64,
     /// Trace time by which this host may lead the slowest one
     #[arg(long, value_name = "SECONDS", default_value_t = Timeouts::default().max_drift_s as u32)]

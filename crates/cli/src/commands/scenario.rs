@@ -79,7 +79,8 @@ struct GenerateArguments {
     #[arg(long, default_value_t = GeneratorOptions::default().seed)]
     seed: u64,
     /// Draw the sizes and the faults from the seed too
-    #[arg(long, conflicts_with_all = ["chargers", "valleys", "drivers", "days", "drain_days", "window_bytes", "faults"])]
+    #[arg(long)]
+    #[arg(conflicts_with_all = ["chargers", "valleys", "drivers", "days", "drain_days", "window_bytes", "faults"])]
     swarm: bool,
     /// Number of chargers
     #[arg(long, default_value_t = GeneratorOptions::default().charger_count)]

@@ -117,7 +117,10 @@ impl Journal {
         let disk = self.disk.lock();
         let size = disk.get_size(JOURNAL_FILE)?;
         let length = size.checked_sub(offset).with_context(|| {
-            format!("the first host holds {offset} bytes of this host's journal, which has only {size}: a host cannot rejoin with another data directory")
+            format!(
+                "the first host holds {offset} bytes of this host's journal, which has only {size}: a host cannot \
+                 rejoin with another data directory"
+            )
         })?;
         Ok((disk.read_at(JOURNAL_FILE, offset, length.min(max_bytes) as usize)?, size))
     }

@@ -84,7 +84,8 @@ fn print_balances(office: &Office, balances: &[AllowanceBalance], is_json: bool)
         };
         let chargers = Value::from_iter(balances.iter().map(describe_row));
         let report = json!({
-            "signed_bound_wh": signed_bound_wh, "outstanding_wh": outstanding_wh, "lost_wh": lost_wh, "chargers": chargers,
+            "signed_bound_wh": signed_bound_wh, "outstanding_wh": outstanding_wh, "lost_wh": lost_wh,
+            "chargers": chargers,
         });
         return println!("{report:#}");
     }
