@@ -30,7 +30,18 @@ came from reading and from directed tests: most of them need a second honest par
   branch switches, no double vote proof and no advance. With one action that makes both liars back a branch and sends it, and with
   repayment orders that match the payment, the 6,477 inputs gave 167, 50 and 292. Three of its five runs came after that.
 - **A wrong bound.** A seeded run reported that the wallet had skipped two steps. They belonged to a payment that did not fit into the
-  window: the wallet had counted it as revealed, as it must after a cut link, and the bound had not. The bound now allows for it.
+  window: the wallet had counted it as revealed, as it must after a cut link, and the bound had not. See the review below.
+
+## Review of the changed bound
+
+The first bound was wrong. The wallet saves a payment before it sends it and cannot know whether it left, and the driver did ask for
+that energy. Restoring that bound fails seed 164 of `phone_keeps_its_promises_to_tampered_chargers` on correct code.
+
+Its replacement was looser than necessary: one undelivered payment added up to 4,000 steps of slack, of a channel's 4,096, to every
+channel at every charger for the rest of the run. The bound now tracks the authorized position per charger and channel. An undelivered
+payment raises it only on the two channels that it could have used, and never from a position that was not authorized. Without such a
+payment it equals the first bound. The 400 seeded inputs pass, and a wallet that ignores the offered channel's number fails seed 4 (as
+it does with the loose bound). The coverage-guided runs above predate this bound.
 
 ## Limits
 
