@@ -62,14 +62,14 @@ fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
     scenario
 }
 
-/// Adds a stop at charger 0, at `DELIVERY_DEADLINE_DAYS` into the drain, for each driver who has met only tampered or
+/// Adds a stop at charger 0, `deadline_days` into the drain, for each driver who has met only tampered or
 /// destroyed chargers in the drain until then. Such a phone may hold the only copy of an entry, and no protocol can
 /// finalize an entry before its delivery. All other drivers keep their generated trace.
-fn add_delivery_stops(scenario: &mut Scenario, options: &GeneratorOptions) {
+fn add_delivery_stops(scenario: &mut Scenario, options: &GeneratorOptions, deadline_days: i64) {
     let (drain_start_time, window_bytes) = (i64::from(options.day_count) * DAY_S, options.window_bytes);
-    let time = drain_start_time + DELIVERY_DEADLINE_DAYS * DAY_S;
+    let time = drain_start_time + deadline_days * DAY_S;
     let mut isolated_drivers = BTreeSet::from_iter(0..scenario.driver_ids.len() as u32);
-    for contact in scenario.contacts.iter().filter(|contact| (drain_start_time..=time).contains(&contact.time)) {
+    for contact in scenario.contacts.iter().filter(|contact| (drain_start_time..time).contains(&contact.time)) {
         if !scenario.is_tampered(contact.charger) && !scenario.is_destroyed(contact.charger) {
             isolated_drivers.remove(&contact.driver);
         }
@@ -87,7 +87,9 @@ fn draw_replay(seed: u64) -> Replay {
         0 | 1 => draw_forked_scenario(options.clone()),
         _ => generate_scenario(&options).expect("drawn options are valid"),
     };
-    add_delivery_stops(&mut scenario, &options);
+    // The regression seeds reproduce their failures on the trace in which every driver stops when the drain starts.
+    let deadline_days = if REGRESSION_SEEDS.contains(&seed) { 0 } else { DELIVERY_DEADLINE_DAYS };
+    add_delivery_stops(&mut scenario, &options, deadline_days);
     // A flood's 130 kB would not pass through such windows within the drain.
     if seed % 11 < 3 && scenario.faults.iter().all(|fault| fault.kind != FaultKind::Flood) {
         scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = TIGHT_WINDOW_BYTES);
