@@ -29,7 +29,8 @@ impl Node {
         Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
     }
 
-    /// Convicts the signer of a receipt that names another branch, misstates its entry, or conflicts with another receipt.
+    /// Convicts the signer of a receipt that names another branch, misstates its entry, or conflicts with another
+    /// receipt.
     pub fn receive_receipt(&mut self, receipt: &Receipt) -> Result<(), VerifyError> {
         let ReceiptTerms { charger, sequence, entry_hash, .. } = receipt.terms;
         if self.evidence.contains_key(&charger) {

@@ -82,8 +82,8 @@ impl Node {
         for need in phone.needs.iter().filter(|need| need.log < self.replica.count_logs()) {
             let planned = &pieces[need.log as usize].entries;
             let log = &self.replica.logs[need.log as usize];
-            // A lagging charger gets every settled entry, even if the only signed head above it covers unsettled entries
-            // without authorizations. A lying origin may never release those authorizations.
+            // A lagging charger gets every settled entry, even if the only signed head above it covers unsettled
+            // entries without authorizations. A lying origin may never release those authorizations.
             let settled_length = if phone.lag_entry_count > 0 { log.get_settled().min(log.held) } else { 0 };
             let available_length = log.find_relayable_length().max(settled_length);
             let end = need.start.saturating_add(need.entry_count.min(max_entry_count)).min(available_length);

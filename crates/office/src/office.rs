@@ -99,8 +99,8 @@ impl Office {
         }
     }
 
-    /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant for
-    /// each of the charger's drivers, and three syncs apiece would occupy the office for minutes.
+    /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant
+    /// for each of the charger's drivers, and three syncs apiece would occupy the office for minutes.
     pub(crate) fn sign_batch<T>(
         &mut self,
         sign: impl FnOnce(&mut Self) -> Result<T, OfficeError>,

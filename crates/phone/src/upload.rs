@@ -179,8 +179,8 @@ impl Relay {
         self.get_chain(log).find_segment(sequence).is_some_and(|segment| sequence < segment.get_authorized_start())
     }
 
-    /// Lists, per log, the first stripped entry that the charger lacks although the last visit offered it, or that it took
-    /// only because its segment also held settled entries.
+    /// Lists, per log, the first stripped entry that the charger lacks although the last visit offered it, or that it
+    /// took only because its segment also held settled entries.
     fn list_refused_entries(&self, charger: Option<ChargerId>, summary: &Summary) -> Vec<(ChargerId, u32)> {
         let Some(visit) = self.visits.find_visit(charger) else { return Vec::new() };
         let count_unusable =

@@ -1,5 +1,6 @@
-//! The deadline for equal ledgers assumes that the ledger stops growing early in the drain. A tampered charger can break
-//! that: it releases a transfer whenever it likes, and the honest destination appends a `TransferIn` once that is final.
+//! The deadline for equal ledgers assumes that the ledger stops growing early in the drain. A tampered charger can
+//! break that: it releases a transfer whenever it likes, and the honest destination appends a `TransferIn` once that is
+//! final.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,8 +52,9 @@ impl Observations {
     }
 }
 
-/// Like [`Replay::run_checked`], but late entries have a deadline of their own. All other entries, and all other checks,
-/// must pass at the end of the drain. If only late entries differ then, every check must pass after a second drain.
+/// Like [`Replay::run_checked`], but late entries have a deadline of their own. All other entries, and all other
+/// checks, must pass at the end of the drain. If only late entries differ then, every check must pass after a second
+/// drain.
 pub fn run_with_late_transfers(replay: &Replay, drain_start_time: i64) -> anyhow::Result<()> {
     let observations = Arc::new(Mutex::new(Observations::default()));
     let (scenario, shared) = (replay.scenario.clone(), observations.clone());

@@ -106,7 +106,8 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
             return Err(io::Error::new(
                 ErrorKind::InvalidData,
                 format!(
-                    "the archive is damaged in the log of charger {name}; restart the charger and let phones visit, or use `charger import`"
+                    "the archive is damaged in the log of charger {name}; restart the charger and let phones visit, \
+                     or use `charger import`"
                 ),
             ));
         }
