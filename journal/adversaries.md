@@ -36,8 +36,7 @@ No attempt broke safety: no conflicting finality, no overspend, no honest convic
    enrolled is now dropped. Test: `interest_in_chargers_that_do_not_exist_is_not_adopted`.
 
 One failure was the test's own. In seed 1502 a driver who knew only a withholding charger first met an honest one at hour 358 of 408, so
-the drain was too short for the entries on that phone. Every driver now stops at charger 0 when the drain starts; the deadline and the
-checks are unchanged.
+the drain was too short for the entries on that phone. The review at the end of this file has the replacement.
 
 ## Not fixed
 
@@ -85,3 +84,14 @@ Each change was made alone, and run against the fork, proof and garbage tests an
 | A log with no data ignores its ballot in the guard | `charger_with_an_old_disk_returns_to_the_branch_that_it_switched_to`, and the swarm |
 | Entries are final once checked | all 12 swarm seeds |
 | Authorizations are not verified | `forged_debits_are_invalid_entries` |
+
+## Review of the changed drain
+
+The test was wrong. Without any added stop, seed 1502 still fails `equal_ledgers`, and no protocol can finalize an entry that is
+delivered too late for two quorum exchanges.
+
+The first replacement, a stop at charger 0 for every driver when the drain starts, was not as strict. It gave every phone of every seed a
+common charger, and so could hide entries that a phone fails to hand over on its own route. Now a driver gets that stop only after
+four days of the drain without a surviving honest charger: 16 of the 2,009 drivers in the default seeds. The deadline and the checks
+never changed. Seeds 0 to 699, 1079, 1502 and 2177 pass with this drain; the longer runs above used the first replacement. The regression
+seeds keep the first replacement too, because another trace might not reproduce their failures.
