@@ -92,7 +92,6 @@ impl Run {
             operations_offset: 0,
             authorizations_offset: 0,
         };
-        // The capacity must be exact: an allocator need not release the excess of a boxed slice.
         let mut marks = Vec::with_capacity((streams.end - streams.start + 1) as usize);
         marks.push(mark);
         for sequence in streams.start..streams.end {
