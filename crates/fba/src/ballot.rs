@@ -58,12 +58,6 @@ impl Ballot {
         self.is_stopped = true;
     }
 
-    /// Gives up a vote whose branch is lost. The length would otherwise name whatever branch the node holds next.
-    pub fn abandon_vote(&mut self) {
-        self.stop_voting();
-        self.voted = self.voted.min(self.accepted);
-    }
-
     /// Returns whether the node may follow a branch that shares only `common_length` entries with the current one, and
     /// whose `acceptable_length` entries pass the accept rule.
     pub fn can_switch_branch(&self, common_length: u32, acceptable_length: u32) -> bool {

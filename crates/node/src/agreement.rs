@@ -139,6 +139,7 @@ impl Node {
         let log = &mut self.replica.logs[id as usize];
         let (checked, is_invalid) = (log.get_checked(), matches!(log.obstacle, Some(Rejection::Invalid(_))));
         log.ballot.accept(acceptable_length.min(checked));
+        log.unrecovered_vote.take_if(|_| log.ballot.get_voted() <= log.ballot.get_accepted());
         if log.can_claim_vote() && self.replica.own_log.is_some() {
             log.ballot.vote(checked);
         }
@@ -161,10 +162,17 @@ impl Node {
         let accepted = log.unrecovered_accept.and_then(|_| compute_fingerprint(log.ballot.get_accepted()));
         let voted = log.unrecovered_vote.and_then(|_| compute_fingerprint(log.ballot.get_voted()));
         let log = &mut self.replica.logs[id as usize];
+        self.is_statement_stale |= log.unrecovered_accept.is_some() && log.unrecovered_accept == accepted;
         // A mismatch here means that the data holds the wrong branch of a fork: `resolve_forks` finds the right one.
         log.unrecovered_accept = log.unrecovered_accept.filter(|&expected| Some(expected) != accepted);
-        if log.unrecovered_accept.is_none() && voted.is_some() && log.unrecovered_vote.take() != voted {
-            log.ballot.abandon_vote();
+        if log.unrecovered_accept.is_none() && voted.is_some() {
+            // A vote for a lost branch stays on record until an accept supersedes it. Statements that carry it may still
+            // travel, so the node must not tell the office that it backed less.
+            log.unrecovered_vote = log.unrecovered_vote.filter(|&expected| Some(expected) != voted);
+            if log.unrecovered_vote.is_some() && !log.ballot.is_stopped() {
+                log.ballot.stop_voting();
+                self.is_statement_stale = true;
+            }
         }
         self.is_statement_stale |= log.can_claim_vote();
     }

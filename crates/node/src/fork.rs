@@ -244,9 +244,14 @@ impl Node {
             "switching branch"
         );
         let log = &mut self.replica.logs[id as usize];
-        if acceptable_length.is_some() {
-            log.ballot.switch_branch(branch.common_length, state.get_length());
-            log.unrecovered_vote = None;
+        match (acceptable_length, log.unrecovered_vote) {
+            (Some(_), None) => log.ballot.switch_branch(branch.common_length, state.get_length()),
+            // The lost vote names no held branch, and may be for this one, so it is not cut back.
+            (Some(_), Some(_)) => {
+                log.ballot.stop_voting();
+                log.ballot.accept(state.get_length());
+            }
+            (None, _) => {}
         }
         (log.held, log.chain, log.state, log.notices, log.obstacle) = (chain.get_end(), chain, state, notices, None);
         fork.segments.extend(dropped);

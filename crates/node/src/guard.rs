@@ -2,10 +2,11 @@
 //!
 //! The guard is three files, so that a sale rewrites only the smallest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_fba::Ballot;
-use cowbridge_protocol::{Claim, Hash, LedgerKey, Record, SecretKey};
+use cowbridge_protocol::{ChargerId, Claim, Hash, LedgerKey, Record, SecretKey};
 use cowbridge_storage::{Disk, load_value, save_value};
 use cowbridge_sync::Peer;
 use serde::de::DeserializeOwned;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::NodeError;
 
 const SECURE_VERSION: u16 = 1;
+/// With at most this many logs, quorums have little slack and every vote's hash is guarded; otherwise only stopped ones.
+pub(crate) const MAX_GUARDED_VOTE_COUNT: usize = 32;
 const IDENTITY_FILE: &str = "identity";
 const OWN_GUARD_FILE: &str = "own-guard";
 const BLOCK_GUARD_FILE: &str = "block-guard";
@@ -106,6 +109,9 @@ impl From<PackedBallot> for GuardedBallot {
 pub(crate) struct VoteGuard {
     pub statement_counter: u32,
     pub ballots: Vec<GuardedBallot>,
+    /// Full hashes of up to [`MAX_GUARDED_VOTE_COUNT`] votes beyond the accepted length. The office replaces stranded
+    /// credit only once a quorum names its last votes, and a fingerprint cannot name a branch that the node has lost.
+    pub vote_hashes: BTreeMap<ChargerId, Hash>,
 }
 
 pub(crate) trait GuardFile: Serialize + DeserializeOwned {
@@ -168,7 +174,8 @@ mod tests {
         ballot.stop_voting();
         let ballots = vec![GuardedBallot { ballot, accepted: [1; 6], voted: Some([2; 6]) }; 5_400];
         let (mut disk, head) = (MemoryDisk::new(), Some(Claim { length: 2_010_000, hash: [3; 32] }));
-        VoteGuard { statement_counter: u32::MAX, ballots: ballots.clone() }.save(&mut disk).unwrap();
+        let vote_hashes = (5_000..).take(MAX_GUARDED_VOTE_COUNT).map(|log| (log, [4; 32])).collect();
+        VoteGuard { statement_counter: u32::MAX, ballots: ballots.clone(), vote_hashes }.save(&mut disk).unwrap();
         // A block of sales takes about 4 kB, and the blocks may exceed their limit by one. The data is 100 sessions.
         BlockGuard(vec![0; MAX_GUARDED_BLOCK_BYTES + 4_000]).save(&mut disk).unwrap();
         OwnGuard { head, tail: vec![0; 4_000], is_halted: false, data: vec![0; 2_500] }.save(&mut disk).unwrap();

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_fba::{Federation, QuorumSet};
-use cowbridge_protocol::{ChargerId, Directory, Evidence, Openings, Statement, StatementDraft};
+use cowbridge_protocol::{ChargerId, Claim, Directory, Evidence, Openings, Statement, StatementDraft};
 use cowbridge_storage::Disk;
 use cowbridge_sync::{Board, Peer};
 
 use crate::archive::{Archive, Damage};
 use crate::arrivals::Arrivals;
 use crate::fork::Fork;
-use crate::guard::{BlockGuard, GuardFile, GuardedBallot, OwnGuard, VoteGuard};
+use crate::guard::{BlockGuard, GuardFile, GuardedBallot, MAX_GUARDED_VOTE_COUNT, OwnGuard, VoteGuard};
 use crate::log::Log;
 use crate::peers::Peers;
 use crate::store::Store;
@@ -266,7 +266,8 @@ impl Node {
     /// Copies changed ballots into the in-memory guard.
     fn update_vote_guard(&mut self) {
         self.vote_guard.ballots.resize(self.replica.logs.len(), GuardedBallot::default());
-        for (log, guarded) in self.replica.logs.iter().zip(&mut self.vote_guard.ballots) {
+        let (vote_hashes, log_count) = (&mut self.vote_guard.vote_hashes, self.replica.logs.len());
+        for ((id, log), guarded) in (0..).zip(&self.replica.logs).zip(&mut self.vote_guard.ballots) {
             let (old, new) = (guarded.ballot, log.ballot);
             if old == new {
                 continue;
@@ -282,18 +283,36 @@ impl Node {
             } else if new.get_voted() != old.get_voted() {
                 guarded.voted = Some(compute_fingerprint(new.get_voted()));
             }
+            if guarded.voted.is_none() || log.can_claim_vote() {
+                vote_hashes.remove(&id);
+                let is_eligible = new.is_stopped() || log_count <= MAX_GUARDED_VOTE_COUNT;
+                if guarded.voted.is_some() && is_eligible && vote_hashes.len() < MAX_GUARDED_VOTE_COUNT {
+                    vote_hashes.extend(log.chain.get_hash(new.get_voted()).map(|&hash| (id, hash)));
+                }
+            }
             (guarded.ballot, self.is_vote_guard_dirty) = (new, true);
         }
+    }
+
+    /// Returns the last vote on a stopped log, if only the guard still knows it.
+    fn find_lost_vote(&self, id: ChargerId) -> Option<Claim> {
+        let log = &self.replica.logs[id as usize];
+        let is_lost = log.ballot.is_stopped() && log.unrecovered_accept.is_none() && log.unrecovered_vote.is_some();
+        let &hash = is_lost.then(|| self.vote_guard.vote_hashes.get(&id))??;
+        Some(Claim { length: log.ballot.get_voted(), hash })
     }
 
     fn sign_statement(&mut self, signer: ChargerId) {
         let (mut claims, mut singles) = (Vec::with_capacity(self.replica.logs.len()), Vec::new());
         for (id, log) in (0..).zip(&self.replica.logs) {
             let lengths = [log.get_voted(), log.get_accepted()];
-            claims.push(lengths.map(|length| if length == 0 { None } else { self.replica.get_claim(id, length) }));
+            let [voted, accepted] =
+                lengths.map(|length| if length == 0 { None } else { self.replica.get_claim(id, length) });
+            let lost_vote = self.find_lost_vote(id);
+            claims.push([voted.or(lost_vote), accepted]);
             if log.ballot.is_stopped() || log.get_voted() > log.get_accepted() + SINGLE_VOTE_LEAD {
                 // "Stopped" tells the office that the vote in this statement is the last one, so it needs that vote.
-                singles.push((id, log.ballot.is_stopped() && log.can_claim_vote()));
+                singles.push((id, log.ballot.is_stopped() && (log.can_claim_vote() || lost_vote.is_some())));
             }
         }
         let (counter, quorum_set) = (self.vote_guard.statement_counter, self.federation.get_own_set());

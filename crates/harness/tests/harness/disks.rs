@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_node::{NodeError, ScrubCursor, Unavailable};
-use cowbridge_protocol::{PublicRecord, Record, RecordContent, TopUpRequest};
+use cowbridge_protocol::{Claim, PublicRecord, Record, RecordContent, TopUpRequest};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk, StorageError};
 use cowbridge_sync::Refusal;
 use rand::{Rng, SeedableRng};
@@ -120,6 +120,31 @@ fn old_disk_never_reuses_a_sequence_number() {
     assert_eq!(cooperative.buy_energy(1, 0, 10), Err(Refusal::Recovering));
     assert_repaired(&mut cooperative, "old disk");
     assert!(cooperative.machines[3].list_final_payments(0).contains(&(receipt.terms.sequence, 2, 555)));
+}
+
+/// The office bounds replacement grants by these votes. Without one it waits; with a shorter one it could replace credit
+/// that the lost branch has spent.
+#[test]
+fn empty_disk_still_names_its_last_vote_on_a_forked_log() {
+    for other_length in [5, 3, 9] {
+        let mut cooperative = Cooperative::default();
+        cooperative.gossip_among(&[0, 1, 2]);
+        let [voted, other, third] = [(5, 0), (other_length, 1), (1, 2)].map(|(length, variant)| {
+            let mut branch = Branch::new(cooperative.founding, 3);
+            branch.append_filler(length, variant);
+            branch.encode()
+        });
+        let node = cooperative.machines[0].charger.get_node_mut();
+        node.receive_segments(&voted).unwrap();
+        node.commit(0).unwrap();
+        let expected_vote = Claim { length: 5, hash: node.get_replica().get_hash(3, 5).unwrap() };
+        cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+        let node = cooperative.machines[0].charger.get_node_mut();
+        [other, third].iter().for_each(|bytes| _ = node.receive_segments(bytes).unwrap());
+        (0..2).for_each(|_| cooperative.gossip_among(&[0, 1]));
+        let last_claims = cooperative.machines[1].get_node().list_last_claims(3).find(|&(member, _)| member == 0);
+        assert_eq!(last_claims, Some((0, [Some(expected_vote), None])), "other_length={other_length}");
+    }
 }
 
 #[test]
