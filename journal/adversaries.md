@@ -34,12 +34,30 @@ No attempt broke safety: no conflicting finality, no overspend, no honest convic
    accusations carried the authorized segment.
 2. **One forged summary could add 8,192 signers to every summary for 180 days.** Found by reading. Interest in chargers that are not
    enrolled is now dropped. Test: `interest_in_chargers_that_do_not_exist_is_not_adopted`.
+3. **A stripped head hid settled entries.** In seeds 1373, 6487 and 7979 the office stopped finalizing. A `garbage` charger had extended
+   its log within a block and never released the authorizations. Charger 0, being quiet, took that segment, which replaced the earlier
+   signed head. It then relayed nothing of the block, although the first entries were final (2 of 20 in seed 1373). The office lacked one
+   of them, so it could verify no digest of the group. Now a charger serves settled entries to a phone that asks for a lagging node, up to
+   the next signed head. Reading showed the other half: a voter refused such a segment. It now takes one while it lacks settled entries of
+   that log, and the phone asks for the authorizations; no test covers that request. The seeds need only the first half.
+   Test of the second: `voter_takes_a_settled_entry_from_a_stripped_segment`.
+4. **Two conflicting receipts never met.** In seed 9131 a charger signed two receipts for one sequence number while it withheld its log,
+   and went on with a third history that stayed shorter. Receipts were compared only with entries. Now phones upload receipts whose
+   entries they cannot supply, and chargers compare them with each other.
+   Test: `conflicting_receipts_convict_a_charger_that_releases_neither_entry`.
 
-One failure was the test's own. In seed 1502 a driver who knew only a withholding charger first met an honest one at hour 358 of 408, so
+Two failures were the test's own. In seed 1502 a driver who knew only a withholding charger first met an honest one at hour 358 of 408, so
 the drain was too short for the entries on that phone. The review at the end of this file has the replacement.
+
+In seed 4572 a twin released a transfer at hour 234 of 384. It became final at its honest destination at hour 300, which then appended
+a `TransferIn` to collect a repayment. That entry was 84 hours old at the end; the previous entry of that log had needed 88 to become final
+everywhere. A liar chooses when to release a transfer, so no fixed drain covers it. All other entries and checks keep the deadline. If the
+ledgers differ only from such an entry on, every check must pass after a second drain (`late_transfers.rs`).
 
 ## Not fixed
 
+- Receipts without entries are not relayed. Two of them become a proof only if both phones visit one charger between two of its restarts,
+  and the issuer has not filled that charger's 64 slots for its log with lower sequence numbers.
 - Interest in enrolled chargers is not authenticated. One flooder makes every charger publish statements, within the share that relayed
   statements get. In `medium-faults` seed 1, statements were 23 of 72 GB downloaded.
 - An accusation convicts only where the entries before it have arrived. A flooder's took 245 hours to reach a charger with four contacts a
@@ -72,7 +90,11 @@ The swarm (`cargo test -p cowbridge-testbed --test adversaries`, with `COWBRIDGE
 per seed, mostly in handshakes, signatures and hash chains. Before fix 1, 3 of seeds 0 to 2,249 failed: 1079, 1502 and 2177.
 Seed 2177, with two `garbage` chargers, was one entry short of equal ledgers; it passes on the same trace after fix 1 and the carry policy's
 tuning, and its cause was not isolated. With both fixes and the new drain, seeds 0 to 2,799 passed, 2,647 of them with progress demanded.
-The goal of 10,000 seeds was not reached.
+
+At commit 184317b, 5 of seeds 0 to 9,999 failed, with progress demanded in 9,423: 1373, 4572, 6487, 7979 and 9131. The default test run
+includes those five. After fixes 3 and 4 and the deadline for late transfers, they pass, and so do the new seeds 10,000 to 13,499, 3,288
+of them with progress demanded. The other seeds below 10,000, except 0 to 99, were not run again, and the effect of fixes 3 and 4 on the
+time to finality was not measured.
 
 ## The tests can fail
 

@@ -28,3 +28,16 @@ fn stripped_entries_on_the_only_bridge_do_not_starve_voters() {
     let record = trace.build_replay().run_checked(|_, _, _| {}).unwrap();
     assert!(record.ledger.iter().any(|row| row.charger == 8 && row.debit_wh == 1_000));
 }
+
+/// Voter 6 misses the first sale of charger 7, which becomes final. The only phone that visits it afterwards holds that
+/// entry under a later head of the same block, whose authorizations the liar never releases.
+#[test]
+fn voter_takes_a_settled_entry_from_a_stripped_segment() {
+    let mut trace = Trace::new();
+    trace.add_fault(FaultKind::Garbage, 7, 4..99);
+    trace.add_tours(2, 0..1, &[7], 1_000).add_tours(2, 1..4, &[7, 0, 1, 2, 3, 4, 5], 0);
+    trace.add_tours(1, 4..5, &[7], 2_000).add_tours(0, 5..6, &[7; 12], 0);
+    trace.add_tours(0, 6..14, &[0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11], 0);
+    let record = trace.build_replay().run_checked(|_, _, _| {}).unwrap();
+    assert!(record.ledger.iter().any(|row| row.charger == 7 && row.debit_wh == 1_000));
+}
