@@ -115,5 +115,5 @@ delivered too late for two quorum exchanges.
 The first replacement, a stop at charger 0 for every driver when the drain starts, was not as strict. It gave every phone of every seed a
 common charger, and so could hide entries that a phone fails to hand over on its own route. Now a driver gets that stop only after
 four days of the drain without a surviving honest charger: 16 of the 2,009 drivers in the default seeds. The deadline and the checks
-never changed. Seeds 0 to 699, 1079, 1502 and 2177 pass with this drain; the longer runs above used the first replacement. The regression
+never changed. Seeds 0 to 699, 1079, 1502 and 2177 pass with this drain; the runs up to commit 184317b used the first one. The regression
 seeds keep the first replacement too, because another trace might not reproduce their failures.

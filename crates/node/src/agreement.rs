@@ -166,8 +166,8 @@ impl Node {
         // A mismatch here means that the data holds the wrong branch of a fork: `resolve_forks` finds the right one.
         log.unrecovered_accept = log.unrecovered_accept.filter(|&expected| Some(expected) != accepted);
         if log.unrecovered_accept.is_none() && voted.is_some() {
-            // A vote for a lost branch stays on record until an accept supersedes it. Statements that carry it may still
-            // travel, so the node must not tell the office that it backed less.
+            // A vote for a lost branch stays on record until an accept supersedes it. Statements that carry it may
+            // still travel, so the node must not tell the office that it backed less.
             log.unrecovered_vote = log.unrecovered_vote.filter(|&expected| Some(expected) != voted);
             if log.unrecovered_vote.is_some() && !log.ballot.is_stopped() {
                 log.ballot.stop_voting();

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::NodeError;
 
 const SECURE_VERSION: u16 = 1;
-/// With at most this many logs, quorums have little slack and every vote's hash is guarded; otherwise only stopped ones.
+/// With at most this many logs, quorums have little slack and every vote's hash is guarded; otherwise only stopped
+/// ones.
 pub(crate) const MAX_GUARDED_VOTE_COUNT: usize = 32;
 const IDENTITY_FILE: &str = "identity";
 const OWN_GUARD_FILE: &str = "own-guard";

@@ -122,8 +122,8 @@ fn old_disk_never_reuses_a_sequence_number() {
     assert!(cooperative.machines[3].list_final_payments(0).contains(&(receipt.terms.sequence, 2, 555)));
 }
 
-/// The office bounds replacement grants by these votes. Without one it waits; with a shorter one it could replace credit
-/// that the lost branch has spent.
+/// The office bounds replacement grants by these votes. Without one it waits; with a shorter one it could replace
+/// credit that the lost branch has spent.
 #[test]
 fn empty_disk_still_names_its_last_vote_on_a_forked_log() {
     for other_length in [5, 3, 9] {
