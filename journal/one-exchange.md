@@ -69,3 +69,11 @@ The nested 13 x 4 backbone is a poor fit: its fast quorum is unanimity, and one 
 
 **Decision.** Fast quorums are in the product (`Federation::enable_one_exchange`). Certificates are 5 to 18 h faster at p99 on the flat backbones above, but they can leave honest ledgers different for good,
 so they exist only in the model.
+
+## In the real system
+
+`slices plan --style one-exchange` searches for the fastest fast quorum, and gives 30 of 47 with a fast threshold of 42 on `medium`. `sim --one-exchange` then measured 68.2 / 90.7 h and 68.6 / 93.1 h on seeds 2 and 3, against 77.3 / 97.0 and 75.7 / 95.7 without. The aim was a p99 of 85 h, and it is missed.
+
+About 5 h separate that from the unlimited figures above. The likely cause, not confirmed: a vote names the voter's newest entries, and counts only once the observer holds all 32 logs of the group that far. Accepts are a day older, so two exchanges hardly pay this.
+
+A third of the swarm's seeds run with the fast path on, where their quorum sets allow it.
