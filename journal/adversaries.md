@@ -117,3 +117,10 @@ common charger, and so could hide entries that a phone fails to hand over on its
 four days of the drain without a surviving honest charger: 16 of the 2,009 drivers in the default seeds. The deadline and the checks
 never changed. Seeds 0 to 699, 1079, 1502 and 2177 pass with this drain; the runs up to commit 184317b used the first one. The regression
 seeds keep the first replacement too, because another trace might not reproduce their failures.
+
+## The second run of 10,000
+
+Seeds 0 to 10,001 at commit `6142611`, after the fixes above: 9,428 with progress checked, no safety violation, and two failures of `equal_ledgers`. In both, entries were still being finalized in the last hours of the trace; nothing had stalled or diverged. They are open, and the test is unchanged.
+
+- **2409.** The last entry of log 14 reached the other chargers only after hour 350 of 432, and was final at some of them by the end. Why it was so late was not traced.
+- **5593.** Entries 2 to 6 of a `garbage` charger's own log were accepted about 200 hours after most chargers had voted for them. Several chargers held a seventh entry that they could not vote for, so the likely cause is a voter that had those entries only without authorizations. Only the liar's log was late.
