@@ -217,9 +217,9 @@ impl Node {
         }
     }
 
-    /// Counts the entries that this node lacks although it, or a blocking set, has accepted them.
+    /// Counts the entries that this node lacks, or lacks a record for, although it, or a blocking set, has accepted them.
     pub(crate) fn count_lag_entries(&self) -> u32 {
-        let lags = self.replica.logs.iter().map(Log::count_missing_entries);
+        let lags = self.replica.logs.iter().map(Log::count_lagging_entries);
         lags.fold(0, u32::saturating_add)
     }
 }

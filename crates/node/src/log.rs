@@ -1,7 +1,7 @@
 //! One log in a replica.
 
 use cowbridge_fba::Ballot;
-use cowbridge_ledger::{Chain, LogState, Rejection};
+use cowbridge_ledger::{Chain, Dependency, LogState, Rejection};
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Segment, Signed, TransferOrder};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +104,14 @@ impl Log {
 
     pub fn count_missing_entries(&self) -> u32 {
         self.get_settled().saturating_sub(self.held)
+    }
+
+    /// Counts the settled entries that are missing, or that wait for a missing record.
+    pub fn count_lagging_entries(&self) -> u32 {
+        match self.obstacle {
+            Some(Rejection::Pending(Dependency::Record(_))) => self.get_settled().saturating_sub(self.get_checked()),
+            _ => self.count_missing_entries(),
+        }
     }
 
     pub fn count_unauthorized_entries(&self) -> u32 {

@@ -33,6 +33,8 @@ pub(crate) struct Relay {
     /// The numbers in `records`, in order of arrival.
     pub record_order: VecDeque<RecordNumber>,
     record_bytes: usize,
+    /// One more than the greatest record number that has been evicted.
+    evicted_record_end: RecordNumber,
     pub board: Board,
     /// With the time of arrival.
     pub evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
@@ -69,7 +71,16 @@ impl Relay {
         {
             self.record_bytes -= self.records.remove(&number).map_or(0, |record| record.value.measure_wire_bytes());
             self.record_set.remove(number..number + 1);
+            self.evicted_record_end = self.evicted_record_end.max(number + 1);
         }
+    }
+
+    /// Returns the cached records, and all that are as old as an evicted one. Fetching those again would evict newer ones,
+    /// and spend a quarter of every download on doing so, so the phone does it only for a charger that lags.
+    pub fn list_known_records(&self) -> RecordSet {
+        let mut records = self.record_set.clone();
+        records.extend(Some(0..self.evicted_record_end).filter(|evicted| !evicted.is_empty()));
+        records
     }
 
     /// Returns the segments from which a wanted branch of `log` can be traced.
@@ -102,5 +113,24 @@ impl Relay {
                 self.chain_bytes += chain.list_segments().iter().map(measure_segment).sum::<usize>();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_protocol::{RecordContent, Signature};
+
+    use super::*;
+
+    #[test]
+    fn evicted_records_stay_known() {
+        let mut relay = Relay::default();
+        for number in (0..40).step_by(2) {
+            let value = RecordContent { number, is_sealed: true, body: vec![0; MAX_RECORD_BYTES / 10] };
+            relay.insert_record(Record { value, signature: Signature::from_bytes([0; 64]) }.into());
+        }
+        assert_eq!(relay.records.keys().next(), Some(&22));
+        let known = relay.list_known_records();
+        assert_eq!(known.iter().take(2).cloned().collect::<Vec<_>>(), [0..21, 22..23]);
     }
 }

@@ -119,14 +119,14 @@ impl Relay {
         needs.extend(self.list_authorization_needs(charger, summary).take(MAX_AUTHORIZATION_NEED_COUNT));
         Summary {
             logs,
-            records: self.record_set.clone(),
+            records: self.list_known_records(),
             wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
             convicted: Vec::new(),
             takes_stripped: false,
             stripe: self.stripe,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
             needs,
-            needed_records: self.list_needed_records(&served, summary),
+            needed_records: self.list_needed_records(&served, lagging.is_some(), summary),
             statements: self.board.summarize(time, salt),
         }
     }
@@ -202,10 +202,11 @@ impl Relay {
         })
     }
 
-    fn list_needed_records(&self, served: &[&Visit], summary: &Summary) -> RecordSet {
+    fn list_needed_records(&self, served: &[&Visit], is_urgent: bool, summary: &Summary) -> RecordSet {
         let all = 0..RecordNumber::MAX;
         let lacking: RecordSet = served.iter().flat_map(|visit| visit.records.gaps(&all)).collect();
-        let uncached: RecordSet = self.record_set.gaps(&all).collect();
+        let known = if is_urgent { self.record_set.clone() } else { self.list_known_records() };
+        let uncached: RecordSet = known.gaps(&all).collect();
         &(&lacking & &uncached) & &summary.records
     }
 }
