@@ -124,3 +124,5 @@ Seeds 0 to 10,001 at commit `6142611`, after the fixes above: 9,428 with progres
 
 - **2409.** The last entry of log 14 reached the other chargers only after hour 350 of 432, and was final at some of them by the end. Why it was so late was not traced.
 - **5593.** Entries 2 to 6 of a `garbage` charger's own log were accepted about 200 hours after most chargers had voted for them. Several chargers held a seventh entry that they could not vote for, so the likely cause is a voter that had those entries only without authorizations. Only the liar's log was late.
+
+**Review of the deadline for late transfers**, by a reader who did not write it: the test was wrong, because a liar chooses when an honest destination appends that entry. The replacement is as strict for everything else. It applies only if `equal_ledgers` alone fails and the ledgers agree up to such an entry, and it then demands every check after a second drain. It does not excuse the two failures above.

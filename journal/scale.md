@@ -18,6 +18,16 @@ So the speed is one over the time of a contact at that charger, and that time is
 
 Each conviction brings a replacement grant for every driver with credit at that charger, and each grant took three syncs and a rewrite of 64 kB. Top-ups wait behind them, and their drivers wait for the top-ups. Grants of one round are now made durable together. The gain was not measured. It was not the largest stall either: the slowest host was one whose flooder signs many entries at each sale.
 
+## The window overflowed
+
+`medium-faults` had predicted 1.1 times the limit. The run gave 1.29 / 2.46, with full downloads from day 6 to day 12. The average download was 747 kB of entries, 269 kB of statements and 218 kB of records.
+
+- **Records.** That is 15.7 MB per phone, for 4.5 MB of records. A phone keeps 1.5 MB, which is every record of `medium` but three days of `full`. Chargers offered it the evicted ones as news, and those evicted the newer ones. A phone now counts everything as old as an evicted record as known, and a charger that waits for a record counts as lagging. Scaling the window by a sixth had hidden this, because the phone's cache was not scaled.
+- **Statements.** Forged interest made every charger a publisher (`carry-policy.md`).
+- **Floods.** 13 flooders wrote 558,215 times.
+
+The first two are fixed, but the effect at full size has not been measured. Without faults, `sim` was at 1.03 even with the record churn.
+
 ## Memory ran out
 
 Machines had 12 GB for up to 18 chargers and 483 phones. Use passed 10 GB by trace day 11 and kept rising in the drain. One machine was lost near trace hour 370, most likely to memory, and 89 hosts were then killed and restarted to empty their relay caches. Chargers were at 200 to 270 MB by day 5, and the phones' process at 2 to 3 GB.
