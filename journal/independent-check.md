@@ -1,0 +1,74 @@
+# Checking the promises from outside
+
+The testbed and `cowbridge check` were written together with the product. `tests/robustness` was written afterwards, from
+the documents. It runs only the commands that users have, records what they answer, and judges that with its own code.
+
+## Promises
+
+| Source | Promise | Check |
+| --- | --- | --- |
+| Promise 1 | A receipt survives crashes and disk faults, at the charger and on the phone | `receipts_are_durable` |
+| Promises 2 and 7 | No conflicting finality; a charger reports less after a disk fault, never anything else | `finality_is_permanent` |
+| Promise 3 | A fork is proved everywhere; no honest charger is convicted; the proof verifies with the roster | `only_fork_is_convicted` |
+| Promise 4 | Spending stays within the cap, with cloned and restored wallets and transfers | `spending_is_within_cap` |
+| Promise 5 | Gapless sequence numbers | `sequences_are_gapless` |
+| Promise 6 | Equal ledgers; receipts become final on phones | `ledgers_converge` |
+| Installation | A refusal costs nothing; a retry during a session pays nothing more; a lost receipt is reissued | `payments_were_requested` |
+| Getting started, office | A reference credits once, also after an old treasury database is restored | `top_ups_credit_once` |
+| Office | The books balance and match the ledger; stranded credit is replaced | `books_balance` |
+| Installation, architecture | A damaged, old or empty data directory recovers from phones or a bundle; sales go on without the office | `service_recovers` |
+
+Promised and not checked here: power loss (SIGKILL keeps the page cache), full disks, OCPP and partial closes, the rescue
+allowance, `collect`, periods, payouts, phone replacement, retirement, privacy, tampered firmware other than a fork,
+quorum sets other than the default 5 of 6, and backlogs beyond one window.
+
+## Method
+
+An office, six chargers and 14 phones run on loopback. Two phones clone others, two roll back to random backups, and two
+spend one credit at both copies of a forked charger. A proxy cuts a tenth of the contacts at a random byte, and kills the
+phone in another tenth. A general round gives each server a kill, a pause, an old and an empty data directory, a flipped
+bit, a truncation, and a bundle import or backup restore; one charger's disk is spared. Every second round waits for
+compaction and damages archives and snapshots. The seed fixes the choices, not the interleaving.
+
+`ROBUSTNESS_SEED=7 ROBUSTNESS_ROUNDS=4 scripts/test tests/robustness -s`. The default run took 60 s on 2 cores of a shared
+32-core AMD EPYC. One round has about 1,400 payments, two have about 5,700, and four about 9,500.
+
+## The checks can fail
+
+Thirteen corruptions of the recorded history are part of the test. Two mutants of the product were also run:
+
+| Mutant | Failing checks |
+| --- | --- |
+| One charger sells while it is behind its guard | 6 of 10, among them the conviction of an honest charger |
+| The office ignores known references | `top_ups_credit_once`; also `books_balance`, for the unrelated finding 3 |
+
+## Findings
+
+The first version passed six seeds, but all 132 files that it damaged in five of them were journals: emptying the
+directories so often meant that hardly any was compacted. The archive round was added for that, and failed on both seeds.
+
+| | Fault | Found by | Fix |
+| --- | --- | --- | --- |
+| 1 | After a truncation of the archive, later appends put other records at the lost ones' offsets, with valid checksums. The charger took them for the lost ones and never recovered; with 5 of 6 and one fork, all finality stopped. | Seeds 2 and 3 | The record's number is checked on reading |
+| 2 | A running charger never read old blocks, so damage stayed and every export failed. The office found lost records one contact at a time. | Seed 2 | A scrub after each start, weekly, before an import, and when the office opens |
+| 3 | A charger that lost the branch it had voted for, and then held a shorter one, never said that it had stopped. Stranded credit waited for good. | Seed 102 | The guard keeps up to 32 full hashes of votes, and statements name the lost vote |
+| 4 | With another branch of sufficient length, it said that it had stopped and omitted the vote. The office could then replace credit that the lost branch had spent, against promise 4. | Reading the code for 3. A unit test shows the false statement; no run showed an overspend | The same; without the hash it does not claim to have stopped |
+| 5 | An export that overlapped a compaction could report logs behind the guard. | Reading; never observed | The read is repeated |
+| 6 | An export blamed its output file for a damaged archive. A top-up said to stop `office serve` when another command held the office. | Transcripts | Messages |
+
+A limit remains from 3, and `docs/office.md` states it: with more than 32 chargers, a vote lost before the conviction
+cannot be named. A hash for every log would more than double the guard that each commit rewrites.
+
+The test was wrong once. It kept all sessions at one charger open, reached the documented limit of 1,024 on seed 2, and
+demanded a sale. It now closes them before the drain, and in exchange allows `OutOfService` only at that charger. Nobody
+else has reviewed that change.
+
+## Runs
+
+| Code | Rounds | Seeds | Result |
+| --- | --- | --- | --- |
+| First test, without the archive round | 1; 4 | 1, 4, 5, 6; 2, 3 | Passed |
+| Before the fixes | 2 | 2, 3 | Both failed |
+| After fixes 1 and 2 | 2 | 2, 3 | Seed 2 met the test's error; seed 3 passed |
+| With the test corrected | 2; 4 | 2, 8; 7 | Passed |
+| After all fixes | 1 | 1, 11-15, 21-27, 31-36, 102 | Passed |
