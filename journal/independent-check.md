@@ -72,3 +72,4 @@ else has reviewed that change.
 | After fixes 1 and 2 | 2 | 2, 3 | Seed 2 met the test's error; seed 3 passed |
 | With the test corrected | 2; 4 | 2, 8; 7 | Passed |
 | After all fixes | 1 | 1, 11-15, 21-27, 31-36, 102 | Passed |
+| Commit `7a4318e95e` | 2 | 201, 202, 203 | Passed, with 17,940 final payments in all |
