@@ -73,3 +73,5 @@ else has reviewed that change.
 | With the test corrected | 2; 4 | 2, 8; 7 | Passed |
 | After all fixes | 1 | 1, 11-15, 21-27, 31-36, 102 | Passed |
 | Commit `7a4318e95e` | 2 | 201, 202, 203 | Passed, with 17,940 final payments in all |
+
+**Review of the test's correction**, by a reader who did not write it: the limit of 1,024 open sessions is a documented validity rule, so the old test demanded sales that a charger must refuse. The load, the faults and the other checks are unchanged, and only the one charger that keeps its sessions open may answer `OutOfService`.
