@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{
-    ChannelLink, ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, RecordNumber, Signature, Signed,
-    TransferOrder,
+    ChannelLink, ChargerId, DriverId, Entry, Hash, OPENED_ACCOUNT, Openings, Operation, PrivateRecord, RecordNumber,
+    Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -182,21 +182,29 @@ impl LogState {
 
     /// Returns the driver, the amount and the advanced part of the payment in an entry that this state has applied.
     pub fn find_payment(&self, entry: &Entry) -> Option<(DriverId, u32, u32)> {
-        let (account, amount_wh, advanced_wh) = entry.operations.iter().find_map(|operation| match *operation {
-            Operation::Payment { account, amount_wh } => Some((account, amount_wh, 0)),
-            Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. } => {
-                Some((account, amount_wh, advanced_wh))
-            }
-            _ => None,
-        })?;
-        Some((self.accounts.get(account as usize)?.driver, amount_wh, advanced_wh))
+        entry.operations.iter().enumerate().find_map(|(index, operation)| {
+            let (account, amount_wh, advanced_wh) = match *operation {
+                Operation::Payment { account, amount_wh } => (account, amount_wh, 0),
+                Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. } => (account, amount_wh, advanced_wh),
+                _ => return None,
+            };
+            Some((self.find_driver(entry, index, account)?, amount_wh, advanced_wh))
+        })
+    }
+
+    /// Returns the driver of `account`, as the operation at `operation_index` of an applied entry names it.
+    fn find_driver(&self, entry: &Entry, operation_index: usize, account: u32) -> Option<DriverId> {
+        match account {
+            OPENED_ACCOUNT => entry.find_opened_driver(operation_index),
+            _ => Some(self.accounts.get(account as usize)?.driver),
+        }
     }
 
     /// Returns the transfer out in an entry that this state has applied.
     pub fn find_transfer(&self, entry: &Entry) -> Option<Transfer> {
-        entry.operations.iter().find_map(|operation| match *operation {
+        entry.operations.iter().enumerate().find_map(|(index, operation)| match *operation {
             Operation::TransferOut { account, destination, amount_wh, .. } => {
-                Some(Transfer { driver: self.accounts.get(account as usize)?.driver, destination, amount_wh })
+                Some(Transfer { driver: self.find_driver(entry, index, account)?, destination, amount_wh })
             }
             _ => None,
         })

@@ -5,7 +5,7 @@ mod advance;
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
     AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, MAX_AMOUNT_WH,
-    Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, TransferOrder, count_steps,
+    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, TransferOrder, count_steps,
 };
 
 use crate::{
@@ -42,6 +42,8 @@ pub(crate) struct Transition<'a, C> {
     write_budget: u32,
     has_payment: bool,
     has_transfer_out: bool,
+    /// The index that [`OPENED_ACCOUNT`] stands for.
+    opened_account: Option<u32>,
     undo_log: Vec<Undo>,
 }
 
@@ -58,6 +60,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             },
             has_payment: false,
             has_transfer_out: false,
+            opened_account: None,
             undo_log: Vec::new(),
         }
     }
@@ -149,7 +152,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             }),
             Operation::Payment { account: index, amount_wh }
             | Operation::AdvancedPayment { account: index, amount_wh, .. } => {
-                self.change_account(index, |this, account| this.pay(index, account, amount_wh))
+                self.change_account(index, |this, account| this.pay(this.resolve_account(index), account, amount_wh))
             }
             Operation::Close { session_index, returned_wh, duration_minutes } => {
                 let session = self.state.open_sessions.get(session_index as usize).copied();
@@ -186,11 +189,16 @@ impl<'a, C: Citations> Transition<'a, C> {
         }
     }
 
+    fn resolve_account(&self, index: u32) -> u32 {
+        self.opened_account.filter(|_| index == OPENED_ACCOUNT).unwrap_or(index)
+    }
+
     fn change_account(
         &mut self,
         index: u32,
         change: impl FnOnce(&mut Self, &mut Account) -> Result<PostingKind, Rejection>,
     ) -> Result<Posting, Rejection> {
+        let index = self.resolve_account(index);
         let mut account = *self.state.accounts.get(index as usize).ok_or(Violation::UnknownAccount(index))?;
         let kind = change(self, &mut account)?;
         let previous = std::mem::replace(&mut self.state.accounts[index as usize], account);
@@ -210,6 +218,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             accounts.reserve_exact(8 + accounts.len() / 8);
         }
         accounts.push(account);
+        self.opened_account = Some(self.state.accounts.len() as u32 - 1);
         self.undo_log.push(Undo::OpenAccount);
         Ok(Posting { driver, kind: PostingKind::OpenAccount { opening_wh: account.escrow_wh } })
     }

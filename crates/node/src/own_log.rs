@@ -45,7 +45,8 @@ impl Node {
         let state = self.get_own_state()?;
         let id = state.get_log();
         let minute = self.replica.directory.get_roster().count_minutes(time);
-        let entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
+        let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
+        entry.abbreviate_accounts(state.list_accounts().len() as u32);
         let plaintext = entry.encode();
         let byte_count = plaintext.len().max(authorizations.len());
         if byte_count > MAX_ENTRY_BYTES {

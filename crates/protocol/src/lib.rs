@@ -2,11 +2,13 @@
 //!
 //! Every decoder here is bounded by the length of its input and returns an error on anything malformed.
 
+mod bits;
 mod cache;
 mod channel;
 pub mod codec;
 mod crypto;
 mod directory;
+mod entry_wire;
 mod genesis;
 mod operation;
 mod proof;
@@ -15,6 +17,7 @@ mod record;
 mod segment;
 mod segment_wire;
 mod statement;
+mod stream_item;
 mod top_up;
 
 pub use cache::SharedCache;
@@ -23,13 +26,14 @@ pub use codec::DecodeError;
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError};
 pub use genesis::{ChargerInfo, Genesis, Opening, OpeningMember, Openings, Roster};
-pub use operation::{Entry, MAX_ENTRY_BYTES, Operation, TransferOrder};
+pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{Allowance, AllowanceTerms, Grant, GrantKind, PrivateRecord, PublicRecord, Record, RecordContent};
-pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment, hash_entry};
+pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
+pub use stream_item::estimate_authorizations_item;
 pub use top_up::{GrantSlip, MAX_GRANT_PART_COUNT, TopUpRequest, WalletUpdate};
 
 /// Index of a charger in the roster. It also names the charger's log.

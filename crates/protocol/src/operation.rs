@@ -1,12 +1,14 @@
-//! The plaintext of a log entry. Every charger receives every byte of it, so the encoding is packed by hand.
+//! A log entry and its operations.
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{Reader, Writer, encode, pack_energy, require_range, unpack_energy};
-use crate::{ChannelLink, ChargerId, DecodeError, DriverId, RecordNumber, Signable, Signed};
+use crate::{ChannelLink, ChargerId, DriverId, RecordNumber, Signable, Signed};
 
 /// The most bytes of operations in one entry, and also the most bytes of authorizations.
 pub const MAX_ENTRY_BYTES: usize = 255;
+
+/// As an `account`: the one that the nearest earlier `OpenAccount` of the same entry opens.
+pub const OPENED_ACCOUNT: u32 = u32::MAX;
 
 /// A driver's single-use instruction to move escrow.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -24,7 +26,8 @@ impl Signable for TransferOrder {
     const DOMAIN: &'static str = "cowbridge transfer order v1";
 }
 
-/// `account` is an index into the accounts of this log, in the order of their `OpenAccount` operations.
+/// `account` is an index into the accounts of this log, in the order of their `OpenAccount` operations, or
+/// [`OPENED_ACCOUNT`].
 ///
 /// An entry's authorizations are the concatenation, in operation order, of a signature per `OpenChannel` and
 /// `TransferOut`, and a link per `Payment` and `AdvancedPayment`.
@@ -89,120 +92,37 @@ pub struct Entry {
     pub operations: Vec<Operation>,
 }
 
-/// An operation starts with the varint `first_field << TAG_BITS | tag`.
-const TAG_BITS: u32 = 4;
-
-mod tag {
-    pub const OPEN_ACCOUNT: u32 = 0;
-    pub const BIND_KEY: u32 = 1;
-    pub const DEPOSIT: u32 = 2;
-    pub const OPEN_CHANNEL: u32 = 3;
-    pub const PAYMENT: u32 = 4;
-    pub const CLOSE_IN_FULL: u32 = 5;
-    pub const CLOSE: u32 = 6;
-    pub const TRANSFER_OUT: u32 = 7;
-    pub const TRANSFER_IN: u32 = 8;
-    pub const TRANSFER_REQUEST: u32 = 9;
-    pub const ADVANCED_PAYMENT: u32 = 10;
-}
-
-impl Operation {
-    fn write(&self, output: &mut Vec<u8>) {
-        let mut write_fields = |tag: u32, first: u32, others: &[u32]| {
-            output.write_varint(first << TAG_BITS | tag);
-            others.iter().for_each(|&field| output.write_varint(field));
-        };
-        match *self {
-            Self::OpenAccount { driver } => write_fields(tag::OPEN_ACCOUNT, driver, &[]),
-            Self::BindKey { account, record } => write_fields(tag::BIND_KEY, account, &[record]),
-            Self::Deposit { account, record } => write_fields(tag::DEPOSIT, account, &[record]),
-            Self::OpenChannel { account, number, root } => {
-                write_fields(tag::OPEN_CHANNEL, account, &[number]);
-                output.extend(root);
-            }
-            Self::Payment { account, amount_wh } => write_fields(tag::PAYMENT, account, &[pack_energy(amount_wh)]),
-            Self::AdvancedPayment { account, amount_wh, advanced_wh, record } => {
-                write_fields(
-                    tag::ADVANCED_PAYMENT,
-                    account,
-                    &[pack_energy(amount_wh), pack_energy(advanced_wh), record],
-                );
-            }
-            Self::Close { session_index, returned_wh: 0, duration_minutes } => {
-                write_fields(tag::CLOSE_IN_FULL, session_index, &[duration_minutes]);
-            }
-            Self::Close { session_index, returned_wh, duration_minutes } => {
-                write_fields(tag::CLOSE, session_index, &[duration_minutes, returned_wh]);
-            }
-            Self::TransferOut { account, destination, amount_wh, limit_wh, nonce } => {
-                let fields = [destination, pack_energy(amount_wh), pack_energy(limit_wh), nonce];
-                write_fields(tag::TRANSFER_OUT, account, &fields);
-            }
-            Self::TransferIn { account, source, sequence } => {
-                write_fields(tag::TRANSFER_IN, account, &[source, sequence]);
-            }
-            Self::TransferRequest(ref order) => {
-                write_fields(tag::TRANSFER_REQUEST, 0, &[]);
-                output.extend(encode(order));
-            }
-        }
-    }
-
-    fn read(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let header = reader.read_varint()?;
-        let (first, tag) = (header >> TAG_BITS, header % (1 << TAG_BITS));
-        Ok(match tag {
-            tag::OPEN_ACCOUNT => Self::OpenAccount { driver: first },
-            tag::BIND_KEY => Self::BindKey { account: first, record: reader.read_varint()? },
-            tag::DEPOSIT => Self::Deposit { account: first, record: reader.read_varint()? },
-            tag::OPEN_CHANNEL => {
-                Self::OpenChannel { account: first, number: reader.read_varint()?, root: reader.read_array()? }
-            }
-            tag::PAYMENT => Self::Payment { account: first, amount_wh: unpack_energy(reader.read_varint()?)? },
-            tag::ADVANCED_PAYMENT => Self::AdvancedPayment {
-                account: first,
-                amount_wh: unpack_energy(reader.read_varint()?)?,
-                advanced_wh: unpack_energy(reader.read_varint()?)?,
-                record: reader.read_varint()?,
-            },
-            tag::CLOSE_IN_FULL | tag::CLOSE => Self::Close {
-                session_index: first,
-                duration_minutes: reader.read_varint()?,
-                returned_wh: if tag == tag::CLOSE { reader.read_varint()? } else { 0 },
-            },
-            tag::TRANSFER_OUT => Self::TransferOut {
-                account: first,
-                destination: reader.read_varint()?,
-                amount_wh: unpack_energy(reader.read_varint()?)?,
-                limit_wh: unpack_energy(reader.read_varint()?)?,
-                nonce: reader.read_varint()?,
-            },
-            tag::TRANSFER_IN => {
-                Self::TransferIn { account: first, source: reader.read_varint()?, sequence: reader.read_varint()? }
-            }
-            tag::TRANSFER_REQUEST => Self::TransferRequest(reader.read_value()?),
-            _ => return Err(DecodeError::Unsupported { field: "operation", value: tag.into() }),
-        })
-    }
-}
-
 impl Entry {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut output = Vec::new();
-        output.write_difference(self.elapsed_minutes as u32, 0);
-        self.operations.iter().for_each(|operation| operation.write(&mut output));
-        output
+    /// Replaces the index of an account that this entry has just opened by [`OPENED_ACCOUNT`], which is shorter.
+    /// `account_count` is the number of accounts in the log before this entry.
+    pub fn abbreviate_accounts(&mut self, account_count: u32) {
+        let mut opened_account = None;
+        for operation in &mut self.operations {
+            match operation {
+                Operation::OpenAccount { .. } => {
+                    opened_account = Some(opened_account.map_or(account_count, |index| index + 1));
+                }
+                Operation::BindKey { account, .. }
+                | Operation::Deposit { account, .. }
+                | Operation::OpenChannel { account, .. }
+                | Operation::Payment { account, .. }
+                | Operation::AdvancedPayment { account, .. }
+                | Operation::TransferOut { account, .. }
+                | Operation::TransferIn { account, .. }
+                    if Some(*account) == opened_account =>
+                {
+                    *account = OPENED_ACCOUNT;
+                }
+                _ => {}
+            }
+        }
     }
 
-    /// Decodes into `self`, reusing its allocation. `Unsupported` means that a later release may have written the
-    /// entry.
-    pub fn decode_from(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
-        let mut reader = Reader::new(bytes);
-        self.elapsed_minutes = reader.read_difference(0)? as i32;
-        self.operations.clear();
-        while !reader.is_empty() {
-            self.operations.push(Operation::read(&mut reader)?);
-        }
-        require_range(!self.operations.is_empty(), "operation_count", 0)
+    /// Returns the driver that [`OPENED_ACCOUNT`] stands for in the operation at `operation_index`.
+    pub fn find_opened_driver(&self, operation_index: usize) -> Option<DriverId> {
+        self.operations[..operation_index].iter().rev().find_map(|operation| match *operation {
+            Operation::OpenAccount { driver } => Some(driver),
+            _ => None,
+        })
     }
 }

@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, decode, encode};
+use crate::segment::hash_entry;
+use crate::stream_item::read_items;
 use crate::{
     ChargerId, Claim, Directory, Hash, Head, LedgerKey, Receipt, ReceiptCommitment, Segment, Side, Signed, Statement,
-    Stream, VerifyError, hash_entry,
+    Stream, VerifyError,
 };
 
 /// The capacity in which a charger signed. Within one role, all that an honest charger signs lies on one branch.
@@ -58,7 +60,7 @@ impl Attestation {
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Path {
     pub start_hash: Hash,
-    /// `[length byte, ciphertext]` per entry.
+    /// The operations stream, as in a segment.
     #[serde(with = "serde_bytes")]
     pub operations: Vec<u8>,
 }
@@ -73,8 +75,7 @@ impl Path {
     fn follow_from(&self, mut length: u32) -> Result<Claim, VerifyError> {
         let (mut reader, mut hash) = (Reader::new(&self.operations), self.start_hash);
         while !reader.is_empty() {
-            let byte_count = reader.read_byte()?;
-            hash = hash_entry(&hash, reader.read_bytes(byte_count.into())?);
+            hash = hash_entry(&hash, read_items(&mut reader, Stream::Operations, 1)?);
             length = length.checked_add(1).ok_or(VerifyError::Unfounded("the path is too long"))?;
         }
         Ok(Claim { length, hash })

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::truncate_hash;
+use crate::stream_item::{MAX_ITEM_BYTES, measure_item, open_item, seal_item};
 use crate::{ChargerId, Directory, Hash, LedgerKey, MAX_ENTRY_BYTES, SecretKey, Signable, Signed, Stream};
 
 pub const BLOCK_LENGTH: u32 = 64;
@@ -31,17 +32,18 @@ impl Signable for Head {
     const DOMAIN: &'static str = "cowbridge head v1";
 }
 
-fn hash_linked(domain: u8, previous: &[u8], ciphertext: &[u8]) -> blake3::Hash {
-    let mut input = [domain; 1 + 32 + MAX_ENTRY_BYTES];
-    let ciphertext_offset = 1 + previous.len();
-    input[1..ciphertext_offset].copy_from_slice(previous);
-    input[ciphertext_offset..][..ciphertext.len()].copy_from_slice(ciphertext);
-    blake3::hash(&input[..ciphertext_offset + ciphertext.len()])
+fn hash_linked(domain: u8, previous: &[u8], item: &[u8]) -> blake3::Hash {
+    let mut input = [domain; 1 + 32 + MAX_ITEM_BYTES];
+    let item_offset = 1 + previous.len();
+    input[1..item_offset].copy_from_slice(previous);
+    input[item_offset..][..item.len()].copy_from_slice(item);
+    blake3::hash(&input[..item_offset + item.len()])
 }
 
-/// Returns the hash of a log after appending `ciphertext`, of at most [`MAX_ENTRY_BYTES`].
-pub fn hash_entry(previous: &Hash, ciphertext: &[u8]) -> Hash {
-    hash_linked(b'E', previous, ciphertext).into()
+/// Returns the hash of a log after appending one `item` of operations. The hash covers the framing, so a relay cannot
+/// change it.
+pub(crate) fn hash_entry(previous: &Hash, item: &[u8]) -> Hash {
+    hash_linked(b'E', previous, item).into()
 }
 
 /// The state of both chains at one length, and the offsets of the next entry in both streams.
@@ -53,7 +55,7 @@ pub(crate) struct Mark {
     pub authorizations_offset: u16,
 }
 
-/// The immutable data behind segments. Each stream holds `[length byte, ciphertext]` per entry.
+/// The immutable data behind segments. Each stream holds one [item](crate::stream_item) per entry.
 pub(crate) struct Run {
     pub head: Signed<Head>,
     pub start: u32,
@@ -79,8 +81,11 @@ pub(crate) struct Streams<'a> {
     pub authorizations: &'a [u8],
 }
 
-fn get_item(stream: &[u8], offset: u16) -> &[u8] {
-    &stream[usize::from(offset) + 1..][..usize::from(stream[usize::from(offset)])]
+/// Returns the item at `offset` of the well-formed `bytes` of `stream`, with its framing.
+#[inline]
+fn get_item(stream: Stream, bytes: &[u8], offset: u16) -> &[u8] {
+    let rest = &bytes[offset.into()..];
+    &rest[..measure_item(stream, rest).expect("the stream is well-formed")]
 }
 
 impl Run {
@@ -95,16 +100,17 @@ impl Run {
         let mut marks = Vec::with_capacity((streams.end - streams.start + 1) as usize);
         marks.push(mark);
         for sequence in streams.start..streams.end {
-            let operations = get_item(streams.operations, mark.operations_offset);
+            let operations = get_item(Stream::Operations, streams.operations, mark.operations_offset);
             mark.hash = hash_entry(&mark.hash, operations);
-            mark.operations_offset += 1 + operations.len() as u16;
+            mark.operations_offset += operations.len() as u16;
             if sequence >= streams.authorized_start {
-                let authorizations = get_item(streams.authorizations, mark.authorizations_offset);
+                let authorizations =
+                    get_item(Stream::Authorizations, streams.authorizations, mark.authorizations_offset);
                 let mut previous = [0; 24];
                 previous[..16].copy_from_slice(&mark.authorization_hash);
                 previous[16..].copy_from_slice(&mark.hash[..8]);
                 mark.authorization_hash = truncate_hash(hash_linked(b'A', &previous, authorizations));
-                mark.authorizations_offset += 1 + authorizations.len() as u16;
+                mark.authorizations_offset += authorizations.len() as u16;
             }
             marks.push(mark);
         }
@@ -175,10 +181,9 @@ impl Segment {
         let start = tip.map_or(0, Self::get_end);
         let start_hash = tip.map_or_else(|| directory.compute_initial_hash(log), |tip| tip.get_head().value.hash);
         let [operations, authorizations] = [Stream::Operations, Stream::Authorizations].map(|stream| {
-            let plaintext = plaintexts[stream as usize];
-            let mut item = [&[u8::try_from(plaintext.len()).expect("at most MAX_ENTRY_BYTES")], plaintext].concat();
-            ledger_key.apply_keystream(stream, log, start, &start_hash, &mut item[1..]);
-            item
+            seal_item(stream, plaintexts[stream as usize], |bytes| {
+                ledger_key.apply_keystream(stream, log, start, &start_hash, bytes)
+            })
         });
         let same_block = tip.filter(|_| !start.is_multiple_of(BLOCK_LENGTH));
         let streams = Streams {
@@ -246,14 +251,13 @@ impl Segment {
         let is_operations = matches!(stream, Stream::Operations);
         let first = if is_operations { self.start } else { self.authorized_start };
         let mark = (first..self.end).contains(&sequence).then(|| self.run.get_mark(sequence))?;
-        let ciphertext = match is_operations {
-            true => get_item(&self.run.operations, mark.operations_offset),
-            false => get_item(&self.run.authorizations, mark.authorizations_offset),
+        let item = match is_operations {
+            true => get_item(stream, &self.run.operations, mark.operations_offset),
+            false => get_item(stream, &self.run.authorizations, mark.authorizations_offset),
         };
-        let plaintext = &mut buffer[..ciphertext.len()];
-        plaintext.copy_from_slice(ciphertext);
-        key.apply_keystream(stream, self.get_log(), sequence, &mark.hash, plaintext);
-        Some(plaintext)
+        Some(open_item(stream, item, buffer, |bytes| {
+            key.apply_keystream(stream, self.get_log(), sequence, &mark.hash, bytes)
+        }))
     }
 
     pub fn is_known_authorized(&self, sequence: u32) -> bool {
@@ -327,9 +331,10 @@ impl Segment {
             let authorization_hash = authorized.run.get_mark(length.max(authorized_start)).authorization_hash;
             marks.push(Mark { hash, authorization_hash, operations_offset, authorizations_offset });
             if length < upper.end {
-                operations_offset += 1 + u16::from(operations[usize::from(operations_offset)]);
+                operations_offset += get_item(Stream::Operations, &operations, operations_offset).len() as u16;
                 if length >= authorized_start {
-                    authorizations_offset += 1 + u16::from(authorizations[usize::from(authorizations_offset)]);
+                    authorizations_offset +=
+                        get_item(Stream::Authorizations, &authorizations, authorizations_offset).len() as u16;
                 }
             }
         }

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use crate::codec::{Reader, Writer, require_range};
 use crate::crypto::verify_batch;
 use crate::segment::{Run, Streams};
+use crate::stream_item::read_items;
 use crate::{
     AuthorizationHash, BLOCK_LENGTH, ChargerId, DecodeError, Directory, Hash, MAX_CHARGER_COUNT, Segment, Signable,
-    Signature, Signed, VerifyError,
+    Signature, Signed, Stream, VerifyError,
 };
 
 /// The low six bits of the first byte hold `entry_count - 1`.
@@ -88,15 +89,6 @@ pub struct WireSegment<'a> {
     authorizations: &'a [u8],
 }
 
-fn read_stream<'a>(reader: &mut Reader<'a>, item_count: u32) -> Result<&'a [u8], DecodeError> {
-    let rest = reader.get_rest();
-    let mut offset = 0;
-    for _ in 0..item_count {
-        offset += 1 + usize::from(*rest.get(offset).ok_or(DecodeError::Truncated)?);
-    }
-    reader.read_bytes(offset)
-}
-
 impl<'a> WireSegment<'a> {
     fn read(reader: &mut Reader<'a>, previous_log: ChargerId) -> Result<Self, DecodeError> {
         let flags = reader.read_byte()?;
@@ -116,8 +108,8 @@ impl<'a> WireSegment<'a> {
             start_hash: if flags & HAS_START_HASH == 0 { None } else { Some(reader.read_array()?) },
             start_authorization_hash: if starts_block { [0; 16] } else { reader.read_array()? },
             signature: Signature::from_bytes(reader.read_array()?),
-            operations: read_stream(reader, entry_count)?,
-            authorizations: read_stream(reader, entry_count - stripped_count)?,
+            operations: read_items(reader, Stream::Operations, entry_count)?,
+            authorizations: read_items(reader, Stream::Authorizations, entry_count - stripped_count)?,
         })
     }
 

@@ -65,10 +65,9 @@ pub fn read_ledger(
     let mut rows = Vec::new();
     for charger in 0..replica.count_logs() {
         let is_complete = replica.replay_final_entries(&mut LogState::new(charger), |entry| {
-            // One length byte per entry, then the authorization of each operation.
-            let mut authorization_bytes = 1;
+            let mut authorization_bytes = 0;
             for posting in entry.postings {
-                authorization_bytes += posting.kind.count_authorization_bytes() as u64;
+                authorization_bytes += posting.kind.count_authorization_bytes();
                 rows.push(audit::LedgerRow {
                     charger,
                     sequence: entry.sequence.into(),
@@ -78,7 +77,10 @@ pub fn read_ledger(
                     debit_wh: posting.kind.get_debit_wh(),
                 });
             }
-            metrics.add("ledger_bytes.authorizations", authorization_bytes);
+            metrics.add(
+                "ledger_bytes.authorizations",
+                cowbridge_protocol::estimate_authorizations_item(authorization_bytes) as u64,
+            );
         });
         anyhow::ensure!(is_complete, "the final entries of charger={charger} cannot be read back");
         let final_length = replica.get_final_length(charger);

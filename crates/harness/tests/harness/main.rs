@@ -1,6 +1,7 @@
 mod agreement;
 mod credit;
 mod disks;
+mod entries;
 mod hostile_bytes;
 mod interrupted_sales;
 mod membership;
