@@ -35,9 +35,10 @@ impl Collusion {
     }
 }
 
-fn copy_files(source: &dyn Disk, files: &[&str]) -> std::io::Result<Box<dyn Disk>> {
+fn copy_disk(source: &dyn Disk, files: &[&str], registers: &[&str]) -> std::io::Result<Box<dyn Disk>> {
     let mut copy = MemoryDisk::new();
     files.iter().try_for_each(|file| copy.replace(file, &source.read(file)?))?;
+    registers.iter().try_for_each(|register| copy.write_register(register, &source.read_register(register)?))?;
     Ok(Box::new(copy))
 }
 
@@ -56,16 +57,32 @@ impl Node {
     /// Copies both directories into memory, the rollback guard included.
     pub fn copy_disks(&self) -> std::io::Result<Disks> {
         Ok(Disks {
-            data: copy_files(&*self.replica.archive.disk, &[WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1], ARCHIVE_FILE])?,
-            secure: copy_files(
+            data: copy_disk(
+                &*self.replica.archive.disk,
+                &[WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1], ARCHIVE_FILE],
+                &[],
+            )?,
+            secure: copy_disk(
                 &*self.secure_disk,
+                &[],
                 &[Identity::FILE, BlockGuard::FILE, OwnGuard::FILE, VoteGuard::FILE],
             )?,
         })
     }
 
-    /// Durably signs an entry, valid or not. The own state takes it if only its authorizations are wrong.
+    /// Durably signs an entry, valid or not.
     pub fn append_unchecked_entry(
+        &mut self,
+        operations: Vec<Operation>,
+        authorizations: &[u8],
+    ) -> Result<Claim, NodeError> {
+        let claim = self.sign_unchecked_entry(operations, authorizations)?;
+        self.persist_own_log().map(|()| claim)
+    }
+
+    /// Signs an entry that is not durable before [`Self::persist_own_log`]. The own state takes it if only its
+    /// authorizations are wrong.
+    pub fn sign_unchecked_entry(
         &mut self,
         operations: Vec<Operation>,
         authorizations: &[u8],
@@ -77,8 +94,7 @@ impl Node {
             _ = state.apply(&entry, Authorizations::Absent, &self.replica, &mut Vec::new());
         }
         self.replica.logs[id as usize].state = state;
-        let claim = self.sign_entry(id, [&entry.encode(), authorizations]);
-        self.persist_own_log().map(|()| claim)
+        Ok(self.sign_entry(id, [&entry.encode(), authorizations]))
     }
 
     /// Signs the node's true position, except that each log in `false_claims` is listed singly with those claims.

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
+use crate::register::{MAX_RETAINED_SLOT_BYTES, Pointer, SLOT_ALIGNMENT_BYTES};
 use crate::{Disk, check_range};
 
 /// Staging file of [`Disk::replace`]. One name suffices, because there is one writer; a leftover is overwritten.
@@ -56,6 +57,21 @@ impl FileDisk {
     fn open_for_append(&self, file: &str) -> io::Result<File> {
         self.get_writable_directory()?;
         OpenOptions::new().append(true).create(true).mode(0o600).open(self.path.join(file))
+    }
+
+    /// Overwrites the start of `file` durably, after extending it to at least `min_size` bytes.
+    fn overwrite_start(&mut self, file: &str, bytes: &[u8], min_size: u64) -> io::Result<()> {
+        self.get_writable_directory()?;
+        let mut options = OpenOptions::new();
+        let handle = options.write(true).create(true).truncate(false).mode(0o600).open(self.path.join(file))?;
+        // A reader in another process holds a shared lock on the pointer until it has read the slot.
+        handle.lock()?;
+        if handle.metadata()?.len() < min_size {
+            handle.set_len(min_size)?;
+        }
+        handle.write_all_at(bytes, 0)?;
+        self.written_bytes += bytes.len() as u64;
+        self.sync_handle(file, &handle)
     }
 
     fn sync_directory(&mut self) -> io::Result<()> {
@@ -121,6 +137,36 @@ impl Disk for FileDisk {
         self.sync_directory()
     }
 
+    fn write_register(&mut self, register: &str, bytes: &[u8]) -> io::Result<()> {
+        let previous = match default_if_missing(File::open(self.path.join(register)).map(Some))? {
+            Some(handle) => Pointer::read_from(&handle).map(Some).or_else(default_if_corrupt)?,
+            None => None,
+        };
+        let is_second_slot = previous.is_some_and(|previous| !previous.is_second_slot);
+        let pointer = Pointer { is_second_slot, length: bytes.len() as u64 };
+        let slot_size = pointer.length.next_multiple_of(SLOT_ALIGNMENT_BYTES);
+        self.overwrite_start(&pointer.get_slot_file(register), bytes, slot_size)?;
+        // Creating a file in place is not atomic.
+        let Some(previous) = previous else { return self.replace(register, &pointer.encode()) };
+        self.overwrite_start(register, &pointer.encode(), 0)?;
+        if previous.length > MAX_RETAINED_SLOT_BYTES {
+            self.truncate(&previous.get_slot_file(register), 0)?;
+        }
+        Ok(())
+    }
+
+    fn read_register(&self, register: &str) -> io::Result<Vec<u8>> {
+        let Some(handle) = default_if_missing(File::open(self.path.join(register)).map(Some))? else {
+            return Ok(Vec::new());
+        };
+        handle.lock_shared()?;
+        let pointer = Pointer::read_from(&handle)?;
+        self.read_at(&pointer.get_slot_file(register), 0, pointer.length as usize).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => io::Error::new(ErrorKind::InvalidData, error),
+            _ => error,
+        })
+    }
+
     fn get_written_bytes(&self) -> u64 {
         self.written_bytes
     }
@@ -156,4 +202,9 @@ fn add_directory_context(path: &Path, error: io::Error) -> io::Error {
 
 fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+/// A corrupt register has no value left to protect, so a write starts it anew.
+fn default_if_corrupt<T: Default>(error: io::Error) -> io::Result<T> {
+    if error.kind() == ErrorKind::InvalidData { Ok(T::default()) } else { Err(error) }
 }

@@ -82,21 +82,24 @@ pub fn salvage_frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// Replaces `file`, atomically and durably, with one frame: `version` (`u16`), then `value` in postcard encoding.
+/// Writes one frame to the register `file`: `version` (`u16`), then `value` in postcard encoding.
 pub fn save_value<T: Serialize>(disk: &mut dyn Disk, file: &str, version: u16, value: &T) -> Result<(), StorageError> {
     postcard::to_extend(value, version.to_le_bytes().to_vec())
         .map_err(io::Error::other)
-        .and_then(|payload| disk.replace(file, &encode_frame(&payload)))
+        .and_then(|payload| disk.write_register(file, &encode_frame(&payload)))
         .map_err(|error| StorageError::from_io(file, error))
 }
 
-/// Reads a file written by [`save_value`]. Returns `None` if it is missing or empty.
+/// Reads a register written by [`save_value`]. Returns `None` if it is missing or empty.
 pub fn load_value<T: DeserializeOwned>(disk: &dyn Disk, file: &str, version: u16) -> Result<Option<T>, StorageError> {
-    let bytes = disk.read(file).map_err(|error| StorageError::from_io(file, error))?;
+    let report_corruption = || StorageError::Corrupt { file: file.to_owned() };
+    let bytes = disk.read_register(file).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => report_corruption(),
+        _ => StorageError::from_io(file, error),
+    })?;
     if bytes.is_empty() {
         return Ok(None);
     }
-    let report_corruption = || StorageError::Corrupt { file: file.to_owned() };
     let Ok((payload, [])) = decode_frame(&bytes) else { return Err(report_corruption()) };
     let (found, encoded) = payload.split_first_chunk().ok_or_else(report_corruption)?;
     let found = u16::from_le_bytes(*found);

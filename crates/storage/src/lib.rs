@@ -9,6 +9,7 @@ mod file_disk;
 pub mod frames;
 pub mod header;
 mod memory_disk;
+mod register;
 
 use std::io;
 
@@ -47,7 +48,18 @@ pub trait Disk: Send {
     /// Like [`Disk::replace`], for contents that are too large to hold in memory at once.
     fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()>;
 
-    /// Returns the bytes written by `append` and `replace` since the disk was opened.
+    /// Replaces the contents of a *register* atomically and durably. A register is cheaper to rewrite than a file, and
+    /// only [`Disk::read_register`] can read it.
+    fn write_register(&mut self, register: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace(register, bytes)
+    }
+
+    /// Returns the bytes last written, or none. Damage gives other bytes or `InvalidData`, never an earlier value.
+    fn read_register(&self, register: &str) -> io::Result<Vec<u8>> {
+        self.read(register)
+    }
+
+    /// Returns the bytes written since the disk was opened.
     fn get_written_bytes(&self) -> u64;
 }
 

@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 
@@ -22,6 +23,11 @@ fn check_disk_contract(disk: &mut dyn Disk) {
     assert_eq!(disk.append("log", b"y").unwrap(), 1);
     assert_eq!(disk.read("log").unwrap(), b"xy");
     assert_eq!(disk.get_written_bytes(), 8);
+    assert_eq!(disk.read_register("register").unwrap(), b"");
+    for (byte, length) in (0..).zip([10, 5_000, 3, 0, 2_000_000, 7, 9]) {
+        disk.write_register("register", &vec![byte; length]).unwrap();
+        assert!(disk.read_register("register").unwrap() == vec![byte; length], "length={length}");
+    }
 }
 
 #[test]
@@ -118,4 +124,70 @@ fn loading_detects_every_flipped_bit_and_another_version() {
         copy.flip_bit("value", bit);
         assert!(matches!(load_value::<String>(&copy, "value", 1), Err(StorageError::Corrupt { .. })), "bit={bit}");
     }
+}
+
+/// Returns a directory whose register `guard` has been 1 and is now 2, in its second slot.
+fn create_register() -> (tempfile::TempDir, FileDisk) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = FileDisk::open(directory.path()).unwrap();
+    (1..=2_u32).for_each(|value| save_value(&mut disk, "guard", 1, &value).unwrap());
+    (directory, disk)
+}
+
+#[test]
+fn damage_never_rolls_a_register_back() {
+    let (directory, mut disk) = create_register();
+    let value_length = disk.read_register("guard").unwrap().len();
+    for (file, length) in [("guard", disk.get_size("guard").unwrap() as usize), ("guard.1", value_length)] {
+        let (path, intact) = (directory.path().join(file), disk.read(file).unwrap());
+        let flip_bit = |bit: usize| {
+            let mut bytes = intact.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        };
+        for damaged in (0..length * 8).map(flip_bit).chain((0..length).map(|end| intact[..end].to_vec())) {
+            fs::write(&path, &damaged).unwrap();
+            let result = load_value::<u32>(&disk, "guard", 1);
+            assert!(matches!(result, Err(StorageError::Corrupt { .. })), "file={file}: {result:?}");
+        }
+        fs::write(&path, &intact).unwrap();
+    }
+    fs::write(directory.path().join("guard"), [0; 17]).unwrap();
+    save_value(&mut disk, "guard", 1, &3_u32).unwrap();
+    assert_eq!(load_value(&disk, "guard", 1).unwrap(), Some(3_u32));
+}
+
+#[test]
+fn interrupted_write_leaves_a_register_unchanged() {
+    let (directory, mut disk) = create_register();
+    let (pointer, current_slot) = (disk.read("guard").unwrap(), disk.read("guard.1").unwrap());
+    save_value(&mut disk, "guard", 1, &3_u32).unwrap();
+    assert_eq!(disk.read("guard.1").unwrap(), current_slot);
+    // The power failed before the pointer was written, after all, some or none of the slot.
+    fs::write(directory.path().join("guard"), pointer).unwrap();
+    for slot in [disk.read("guard.0").unwrap(), vec![0xff; 5], Vec::new()] {
+        fs::write(directory.path().join("guard.0"), slot).unwrap();
+        assert_eq!(load_value(&disk, "guard", 1).unwrap(), Some(2_u32));
+    }
+}
+
+#[test]
+fn concurrent_reader_sees_whole_register_values_in_order() {
+    let (directory, mut writer) = create_register();
+    let reader = FileDisk::open_read_only(directory.path()).unwrap();
+    let writing =
+        std::thread::spawn(move || (3..200_u32).try_for_each(|value| save_value(&mut writer, "guard", 1, &value)));
+    let mut previous = 2_u32;
+    while !writing.is_finished() {
+        let value = load_value(&reader, "guard", 1).unwrap().unwrap();
+        assert!(std::mem::replace(&mut previous, value) <= value);
+    }
+    writing.join().unwrap().unwrap();
+}
+
+#[test]
+fn large_register_keeps_one_copy() {
+    let (_directory, mut disk) = create_register();
+    (0..2).for_each(|byte| disk.write_register("guard", &vec![byte; 2 << 20]).unwrap());
+    assert_eq!(["guard.0", "guard.1"].map(|file| disk.get_size(file).unwrap()), [0, 2 << 20]);
 }

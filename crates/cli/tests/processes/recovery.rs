@@ -67,13 +67,15 @@ fn empty_data_directory_recovers_from_phones() {
 #[test]
 fn failed_write_gives_no_receipt_and_ends_the_process() {
     let mut cooperative = Cooperative::start();
-    // A directory in the place of the staging file fails every write of the guard.
-    let staging_path = cooperative.get_path("a/secure/.staging");
-    fs::create_dir(&staging_path).unwrap();
+    // A directory instead of the register's pointer fails every write of the guard.
+    let [pointer_path, moved_path] = ["a/secure/own-guard", "a/own-guard"].map(|path| cooperative.get_path(path));
+    fs::rename(&pointer_path, &moved_path).unwrap();
+    fs::create_dir(&pointer_path).unwrap();
     cooperative.assert_failure(&cooperative.format_plug_in("a", "--kwh 30"), "no receipt");
     let child = &mut cooperative.processes.get_mut("a").unwrap().child;
     assert_eq!(wait_until("the charger exits", || child.try_wait().unwrap()).code(), Some(1));
-    fs::remove_dir(staging_path).unwrap();
+    fs::remove_dir(&pointer_path).unwrap();
+    fs::rename(moved_path, pointer_path).unwrap();
     cooperative.start_charger("a");
     let receipt = cooperative.pay("a", 50);
     assert_eq!(receipt["paid_wh"], 50_000);

@@ -163,7 +163,7 @@ pub(super) fn flood_log(
         match node.append_entry(operations.clone(), &[], time) {
             Err(
                 NodeError::Rejected(Rejection::Invalid(Violation::WriteBudgetExhausted)) | NodeError::Unavailable(_),
-            ) => node.append_unchecked_entry(operations, &[])?,
+            ) => node.sign_unchecked_entry(operations, &[])?,
             result => result?,
         };
     }
