@@ -6,11 +6,14 @@ use crate::world::index_valleys;
 
 /// It holds the first charger and the office, and collects the journals.
 pub(super) const FIRST_HOST: usize = 0;
+/// The most phones on one host, relative to the mean.
+const MAX_PHONE_LOAD_PERCENT: usize = 110;
 
 /// Returns the host of each party, numbered as in [`crate::Schedule::list_parties`].
 ///
 /// The chargers, sorted by valley, are cut into runs of equal weight. Half of the weight is contacts. The other half is
-/// the same for each charger, because each stores and validates the whole ledger. A phone goes where it plugs in most.
+/// the same for each charger, because each stores and validates the whole ledger. A phone goes where it plugs in most,
+/// or to the nearest host with room: a host's memory and most of its CPU time go to its phones.
 pub(super) fn assign_hosts(scenario: &Scenario, host_count: usize) -> Vec<usize> {
     let charger_count = scenario.chargers.len();
     let mut weights = vec![scenario.contacts.len() / charger_count + 1; charger_count];
@@ -34,9 +37,16 @@ pub(super) fn assign_hosts(scenario: &Scenario, host_count: usize) -> Vec<usize>
     for contact in &scenario.contacts {
         visited_hosts[contact.driver as usize].push(hosts[contact.charger as usize]);
     }
+    let phone_limit = (visited_hosts.len() * MAX_PHONE_LOAD_PERCENT).div_ceil(100 * host_count);
+    let mut phone_counts = vec![0; host_count];
     hosts.extend(visited_hosts.iter_mut().map(|visited| {
         visited.sort_unstable();
-        visited.chunk_by(PartialEq::eq).max_by_key(|visits| visits.len()).map_or(FIRST_HOST, |visits| visits[0])
+        let most_visits = visited.chunk_by(PartialEq::eq).max_by_key(|visits| visits.len());
+        let preferred = most_visits.map_or(FIRST_HOST, |visits| visits[0]);
+        let open_hosts = (0..host_count).filter(|&host| phone_counts[host] < phone_limit);
+        let host = open_hosts.min_by_key(|host| host.abs_diff(preferred)).expect("the limit is at least the mean");
+        phone_counts[host] += 1;
+        host
     }));
     hosts.push(FIRST_HOST);
     hosts
