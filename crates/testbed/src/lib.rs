@@ -23,7 +23,7 @@ pub use clerk::OfficeClerk;
 pub use driver::Driver;
 pub use executor::execute_in_order;
 pub use firmware::{Firmware, HonestFirmware, Preamble};
-pub use observer::{Observer, Sample, describe_replica, read_ledger};
+pub use observer::{LogEnd, Observer, Sample, describe_replica, list_differences, list_log_ends, read_ledger};
 pub use radio::{Exchange, Radio, run_contact};
 pub use schedule::{DataDirectory, Event, EventKind, Schedule, SiteEvent};
 pub use sim::{SimOptions, simulate, simulate_with_firmware};

@@ -8,6 +8,9 @@ use cowbridge_node::{Node, Replica};
 use cowbridge_protocol::{BLOCK_LENGTH, Hash};
 use serde::{Deserialize, Serialize};
 
+/// Per charger. Before the drain has ended, nearly every log differs.
+const MAX_DIFFERENCE_COUNT: usize = 32;
+
 /// The entry of a sampled receipt.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Sample {
@@ -53,6 +56,37 @@ pub fn describe_replica(charger: u32, replica: &Replica) -> audit::Replica {
         final_entry_count += u64::from(claim.length);
     }
     audit::Replica { charger, final_entry_count, ledger_digest: hasher.finalize().into() }
+}
+
+/// Where one log stands at one node, in about seven bytes: a cluster collects one per pair of chargers.
+#[derive(Deserialize, Serialize)]
+pub struct LogEnd {
+    final_length: u32,
+    final_hash_prefix: Option<[u8; 3]>,
+    pending_count: u32,
+}
+
+pub fn list_log_ends(replica: &Replica) -> Vec<LogEnd> {
+    let describe_log = |log| LogEnd {
+        final_length: replica.get_final_length(log),
+        final_hash_prefix: replica.get_final_claim(log).and_then(|claim| claim.hash.first_chunk().copied()),
+        pending_count: replica.get_held_length(log).saturating_sub(replica.get_final_length(log)),
+    };
+    (0..replica.count_logs()).map(describe_log).collect()
+}
+
+/// Returns the first few logs whose final prefix at `observer` is not the one in `reference`.
+pub fn list_differences(observer: u32, ends: &[LogEnd], reference: &[LogEnd]) -> Vec<audit::Difference> {
+    let get_prefix = |end: &LogEnd| (end.final_length, end.final_hash_prefix);
+    let differing =
+        (0..).zip(ends.iter().zip(reference)).filter(|(_, (end, other))| get_prefix(end) != get_prefix(other));
+    let describe = |(charger, (end, _)): (u32, (&LogEnd, _))| audit::Difference {
+        observer,
+        charger,
+        final_length: end.final_length.into(),
+        held_length: u64::from(end.final_length) + u64::from(end.pending_count),
+    };
+    differing.take(MAX_DIFFERENCE_COUNT).map(describe).collect()
 }
 
 /// Replays a node's final ledger from storage, and counts what its parts cost on the wire. `driver_indexes` maps driver

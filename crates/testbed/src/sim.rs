@@ -15,7 +15,7 @@ use crate::site::Site;
 use crate::world::{Histories, derive_key};
 use crate::{
     AllowanceOptions, Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World,
-    describe_replica, execute_in_order, open_firmware, read_ledger,
+    describe_replica, execute_in_order, list_differences, list_log_ends, open_firmware, read_ledger,
 };
 
 /// With more chargers, only the first and those with a fault keep the files that nothing but a restart reads.
@@ -201,7 +201,12 @@ impl Simulation<'_> {
         let mut metrics = Metrics::default();
         sites.iter().flat_map(|site| &site.metrics.counters).for_each(|(name, &amount)| metrics.add(name, amount));
         Schedule::count_outages(scenario, &mut metrics);
+        let get_log_ends = |charger| get_replica(charger).map(list_log_ends).unwrap_or_default();
+        let first_ends = get_log_ends(0);
         let mut record = RunRecord {
+            differences: Vec::from_iter(
+                survivors.iter().flat_map(|&id| list_differences(id, &get_log_ends(id), &first_ends)),
+            ),
             plug_ins: self.plug_ins.into_iter().filter_map(OnceLock::into_inner).collect(),
             ledger: read_ledger(
                 get_replica(0).context("the first charger is not running")?,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::Findings;
-use crate::record::{Hash, LedgerRow};
+use crate::record::{Difference, Hash, LedgerRow};
 use crate::run::Run;
 
 /// The ledger counts as the first charger's observation.
@@ -60,7 +60,7 @@ pub fn check_convergence(run: &Run, findings: &mut Findings) {
         let id = run.get_charger_id(replica.charger);
         let has_every_entry = replica.final_entry_count == entry_count;
         findings.require(has_every_entry && replica.ledger_digest == reference.ledger_digest, || {
-            if has_every_entry {
+            let violation = if has_every_entry {
                 format!(
                     "charger_id={id} and charger_id={} differ in ledger_digest",
                     run.get_charger_id(reference.charger)
@@ -70,7 +70,8 @@ pub fn check_convergence(run: &Run, findings: &mut Findings) {
                     "charger_id={id} has final_entry_count={}; ledger.csv has {entry_count}",
                     replica.final_entry_count
                 )
-            }
+            };
+            violation + &describe_first_difference(run, replica.charger).unwrap_or_default()
         });
     }
     for session in &run.sampled_sessions {
@@ -84,6 +85,17 @@ pub fn check_convergence(run: &Run, findings: &mut Findings) {
             }
         }
     }
+}
+
+fn describe_first_difference(run: &Run, observer: u32) -> Option<String> {
+    let &Difference { charger, final_length, held_length, .. } =
+        run.record.differences.iter().find(|difference| difference.observer == observer)?;
+    let entry_count = run.logs[charger as usize].last().map_or(0, |row| row.sequence.saturating_add(1));
+    Some(format!(
+        "; the log of {} has final_length={final_length} and held_length={held_length} there, and {entry_count} \
+         entries in ledger.csv (see differences.csv)",
+        run.get_charger_id(charger)
+    ))
 }
 
 pub fn check_reversals(run: &Run, findings: &mut Findings) {

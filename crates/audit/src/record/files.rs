@@ -7,7 +7,7 @@ use cowbridge_scenario::Scenario;
 use cowbridge_tables::{Table, TableError, write_table};
 
 use super::rows::{RecordRow, Resolver};
-use super::{Allowance, Balance, Metrics, RunRecord};
+use super::{Balance, Metrics, RunRecord};
 use crate::error::{AuditError, ignore_missing, write_json};
 
 const METRICS_FILE: &str = "metrics.json";
@@ -25,10 +25,8 @@ impl RunRecord {
         write_rows(directory, scenario, &self.replicas)?;
         write_rows(directory, scenario, &self.finality)?;
         write_rows(directory, scenario, &self.convictions)?;
-        match self.allowances.as_slice() {
-            [] => remove_file(&directory.join(Allowance::FILE_NAME))?,
-            allowances => write_rows(directory, scenario, allowances)?,
-        }
+        write_optional_rows(directory, scenario, &self.differences)?;
+        write_optional_rows(directory, scenario, &self.allowances)?;
         match &self.balances {
             Some(balances) => write_rows(directory, scenario, balances)?,
             None => remove_file(&directory.join(Balance::FILE_NAME))?,
@@ -48,6 +46,7 @@ impl RunRecord {
             grants: load_rows(directory, resolver)?,
             ledger: ledger?,
             replicas: load_rows(directory, resolver)?,
+            differences: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             finality: load_rows(directory, resolver)?,
             convictions: load_rows(directory, resolver)?,
             allowances: load_optional_rows(directory, resolver)?.unwrap_or_default(),
@@ -59,6 +58,14 @@ impl RunRecord {
 
 fn write_rows<T: RecordRow>(directory: &Path, scenario: &Scenario, rows: &[T]) -> Result<(), TableError> {
     write_table(&directory.join(T::FILE_NAME), T::COLUMNS, rows, |writer, row| row.write_row(writer, scenario))
+}
+
+fn write_optional_rows<T: RecordRow>(directory: &Path, scenario: &Scenario, rows: &[T]) -> Result<(), AuditError> {
+    if rows.is_empty() {
+        remove_file(&directory.join(T::FILE_NAME))
+    } else {
+        Ok(write_rows(directory, scenario, rows)?)
+    }
 }
 
 fn load_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Result<Vec<T>, TableError> {

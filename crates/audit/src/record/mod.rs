@@ -26,6 +26,8 @@ pub struct RunRecord {
     pub ledger: Vec<LedgerRow>,
     /// One per surviving honest charger.
     pub replicas: Vec<Replica>,
+    /// Explains unequal replicas. It need not list every difference.
+    pub differences: Vec<Difference>,
     pub finality: Vec<Finality>,
     pub convictions: Vec<Conviction>,
     /// At most one per charger.
@@ -106,6 +108,16 @@ pub struct Replica {
     pub charger: u32,
     pub final_entry_count: u64,
     pub ledger_digest: Hash,
+}
+
+/// The final prefix of the log of `charger` at `observer` is not the one in the ledger.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Difference {
+    pub observer: u32,
+    pub charger: u32,
+    pub final_length: u64,
+    /// Tells missing entries from missing votes.
+    pub held_length: u64,
 }
 
 /// `observer` first held a sampled receipt's entry as final at `time`.

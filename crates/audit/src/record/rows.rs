@@ -7,7 +7,8 @@ use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
 use super::{
-    Allowance, Balance, Conviction, Finality, Grant, GrantKind, Hash, LedgerRow, Outcome, PlugIn, Receipt, Replica,
+    Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LedgerRow, Outcome, PlugIn, Receipt,
+    Replica,
 };
 
 /// Keeps sums over any file that fits in memory within `i64`.
@@ -198,6 +199,25 @@ impl RecordRow for Replica {
             charger: resolver.parse_charger(row.get_cell("charger_id"))?,
             final_entry_count: row.get_cell("final_entry_count").parse_integer()?,
             ledger_digest: parse_hash(row.get_cell("ledger_digest"))?,
+        })
+    }
+}
+
+impl RecordRow for Difference {
+    const FILE_NAME: &str = "differences.csv";
+    const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length", "held_length"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
+        writer.write_row(&[&observer, &charger, &self.final_length, &self.held_length])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            observer: resolver.parse_charger(row.get_cell("observer_id"))?,
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            final_length: row.get_cell("final_length").parse_integer()?,
+            held_length: row.get_cell("held_length").parse_integer()?,
         })
     }
 }

@@ -114,6 +114,10 @@ fn promise_6_fails_on_unequal_ledgers() {
     let name = "equal_ledgers";
     assert_violation(name, "differ in ledger_digest", |record| record.replicas[2].ledger_digest = [0; 32]);
     assert_violation(name, "final_entry_count=3", |record| record.replicas[1].final_entry_count = 3);
+    assert_violation(name, "the log of C0 has final_length=2 and held_length=3 there, and 3 entries", |record| {
+        record.replicas[1].final_entry_count = 3;
+        record.differences.push(Difference { observer: 1, charger: 0, final_length: 2, held_length: 3 });
+    });
     assert_violation(name, "no row of observer_id=C2", |record| record.finality.truncate(5));
 }
 

@@ -87,6 +87,7 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
             build_row(1, 0, 4, PAYMENT_OPERATION, 1, 1_000),
         ],
         replicas: SURVIVORS.map(|charger| Replica { charger, final_entry_count: 4, ledger_digest: [9; 32] }).into(),
+        differences: Vec::new(),
         finality: [observe(0, 1, 2, [20, 22, 24]), observe(1, 0, 4, [22, 24, 31])].concat(),
         convictions: SURVIVORS
             .map(|observer| Conviction { time: (6 + 2 * i64::from(observer)) * HOUR_S, observer, charger: TAMPERED })

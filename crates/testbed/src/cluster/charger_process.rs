@@ -51,8 +51,11 @@ pub(super) enum ChargerReport {
         port: u16,
     },
     Observed(Observation),
-    /// Totals since the process started.
-    Metrics(Metrics),
+    /// The charger is idle again. `metrics` has the totals since the process started.
+    ContactEnded {
+        event: u32,
+        metrics: Metrics,
+    },
     /// The process is about to be killed by a `crash` fault.
     Crashing,
 }
@@ -169,7 +172,7 @@ impl ChargerProcess {
         self.firmware.report_metrics(&mut metrics);
         metrics.add("wall_us.charger", self.busy_duration.as_micros() as u64);
         metrics.add("cpu_us.chargers", measure_process_cpu_us()?);
-        write_value(stdout(), &ChargerReport::Metrics(metrics))
+        write_value(stdout(), &ChargerReport::ContactEnded { event: header.event, metrics })
     }
 
     fn call_firmware<T>(&mut self, call: impl FnOnce(&mut dyn Firmware) -> T) -> T {

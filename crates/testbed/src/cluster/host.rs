@@ -6,7 +6,6 @@ use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
@@ -70,7 +69,7 @@ pub struct HostStatus {
 
 /// Everything that passes between two hosts, apart from contacts, office requests and journals.
 #[derive(Deserialize, Serialize)]
-struct Datagram {
+pub(super) struct Datagram {
     run_id: RunId,
     host: usize,
     stamp: Stamp,
@@ -81,8 +80,10 @@ struct Datagram {
     notices: Vec<Notice>,
 }
 
-enum Input {
+pub(super) enum Input {
     Datagram(Datagram),
+    /// A charger on this host has served this event. The phone may still be verifying its download.
+    ContactEnded(u32),
     TaskDone(u32),
     /// The journal has its last entry.
     Finished,
@@ -110,9 +111,7 @@ pub fn run_host(scenario: &Scenario, setup: &Setup, options: &HostOptions) -> an
     let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
 
     let (input_sender, inputs) = channel();
-    let failure_sender = input_sender.clone();
-    let report_failure = Arc::new(move |error| _ = failure_sender.send(Input::Failure(error)));
-    let (parties, progress) = Parties::open((scenario, setup), options, report_failure.clone())?;
+    let (parties, progress) = Parties::open((scenario, setup), options, input_sender.clone())?;
     let peers = Peers::new(host, host_count, &progress.lost_hosts, options.timeouts);
     let mut sequencer = Sequencer::new(&parties.steps, &parties.party_hosts, host, &progress.first_events, peers);
     let (mut servers, mut office_address) = (Vec::new(), options.hosts[FIRST_HOST]);
@@ -124,10 +123,10 @@ pub fn run_host(scenario: &Scenario, setup: &Setup, options: &HostOptions) -> an
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on TCP {address}"))?;
         office_address.set_port(listener.local_addr()?.port());
         servers.push(parties.party_hosts.len() - 1);
-        let connector = parties.connector;
+        let (connector, failure_sender) = (parties.connector, input_sender.clone());
         thread::spawn(move || {
             accept_connections(&listener, MAX_COLLECTOR_CONNECTION_COUNT, |stream| {
-                collector.serve_connection(stream, connector).unwrap_or_else(&*report_failure)
+                report_outcome(&failure_sender, || collector.serve_connection(stream, connector))
             })
         });
     }
@@ -280,6 +279,7 @@ impl EventLoop<'_> {
             self.perform_actions();
             match inputs.recv_timeout(TICK_INTERVAL.saturating_sub(last_tick.elapsed())) {
                 Ok(Input::Datagram(datagram)) => self.handle_datagram(datagram),
+                Ok(Input::ContactEnded(event)) => self.handle_contact_end(event),
                 Ok(Input::TaskDone(event)) => {
                     if let EventKind::Site { charger, .. } = self.parties.schedule.events[event as usize].kind {
                         self.sequencer.set_port(charger as usize, self.parties.machines[&charger].lock().get_port());
@@ -309,6 +309,16 @@ impl EventLoop<'_> {
         self.sample_masks[host] = sample_mask;
         samples.into_iter().for_each(|(position, sample)| self.parties.samples.insert(position, sample));
         notices.into_iter().for_each(|notice| self.sequencer.handle_notice(host, stamp, notice));
+    }
+
+    /// Lets the charger's next visitor begin. After a sampled contact the turn lasts until the phone releases it,
+    /// because the release carries the sample.
+    fn handle_contact_end(&mut self, event: u32) {
+        if let EventKind::Contact { index, .. } = self.parties.schedule.events[event as usize].kind
+            && !self.parties.samples.is_sampled(index)
+        {
+            self.sequencer.release_turn(event);
+        }
     }
 
     fn handle_tick(&mut self, elapsed: Duration) {

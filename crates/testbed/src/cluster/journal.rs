@@ -14,7 +14,7 @@ use super::charger_process::Observation;
 use super::office::{OfficeChange, OfficeRequest};
 use super::phones::DriverCheckpoint;
 use super::setup::RunId;
-use crate::Sample;
+use crate::{LogEnd, Sample};
 
 const JOURNAL_FILE: &str = "journal";
 
@@ -64,8 +64,9 @@ pub(super) enum Entry {
 pub(super) struct FinalState {
     /// When the last event ended.
     pub unix_time_ms: u64,
-    pub replicas: Vec<audit::Replica>,
+    pub replicas: Vec<(audit::Replica, Vec<LogEnd>)>,
     pub ledger: Vec<audit::LedgerRow>,
+    pub ledger_ends: Vec<LogEnd>,
     pub balances: Vec<audit::Balance>,
 }
 

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 use std::thread::JoinHandle;
 
 use anyhow::Context;
@@ -17,9 +18,13 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::charger_process::{ChargerOptions, ChargerReport, DATA_DIRECTORY, SECURE_DIRECTORY, remove_directory};
+use super::host::Input;
 use super::journal::{Entry, Journal};
 use super::wire::{read_value, write_frame, write_value};
 use crate::{DataDirectory, SiteEvent, World};
+
+/// Those of a charger's systemd unit. Huge pages and delayed purges would keep each process near its peak size.
+const ALLOCATOR_SETTINGS: [(&str, &str); 2] = [("MIMALLOC_ALLOW_THP", "0"), ("MIMALLOC_PURGE_DELAY", "0")];
 
 /// What a host's machines share.
 pub(super) struct Supervisor {
@@ -28,8 +33,7 @@ pub(super) struct Supervisor {
     pub spawner: rayon::ThreadPool,
     pub encoded_genesis: Vec<u8>,
     pub journal: Arc<Journal>,
-    /// Called if a charger process ends by itself.
-    pub report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
+    pub inputs: Sender<Input>,
 }
 
 struct Process {
@@ -131,6 +135,7 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
     let mut command = (supervisor.create_charger_command)()?;
     // Outside the terminal's process group, Ctrl-C reaches only the host, whose death then ends the charger.
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
+    command.envs(ALLOCATOR_SETTINGS);
     let child = supervisor.spawner.install(|| command.spawn())?;
     let mut process = Process { child, port: 0, is_exit_expected: Arc::default(), report_reader: None };
     let stdin = process.child.stdin.as_ref().expect("it is piped");
@@ -141,23 +146,26 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
         anyhow::bail!("it ended before it was listening");
     };
     let (charger, is_exit_expected) = (options.charger, process.is_exit_expected.clone());
-    let (journal, report_failure) = (supervisor.journal.clone(), supervisor.report_failure.clone());
+    let (journal, inputs) = (supervisor.journal.clone(), supervisor.inputs.clone());
     process.port = port;
     process.report_reader = Some(std::thread::spawn(move || {
-        if !journal_reports(reports, &journal) && !is_exit_expected.load(Ordering::SeqCst) {
-            report_failure(anyhow::anyhow!("the process of charger={charger} ended unexpectedly"));
+        if !forward_reports(reports, &journal, &inputs) && !is_exit_expected.load(Ordering::SeqCst) {
+            _ = inputs.send(Input::Failure(anyhow::anyhow!("the process of charger={charger} ended unexpectedly")));
         }
     }));
     Ok(process)
 }
 
 /// Runs until the process ends. Returns whether it announced a crash.
-fn journal_reports(mut reports: BufReader<ChildStdout>, journal: &Journal) -> bool {
+fn forward_reports(mut reports: BufReader<ChildStdout>, journal: &Journal, inputs: &Sender<Input>) -> bool {
     let (mut metrics, mut is_crashing) = (Metrics::default(), false);
     while let Ok(report) = read_value(&mut reports) {
         match report {
             ChargerReport::Observed(observation) => journal.append(&Entry::Observed(observation)),
-            ChargerReport::Metrics(totals) => metrics = totals,
+            ChargerReport::ContactEnded { event, metrics: totals } => {
+                metrics = totals;
+                _ = inputs.send(Input::ContactEnded(event));
+            }
             ChargerReport::Crashing => is_crashing = true,
             ChargerReport::Listening { .. } => {}
         }

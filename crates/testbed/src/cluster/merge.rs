@@ -11,7 +11,7 @@ use super::Setup;
 use super::journal::{Entry, read_entries};
 use super::layout::{FIRST_HOST, assign_hosts};
 use super::sequencer::Step;
-use crate::{Driver, EventKind, Schedule};
+use crate::{Driver, EventKind, LogEnd, Schedule, list_differences};
 
 pub struct MergedRun {
     pub record: RunRecord,
@@ -60,6 +60,8 @@ struct Merge<'a> {
     plug_ins: Vec<Option<audit::PlugIn>>,
     /// By party: its first event without a journal entry.
     first_events: Vec<u32>,
+    /// From the first host's journal, which is added first.
+    ledger_ends: Vec<LogEnd>,
     restart_count: usize,
     start_time_ms: u64,
     end_time_ms: u64,
@@ -83,6 +85,7 @@ pub fn merge_journals(scenario: &Scenario, setup: &Setup, data_directory: &Path)
         metrics: Metrics::default(),
         plug_ins: vec![None; scenario.contacts.len()],
         first_events: vec![0; Schedule::count_parties(scenario)],
+        ledger_ends: Vec::new(),
         restart_count: 0,
         start_time_ms: 0,
         end_time_ms: 0,
@@ -148,7 +151,11 @@ impl Merge<'_> {
                 Entry::Allowances(allowances) => record.allowances = allowances,
                 Entry::Finished(state) => {
                     (is_finished, self.end_time_ms) = (true, self.end_time_ms.max(state.unix_time_ms));
-                    record.replicas.extend(state.replicas);
+                    self.ledger_ends.extend(state.ledger_ends);
+                    for (replica, ends) in state.replicas {
+                        record.differences.extend(list_differences(replica.charger, &ends, &self.ledger_ends));
+                        record.replicas.push(replica);
+                    }
                     record.ledger.extend(state.ledger);
                     record.balances.get_or_insert_default().extend(state.balances);
                 }
@@ -164,6 +171,7 @@ impl Merge<'_> {
         record.plug_ins = rows.map(|(row, contact)| row.unwrap_or_else(|| Driver::describe_failure(contact))).collect();
         record.grants.sort_by_key(|grant| grant.time);
         record.replicas.sort_by_key(|replica| replica.charger);
+        record.differences.sort_by_key(|difference| difference.observer);
         crate::sim::sort_observations(record);
         // A restarted process reports everything again. A sample can also outlive the row of a lost phone.
         let sampled_rows = scenario.select_sampled_contacts().into_iter().map(|index| &record.plug_ins[index]);

@@ -31,6 +31,10 @@ impl Samples {
         Self { contact_indexes, samples: samples.into(), journal }
     }
 
+    pub fn is_sampled(&self, contact_index: usize) -> bool {
+        self.contact_indexes.binary_search(&contact_index).is_ok()
+    }
+
     /// Notes the receipt of a contact, if that contact is sampled.
     pub fn note_receipt(&self, contact_index: usize, sample: Sample) {
         if let Ok(position) = self.contact_indexes.binary_search(&contact_index) {

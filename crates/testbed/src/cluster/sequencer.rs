@@ -168,13 +168,16 @@ impl<'a> Sequencer<'a> {
                     self.advance_parties(vec![client]);
                 }
             }
-            Notice::Release { event } => {
-                let server = self.steps.get(event as usize).and_then(|step| step.server);
-                if let Some(server) = server.filter(|&server| self.parties[server].events.front() == Some(&event)) {
-                    self.end_turn(server, event);
-                    self.advance_parties(vec![server]);
-                }
-            }
+            Notice::Release { event } => self.release_turn(event),
+        }
+    }
+
+    /// Lets the server of `event` move on, if it is on this host and still at that event.
+    pub fn release_turn(&mut self, event: u32) {
+        let server = self.steps.get(event as usize).and_then(|step| step.server);
+        if let Some(server) = server.filter(|&server| self.parties[server].events.front() == Some(&event)) {
+            self.end_turn(server, event);
+            self.advance_parties(vec![server]);
         }
     }
 

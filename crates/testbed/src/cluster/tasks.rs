@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use anyhow::Context;
@@ -15,6 +16,7 @@ use rayon::prelude::*;
 
 use super::charger_process::{ChargerOptions, measure_process_cpu_us};
 use super::collector::{Collector, Request};
+use super::host::Input;
 use super::journal::{Entry, FinalState, Journal, get_unix_time_ms, read_entries};
 use super::layout::{FIRST_HOST, assign_hosts};
 use super::machine::{Machine, Supervisor};
@@ -26,7 +28,7 @@ use super::wire::{Connector, ContactHeader, TcpRadio};
 use super::{HostOptions, Setup};
 use crate::{
     Event, EventKind, Histories, Observer, OfficeClerk, Preamble, Radio, Sample, Schedule, World, describe_replica,
-    read_ledger,
+    list_log_ends, read_ledger,
 };
 
 /// What the journal says of this host's earlier starts.
@@ -64,7 +66,7 @@ impl<'a> Parties<'a> {
     pub fn open(
         (scenario, setup): (&'a Scenario, &Setup),
         options: &'a HostOptions<'a>,
-        report_failure: Arc<dyn Fn(anyhow::Error) + Send + Sync>,
+        inputs: Sender<Input>,
     ) -> anyhow::Result<(Self, Progress)> {
         let (host, host_count, directory) = (options.host_index, options.hosts.len(), &options.data_directory);
         let run_id = setup.compute_run_id(scenario, host_count);
@@ -94,7 +96,7 @@ impl<'a> Parties<'a> {
                 spawner: rayon::ThreadPoolBuilder::new().num_threads(1).build()?,
                 encoded_genesis: encode(&setup.genesis),
                 journal: journal.clone(),
-                report_failure,
+                inputs,
             },
             journal,
             drivers: HashMap::new(),
@@ -331,7 +333,8 @@ impl<'a> Parties<'a> {
             // A power loss may have taken the observations after the charger's last contact.
             let observation = options.observe(&mut Observer::default(), &*firmware, &samples, end_time);
             self.journal.append(&Entry::Observed(observation));
-            Ok(describe_replica(charger, firmware.get_node().get_replica()))
+            let replica = firmware.get_node().get_replica();
+            Ok((describe_replica(charger, replica), list_log_ends(replica)))
         };
         state.replicas = survivors.map(read_replica).collect::<anyhow::Result<_>>()?;
         if self.collector.is_some() {
@@ -339,6 +342,7 @@ impl<'a> Parties<'a> {
             let firmware = self.machines[&0].lock().options.open_firmware(&self.world)?;
             self.use_clerk(|clerk| {
                 let replica = firmware.get_node().get_replica();
+                state.ledger_ends = list_log_ends(replica);
                 state.ledger = read_ledger(replica, &clerk.driver_indexes, &mut self.metrics.lock())?;
                 clerk.list_balances().map(|balances| state.balances = balances)
             })?;
