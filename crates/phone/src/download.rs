@@ -89,7 +89,7 @@ impl Phone {
             if proof.is_some() {
                 chain.drain_after(0);
             }
-            chain.insert(segment);
+            self.relay.insert_segment(segment);
             proof.into_iter().for_each(|proof| self.keep_proof(log, proof, time));
         }
         Ok(invalid_count)

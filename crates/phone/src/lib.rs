@@ -2,6 +2,7 @@
 //! and bytes come out.
 
 mod advance;
+mod authorizations;
 mod balance;
 mod contact;
 mod download;

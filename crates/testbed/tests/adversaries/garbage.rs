@@ -1,7 +1,7 @@
 //! Garbage must cost its receiver no more than that contact.
 
 use cowbridge_protocol::MAX_CHARGER_COUNT;
-use cowbridge_scenario::FaultKind;
+use cowbridge_scenario::{DAY_S, FaultKind};
 
 use crate::traces::{CHARGER_COUNT, Trace};
 
@@ -38,6 +38,37 @@ fn voter_takes_a_settled_entry_from_a_stripped_segment() {
     trace.add_tours(2, 0..1, &[7], 1_000).add_tours(2, 1..4, &[7, 0, 1, 2, 3, 4, 5], 0);
     trace.add_tours(1, 4..5, &[7], 2_000).add_tours(0, 5..6, &[7; 12], 0);
     trace.add_tours(0, 6..14, &[0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11], 0);
+    let record = trace.build_replay().run_checked(|_, _, _| {}).unwrap();
+    assert!(record.ledger.iter().any(|row| row.charger == 7 && row.debit_wh == 1_000));
+}
+
+/// Voters 0 to 3 get the first sale of charger 7, one vote short of a quorum. The liar then extends that block, and
+/// never releases the new authorizations. Driver 0 is the only bridge to voters 4 to 6.
+fn build_stripped_head_trace() -> Trace {
+    let mut trace = Trace::new();
+    trace.add_fault(FaultKind::Garbage, 7, 3..99);
+    trace.add_tours(2, 0..1, &[7], 1_000).add_tours(2, 1..2, &[7, 0, 1, 2, 3], 0).add_tours(1, 2..3, &[7], 2_000);
+    trace
+}
+
+/// The phone has one visit to hand the entry over, after it has met the liar.
+#[test]
+fn stripped_head_does_not_displace_authorized_entries_on_a_phone() {
+    let mut trace = build_stripped_head_trace();
+    trace.add_tours(0, 2..3, &[0, 1, 2, 3], 0).add_tours(0, 3..4, &[7; 12], 0).add_tours(0, 4..5, &[4, 5, 6], 0);
+    trace.add_tours(3, 5..6, &[4], 0).add_tours(3, 6..12, &[0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11], 0);
+    let inspect = |charger, time, node: &cowbridge_node::Node| {
+        let voted_length = node.get_log_status(7).unwrap().voted;
+        assert!(charger != 4 || time < 4 * DAY_S || voted_length > 0, "charger=4 has not voted at time={time}");
+    };
+    trace.build_replay().run_checked(inspect).unwrap();
+}
+
+#[test]
+fn phone_replaces_a_refused_stripped_head_by_authorized_entries() {
+    let mut trace = build_stripped_head_trace();
+    trace.add_tours(0, 3..4, &[7; 12], 0).add_tours(0, 4..8, &[7, 0, 4, 5, 6], 0);
+    trace.add_tours(0, 8..14, &[0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11], 0);
     let record = trace.build_replay().run_checked(|_, _, _| {}).unwrap();
     assert!(record.ledger.iter().any(|row| row.charger == 7 && row.debit_wh == 1_000));
 }
