@@ -11,8 +11,12 @@ use cowbridge_sync::{Peer, Refusal};
 use serde::{Deserialize, Serialize};
 
 const DAY_S: i64 = 86_400;
-/// Applies only while the log's write budget is low, so that one driver cannot use it up with empty sessions.
+/// Below this write budget, each driver's writes per day are limited in proportion to it, so that one driver cannot use
+/// it up with empty sessions.
+const LOW_WRITE_BUDGET: u32 = WRITE_BUDGET_CAPACITY / 2;
 const MAX_DAILY_WRITE_COUNT: u32 = 16;
+/// One session with delivered energy earns more than these cost.
+const MIN_DAILY_WRITE_COUNT: u32 = 2;
 
 /// A payment whose close is not in the log yet.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -98,10 +102,10 @@ impl Charger {
         if std::mem::replace(&mut self.day, time / DAY_S) != time / DAY_S {
             self.daily_write_counts.clear();
         }
-        let is_budget_low =
-            self.node.get_own_state().is_ok_and(|state| state.get_write_budget() < WRITE_BUDGET_CAPACITY / 2);
+        let budget = self.node.get_own_state().map_or(WRITE_BUDGET_CAPACITY, |state| state.get_write_budget());
+        let daily_limit = (MAX_DAILY_WRITE_COUNT * budget).div_ceil(LOW_WRITE_BUDGET).max(MIN_DAILY_WRITE_COUNT);
         let write_count = self.daily_write_counts.entry(driver).or_default();
         *write_count += 1;
-        if is_budget_low && *write_count > MAX_DAILY_WRITE_COUNT { Err(Refusal::RateLimited) } else { Ok(()) }
+        if budget < LOW_WRITE_BUDGET && *write_count > daily_limit { Err(Refusal::RateLimited) } else { Ok(()) }
     }
 }

@@ -20,6 +20,9 @@ pub const MAX_OPEN_SESSION_COUNT: usize = 1_024;
 /// `journal/write-budget.md`.
 pub const WRITE_BUDGET_CAPACITY: u32 = 128 * 1_024;
 const DELIVERED_WH_PER_BUDGET_UNIT: u32 = 4;
+/// Pays for the costliest honest session: a new account, a channel, the payment and about two orders. A larger session
+/// takes no more bytes, so anything above this would only fund a flood.
+const MAX_SESSION_EARNINGS: u32 = 320;
 const ACCOUNT_COST: u32 = 8;
 const PAYMENT_COST: u32 = 32;
 const SIGNED_OPERATION_COST: u32 = 96;
@@ -161,7 +164,7 @@ impl<'a, C: Citations> Transition<'a, C> {
                 self.state.open_sessions.remove(session_index as usize);
                 self.undo_log.push(Undo::CloseSession(session_index as usize, session));
                 let OpenSession { sequence: payment_sequence, account, paid_wh } = session;
-                self.earn_budget((paid_wh - returned_wh) / DELIVERED_WH_PER_BUDGET_UNIT);
+                self.earn_budget(((paid_wh - returned_wh) / DELIVERED_WH_PER_BUDGET_UNIT).min(MAX_SESSION_EARNINGS));
                 self.change_account(account, |_, account| {
                     // This cannot fail: an honest charger must always be able to close.
                     account.escrow_wh = account.escrow_wh.saturating_add(returned_wh);

@@ -274,6 +274,19 @@ fn flood_exhausts_the_write_budget_and_delivered_energy_refills_it() {
 }
 
 #[test]
+fn large_session_funds_only_four_requests() {
+    let mut log = Log::new();
+    log.apply(&[build_payment(40_000)], None).unwrap();
+    let order = TransferOrder { driver: 0, source: 1, destination: 2, limit_wh: 1, nonce: 1 };
+    let request = [TransferRequest(Founding::get_default().sign_order(order).into())];
+    let count_requests = |log: &mut Log| (0..).take_while(|_| log.apply(&request, None).is_ok()).count();
+    count_requests(&mut log);
+    log.apply(&[build_close(0, 0)], None).unwrap();
+    // The session earns 320 units, 64 were left, and a request costs 96.
+    assert_eq!(count_requests(&mut log), 4);
+}
+
+#[test]
 fn rolls_back_every_kind_of_operation() {
     let mut log = Log::new();
     for (source, sequence) in [(1, 0), (1, 1), (2, 0)] {
