@@ -1,12 +1,11 @@
-//! The rescue allowance: whom a charger lends to, and how it collects.
+//! The rescue allowance: whom a charger lends to.
 //!
 //! The ledger enforces the signed cap. Everything here is policy that keeps the loss far below it: a driver must have
 //! credit elsewhere and sign orders that move it here, and their debts at all chargers share one limit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cowbridge_ledger::Citations;
-use cowbridge_node::NoticeKind;
 use cowbridge_protocol::{ChargerId, DriverId, Operation, PrivateRecord, Signed, TransferOrder};
 use cowbridge_sync::{AdvanceOffer, OrderResult, Refusal};
 
@@ -87,24 +86,5 @@ impl Charger {
             return Err(Refusal::InvalidPayment);
         }
         Ok(Operation::AdvancedPayment { account, amount_wh, advanced_wh, record })
-    }
-
-    /// Takes in the credit that has arrived for debtors, which repays them. They may never come back, so unlike other
-    /// credit it does not wait for their next visit.
-    pub(crate) fn collect_repayments(&mut self, time: i64) {
-        let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return };
-        let repayments = replica.list_notices().filter(|&(source, notice)| {
-            matches!(notice.kind, NoticeKind::IncomingTransfer { .. })
-                && state.get_advances().get_debt_wh(notice.driver) > 0
-                && notice.sequence < replica.get_final_length(source)
-        });
-        let debtors = BTreeSet::from_iter(repayments.map(|(_, notice)| notice.driver));
-        for driver in debtors {
-            if let Some(draft) = self.draft_account(driver).ok().filter(|draft| !draft.is_empty())
-                && let Err(error) = self.append_draft(draft, Vec::new(), &[], time)
-            {
-                tracing::error!(%error, driver, "cannot collect a repayment");
-            }
-        }
     }
 }

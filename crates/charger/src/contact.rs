@@ -67,7 +67,10 @@ impl ChargerContact {
         while let Some(event) = self.contact.poll_event(&mut charger.node, time)? {
             match event {
                 Event::Sale(message) => self.handle_sale(charger, message, is_connector_available, time)?,
-                Event::NewsReceived => charger.write_pending_operations(time),
+                Event::NewsReceived => {
+                    let is_purchase = matches!(self.customer, Some((_, Some(_))));
+                    charger.write_deferred_operations(is_purchase, time)
+                }
             }
         }
         Ok(self.contact.get_link().take_output())

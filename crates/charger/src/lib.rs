@@ -5,6 +5,7 @@
 mod advance;
 mod charger;
 mod contact;
+mod deferred;
 mod draft;
 mod sale;
 mod transfer;

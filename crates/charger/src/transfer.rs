@@ -1,14 +1,11 @@
 //! Executes and forwards drivers' transfer orders.
 
 use cowbridge_ledger::WRITE_BUDGET_CAPACITY;
-use cowbridge_node::NoticeKind;
 use cowbridge_protocol::{ChargerId, Operation, Signed, TransferOrder};
 use cowbridge_sync::OrderResult;
 
 use crate::Charger;
 
-/// Bounds the signatures that requests in other logs can make one contact verify.
-const MAX_REQUESTS_PER_CONTACT: usize = 32;
 /// Orders leave this much of the write budget to payments. Delivered energy refills the budget, so a log that could not
 /// pay for a payment could not recover.
 const PAYMENT_BUDGET_RESERVE: u32 = WRITE_BUDGET_CAPACITY / 4;
@@ -40,31 +37,5 @@ impl Charger {
         let transfer = Operation::TransferOut { account: draft.account_index, destination, amount_wh, limit_wh, nonce };
         self.append_draft(draft, vec![transfer], order.signature.as_bytes(), time).ok()?;
         Some(OrderResult::Executed { amount_wh })
-    }
-
-    /// Writes what has waited for a contact: closes, repayments, and the orders that have arrived in other logs. An
-    /// order needs no finality, because the driver's signature is all that it rests on.
-    pub(crate) fn write_pending_operations(&mut self, time: i64) {
-        if self.node.get_own_state().is_err() {
-            return;
-        }
-        let mut orders = Vec::new();
-        self.node.retain_notices(|state, source, notice| match &notice.kind {
-            NoticeKind::IncomingTransfer { .. } => !state.has_passed_transfer(source, notice.sequence),
-            NoticeKind::TransferRequest(_) if orders.len() == MAX_REQUESTS_PER_CONTACT => true,
-            NoticeKind::TransferRequest(order) => {
-                orders.push(order.clone());
-                false
-            }
-        });
-        orders.sort_by_key(|order| order.value.nonce);
-        orders.iter().for_each(|order| _ = self.take_order(order, time));
-        self.collect_repayments(time);
-        let closes = self.node.get_own_state().map(|state| self.draft_closes(state)).unwrap_or_default();
-        if !closes.is_empty()
-            && let Err(error) = self.append_operations(closes, Vec::new(), &[], time)
-        {
-            tracing::error!(%error, "cannot write the closes of stopped sessions");
-        }
     }
 }

@@ -48,6 +48,8 @@ pub struct PhoneContact {
     phase: Phase,
     salt: Salt,
     outcome: Outcome,
+    /// A contact that only fetches a lost receipt hands over no orders, and so causes no entry.
+    may_send_orders: bool,
     /// The orders sent, each with whether it was already in transit.
     orders: Vec<(Signed<TransferOrder>, bool)>,
     advance_offer: Option<AdvanceOffer>,
@@ -72,6 +74,7 @@ impl PhoneContact {
             phase: Phase::Hello,
             salt: Salt::default(),
             outcome: Outcome::default(),
+            may_send_orders: false,
             orders: Vec::new(),
             advance_offer: None,
             repayment_orders: Vec::new(),
@@ -210,13 +213,14 @@ impl PhoneContact {
             phone.wallet.forecast.record_visit(forecast_time, charger, self.plug_in.requested_wh);
         }
         let site = phone.wallet.sites.get(&charger).cloned().unwrap_or_default();
+        self.may_send_orders = is_purchase || !self.propose_transfers(phone, charger).is_empty();
         // A phone that only relays signs nothing.
-        let has_business = is_purchase || site.lacks_receipt || !self.propose_transfers(phone, charger).is_empty();
-        if !has_business || !phone.is_usable(charger) {
+        if !(self.may_send_orders || site.lacks_receipt) || !phone.is_usable(charger) {
             self.refuse_sale(Refusal::Untrusted);
             return self.begin_gossip(phone, false);
         }
-        let repayment_orders = phone.wallet.take_repayment_orders(charger);
+        let repayment_orders =
+            if self.may_send_orders { phone.wallet.take_repayment_orders(charger) } else { Vec::new() };
         let wallet = &phone.wallet;
         let records = Vec::from_iter(
             wallet.key_record.iter().chain(site.unseen_grant.and_then(|number| wallet.grants.get(&number))).cloned(),
@@ -314,7 +318,7 @@ impl PhoneContact {
 
     fn begin_gossip(&mut self, phone: &mut Phone, is_authenticated: bool) -> Result<(), ContactError> {
         self.phase = Phase::Summary;
-        if is_authenticated {
+        if is_authenticated && self.may_send_orders {
             self.send_orders(phone)?;
         }
         // The newest receipts, and a rotating share of any older ones that are stuck.

@@ -6,6 +6,8 @@ use crate::{Atlas, Holding, Policy, Transfer, round_up_to_step};
 
 /// Time after which a plan that no visit has fulfilled stops reserving credit.
 pub const PLAN_LIFETIME_S: i64 = 14 * 86_400;
+/// Time after which only a purchase funds a plan, so that the ledger stops growing soon after the last sale.
+const PLAN_SYNC_TIMEOUT_S: i64 = 3 * 86_400;
 const MAX_PLANS: usize = 16;
 const MAX_VISITED_CHARGERS: usize = 64;
 /// Weight that an observation keeps at each later visit: a half-life of 231 visits. Decay by visit
@@ -136,7 +138,7 @@ impl Forecast {
         holdings: &[Holding],
         is_usable: &dyn Fn(u32) -> bool,
     ) -> Vec<Transfer> {
-        if !is_purchase && self.plans.is_empty() {
+        if !is_purchase && self.plans.iter().all(|plan| time.saturating_sub(plan.time) > PLAN_SYNC_TIMEOUT_S) {
             return Vec::new();
         }
         let prediction = self.predict_demand(atlas, time, is_usable);

@@ -150,6 +150,7 @@ fn plan_is_funded_once_until_it_is_fulfilled_or_expires() {
         [Transfer { source: 4, destination: 29, amount_wh: 5_000 }]
     );
     assert_eq!(propose_transfers(&forecast, HOUR_S, 7_000), []);
+    assert_eq!(propose_transfers(&forecast, 4 * DAY_S, 0), []);
     assert_eq!(propose_transfers(&forecast, PLAN_LIFETIME_S, 0), []);
     forecast.record_visit(HOUR_S, 29, SESSION_WH);
     assert_eq!(propose_transfers(&forecast, 2 * HOUR_S, 0), []);

@@ -99,6 +99,43 @@ fn order_travels_to_its_source_and_is_executed_once() {
 }
 
 #[test]
+fn request_that_arrives_after_its_timeout_is_executed_at_the_next_purchase_also_across_a_restart() {
+    let mut cooperative = Cooperative::default();
+    assert_eq!(hand_over(&mut cooperative, 2, &[ORDER]).1, [OrderResult::Forwarded]);
+    cooperative.time += 14 * 86_400;
+    cooperative.converge();
+    cooperative.machines[0].restart(1);
+    cooperative.converge();
+    assert_eq!(cooperative.machines[0].get_node().get_replica().get_held_length(0), 0);
+    cooperative.buy_energy(1, 0, 1_000).unwrap();
+    cooperative.converge();
+    let offers = [0, 1].map(|charger| request_offer(&mut cooperative, charger));
+    assert_eq!(offers, [(OPENING_WH - 20_000, 0), (OPENING_WH + 20_000, 0)]);
+}
+
+#[test]
+fn empty_sessions_of_one_driver_cannot_stop_a_charger_with_one_sale_a_day() {
+    let mut cooperative = Cooperative::default();
+    // Orders use up the write budget down to the reserve for payments.
+    for _ in 0..180 {
+        hand_over(&mut cooperative, 2, &[ORDER; 8]);
+        cooperative.time += 86_400;
+    }
+    let get_budget =
+        |cooperative: &Cooperative| cooperative.machines[2].get_node().get_own_state().unwrap().get_write_budget();
+    let initial_budget = get_budget(&cooperative);
+    for _ in 0..20 {
+        while let Some(Ok(receipt)) = cooperative.plug_in(0, 2, 100, usize::MAX).outcome.sale {
+            cooperative.machines[2].charger.close_session(receipt.terms.sequence, 0, cooperative.time).unwrap();
+        }
+        cooperative.buy_energy(1, 2, 2_000).unwrap();
+        cooperative.time += 86_400;
+    }
+    let final_budget = get_budget(&cooperative);
+    assert!(final_budget + 1_000 > initial_budget, "initial_budget={initial_budget} final_budget={final_budget}");
+}
+
+#[test]
 fn flood_of_orders_cannot_stop_a_charger_from_selling() {
     let mut cooperative = Cooperative::default();
     // Each day resets the driver's own limit, and no sale refills the write budget in between.

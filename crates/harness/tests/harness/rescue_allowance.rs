@@ -74,6 +74,17 @@ fn debits_an_advance_only_once_its_repayment_is_final_also_across_a_restart() {
 }
 
 #[test]
+fn repayment_that_arrives_after_its_timeout_is_collected_at_the_next_purchase() {
+    let mut cooperative = create_cooperative(30_000, 30_000);
+    assert_eq!(buy_energy(&mut cooperative, 0, 0, 60_000), (60_000, 10_000));
+    assert_eq!(read_books_before_collection(&mut cooperative), (50_000, 10_000, 0));
+    cooperative.time += 14 * DAY_S;
+    assert_eq!(read_books(&mut cooperative), (50_000, 10_000, 0));
+    buy_energy(&mut cooperative, 1, 0, 1_000);
+    assert_eq!(read_books(&mut cooperative), (60_000, 0, 0));
+}
+
+#[test]
 fn undelivered_energy_is_not_owed() {
     let mut cooperative = create_cooperative(30_000, 30_000);
     let receipt = cooperative.plug_in(0, 0, 60_000, usize::MAX).outcome.sale.unwrap().unwrap();

@@ -3,7 +3,6 @@
 mod forks;
 mod garbage;
 mod invariants;
-mod late_transfers;
 mod proofs;
 mod replay;
 mod swarm;

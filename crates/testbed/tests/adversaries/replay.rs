@@ -27,11 +27,6 @@ const SAFETY_CHECKS: [&str; 2] = ["no_conflicting_finality", "spending_within_ca
 /// Gets the charger, the time and the node of an honest charger.
 type Inspector = Arc<dyn Fn(u32, i64, &Node) + Send + Sync>;
 
-/// The first finding of each promised check that failed, by the check's name.
-#[derive(Debug, thiserror::Error)]
-#[error("failed checks: {0:?}")]
-pub struct FailedChecks(pub BTreeMap<&'static str, String>);
-
 #[derive(Clone)]
 pub struct Replay {
     pub scenario: Scenario,
@@ -136,7 +131,7 @@ impl Replay {
         let failures =
             verdicts.checks.iter().filter(|check| check.status == Status::Failed && is_promised(&check.name));
         let failures = BTreeMap::from_iter(failures.map(|check| (check.name, check.findings.examples[0].clone())));
-        anyhow::ensure!(failures.is_empty(), FailedChecks(failures));
+        anyhow::ensure!(failures.is_empty(), "failed checks: {failures:?}");
         Ok(record)
     }
 }

@@ -13,7 +13,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::late_transfers::run_with_late_transfers;
 use crate::replay::Replay;
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
@@ -104,9 +103,7 @@ fn draw_replay(seed: u64) -> Replay {
 /// Returns whether progress was demanded too.
 fn run_seed(seed: u64) -> Result<bool, String> {
     let replay = draw_replay(seed);
-    let drain_start_time = i64::from(GeneratorOptions::draw_from_seed(seed).day_count) * DAY_S;
-    let result = catch_unwind(|| run_with_late_transfers(&replay, drain_start_time))
-        .unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
+    let result = catch_unwind(|| replay.run_checked(|_, _, _| {})).unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
     result.map(|_| replay.assess_faults().is_tolerated()).map_err(|error| {
         let faults = replay.scenario.faults.iter().map(|fault| (fault.kind.get_name(), fault.target));
         format!("seed={seed} faults={:?} twin_charger={:?}: {error:#}", Vec::from_iter(faults), replay.twin_charger)

@@ -1,0 +1,102 @@
+//! Entries that the phone in front of the charger has not asked for: closes, requested transfers and repayments.
+//!
+//! A charger that lags learns of an order weeks after it was signed. If it acted at any contact, the ledger would keep
+//! growing for as long as any charger is catching up. So an order causes an entry by itself only until a timeout, and
+//! after that at the next purchase here, by any driver. The timeouts are policy: a wrong clock only moves an entry to
+//! that purchase, and no order or credit is dropped. See `journal/quiescence.md`.
+
+use std::collections::BTreeSet;
+
+use cowbridge_node::NoticeKind;
+use cowbridge_protocol::{ChargerId, Operation};
+
+use crate::Charger;
+
+/// Bounds the signatures that requests in other logs can make one contact verify.
+const MAX_REQUESTS_PER_CONTACT: usize = 32;
+/// Twice the time that a wallet allows for the delivery of a request.
+const REQUEST_TIMEOUT_MINUTES: u32 = 72 * 60;
+/// The delivery of the request, then the finality of the transfer.
+const REPAYMENT_TIMEOUT_MINUTES: u32 = 120 * 60;
+
+/// Decides which orders a contact acts on.
+#[derive(Clone, Copy)]
+struct OrderFilter {
+    is_purchase: bool,
+    minute: u32,
+}
+
+impl OrderFilter {
+    /// An order's `nonce` is the minute at which the wallet signed it.
+    fn is_due(self, nonce: u32, timeout_minutes: u32) -> bool {
+        self.is_purchase || self.minute.abs_diff(nonce) <= timeout_minutes
+    }
+}
+
+impl Charger {
+    /// Writes what has waited for a contact. `is_purchase` means that an authenticated driver asked for energy in it,
+    /// whether or not there was a sale.
+    pub(crate) fn write_deferred_operations(&mut self, is_purchase: bool, time: i64) {
+        if self.node.get_own_state().is_err() {
+            return;
+        }
+        let minute = self.node.get_replica().get_directory().get_roster().count_minutes(time);
+        let filter = OrderFilter { is_purchase, minute };
+        self.execute_requests(filter, time);
+        self.collect_repayments(filter, time);
+        let closes = self.node.get_own_state().map(|state| self.draft_closes(state)).unwrap_or_default();
+        if !closes.is_empty()
+            && let Err(error) = self.append_operations(closes, Vec::new(), &[], time)
+        {
+            tracing::error!(%error, "cannot write the closes of stopped sessions");
+        }
+    }
+
+    /// Executes the orders that have arrived in other logs. An order needs no finality, because it depends only on the
+    /// driver's signature.
+    fn execute_requests(&mut self, filter: OrderFilter, time: i64) {
+        let mut orders = Vec::new();
+        self.node.retain_notices(|state, source, notice| match &notice.kind {
+            NoticeKind::IncomingTransfer { .. } => !state.has_passed_transfer(source, notice.sequence),
+            NoticeKind::TransferRequest(order) => {
+                let is_due = orders.len() < MAX_REQUESTS_PER_CONTACT
+                    && filter.is_due(order.value.nonce, REQUEST_TIMEOUT_MINUTES);
+                orders.extend(is_due.then(|| order.clone()));
+                !is_due
+            }
+        });
+        orders.sort_by_key(|order| order.value.nonce);
+        orders.iter().for_each(|order| _ = self.take_order(order, time));
+    }
+
+    /// Takes in the credit that has arrived for debtors, which repays them. They may never come back, so unlike other
+    /// credit it does not wait for their own next visit.
+    fn collect_repayments(&mut self, filter: OrderFilter, time: i64) {
+        let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return };
+        let repayments = replica.list_notices().filter(|&(source, notice)| {
+            matches!(notice.kind, NoticeKind::IncomingTransfer { .. })
+                && state.get_advances().get_debt_wh(notice.driver) > 0
+                && notice.sequence < replica.get_final_length(source)
+                && self
+                    .read_transfer_nonce(source, notice.sequence)
+                    .is_some_and(|nonce| filter.is_due(nonce, REPAYMENT_TIMEOUT_MINUTES))
+        });
+        let debtors = BTreeSet::from_iter(repayments.map(|(_, notice)| notice.driver));
+        for driver in debtors {
+            if let Some(draft) = self.draft_account(driver).ok().filter(|draft| !draft.is_empty())
+                && let Err(error) = self.append_draft(draft, Vec::new(), &[], time)
+            {
+                tracing::error!(%error, driver, "cannot collect a repayment");
+            }
+        }
+    }
+
+    /// Returns the nonce of the order that the entry at `sequence` of the log `source` executes.
+    fn read_transfer_nonce(&self, source: ChargerId, sequence: u32) -> Option<u32> {
+        let entry = self.node.get_replica().read_entry(source, sequence)?;
+        entry.operations.iter().find_map(|operation| match *operation {
+            Operation::TransferOut { nonce, .. } => Some(nonce),
+            _ => None,
+        })
+    }
+}
