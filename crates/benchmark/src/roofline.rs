@@ -29,6 +29,7 @@ pub struct Load {
     pub entry_count: f64,
     authorized_count: f64,
     record_count: f64,
+    signed_record_count: f64,
     statement_count: f64,
     statement_bytes: f64,
 }
@@ -36,7 +37,10 @@ pub struct Load {
 impl Load {
     pub fn add_message(&mut self, message: &Message) -> Result<()> {
         match message {
-            Message::Records(records) => self.record_count += records.len() as f64,
+            Message::Records(runs) => {
+                self.record_count += runs.iter().map(|run| run.bodies.len()).sum::<usize>() as f64;
+                self.signed_record_count += runs.iter().filter_map(|run| run.end.get_signature()).count() as f64;
+            }
             Message::Statement(bytes) => {
                 self.statement_count += 1.0;
                 self.statement_bytes += bytes.len() as f64;
@@ -114,7 +118,7 @@ impl UnitCosts {
             received.entry_count + received.authorized_count + received.segment_count + received.record_count;
         (HANDSHAKE_SIGNATURE_COUNT + received.statement_count) * self.single_signature_s
             + received.segment_count * self.batched_signature_s
-            + received.record_count * self.record_signature_s
+            + received.signed_record_count * self.record_signature_s
             + hash_count * self.hash_s
             + (received.byte_count + sent.byte_count + received.statement_bytes) * self.link_byte_s
     }

@@ -96,7 +96,7 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
 fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<()> {
     for message in messages {
         match message {
-            Message::Records(records) => node.receive_records(records, time)?,
+            Message::Records(records) => ensure!(node.receive_records(records, time)? == 0, "a record run is invalid"),
             Message::Statement(bytes) => node.receive_statement(&bytes, time)?,
             Message::Segments(bytes) => ensure!(node.receive_segments(&bytes)? == 0, "a signature is invalid"),
             _ => unreachable!("history consists of records, statements and segments"),

@@ -11,12 +11,13 @@ use cowbridge_node::{Network, provision_identity};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, PlugIn, Region};
 use cowbridge_protocol::{
-    ChargerId, Claim, Directory, GROUP_SIZE, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord, Record,
-    RecordContent, SegmentWriter, SharedCache, Statement, StatementDraft,
+    ChargerId, Claim, Directory, GROUP_SIZE, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord,
+    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SegmentWriter, SharedCache, Statement, StatementDraft,
 };
 use cowbridge_runtime::{FileFormat, GenesisFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
+use cowbridge_sync::{RecordSet, pack_records};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -164,13 +165,27 @@ impl World {
         self.delivered_grant_count = record_count;
     }
 
-    fn sign_grant(&self, number: u32) -> Arc<Record> {
+    fn build_grant(&self, number: u32) -> RecordContent {
         let (driver, office) = (number % DRIVER_COUNT, &self.founding.office_identity);
         let openings = &self.founding.network.openings.0[driver as usize].openings;
         let totals_wh = openings.iter().map(|opening| (opening.charger, compute_total_wh(number))).collect();
         let grant = PrivateRecord::Grant(Grant { driver, kind: GrantKind::TopUp { reference: [0; 8] }, totals_wh });
-        let content = RecordContent::new_private(number, &grant, &office.network, &office.ledger_key);
-        office.secret_key.sign(&office.network, content).into()
+        RecordContent::new_private(number, &grant, &office.network, &office.ledger_key)
+    }
+
+    /// Returns the runs of the grants that the measured charger lacks in the chain that begins at `first_number`.
+    fn pack_grants(&self, first_number: u32) -> Vec<RecordRun> {
+        let (office, mut grants) = (&self.founding.office_identity, Vec::new());
+        let end_number = count_grants(self.elapsed_s).min(first_number + RECORD_CHAIN_LENGTH);
+        for number in first_number..end_number {
+            grants.push(self.build_grant(number).link_to(grants.last(), &office.network));
+        }
+        let sign_grant = |number: u32| {
+            let grant = grants[(number - first_number) as usize].clone();
+            Some(Arc::new(Record::sign(grant, &office.network, &office.secret_key)))
+        };
+        let delivered = RecordSet::from_iter(Some(0..self.delivered_grant_count).filter(|range| !range.is_empty()));
+        pack_records(first_number..end_number, sign_grant, &delivered, usize::MAX)
     }
 
     /// Votes trail an entry's arrival at the measured charger by 12 to 33 h, and accepts by another 24 h.
@@ -198,9 +213,11 @@ impl World {
     /// the groups of logs. History comes without authorizations.
     pub fn collect_news(&self, index: u32, part_count: u32) -> Vec<Message> {
         let is_selected = |number: u32| number % part_count == index % part_count;
-        let numbers = (self.delivered_grant_count..count_grants(self.elapsed_s)).into_par_iter();
-        let grants: Vec<_> = numbers.map(|number| self.sign_grant(number)).collect();
-        let mut messages = Vec::from_iter(grants.chunks(256).map(|grants| Message::Records(grants.to_vec())));
+        let chains = self.delivered_grant_count / RECORD_CHAIN_LENGTH
+            ..count_grants(self.elapsed_s).div_ceil(RECORD_CHAIN_LENGTH);
+        let runs: Vec<_> =
+            chains.into_par_iter().flat_map(|chain| self.pack_grants(chain * RECORD_CHAIN_LENGTH)).collect();
+        let mut messages = Vec::from_iter(runs.chunks(16).map(|runs| Message::Records(runs.to_vec())));
         let signers = Vec::from_iter(self.list_signers().filter(|&signer| is_selected(signer)));
         messages.par_extend(signers.into_par_iter().map(|signer| Message::Statement(self.sign_statement(signer))));
         let authorized_start = if self.elapsed_s <= self.history_s { u32::MAX } else { 0 };

@@ -3,11 +3,15 @@
 
 use std::fmt::Debug;
 
+use std::sync::Arc;
+
 use cowbridge_fba::QuorumSet;
 use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::*;
-use cowbridge_sync::{Customer, LinkBinding, LogPosition, Message, Offer, Payment, Peer, Refusal, Summary};
+use cowbridge_sync::{
+    Customer, LinkBinding, LogPosition, Message, Offer, Payment, Peer, RecordSet, Refusal, Summary, pack_records,
+};
 use serde_json::{Value, json};
 
 const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/test-vectors.json");
@@ -48,9 +52,21 @@ fn build_vectors() -> Vec<Value> {
     let allowance = Allowance { driver_limit_wh: 150_000, caps_wh: vec![(0, 500_000)] };
     let records =
         [("grant record", PrivateRecord::Grant(grant)), ("allowance record", PrivateRecord::Allowance(allowance))];
-    for (number, (name, record)) in (1..).zip(records) {
-        let signed = office_key.sign(network, RecordContent::new_private(number, &record, network, &ledger_key));
-        vectors.add_vector(name, (number, record), encode(&signed));
+    let mut signed = Vec::<Arc<Record>>::new();
+    for (number, (name, record)) in (0..).zip(records) {
+        let content = RecordContent::new_private(number, &record, network, &ledger_key);
+        let content = content.link_to(signed.last().map(|previous| &previous.value), network);
+        signed.push(Record::sign(content, network, &office_key).into());
+        vectors.add_vector(name, (number, record), encode(&signed[number as usize]));
+    }
+    for (name, number_range, held_range) in [
+        ("run of both records", 0..2, 2_000..2_001),
+        ("run of the second record", 1..2, 2_000..2_001),
+        ("run before a held record", 0..1, 1..2),
+    ] {
+        let read_record = |number| signed.get(number as usize).cloned();
+        let runs = pack_records(number_range, read_record, &RecordSet::from_iter([held_range]), usize::MAX);
+        vectors.add_vector(name, "the records above", encode(&runs[0]));
     }
 
     let channel = ChannelId { driver: 7, charger: 0, number: 1 };

@@ -105,7 +105,7 @@ impl Contact {
     fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
         match (&self.phase, message) {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
-                node.receive_records(records, time)?;
+                self.invalid_signature_count += node.receive_records(records, time)?;
             }
             (
                 Phase::Sale,

@@ -1,7 +1,6 @@
 //! What a phone takes away. Its download is the bottleneck of the whole system; `journal/carry-policy.md` has the
 //! measurements behind this order.
 
-use std::collections::HashSet;
 use std::ops::Range;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, GROUP_SIZE, Segment, SegmentWriter};
@@ -106,15 +105,14 @@ impl Node {
     fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt, shares: &Shares) {
         let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / shares.latest_records);
         let latest = records.arrivals.iter().rev().map(|&(_, number)| number);
-        let missing = latest.filter(|number| !phone.records.contains(number));
-        let sent = sender.send_records(missing.filter_map(|number| self.replica.read_record(number)), budget_bytes);
-        let sent: HashSet<_> = sent.into_iter().collect();
+        let (read_record, mut cached) = (|number| self.replica.read_record(number), phone.records.clone());
+        sender.send_records(latest, read_record, &mut cached, budget_bytes);
+        phone.remove_evicted_records(&mut cached);
         let mut needed = Vec::from_iter(phone.needed_records.intersection(&records.held));
         let rotation = salt.select_index(needed.len());
         needed.rotate_left(rotation);
         let budget_bytes = sender.count_remaining_bytes() / shares.needed_records;
-        let needed = needed.into_iter().flatten().filter(|number| !sent.contains(number));
-        sender.send_records(needed.filter_map(|number| self.replica.read_record(number)), budget_bytes);
+        sender.send_records(needed.into_iter().flatten(), read_record, &mut cached, budget_bytes);
     }
 
     fn send_wanted_branch(&self, sender: &mut Sender, wanted: &WantedHead, floor_bytes: usize) {

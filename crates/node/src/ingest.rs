@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DecodeError, Evidence, Proof, Record, Segment, SegmentReader, SegmentWriter, Side, Statement,
-    VerifyError,
+    ChargerId, DecodeError, Evidence, Proof, Segment, SegmentReader, SegmentWriter, Side, Statement, VerifyError,
 };
 use cowbridge_sync::Insertion;
 
@@ -15,24 +14,6 @@ use crate::Node;
 const MAX_UNCHECKED_ENTRY_COUNT: u32 = 4_096;
 
 impl Node {
-    pub fn receive_record(&mut self, record: Arc<Record>, time: i64) -> Result<(), VerifyError> {
-        self.receive_records(vec![record], time)
-    }
-
-    /// Keeps the records before the first invalid one.
-    pub fn receive_records(&mut self, mut records: Vec<Arc<Record>>, time: i64) -> Result<(), VerifyError> {
-        records.retain(|record| !self.replica.records.held.contains(&record.value.number));
-        for result in self.replica.directory.verify_records(records) {
-            let record = result?;
-            if self.replica.insert_record(&record) {
-                self.replica.records.arrivals.push_back((time, record.value.number));
-                self.statistics.learned_record_bytes += record.value.measure_wire_bytes() as u64;
-                self.store.records.push(record);
-            }
-        }
-        Ok(())
-    }
-
     pub fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
         let statement = Statement::verify(&self.replica.directory, bytes)?;
         if Some(statement.signer) == self.replica.own_log && statement.counter > self.vote_guard.statement_counter {

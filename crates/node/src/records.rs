@@ -1,16 +1,20 @@
 //! The office records that a node holds: a set with holes.
+//!
+//! A record without its signature is followed by held records up to a signed one, so the node can pass it on. Damage to
+//! the archive breaks this only until phones have filled the hole. Meanwhile the records before the hole stay usable
+//! here, and go only to peers that can verify them.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::decode;
-use cowbridge_protocol::{DriverId, PrivateRecord, Record, RecordNumber};
+use cowbridge_protocol::{DecodeError, DriverId, PrivateRecord, Record, RecordNumber, RecordRun, VerifyError};
 use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
 use crate::allowances::AllowanceIndex;
 use crate::archive::{Damage, Location};
+use crate::{Node, Replica};
 
 /// The part of [`Records`] that a snapshot stores.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -45,6 +49,35 @@ impl Records {
             self.held.remove(number..number + 1);
         }
         self.index.archived[number as usize] = Location::default();
+    }
+}
+
+impl Node {
+    /// Takes a record with its signature.
+    pub fn receive_record(&mut self, record: Arc<Record>, time: i64) -> Result<(), VerifyError> {
+        if !self.replica.records.held.contains(&record.value.number) {
+            self.keep_record(self.replica.directory.verify_record(Arc::unwrap_or_clone(record))?, time);
+        }
+        Ok(())
+    }
+
+    /// Takes the valid `runs`. Returns the number of invalid ones.
+    pub fn receive_records(&mut self, mut runs: Vec<RecordRun>, time: i64) -> Result<usize, DecodeError> {
+        let replica = &self.replica;
+        runs.retain(|run| replica.records.held.gaps(&run.list_numbers()).next().is_some());
+        let (records, invalid_count) =
+            replica.directory.verify_record_runs(runs, |number| replica.read_record(number))?;
+        records.into_iter().for_each(|record| self.keep_record(record, time));
+        Ok(invalid_count)
+    }
+
+    fn keep_record(&mut self, record: Arc<Record>, time: i64) {
+        if self.replica.insert_record(&record) {
+            let signature_bytes = record.signature.map_or(0, |signature| signature.as_bytes().len());
+            self.statistics.learned_record_bytes += (record.value.measure_body_bytes() + signature_bytes) as u64;
+            self.replica.records.arrivals.push_back((time, record.value.number));
+            self.store.records.push(record);
+        }
     }
 }
 

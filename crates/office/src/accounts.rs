@@ -65,14 +65,14 @@ impl Office {
         let driver = self.get_registry()?.find_driver(&key).ok_or(OfficeError::UnknownKey)?;
         let key_record = self.registry.members[driver as usize].key_record;
         let holdings_wh = if last_record < key_record { self.list_inherited_credit(driver) } else { Vec::new() };
-        let (replica, member) = (self.node.get_replica(), &self.registry.members[driver as usize]);
+        let member = &self.registry.members[driver as usize];
         let build_slip = |grant: &IssuedGrant| {
             let stranded_at = match grant.kind {
                 GrantKind::TopUp { .. } => None,
                 GrantKind::Replacement { stranded_at } => Some(stranded_at),
             };
             Some(GrantSlip {
-                record: replica.read_record(grant.record)?,
+                record: self.read_signed_record(grant.record)?,
                 parts_wh: grant.parts_wh.clone(),
                 stranded_at,
             })
@@ -84,13 +84,13 @@ impl Office {
             let chargers = grant.parts_wh.iter().map(|part| part.0).filter(|charger| unseen_chargers.remove(charger));
             let parts_wh =
                 Some(Vec::from_iter(chargers.map(|charger| (charger, 0)))).filter(|parts| !parts.is_empty())?;
-            Some(GrantSlip { record: replica.read_record(grant.record)?, parts_wh, stranded_at: None })
+            Some(GrantSlip { record: self.read_signed_record(grant.record)?, parts_wh, stranded_at: None })
         };
         let earlier_grants = member.grants.iter().rev().filter(|grant| Some(grant.record) < key_record);
         let mut slips = Vec::from_iter(earlier_grants.filter_map(hand_over));
         slips.reverse();
         slips.extend(grants.filter_map(build_slip));
-        let key_record = key_record.and_then(|record| replica.read_record(record));
+        let key_record = key_record.and_then(|record| self.read_signed_record(record));
         Ok(WalletUpdate { driver, key, key_record, holdings_wh, grants: slips })
     }
 

@@ -1,4 +1,4 @@
-//! Signs records, each number once.
+//! Signs records, each number once, and each linked to the one before it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,6 +24,7 @@ const MAX_TAIL_BYTES: usize = 64 * 1_024;
 #[derive(Default, Deserialize, Serialize)]
 struct RecordGuard {
     signed_count: u32,
+    /// Ends with the last signed record, whose hash the next one names whatever the data directory holds.
     tail: VecDeque<Arc<Record>>,
 }
 
@@ -124,16 +125,18 @@ impl Office {
     ) -> Result<Arc<Record>, OfficeError> {
         self.get_registry()?;
         let identity = self.node.get_identity();
-        let record = Arc::new(identity.secret_key.sign(&identity.network, build(self.guard.signed_count, identity)));
+        let previous = self.guard.tail.back().map(|record| &record.value);
+        let content = build(self.guard.signed_count, identity).link_to(previous, &identity.network);
+        let record = Arc::new(Record::sign(content, &identity.network, &identity.secret_key));
         self.guard.signed_count += 1;
         self.guard.tail.push_back(record.clone());
-        let mut tail_bytes: usize = self.guard.tail.iter().map(|record| record.value.measure_wire_bytes()).sum();
+        let mut tail_bytes: usize = self.guard.tail.iter().map(|record| record.value.measure_stored_bytes()).sum();
         while tail_bytes > MAX_TAIL_BYTES && self.guard.tail.len() > 1 {
-            tail_bytes -= self.guard.tail.pop_front().map_or(0, |record| record.value.measure_wire_bytes());
+            tail_bytes -= self.guard.tail.pop_front().map_or(0, |record| record.value.measure_stored_bytes());
         }
         self.node.receive_record(record.clone(), time).expect("the office's own signature is valid");
         // The guard is written before the journal, so its tail must hold every record that the journal lacks.
-        match self.unsaved_bytes.map(|bytes| bytes + record.value.measure_wire_bytes()) {
+        match self.unsaved_bytes.map(|bytes| bytes + record.value.measure_stored_bytes()) {
             Some(bytes) if bytes < MAX_TAIL_BYTES / 2 => self.unsaved_bytes = Some(bytes),
             unsaved_bytes => {
                 self.unsaved_bytes = unsaved_bytes.and(Some(0));
@@ -142,6 +145,14 @@ impl Office {
         }
         self.catch_up_registry();
         Ok(record)
+    }
+
+    /// Returns a record with its signature, which one that came back from a charger in a run lacks. Ed25519 is
+    /// deterministic, so signing the same content again gives the original signature.
+    pub(crate) fn read_signed_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
+        let (record, identity) = (self.node.get_replica().read_record(number)?, self.node.get_identity());
+        let sign_again = || Record::sign(record.value.clone(), &identity.network, &identity.secret_key).into();
+        Some(if record.signature.is_some() { record } else { sign_again() })
     }
 
     pub(crate) fn sign_public(&mut self, record: &PublicRecord, time: i64) -> Result<Arc<Record>, OfficeError> {

@@ -1,6 +1,6 @@
 //! The phone's end of one contact.
 
-use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms, Signed, TransferOrder, VerifyError};
+use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms, RecordRun, Signed, TransferOrder, VerifyError};
 use cowbridge_sync::{
     AdvanceOffer, ContactError, Customer, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Offer,
     OrderResult, Peer, ReceiptStatus, Refusal, Salt, Summary, tolerate_unknown_charger,
@@ -178,7 +178,9 @@ impl PhoneContact {
             (Phase::Download, Message::Statement(bytes)) => {
                 tolerate_unknown_charger(phone.receive_statement(&bytes, time))?
             }
-            (Phase::Download, Message::Records(records)) => phone.receive_records(records)?,
+            (Phase::Download, Message::Records(runs)) => {
+                self.invalid_signature_count += phone.receive_record_runs(runs)?
+            }
             (Phase::Download, Message::End) => (self.phase, self.outcome.is_synced) = (Phase::Done, true),
             _ => return Err(ContactError::Protocol("a message is out of order")),
         }
@@ -223,7 +225,11 @@ impl PhoneContact {
             if self.may_send_orders { phone.wallet.take_repayment_orders(charger) } else { Vec::new() };
         let wallet = &phone.wallet;
         let records = Vec::from_iter(
-            wallet.key_record.iter().chain(site.unseen_grant.and_then(|number| wallet.grants.get(&number))).cloned(),
+            wallet
+                .key_record
+                .iter()
+                .chain(site.unseen_grant.and_then(|number| wallet.grants.get(&number)))
+                .map(|record| RecordRun::from_record(record)),
         );
         if !records.is_empty() {
             self.link.send(&Message::Records(records))?;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    ChargerId, Evidence, Proof, PublicRecord, Record, Segment, SegmentReader, Statement, VerifyError,
+    ChargerId, DecodeError, Evidence, Proof, PublicRecord, Record, RecordRun, Segment, SegmentReader, Statement,
+    VerifyError,
 };
 use cowbridge_sync::Insertion;
 
@@ -17,22 +18,34 @@ const MAX_ACCUSATION_COUNT: usize = 128;
 const MAX_ACCUSATION_BYTES: usize = 128 * 1_024;
 
 impl Phone {
-    /// Keeps the records before the first invalid one.
+    /// Takes records that each have their signature, up to the first invalid one.
     pub(crate) fn receive_records(
         &mut self,
         records: impl IntoIterator<Item = Arc<Record>>,
     ) -> Result<(), VerifyError> {
-        let is_new = |record: &Arc<Record>| self.relay.records.get(&record.value.number) != Some(record);
-        for result in self.region.directory.verify_records(records.into_iter().filter(is_new)) {
-            let record = result?;
-            if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
-                self.region = Region::new(self.region.directory.clone());
-            }
-            if !self.relay.records.contains_key(&record.value.number) {
-                self.relay.insert_record(record);
+        for record in records {
+            if record.signature.is_none() || self.relay.records.get(&record.value.number) != Some(&record) {
+                self.keep_record(self.region.directory.verify_record(Arc::unwrap_or_clone(record))?);
             }
         }
         Ok(())
+    }
+
+    /// Takes the valid `runs`. Returns the number of invalid ones.
+    pub(crate) fn receive_record_runs(&mut self, runs: Vec<RecordRun>) -> Result<usize, DecodeError> {
+        let read_held = |number| self.relay.records.get(&number).cloned();
+        let (records, invalid_count) = self.region.directory.verify_record_runs(runs, read_held)?;
+        records.into_iter().for_each(|record| self.keep_record(record));
+        Ok(invalid_count)
+    }
+
+    fn keep_record(&mut self, record: Arc<Record>) {
+        if !self.relay.records.contains_key(&record.value.number) {
+            if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
+                self.region = Region::new(self.region.directory.clone());
+            }
+            self.relay.insert_record(record);
+        }
     }
 
     pub(crate) fn receive_evidence(

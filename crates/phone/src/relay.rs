@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, Segment, SegmentWriter};
+use cowbridge_protocol::{ChargerId, Evidence, RECORD_CHAIN_LENGTH, Record, RecordNumber, Segment, SegmentWriter};
 use cowbridge_sync::{Board, RecordSet, WantedHead};
 
 use crate::visits::Visits;
@@ -15,7 +15,7 @@ pub const DEFAULT_CACHE_BYTES: usize = 16_000_000;
 const DAY_S: i64 = 86_400;
 /// A phone cannot check an accusation, so it must not keep a false one in place of a true one for long.
 const ACCUSATION_LIFETIME_S: i64 = 2 * DAY_S;
-const MAX_RECORD_BYTES: usize = 1_500_000;
+const MAX_RECORD_BYTES: usize = 1_800_000;
 pub(crate) const MAX_BRANCH_SEGMENT_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ pub(crate) struct Relay {
     /// The numbers in `records`, in order of arrival.
     pub record_order: VecDeque<RecordNumber>,
     record_bytes: usize,
-    /// One more than the greatest record number that has been evicted.
+    /// The end of the last chain with an evicted record. Above it, runs may rely on what the summary lists.
     evicted_record_end: RecordNumber,
     pub board: Board,
     /// With the time of arrival.
@@ -62,16 +62,16 @@ impl Relay {
 
     pub fn insert_record(&mut self, record: Arc<Record>) {
         let number = record.value.number;
-        self.record_bytes += record.value.measure_wire_bytes();
+        self.record_bytes += record.value.measure_stored_bytes();
         self.record_set.insert(number..number + 1);
         self.record_order.push_back(number);
         self.records.insert(number, record);
         while self.record_bytes > MAX_RECORD_BYTES
             && let Some(number) = self.record_order.pop_front()
         {
-            self.record_bytes -= self.records.remove(&number).map_or(0, |record| record.value.measure_wire_bytes());
+            self.record_bytes -= self.records.remove(&number).map_or(0, |record| record.value.measure_stored_bytes());
             self.record_set.remove(number..number + 1);
-            self.evicted_record_end = self.evicted_record_end.max(number + 1);
+            self.evicted_record_end = self.evicted_record_end.max((number + 1).next_multiple_of(RECORD_CHAIN_LENGTH));
         }
     }
 
@@ -118,19 +118,20 @@ impl Relay {
 
 #[cfg(test)]
 mod tests {
-    use cowbridge_protocol::{RecordContent, Signature};
+    use cowbridge_protocol::RecordContent;
 
     use super::*;
 
     #[test]
     fn evicted_records_stay_known() {
         let mut relay = Relay::default();
-        for number in (0..40).step_by(2) {
-            let value = RecordContent { number, is_sealed: true, body: vec![0; MAX_RECORD_BYTES / 10] };
-            relay.insert_record(Record { value, signature: Signature::from_bytes([0; 64]) }.into());
+        for number in (0..400).step_by(20) {
+            let value =
+                RecordContent { number, previous_hash: [0; _], is_sealed: true, body: vec![0; MAX_RECORD_BYTES / 10] };
+            relay.insert_record(Record { value, signature: None }.into());
         }
-        assert_eq!(relay.records.keys().next(), Some(&22));
+        assert_eq!(relay.records.keys().next(), Some(&220));
         let known = relay.list_known_records();
-        assert_eq!(known.iter().take(2).cloned().collect::<Vec<_>>(), [0..21, 22..23]);
+        assert_eq!(known.iter().take(2).cloned().collect::<Vec<_>>(), [0..256, 260..261]);
     }
 }

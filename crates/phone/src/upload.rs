@@ -56,12 +56,9 @@ impl Relay {
         sender.send_evidence(evidence.map(|(&accused, (evidence, _))| (accused, evidence)));
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         let missing_runs = Vec::from_iter(summary.records.gaps(&(0..RecordNumber::MAX)));
-        let missing_records =
-            missing_runs.into_iter().flat_map(|run| self.records.range(run)).map(|(_, record)| record.clone());
-        let budget_bytes = sender.count_remaining_bytes() / 3;
-        let sent_numbers = sender.send_records(missing_records, budget_bytes);
-        let mut records = summary.records.clone();
-        records.extend(sent_numbers.into_iter().map(|number| number..number + 1));
+        let missing = missing_runs.into_iter().flat_map(|run| self.records.range(run)).map(|(&number, _)| number);
+        let (mut records, budget_bytes) = (summary.records.clone(), sender.count_remaining_bytes() / 3);
+        sender.send_records(missing, |number| self.records.get(&number).cloned(), &mut records, budget_bytes);
         sender.send_statements(&self.board, &summary.statements, salt, statement_divisor);
         let floor_bytes = sender.count_remaining_bytes() / 2;
         for wanted in &summary.wanted_heads {

@@ -1,11 +1,12 @@
 //! Sharing of verified, immutable values between the nodes of one process.
 
+use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use dashmap::DashMap;
 
 use crate::segment::Run;
-use crate::{Record, Signature, Statement};
+use crate::{Record, RecordNumber, Signature, Statement};
 
 /// Lets many phones or simulated chargers of one cooperative verify a value once and hold one copy of it.
 ///
@@ -15,7 +16,8 @@ use crate::{Record, Signature, Statement};
 pub struct SharedCache {
     pub(crate) runs: Interner<Run>,
     pub(crate) statements: Interner<Statement>,
-    pub(crate) records: Interner<Record>,
+    /// By number, and by whether the copy has its signature.
+    pub(crate) records: Interner<Record, (RecordNumber, bool)>,
 }
 
 impl SharedCache {
@@ -27,21 +29,21 @@ impl SharedCache {
     }
 }
 
-pub(crate) struct Interner<T>(DashMap<Signature, Weak<T>>);
+pub(crate) struct Interner<T, K = Signature>(DashMap<K, Weak<T>>);
 
-impl<T> Default for Interner<T> {
+impl<T, K: Eq + Hash> Default for Interner<T, K> {
     fn default() -> Self {
         Self(DashMap::with_shard_amount(1_024))
     }
 }
 
-impl<T> Interner<T> {
-    pub(crate) fn get(&self, signature: &Signature) -> Option<Arc<T>> {
-        self.0.get(signature)?.upgrade()
+impl<T, K: Eq + Hash> Interner<T, K> {
+    pub(crate) fn get(&self, key: &K) -> Option<Arc<T>> {
+        self.0.get(key)?.upgrade()
     }
 
-    pub(crate) fn insert(&self, signature: Signature, value: &Arc<T>) {
-        self.0.insert(signature, Arc::downgrade(value));
+    pub(crate) fn insert(&self, key: K, value: &Arc<T>) {
+        self.0.insert(key, Arc::downgrade(value));
     }
 
     fn purge(&self) {

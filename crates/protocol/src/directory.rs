@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::crypto::verify_batch;
 use crate::{
     ChargerId, ChargerInfo, DecodeError, Hash, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record, RecordNumber,
     Roster, SharedCache, Signable, Signed,
@@ -108,36 +107,29 @@ impl Directory {
         is_valid.then_some(()).ok_or(VerifyError::Signature(T::DOMAIN))
     }
 
+    /// Verifies a record that stands alone, which must have its signature.
     pub fn verify_record(&self, record: Record) -> Result<Arc<Record>, VerifyError> {
-        self.verify_records([record.into()]).pop().expect("one result per record")
+        let signature = record.signature.as_ref().ok_or(VerifyError::Signature("record"))?;
+        let is_valid = self.find_cached_record(&record).is_some()
+            || self.roster.office_key.verify(&self.network, &record.value, signature);
+        is_valid.then(|| self.share_record(record)).ok_or(VerifyError::Signature("record"))
     }
 
-    /// Returns one result per record, up to the first error. All signatures are verified in one batch.
-    pub fn verify_records(
-        &self,
-        records: impl IntoIterator<Item = Arc<Record>>,
-    ) -> Vec<Result<Arc<Record>, VerifyError>> {
-        let find_cached = |record: Arc<Record>| {
-            let cached = self.cache.as_ref().and_then(|cache| cache.records.get(&record.signature));
-            cached.filter(|cached| *cached == record).map_or((record, false), |cached| (cached, true))
-        };
-        let (records, key) = (Vec::from_iter(records.into_iter().map(find_cached)), &self.roster.office_key);
-        let unverified = records.iter().filter(|(_, is_verified)| !is_verified);
-        let is_batch_valid = verify_batch(
-            unverified.map(|(record, _)| (key, record.value.compute_digest(&self.network), &record.signature)),
-        );
-        let mut results = Vec::with_capacity(records.len());
-        for (record, is_verified) in records {
-            if !(is_verified || is_batch_valid || key.verify(&self.network, &record.value, &record.signature)) {
-                results.push(Err(VerifyError::Signature("record")));
-                break;
+    /// Returns the shared copy that equals `record`, its signature or the lack of one included.
+    pub(crate) fn find_cached_record(&self, record: &Record) -> Option<Arc<Record>> {
+        let cached = self.cache.as_ref()?.records.get(&(record.value.number, record.signature.is_some()));
+        cached.filter(|cached| **cached == *record)
+    }
+
+    /// Returns the shared copy of a verified record.
+    pub(crate) fn share_record(&self, record: Record) -> Arc<Record> {
+        self.find_cached_record(&record).unwrap_or_else(|| {
+            let record = Arc::new(record);
+            if let Some(cache) = &self.cache {
+                cache.records.insert((record.value.number, record.signature.is_some()), &record);
             }
-            if let Some(cache) = self.cache.as_ref().filter(|_| !is_verified) {
-                cache.records.insert(record.signature, &record);
-            }
-            results.push(Ok(record));
-        }
-        results
+            record
+        })
     }
 
     /// Applies a verified record if it is public, and returns what it says.

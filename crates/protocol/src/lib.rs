@@ -14,6 +14,7 @@ mod operation;
 mod proof;
 mod receipt;
 mod record;
+mod record_run;
 mod segment;
 mod segment_wire;
 mod statement;
@@ -29,7 +30,11 @@ pub use genesis::{ChargerInfo, Genesis, Opening, OpeningMember, Openings, Roster
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
-pub use record::{Allowance, AllowanceTerms, Grant, GrantKind, PrivateRecord, PublicRecord, Record, RecordContent};
+pub use record::{
+    Allowance, AllowanceTerms, Grant, GrantKind, PrivateRecord, PublicRecord, RECORD_CHAIN_LENGTH, Record,
+    RecordContent, RecordHash,
+};
+pub use record_run::{RecordRun, RunEnd};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};

@@ -1,14 +1,35 @@
-//! Office records: signed, numbered and valid on sight.
+//! Office records: numbered, hash-chained and signed. One with its signature is valid on sight.
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
-use crate::{ChargerId, ChargerInfo, DriverId, Hash, LedgerKey, PublicKey, RecordNumber, Signable, Signed, Stream};
+use crate::{
+    ChargerId, ChargerInfo, DriverId, Hash, LedgerKey, PublicKey, RecordNumber, SecretKey, Signable, Signature, Stream,
+};
+
+/// The hash chain restarts at each multiple of this number, which bounds a [`RecordRun`](crate::RecordRun).
+pub const RECORD_CHAIN_LENGTH: u32 = 64;
+/// A longer record keeps its signature, so a run fits into a message however many long records follow each other.
+const MAX_LINKABLE_BODY_BYTES: usize = 255;
+/// Upper bound on the postcard encoding of a [`Record`] without the bytes of its body.
+const MAX_STORED_OVERHEAD_BYTES: usize = 98;
+
+/// A prefix of a record's signed digest. It has to resist collisions: a driver chooses the key in a `DriverKey` record,
+/// and with a leaked ledger key knows the rest of it in advance.
+pub type RecordHash = [u8; 24];
+
+/// The `previous_hash` of a chain's first record.
+pub(crate) const FIRST_PREVIOUS_HASH: RecordHash = [0; _];
+
+pub(crate) fn convert_digest(digest: &Hash) -> RecordHash {
+    *digest.first_chunk().expect("a digest is longer than a record hash")
+}
 
 /// The body stays in bytes, so that a release relays kinds of record that only a later one understands.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct RecordContent {
     pub number: RecordNumber,
+    pub previous_hash: RecordHash,
     pub is_sealed: bool,
     #[serde(with = "serde_bytes")]
     pub body: Vec<u8>,
@@ -18,7 +39,18 @@ impl Signable for RecordContent {
     const DOMAIN: &'static str = "cowbridge record v1";
 }
 
-pub type Record = Signed<RecordContent>;
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Record {
+    pub value: RecordContent,
+    /// The office signs every record. `None` if this one arrived in a run, where its successor authenticated it.
+    pub signature: Option<Signature>,
+}
+
+impl Record {
+    pub fn sign(value: RecordContent, network: &Hash, office_key: &SecretKey) -> Self {
+        Self { signature: Some(office_key.sign_digest(&value.compute_digest(network))), value }
+    }
+}
 
 /// Records that phones read too.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -95,14 +127,36 @@ impl Grant {
 }
 
 impl RecordContent {
+    /// Returns the first record of a chain. Any other needs [`Self::link_to`].
     pub fn new_public(number: RecordNumber, record: &PublicRecord) -> Self {
-        Self { number, is_sealed: false, body: encode(record) }
+        Self { number, previous_hash: FIRST_PREVIOUS_HASH, is_sealed: false, body: encode(record) }
     }
 
+    /// Like [`Self::new_public`], for a sealed record.
     pub fn new_private(number: RecordNumber, record: &PrivateRecord, network: &Hash, key: &LedgerKey) -> Self {
         let mut body = encode(record);
         key.apply_keystream(Stream::Record, 0, number, network, &mut body);
-        Self { number, is_sealed: true, body }
+        Self { number, previous_hash: FIRST_PREVIOUS_HASH, is_sealed: true, body }
+    }
+
+    /// Sets `previous_hash` from `previous`, the record numbered one lower, unless a new chain starts here.
+    pub fn link_to(mut self, previous: Option<&Self>, network: &Hash) -> Self {
+        if !self.number.is_multiple_of(RECORD_CHAIN_LENGTH) {
+            let previous = previous.filter(|previous| previous.number == self.number - 1);
+            self.previous_hash = previous.expect("previous is numbered one lower").compute_hash(network);
+        }
+        self
+    }
+
+    pub fn compute_hash(&self, network: &Hash) -> RecordHash {
+        convert_digest(&self.compute_digest(network))
+    }
+
+    /// Returns whether the record may travel and be held without its signature. A public one may not, because proof
+    /// files and roster files quote it alone.
+    pub fn is_linkable(&self) -> bool {
+        let is_chain_end = self.number % RECORD_CHAIN_LENGTH == RECORD_CHAIN_LENGTH - 1;
+        self.is_sealed && self.body.len() <= MAX_LINKABLE_BODY_BYTES && !is_chain_end
     }
 
     /// Returns `None` for a private record, and for a kind that this release does not know.
@@ -117,9 +171,14 @@ impl RecordContent {
         decode(&body).ok()
     }
 
-    /// Returns an upper bound on the bytes of the signed record on the wire.
-    pub fn measure_wire_bytes(&self) -> usize {
-        self.body.len() + 72
+    /// Returns the bytes of the body and its length on the wire.
+    pub fn measure_body_bytes(&self) -> usize {
+        self.body.len() + self.body.len().max(1).ilog2() as usize / 7 + 1
+    }
+
+    /// Returns an upper bound on the bytes of the record in a file.
+    pub fn measure_stored_bytes(&self) -> usize {
+        self.body.len() + MAX_STORED_OVERHEAD_BYTES
     }
 }
 

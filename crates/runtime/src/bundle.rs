@@ -4,12 +4,14 @@
 //! Items come in the order in which they can be verified: records (which name the keys of late chargers), statements
 //! (which justify entries without authorizations), proofs, segments, and accusations (which need the entries).
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
 use cowbridge_node::Node;
-use cowbridge_protocol::{ChargerId, Evidence, Hash, Record, SegmentWriter};
+use cowbridge_protocol::{ChargerId, Evidence, Hash, RECORD_CHAIN_LENGTH, RecordRun, SegmentWriter};
+use cowbridge_sync::{RecordSet, pack_records};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -18,14 +20,15 @@ use crate::{RuntimeError, get_unix_time, write_atomically};
 
 const KIND: &str = "history";
 const VERSION: u16 = 1;
-const BATCH_RECORD_COUNT: usize = 1_024;
+/// Whole chains, so that no run depends on a record of another batch.
+const BATCH_RECORD_COUNT: u32 = 16 * RECORD_CHAIN_LENGTH;
 /// The importer commits after each batch. A node takes 4,096 entries beyond those that it has checked, and an entry
 /// with its authorization has at least 20 bytes.
 const BATCH_SEGMENT_BYTES: usize = 64 * 1_024;
 
 #[derive(Deserialize, Serialize)]
 enum Item {
-    Records(Vec<Arc<Record>>),
+    Records(Vec<RecordRun>),
     Statements(Vec<ByteBuf>),
     Evidence(ChargerId, Arc<Evidence>),
     Segments(ByteBuf),
@@ -65,12 +68,15 @@ pub fn export_bundle(
         let mut summary = ExportSummary { statement_count: statements.len(), ..ExportSummary::default() };
         write_header(output, KIND, VERSION)?;
         write_value(output, replica.get_directory().get_network())?;
-        let mut numbers = replica.get_held_records().iter().cloned().flatten().peekable();
-        while numbers.peek().is_some() {
+        let held = replica.get_held_records();
+        for start in (0..held.last().map_or(0, |run| run.end)).step_by(BATCH_RECORD_COUNT as usize) {
             let read = |number| replica.read_record(number).ok_or_else(|| report_damage(format!("record={number}")));
-            let records = numbers.by_ref().take(BATCH_RECORD_COUNT).map(read).collect::<io::Result<Vec<_>>>()?;
-            summary.record_count += records.len() as u64;
-            write_value(output, &Item::Records(records))?;
+            let numbers = (start..start + BATCH_RECORD_COUNT).filter(|number| held.contains(number));
+            let records = numbers.map(|number| Ok((number, read(number)?))).collect::<io::Result<BTreeMap<_, _>>>()?;
+            let get_record = |number| records.get(&number).cloned();
+            let runs = pack_records(records.keys().copied(), get_record, &RecordSet::new(), usize::MAX);
+            summary.record_count += runs.iter().map(|run| run.bodies.len() as u64).sum::<u64>();
+            write_value(output, &Item::Records(runs))?;
         }
         write_value(output, &Item::Statements(statements))?;
         write_evidence(output, node, |evidence| matches!(evidence, Evidence::Proof(_)))?;
@@ -120,9 +126,7 @@ pub fn import_bundle(
     let lengths = loop {
         invalid_item_count += match reader.read_value()? {
             // An arrival time in the distant past lets the next snapshot drop the records from memory.
-            Item::Records(records) => {
-                records.into_iter().filter_map(|record| node.receive_record(record, 0).err()).count()
-            }
+            Item::Records(runs) => node.receive_records(runs, 0).unwrap_or(1),
             Item::Statements(statements) => receive_statements(node, &statements, time),
             Item::Evidence(accused, evidence) => usize::from(match &*evidence {
                 Evidence::Proof(proof) => node.receive_proof(accused, proof).is_err(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, Evidence, Hash, Receipt, ReceiptTerms, Record, Signable, Signature, Signed, TransferOrder,
+    ChargerId, Evidence, Hash, Receipt, ReceiptTerms, Record, RecordRun, Signable, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,7 @@ pub enum Message {
     Evidence(ChargerId, Arc<Evidence>),
     Summary(Box<WireSummary>),
     Statement(#[serde(with = "serde_bytes")] Vec<u8>),
-    Records(Vec<Arc<Record>>),
+    Records(Vec<RecordRun>),
     /// Segments of the branch that the sender follows.
     Segments(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Segments that answer a [`WantedHead`](crate::WantedHead).

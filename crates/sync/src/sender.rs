@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, Segment, SegmentWriter, Signature};
+use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature};
 
-use crate::{Board, Link, Message, Salt, StatementPosition};
+use crate::{Board, Link, Message, RecordSet, Salt, StatementPosition, pack_records};
 
 /// Large enough for batched signature checks, small enough that a cut loses little and no lock is held for long.
 const BATCH_BYTES: usize = 32 * 1_024;
@@ -54,30 +54,27 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// Sends `records` in order, until they exceed `budget_bytes`. Returns the numbers of those sent.
+    /// Sends what [`pack_records`] selects, and adds it to `peer_records`.
     pub fn send_records(
         &mut self,
-        records: impl IntoIterator<Item = Arc<Record>>,
+        numbers: impl IntoIterator<Item = RecordNumber>,
+        read_record: impl Fn(RecordNumber) -> Option<Arc<Record>>,
+        peer_records: &mut RecordSet,
         budget_bytes: usize,
-    ) -> Vec<RecordNumber> {
-        let mut numbers = Vec::new();
-        let mut bytes_left = budget_bytes.min(self.count_remaining_bytes());
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for record in records {
-            let byte_count = record.value.measure_wire_bytes();
-            let Some(rest) = bytes_left.checked_sub(byte_count) else { break };
-            (bytes_left, batch_bytes) = (rest, batch_bytes + byte_count);
-            numbers.push(record.value.number);
-            batch.push(record);
-            if batch_bytes >= BATCH_BYTES {
-                self.send_message(&Message::Records(std::mem::take(&mut batch)));
-                batch_bytes = 0;
+    ) {
+        let runs = pack_records(numbers, read_record, peer_records, budget_bytes.min(self.count_remaining_bytes()));
+        let mut runs = runs.into_iter().peekable();
+        while runs.peek().is_some() {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            while let Some(run) = runs.next_if(|_| batch_bytes < BATCH_BYTES) {
+                batch_bytes += size_of::<RecordRun>() + run.bodies.iter().map(|body| body.len()).sum::<usize>();
+                batch.push(run);
+            }
+            let sent = Vec::from_iter(batch.iter().map(RecordRun::list_numbers));
+            if self.send_message(&Message::Records(batch)) {
+                peer_records.extend(sent);
             }
         }
-        if !batch.is_empty() {
-            self.send_message(&Message::Records(batch));
-        }
-        numbers
     }
 
     /// Sends `segment.narrow(start, authorized_start)` if it fits.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cowbridge_protocol::codec::{Reader, Writer, require_range};
-use cowbridge_protocol::{ChargerId, DecodeError, Directory, MAX_CHARGER_COUNT, RecordNumber};
+use cowbridge_protocol::{ChargerId, DecodeError, Directory, MAX_CHARGER_COUNT, RECORD_CHAIN_LENGTH, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_WANTED_HEAD_COUNT, StatementPosition, WantedHead};
@@ -121,6 +121,14 @@ impl Summary {
     /// fresh news, which cannot be used before them.
     pub fn is_far_behind(&self, window_bytes: usize) -> bool {
         self.lag_entry_count as usize > window_bytes / FINAL_ENTRY_BYTES
+    }
+
+    /// A phone lists all records of the chains up to its last eviction, cached or not. A record that it lists and needs
+    /// too lies in those chains, so no run may rely on the phone holding a record of that chain or an earlier one.
+    pub fn remove_evicted_records(&self, records: &mut RecordSet) {
+        if let Some(evicted) = self.needed_records.intersection(&self.records).last() {
+            records.remove(0..evicted.end.checked_next_multiple_of(RECORD_CHAIN_LENGTH).unwrap_or(RecordNumber::MAX));
+        }
     }
 
     /// Returns the position of `log`. A party that has not heard of a charger holds nothing of its log.

@@ -6,7 +6,7 @@ use cowbridge_protocol::VerifyError;
 const MAX_INVALID_SIGNATURE_COUNT: usize = 8;
 
 pub fn check_invalid_signature_count(count: usize) -> Result<(), VerifyError> {
-    if count > MAX_INVALID_SIGNATURE_COUNT { Err(VerifyError::Signature("segment")) } else { Ok(()) }
+    if count > MAX_INVALID_SIGNATURE_COUNT { Err(VerifyError::Signature("segment or record run")) } else { Ok(()) }
 }
 
 /// A charger that joined lately is unknown until its record arrives, which is no fault of the peer.

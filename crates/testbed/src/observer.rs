@@ -6,6 +6,7 @@ use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_ledger::LogState;
 use cowbridge_node::{Node, Replica};
 use cowbridge_protocol::{BLOCK_LENGTH, Hash};
+use cowbridge_sync::{RecordSet, pack_records};
 use serde::{Deserialize, Serialize};
 
 /// Per charger. Before the drain has ended, nearly every log differs.
@@ -124,12 +125,10 @@ pub fn read_ledger(
             metrics.add("ledger_bytes.operations", operations.len() as u64);
         }
     }
-    let records =
-        replica.get_held_records().iter().flat_map(Clone::clone).filter_map(|number| replica.read_record(number));
-    metrics.add(
-        "ledger_bytes.records",
-        records.map(|record| cowbridge_protocol::codec::encode(&record).len() as u64).sum(),
-    );
+    let numbers = replica.get_held_records().iter().flat_map(Clone::clone);
+    let runs = pack_records(numbers, |number| replica.read_record(number), &RecordSet::new(), usize::MAX);
+    metrics
+        .add("ledger_bytes.records", runs.iter().map(|run| cowbridge_protocol::codec::encode(run).len() as u64).sum());
     metrics.add(
         "ledger.session_count",
         rows.iter().filter(|row| row.operation == audit::PAYMENT_OPERATION).count() as u64,

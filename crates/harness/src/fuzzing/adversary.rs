@@ -11,11 +11,11 @@ use cowbridge_node::Identity;
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
     Accusation, Allowance, Attestation, ChargerId, Claim, Entry, Evidence, MAX_ENTRY_BYTES, PrivateRecord, Proof,
-    Receipt, ReceiptTerms, Record, RecordContent, Segment, SegmentWriter, Side, Statement, StatementDraft,
+    Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter, Side, Statement, StatementDraft,
     TopUpRequest,
 };
 use cowbridge_storage::MemoryDisk;
-use cowbridge_sync::{LogPosition, Message, Need, StatementPosition, Summary, WantedHead};
+use cowbridge_sync::{LogPosition, Message, Need, RecordSet, StatementPosition, Summary, WantedHead, pack_records};
 
 use super::values::{generate_bytes, generate_list, generate_number, generate_operation, generate_quorum_set};
 use crate::{Branch, Cooperative, Founding, derive_key};
@@ -52,7 +52,8 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     let Identity { network, secret_key, ledger_key, .. } = &cooperative.founding.office_identity;
     let allowance = Allowance { driver_limit_wh: 20_000, caps_wh: (0..4).map(|charger| (charger, 30_000)).collect() };
     let content = RecordContent::new_private(4, &PrivateRecord::Allowance(allowance), network, ledger_key);
-    records.push(secret_key.sign(network, content).into());
+    let content = content.link_to(records.last().map(|record| &record.value), network);
+    records.push(Record::sign(content, network, secret_key).into());
     History {
         disks: [&machine.data, &machine.secure].map(MemoryDisk::copy_contents),
         segments: HONEST_CHARGERS.map(|log| replica.read_segment(log, 0).unwrap().into_owned()).into(),
@@ -61,6 +62,18 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
         records,
     }
 });
+
+/// Packs some of the history's records for a peer that may not hold what the runs rely on, and may drop a body.
+pub fn generate_record_runs(input: &mut Unstructured) -> Result<Vec<RecordRun>> {
+    let list_numbers = |mask: u8| (0..HISTORY.records.len() as u32).filter(move |number| mask >> number & 1 == 1);
+    let peer_records = RecordSet::from_iter(list_numbers(input.arbitrary()?).map(|number| number..number + 1));
+    let read_record = |number| HISTORY.records.get(number as usize).cloned();
+    let mut runs = pack_records(list_numbers(input.arbitrary()?), read_record, &peer_records, usize::MAX);
+    if let Some(run) = runs.get_mut(input.int_in_range(0..=15)?) {
+        run.bodies.pop();
+    }
+    Ok(runs)
+}
 
 pub struct Adversary {
     founding: &'static Founding,
@@ -89,7 +102,7 @@ impl Adversary {
             6 | 7 => self.sign_statements(input)?,
             8 => vec![Message::Statement(input.choose(&self.statements)?.clone())],
             9 => vec![Message::Evidence(generate_number(input)?, self.generate_evidence(input)?.into())],
-            10 => vec![Message::Records(vec![input.choose(&HISTORY.records)?.clone()])],
+            10 => vec![Message::Records(generate_record_runs(input)?)],
             _ => Vec::from_iter(decode(generate_bytes(input)?).ok()),
         })
     }

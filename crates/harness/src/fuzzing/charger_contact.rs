@@ -8,7 +8,7 @@ use cowbridge_protocol::{ChannelId, ChannelOpening, Claim, TransferOrder, count_
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
 
-use super::adversary::{Adversary, HISTORY, HONEST_CHARGERS};
+use super::adversary::{Adversary, HISTORY, HONEST_CHARGERS, generate_record_runs};
 use super::values::{generate_list, generate_number, generate_order};
 use crate::{Founding, Machine, ScriptedPhone, derive_key};
 
@@ -67,7 +67,7 @@ impl Run {
         let generate_orders =
             |input: &mut Unstructured| generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)));
         let messages = [
-            Message::Records(HISTORY.records[input.choose_index(HISTORY.records.len() + 1)?..].to_vec()),
+            Message::Records(generate_record_runs(input)?),
             Message::RepaymentOrders(generate_orders(input)?),
             phone.build_customer(driver, input.arbitrary()?),
         ];

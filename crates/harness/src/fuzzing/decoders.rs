@@ -82,6 +82,10 @@ pub fn fuzz_message(bytes: &[u8]) {
                 let reference = Summary::decode((*wire).clone(), None).unwrap_or_default();
                 _ = Summary::decode(*wire, Some(&reference));
             }
+            Ok(Message::Records(runs)) => {
+                let (records, _) = founding.get_directory().verify_record_runs(runs, |_| None).unwrap_or_default();
+                assert_eq!(records, []);
+            }
             Ok(Message::Evidence(_, evidence)) => {
                 if let Evidence::Proof(proof) = &*evidence {
                     assert!(proof.verify(founding.get_directory()).is_err());

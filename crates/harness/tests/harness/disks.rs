@@ -1,11 +1,11 @@
 //! Old, empty, damaged and failing disks: a refusal or a repair, never a wrong answer.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_node::{NodeError, ScrubCursor, Unavailable};
-use cowbridge_protocol::{Claim, PublicRecord, Record, RecordContent, TopUpRequest};
+use cowbridge_protocol::{Claim, PublicRecord, Record, RecordContent, RecordRun, TopUpRequest};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk, StorageError};
 use cowbridge_sync::Refusal;
 use rand::{Rng, SeedableRng};
@@ -17,14 +17,16 @@ fn fill_journal(machine: &mut Machine) {
     machine.charger.get_node_mut().receive_records(sign_filler_records(founding), 0).unwrap();
 }
 
-fn sign_filler_records(founding: &Founding) -> Vec<Arc<Record>> {
+fn sign_filler_records(founding: &Founding) -> Vec<RecordRun> {
     sign_filler_records_from(founding, 1_000)
 }
 
-fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<Arc<Record>> {
-    let create_content = |number| RecordContent { number, is_sealed: false, body: vec![0x7f; 30_000] };
+fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<RecordRun> {
+    let create_content =
+        |number| RecordContent { number, previous_hash: [0; _], is_sealed: false, body: vec![0x7f; 30_000] };
     (first_number..first_number + 10)
-        .map(|number| derive_key("office", 0).sign(founding.get_network(), create_content(number)).into())
+        .map(|number| Record::sign(create_content(number), founding.get_network(), &derive_key("office", 0)))
+        .map(|record| RecordRun::from_record(&record))
         .collect()
 }
 
@@ -198,15 +200,12 @@ fn truncated_archive_never_returns_another_record() {
 }
 
 #[test]
-fn batch_of_records_is_kept_up_to_its_first_forgery() {
+fn batch_of_records_is_kept_without_its_forgery() {
     let (mut cooperative, mut records) = (Cooperative::default(), sign_filler_records(Founding::get_default()));
-    Arc::make_mut(&mut records[4]).value.body[0] ^= 1;
+    records[4].bodies[0][0] ^= 1;
     let node = cooperative.machines[0].charger.get_node_mut();
-    assert!(node.receive_records(records, 0).is_err());
-    assert_eq!(
-        Vec::from_iter(node.get_replica().get_held_records().iter().cloned().flatten()),
-        [1_000, 1_001, 1_002, 1_003]
-    );
+    assert_eq!(node.receive_records(records, 0), Ok(1));
+    assert_eq!(Vec::from_iter(node.get_replica().get_held_records().iter().cloned()), [1_000..1_004, 1_005..1_010]);
 }
 
 #[test]
@@ -286,7 +285,7 @@ fn data_directory_of_another_cooperative_is_refused() {
         Machine::provision(&foreign.network, &foreign.derive_identity(0), cooperative.machines[0].quorum_set.clone());
     let content = RecordContent::new_public(0, &PublicRecord::RetireCharger { charger: 1 });
     let node = machine.charger.get_node_mut();
-    node.receive_record(derive_key("office", 0).sign(foreign.get_network(), content).into(), 0).unwrap();
+    node.receive_record(Record::sign(content, foreign.get_network(), &derive_key("office", 0)).into(), 0).unwrap();
     node.commit(0).unwrap();
     cooperative.machines[0].data = machine.data;
     assert!(matches!(cooperative.machines[0].duplicate(), Err(NodeError::ForeignNetwork(_))));

@@ -7,6 +7,7 @@ mod interrupted_sales;
 mod membership;
 mod privacy;
 mod proofs;
+mod record_runs;
 mod rescue_allowance;
 mod segments;
 mod statements;

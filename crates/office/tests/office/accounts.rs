@@ -1,8 +1,8 @@
 use cowbridge_office::OfficeError;
-use cowbridge_storage::Disk;
-use cowbridge_sync::Refusal;
+use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_sync::{RecordSet, Refusal};
 
-use crate::cooperative::{ALL_CHARGERS, Cooperative};
+use crate::cooperative::{ALL_CHARGERS, Cooperative, VOTERS};
 
 #[test]
 fn tells_a_replacement_phone_where_the_credit_is() {
@@ -78,4 +78,27 @@ fn restores_records_from_the_guard_after_the_archive_is_truncated() {
     disk.truncate("archive", disk.get_size("archive").unwrap() - 1_000).unwrap();
     cooperative.restart_office(disk);
     assert_eq!(cooperative.get_terms_wh(), expected_terms_wh);
+}
+
+#[test]
+fn continues_the_chain_and_signs_grants_again_after_recovering_from_an_old_or_empty_disk() {
+    for is_disk_empty in [false, true] {
+        let mut cooperative = Cooperative::new();
+        let mut phone = cooperative.enroll_phone(&[(4, 1_000)]);
+        let old_disk = if is_disk_empty { MemoryDisk::new() } else { cooperative.office_data_disk.copy_contents() };
+        // More records than the guard's tail holds.
+        (0..700).for_each(|_| cooperative.top_up(&mut phone, &[(4, 100)]));
+        cooperative.spread_news(&VOTERS);
+        let expected_update = cooperative.office.build_update(phone.get_public_key(), None).unwrap();
+        cooperative.restart_office(old_disk);
+        assert!(matches!(cooperative.office.block_account(0, 0), Err(OfficeError::Recovering { .. })));
+        cooperative.spread_news(&VOTERS);
+        assert_eq!(cooperative.office.get_node().get_replica().read_record(10).unwrap().signature, None);
+        assert_eq!(cooperative.office.build_update(phone.get_public_key(), None).unwrap(), expected_update);
+        // The new grant travels without its previous hash, so it verifies only if it continues the chargers' chain.
+        cooperative.top_up(&mut phone, &[(4, 100)]);
+        cooperative.spread_news(&VOTERS);
+        let held = cooperative.chargers[0].get_node().get_replica().get_held_records();
+        assert_eq!(held, &RecordSet::from_iter(Some(0..703)));
+    }
 }

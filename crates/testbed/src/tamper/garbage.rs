@@ -93,7 +93,7 @@ impl Garbler {
                 accuse(Evidence::Accusation(Accusation::InvalidEntry { sequence: draw_extreme(rng), segment }))
             }
             Message::Records(mut records) => {
-                records.choose_mut(rng).into_iter().for_each(|record| Arc::make_mut(record).value.number += 1_000);
+                records.choose_mut(rng).into_iter().for_each(|run| run.first_number += 1_024);
                 Message::Records(records)
             }
             Message::Evidence(_, evidence) => Message::Evidence(accused, evidence),
