@@ -80,6 +80,19 @@ impl Node {
         }
     }
 
+    /// Returns the held length of a log, up to the invalid entry that convicts it. The entries after that one can never
+    /// become final, and other chargers need those before it to confirm the accusation.
+    pub(crate) fn find_useful_length(&self, id: ChargerId) -> u32 {
+        let log = &self.replica.logs[id as usize];
+        let is_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && self.evidence.contains_key(&id);
+        if is_invalid { log.held.min(log.get_settled().max(log.get_checked() + 1)) } else { log.held }
+    }
+
+    /// Returns the length up to which phones get the entries of a log.
+    pub(crate) fn find_relay_end(&self, id: ChargerId) -> u32 {
+        self.replica.logs[id as usize].find_relayable_length().min(self.find_useful_length(id))
+    }
+
     /// Returns the rule that the entry at `sequence` of `segment` breaks, if the replica holds its prefix.
     pub fn find_violation(&self, segment: &Segment, sequence: u32, replay_count: &mut u32) -> Option<Violation> {
         let id: ChargerId = segment.get_log();

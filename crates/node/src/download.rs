@@ -84,7 +84,7 @@ impl Node {
             // A lagging charger gets every settled entry, even if the only signed head above it covers unsettled
             // entries without authorizations. A lying origin may never release those authorizations.
             let settled_length = if phone.lag_entry_count > 0 { log.get_settled().min(log.held) } else { 0 };
-            let available_length = log.find_relayable_length().max(settled_length);
+            let available_length = self.find_relay_end(need.log).max(settled_length);
             let end = need.start.saturating_add(need.entry_count.min(max_entry_count)).min(available_length);
             let end = if planned.contains(&end.saturating_sub(1)) { end.min(planned.start) } else { end };
             if !self.send_entries(&mut sender, need.log, need.start..end, true) {
@@ -147,7 +147,7 @@ impl Node {
         let positions =
             Vec::from_iter((0..self.replica.count_logs()).map(|id| self.check_position(id, phone.get_log(id), salt)));
         let plan_log = |id: ChargerId, snapshot: &[u32]| {
-            let held = self.replica.get_held_length(id);
+            let held = self.find_useful_length(id);
             let start =
                 snapshot.get(id as usize).copied().unwrap_or(0).clamp(held.saturating_sub(max_entry_count), held);
             self.plan_piece(id, start, positions[id as usize])
@@ -202,7 +202,7 @@ impl Node {
 
     /// Plans the entries from `start` on that a phone at `position` lacks.
     fn plan_piece(&self, id: ChargerId, start: u32, (position, is_forked): (LogPosition, bool)) -> Piece {
-        let held = self.replica.logs[id as usize].find_relayable_length();
+        let held = self.find_relay_end(id);
 
         // Sending a few more entries is cheaper than a start hash, and leaves the phone without a gap.
         let continues_tip = position.end > position.start && start <= position.end.saturating_add(2);

@@ -91,6 +91,23 @@ fn flood_beyond_the_write_budget_is_an_invalid_entry() {
     assert_convicted_everywhere(trace.add_tours(2, 3..9, &[7, 0], 100), 7, EvidenceKind::InvalidEntry);
 }
 
+/// Driver 2 brings the flood to charger 0 in one piece. Driver 0 never meets the flooder.
+#[test]
+fn entries_after_an_invalid_one_are_not_relayed() {
+    let mut trace = Trace::new();
+    trace.add_fault(FaultKind::Flood, 7, 0..99).add_tours(2, 0..1, &[7; 10], 100).add_tours(2, 1..2, &[0], 0);
+    trace.add_tours(0, 2..8, &[0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11], 0);
+    let inspect = |charger, time, node: &cowbridge_node::Node| {
+        let held_length = node.get_replica().get_held_length(7);
+        let checked_length = node.get_replica().get_checked_state(7).unwrap().get_length();
+        if time > 2 * cowbridge_scenario::DAY_S {
+            let has_tail = held_length > checked_length + cowbridge_protocol::BLOCK_LENGTH;
+            assert_eq!(has_tail, charger == 0, "charger={charger} held_length={held_length}");
+        }
+    };
+    trace.build_replay().run_checked(inspect).unwrap();
+}
+
 #[test]
 fn different_statements_under_one_counter_are_a_proof() {
     let mut trace = build_busy_trace(FaultKind::DoubleVote, 3);
