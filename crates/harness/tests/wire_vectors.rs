@@ -111,6 +111,13 @@ fn build_vectors() -> Vec<Value> {
     let draft = StatementDraft { signer: 0, counter: 90, quorum_set, claims, singles: &[] };
     let statement = Statement::sign(&directory, &charger_key, &draft);
     vectors.add_vector("statement", "charger 0, counter 90, trusts itself, votes for entry 0", statement.as_bytes());
+    let mut encoder = StatementEncoder::default();
+    for name in ["first in a flight", "repeated in that flight"] {
+        encoder.send_statement(&statement, |coding| {
+            vectors.add_message(&format!("the statement above, {name}"), Message::CodedStatement(coding));
+            true
+        });
+    }
     let summary =
         Summary { logs: vec![LogPosition { end: 1, fingerprint: 9, ..Default::default() }], ..Default::default() };
     vectors.add_vector("message: summary of a charger", &summary, encode(&Message::Summary(summary.encode(None))));

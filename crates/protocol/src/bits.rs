@@ -34,6 +34,11 @@ pub(crate) struct BitWriter {
 }
 
 impl BitWriter {
+    /// Appends to `bytes`.
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
     /// `value` must fit into `width` bits, at most 32.
     #[inline]
     pub fn write_bits(&mut self, value: u32, width: u32) {

@@ -18,6 +18,7 @@ mod record_run;
 mod segment;
 mod segment_wire;
 mod statement;
+mod statement_wire;
 mod stream_item;
 mod top_up;
 
@@ -38,6 +39,7 @@ pub use record_run::{RecordRun, RunEnd};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
+pub use statement_wire::{StatementDecoder, StatementEncoder};
 pub use stream_item::estimate_authorizations_item;
 pub use top_up::{GrantSlip, MAX_GRANT_PART_COUNT, TopUpRequest, WalletUpdate};
 

@@ -4,6 +4,7 @@
 //! receiver can count a group once it holds all of its logs up to those lengths. Logs that would hold their group back
 //! are listed singly, with full hashes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_fba::{MAX_QUORUM_SET_DEPTH, QuorumSet};
@@ -78,6 +79,20 @@ pub struct Statement {
     salt: [u8; 16],
     /// The body, followed by the signature.
     bytes: Box<[u8]>,
+    /// Where the quorum set starts in `bytes`.
+    quorum_set_offset: usize,
+    /// What [`write_lengths`] wrote in `bytes`.
+    lengths_range: Range<usize>,
+    log_count: u32,
+}
+
+/// All of a statement's bytes but the lengths, which come before `trailer`.
+pub(crate) struct StatementParts<'a> {
+    pub header: &'a [u8],
+    pub quorum_set: &'a [u8],
+    pub log_count: u32,
+    /// Singles, digests and the signature.
+    pub trailer: &'a [u8],
 }
 
 #[derive(Serialize)]
@@ -92,6 +107,21 @@ fn compute_digest(salt: &[u8; 16], group: usize, side: Side, hashes: &[Hash]) ->
     key[..16].copy_from_slice(salt);
     key[16..20].copy_from_slice(&(group as u32 * 2 + side as u32).to_le_bytes());
     truncate_hash(blake3::keyed_hash(&key, hashes.as_flattened()))
+}
+
+/// Reads the signer, the counter and the salt.
+pub(crate) fn read_header(reader: &mut Reader) -> Result<(ChargerId, u32, [u8; 16]), DecodeError> {
+    reader.read_value()
+}
+
+/// Writes the log count, then the accepted length and the vote's lead of each log.
+pub(crate) fn write_lengths(output: &mut Vec<u8>, lengths: impl ExactSizeIterator<Item = (u32, u32)>) {
+    output.reserve(8 * lengths.len());
+    output.write_varint(lengths.len() as u32);
+    for (accepted, lead) in lengths {
+        output.write_varint(accepted);
+        output.write_varint(lead);
+    }
 }
 
 fn write_quorum_set(output: &mut Vec<u8>, set: &QuorumSet) {
@@ -142,12 +172,11 @@ impl Statement {
             [voted.filter(|claim| claim.length > accepted_length), accepted][side as usize]
                 .filter(|claim| claim.length > 0)
         };
-        output.write_varint(draft.claims.len() as u32);
-        for log in 0..draft.claims.len() {
+        let lengths = (0..draft.claims.len()).map(|log| {
             let [voted, accepted] = Side::BOTH.map(|side| get_claim(log, side).map_or(0, |claim| claim.length));
-            output.write_varint(accepted);
-            output.write_varint(voted.saturating_sub(accepted));
-        }
+            (accepted, voted.saturating_sub(accepted))
+        });
+        write_lengths(&mut output, lengths);
         output.write_varint(draft.singles.len() as u32);
         let mut is_single = vec![false; draft.claims.len()];
         for &(log, is_stopped) in draft.singles {
@@ -201,9 +230,12 @@ impl Statement {
     #[doc(hidden)]
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
-        let (signer, counter, salt) = reader.read_value()?;
+        let get_offset = |reader: &Reader| bytes.len() - reader.get_rest().len();
+        let (signer, counter, salt) = read_header(&mut reader)?;
+        let quorum_set_offset = get_offset(&reader);
         let quorum_set = read_quorum_set(&mut reader, 1, &mut { MAX_QUORUM_SET_SIZE })?;
         quorum_set.validate().map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        let lengths_offset = get_offset(&reader);
         let log_count = reader.read_bounded("log_count", MAX_CHARGER_COUNT)? as usize;
         let group_count = log_count.div_ceil(GROUP_SIZE);
         let [mut voted, mut accepted] = [(); 2].map(|()| vec![[0; GROUP_SIZE]; group_count]);
@@ -212,6 +244,12 @@ impl Statement {
             let lead = reader.read_bounded("voted_lead", MAX_LENGTH)?;
             *voted = if lead == 0 { 0 } else { *accepted + lead };
         }
+        // Relays rebuild these bytes from the lengths, so each length must have only one encoding.
+        let lengths_range = lengths_offset..get_offset(&reader);
+        let varints = &bytes[lengths_range.clone()];
+        let padded_count =
+            varints.iter().zip(&varints[1..]).filter(|&(&byte, &next)| (byte >= 0x80) & (next == 0)).count();
+        require_range(padded_count == 0, "padded_varint_count", padded_count)?;
         let mut statement = Self {
             signer,
             counter,
@@ -222,6 +260,9 @@ impl Statement {
             single_masks: vec![0; group_count],
             salt,
             bytes: bytes.into(),
+            quorum_set_offset,
+            lengths_range,
+            log_count: log_count as u32,
         };
         for _ in 0..reader.read_bounded("single_count", log_count)? {
             let field = reader.read_varint()?;
@@ -256,6 +297,11 @@ impl Statement {
     /// Returns the signed bytes. Two signatures of one body are the same statement.
     pub fn get_body(&self) -> &[u8] {
         &self.bytes[..self.bytes.len() - 64]
+    }
+
+    pub(crate) fn split_parts(&self) -> StatementParts<'_> {
+        let (header, quorum_set) = self.bytes[..self.lengths_range.start].split_at(self.quorum_set_offset);
+        StatementParts { header, quorum_set, log_count: self.log_count, trailer: &self.bytes[self.lengths_range.end..] }
     }
 
     pub fn count_groups(&self) -> usize {

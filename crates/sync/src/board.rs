@@ -7,10 +7,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Statement};
+use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Statement, StatementEncoder};
 use serde::{Deserialize, Serialize};
 
-use crate::Salt;
+use crate::{Message, Salt};
 
 const HOUR_S: i64 = 3_600;
 /// Longer than news needs to cross the sparsest known network.
@@ -108,14 +108,15 @@ impl Board {
         }
     }
 
-    /// Returns the statements that a peer with `positions` lacks, within `budget_bytes`: the most wanted first, and of
-    /// those the stalest.
-    pub fn select_statements(
+    /// Passes the statements that a peer with `positions` lacks to `send`, until their codings fill `budget_bytes`: the
+    /// most wanted first, and of those the stalest. `send` returns whether it has sent the message.
+    pub(crate) fn send_statements(
         &self,
         positions: &[StatementPosition],
         salt: &Salt,
         budget_bytes: usize,
-    ) -> Vec<&Arc<Statement>> {
+        mut send: impl FnMut(&Message) -> bool,
+    ) {
         let mut candidates: Vec<_> = positions
             .iter()
             .filter_map(|position| {
@@ -127,19 +128,28 @@ impl Board {
             .collect();
         candidates.sort_by_key(|&(age_hours, staleness, _)| (age_hours.div_ceil(24), Reverse(staleness)));
         let (mut total_bytes, mut relayed_bytes) = (0, 0);
-        let mut selected = Vec::new();
+        let mut encoder = StatementEncoder::default();
         for (age_hours, _, statement) in candidates {
-            let byte_count = statement.as_bytes().len();
             let is_relayed = age_hours > 0;
-            let fits = total_bytes + byte_count <= budget_bytes
-                && !(is_relayed && relayed_bytes > budget_bytes / RELAYED_SHARE_DIVISOR);
             // One statement always goes, or a small window would never finalize anything.
-            if fits || selected.is_empty() {
-                total_bytes += byte_count;
-                relayed_bytes += if is_relayed { byte_count } else { 0 };
-                selected.push(statement);
+            let bytes_left = if total_bytes == 0 { usize::MAX } else { budget_bytes.saturating_sub(total_bytes) };
+            if is_relayed && relayed_bytes > budget_bytes / RELAYED_SHARE_DIVISOR
+                || StatementEncoder::count_copied_bytes(statement) > bytes_left
+            {
+                continue;
+            }
+            let mut send_within_budget = |byte_count: usize, message: Message| {
+                let is_sent = byte_count <= bytes_left && send(&message);
+                if is_sent {
+                    total_bytes += byte_count;
+                    relayed_bytes += if is_relayed { byte_count } else { 0 };
+                }
+                is_sent
+            };
+            let send_coding = |coding: Vec<u8>| send_within_budget(coding.len(), Message::CodedStatement(coding));
+            if encoder.send_statement(statement, send_coding).is_none() {
+                send_within_budget(statement.as_bytes().len(), Message::Statement(statement.as_bytes().to_vec()));
             }
         }
-        selected
     }
 }

@@ -7,7 +7,7 @@
 mod tamper;
 
 use cowbridge_protocol::codec::{Reader, decode, encode};
-use cowbridge_protocol::{DecodeError, Hash, VerifyError};
+use cowbridge_protocol::{DecodeError, Hash, StatementDecoder, VerifyError};
 
 use crate::{Item, Message, Traffic};
 
@@ -59,6 +59,7 @@ pub struct Link {
     received_plaintext: Buffer,
     unsealed_plaintext: Vec<u8>,
     output: Vec<u8>,
+    statement_decoder: StatementDecoder,
     pub sent: Traffic,
     pub received: Traffic,
     #[cfg(feature = "tamper")]
@@ -115,6 +116,7 @@ impl Link {
             received_plaintext: Buffer::default(),
             unsealed_plaintext: Vec::new(),
             output: Vec::new(),
+            statement_decoder: StatementDecoder::default(),
             sent: Traffic::default(),
             received: Traffic::default(),
             #[cfg(feature = "tamper")]
@@ -189,7 +191,7 @@ impl Link {
             if let Some(bytes) = self.received_plaintext.take_item::<MESSAGE_HEADER_BYTES>()? {
                 let message: Message = decode(bytes)?;
                 self.received.add(message.get_item(), MESSAGE_HEADER_BYTES + bytes.len());
-                return Ok(Some(message));
+                return Ok(Some(message.expand_statement(&mut self.statement_decoder)?));
             }
             let Some(frame) = self.received_frames.take_item::<2>()? else { return Ok(None) };
             let plaintext = self.received_plaintext.compact();

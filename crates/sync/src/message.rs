@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, Evidence, Hash, Receipt, ReceiptTerms, Record, RecordRun, Signable, Signature, Signed, TransferOrder,
+    ChargerId, DecodeError, Evidence, Hash, Receipt, ReceiptTerms, Record, RecordRun, Signable, Signature, Signed,
+    StatementDecoder, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,9 +78,19 @@ pub enum Message {
     /// Before `Customer`: travelling orders whose source is this charger. Before `Payment`: those that repay its
     /// advance.
     RepaymentOrders(Vec<Signed<TransferOrder>>),
+    /// A statement coded against the earlier ones of its flight. The link delivers it as a `Statement`.
+    CodedStatement(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 impl Message {
+    /// Turns a `CodedStatement` into the `Statement` that it stands for.
+    pub(crate) fn expand_statement(self, decoder: &mut StatementDecoder) -> Result<Self, DecodeError> {
+        match self {
+            Self::CodedStatement(coding) => decoder.decode_statement(&coding).map(Self::Statement),
+            message => Ok(message),
+        }
+    }
+
     pub fn get_item(&self) -> Item {
         match self {
             Self::Hello(_) | Self::End => Item::Link,
@@ -94,7 +105,7 @@ impl Message {
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
             Self::Begin { .. } | Self::ReceiptStatuses(_) | Self::Summary(_) => Item::Summary,
-            Self::Statement(_) => Item::Statements,
+            Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
             Self::Records(_) => Item::Records,
             Self::Segments(_) => Item::Segments,
         }

@@ -49,9 +49,8 @@ impl<'a> Sender<'a> {
 
     /// Sends the statements that a peer with `positions` lacks, within `1 / divisor` of what is left.
     pub fn send_statements(&mut self, board: &Board, positions: &[StatementPosition], salt: &Salt, divisor: usize) {
-        for statement in board.select_statements(positions, salt, self.count_remaining_bytes() / divisor) {
-            self.send_message(&Message::Statement(statement.as_bytes().to_vec()));
-        }
+        let budget_bytes = self.count_remaining_bytes() / divisor;
+        board.send_statements(positions, salt, budget_bytes, |message| self.send_message(message));
     }
 
     /// Sends what [`pack_records`] selects, and adds it to `peer_records`.

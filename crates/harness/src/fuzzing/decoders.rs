@@ -4,7 +4,7 @@ use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
     Entry, Evidence, Genesis, LedgerKey, PrivateRecord, Proof, PublicRecord, SegmentReader, SegmentWriter, Side,
-    Statement, TopUpRequest, WalletUpdate,
+    Statement, StatementDecoder, StatementEncoder, TopUpRequest, WalletUpdate,
 };
 use cowbridge_storage::frames::read_frames;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, Message, Summary};
@@ -46,10 +46,19 @@ pub fn fuzz_segments(bytes: &[u8]) {
     assert!(decoded.iter().map(|segment| segment.get_head()).eq(chain.list_segments().iter().map(|s| s.get_head())));
 }
 
-/// Skips the signature check, as a tampered charger can sign any bytes.
+/// Skips the signature check, as a tampered charger can sign any bytes. Whatever decodes must survive relaying.
 pub fn fuzz_statement(bytes: &[u8]) {
     assert!(Statement::verify(Founding::get_default().get_directory(), bytes).is_err());
+    let mut decoder = StatementDecoder::default();
+    _ = bytes.split(|&byte| byte == 0xff).try_for_each(|coding| decoder.decode_statement(coding).map(drop));
     let Ok(statement) = Statement::decode(bytes) else { return };
+    let mut encoder = StatementEncoder::default();
+    for _ in 0..2 {
+        encoder.send_statement(&statement, |coding| {
+            assert_eq!(decoder.decode_statement(&coding).unwrap(), bytes);
+            true
+        });
+    }
     Statement::check_quorum_set(&statement.quorum_set).unwrap();
     for side in Side::BOTH {
         for group in 0..statement.count_groups() {

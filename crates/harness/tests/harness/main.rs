@@ -10,6 +10,7 @@ mod proofs;
 mod record_runs;
 mod rescue_allowance;
 mod segments;
+mod statement_flights;
 mod statements;
 mod validity;
 mod wallet;
