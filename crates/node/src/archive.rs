@@ -1,6 +1,7 @@
-//! The append-only file of final blocks and of records. Memory holds eight bytes for each.
+//! The append-only file of final blocks, of records, and of the pages that index them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_storage::frames::{decode_frame, encode_frame};
@@ -9,14 +10,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const ARCHIVE_FILE: &str = "archive";
 
-/// Offset and length of a frame. The default names nothing.
-#[derive(Clone, Copy, Default, Deserialize, Eq, PartialEq, Serialize)]
+/// Offset and length of a frame.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Location(u64);
 
 impl Location {
     const LENGTH_BITS: u32 = 20;
 
-    pub fn get_byte_count(self) -> usize {
+    fn get_byte_count(self) -> usize {
         (self.0 % (1 << Self::LENGTH_BITS)) as usize
     }
 }
@@ -31,33 +32,59 @@ pub(crate) enum Damage {
 pub(crate) struct Archive {
     /// The data directory.
     pub disk: Box<dyn Disk>,
-    pub damage: RefCell<std::collections::BTreeSet<Damage>>,
+    pub damage: RefCell<BTreeSet<Damage>>,
+}
+
+/// Frames that [`Archive::append_batch`] writes with one sync. Until then their locations cannot be read.
+pub(crate) struct ArchiveBatch {
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+impl ArchiveBatch {
+    pub fn push_frame(&mut self, payload: &[u8]) -> Location {
+        let (offset, frame) = (self.offset + self.bytes.len() as u64, encode_frame(payload));
+        assert!(frame.len() < 1 << Location::LENGTH_BITS, "blocks, records and pages are smaller than a message");
+        self.bytes.extend_from_slice(&frame);
+        Location(offset << Location::LENGTH_BITS | frame.len() as u64)
+    }
+}
+
+fn name_archive(error: std::io::Error) -> StorageError {
+    StorageError::from_io(ARCHIVE_FILE, error)
 }
 
 impl Archive {
-    pub fn read<T>(&self, location: Location, item: Damage, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
+    pub fn read_frame<T>(&self, location: Location, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
         let frame = self.disk.read_at(ARCHIVE_FILE, location.0 >> Location::LENGTH_BITS, location.get_byte_count());
-        let value = frame.ok().and_then(|frame| decode(decode_frame(&frame).ok()?.0));
+        decode(decode_frame(&frame.ok()?).ok()?.0)
+    }
+
+    /// Reads an archived item, and notes it as damaged if its index has lost the `location` or the frame is invalid.
+    ///
+    /// `decode` must check that the frame holds this item: after a truncation, later appends put other frames, with
+    /// valid checksums, at the lost ones' offsets.
+    pub fn read_item<T>(
+        &self,
+        location: Option<Location>,
+        item: Damage,
+        decode: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let value = location.and_then(|location| self.read_frame(location, decode));
         if value.is_none() {
             self.damage.borrow_mut().insert(item);
         }
         value
     }
 
-    /// Appends `payloads` with one write and one sync.
-    pub fn append(&mut self, payloads: impl Iterator<Item = Vec<u8>>) -> Result<Vec<Location>, StorageError> {
-        let name_file = |error| StorageError::from_io(ARCHIVE_FILE, error);
-        let offset = self.disk.get_size(ARCHIVE_FILE).map_err(name_file)?;
-        let (mut bytes, mut locations) = (Vec::new(), Vec::new());
-        for payload in payloads {
-            let frame = encode_frame(&payload);
-            assert!(frame.len() < 1 << Location::LENGTH_BITS, "blocks and records are smaller than a message");
-            locations.push(Location((offset + bytes.len() as u64) << Location::LENGTH_BITS | frame.len() as u64));
-            bytes.extend(frame);
+    pub fn begin_batch(&self) -> Result<ArchiveBatch, StorageError> {
+        Ok(ArchiveBatch { offset: self.disk.get_size(ARCHIVE_FILE).map_err(name_archive)?, bytes: Vec::new() })
+    }
+
+    pub fn append_batch(&mut self, batch: ArchiveBatch) -> Result<(), StorageError> {
+        if batch.bytes.is_empty() {
+            return Ok(());
         }
-        if !bytes.is_empty() {
-            self.disk.append(ARCHIVE_FILE, &bytes).and_then(|_| self.disk.sync(ARCHIVE_FILE)).map_err(name_file)?;
-        }
-        Ok(locations)
+        self.disk.append(ARCHIVE_FILE, &batch.bytes).and_then(|_| self.disk.sync(ARCHIVE_FILE)).map_err(name_archive)
     }
 }

@@ -228,16 +228,10 @@ impl Node {
             return 0;
         }
         let log = &self.replica.logs[id as usize];
-        let archived = log
-            .archived
-            .iter()
-            .take(entries.end.div_ceil(BLOCK_LENGTH) as usize)
-            .skip((entries.start / BLOCK_LENGTH) as usize);
         let in_memory =
             log.chain.list_after(entries.start).iter().take_while(|segment| segment.get_start() < entries.end);
         let measure = |segment: &Segment| SegmentWriter::measure(segment, entries.start, log.get_finalized(), false);
-        archived.map(|location| location.get_byte_count()).chain(in_memory.map(measure)).sum::<usize>()
-            + 32 * usize::from(has_start_hash)
+        log.archived.estimate_bytes(&entries) + in_memory.map(measure).sum::<usize>() + 32 * usize::from(has_start_hash)
     }
 
     /// Sends `entries`, continued to the next signed head. Final entries go without their authorizations. Returns

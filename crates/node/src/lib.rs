@@ -7,6 +7,8 @@ mod accusation;
 mod agreement;
 mod allowances;
 mod archive;
+mod archive_index;
+mod archiving;
 mod arrivals;
 mod contact;
 mod double_vote;

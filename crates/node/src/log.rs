@@ -2,10 +2,10 @@
 
 use cowbridge_fba::Ballot;
 use cowbridge_ledger::{Chain, Dependency, LogState, Rejection};
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Segment, Signed, TransferOrder};
+use cowbridge_protocol::{ChargerId, DriverId, Segment, Signed, TransferOrder};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::Location;
+use crate::archiving::ArchivedBlocks;
 use crate::guard::Fingerprint;
 
 /// Something in another log that this node's own charger has to act on.
@@ -27,8 +27,7 @@ pub(crate) struct Log {
     pub chain: Chain,
     /// The end of `chain`, without the pointer chase.
     pub held: u32,
-    /// One per final block from the start of the log.
-    pub archived: Vec<Location>,
+    pub archived: ArchivedBlocks,
     /// The state after the checked prefix. An entry beyond the ballot is checked only with its authorizations, so this
     /// length is always safe to vote for.
     pub state: LogState,
@@ -50,7 +49,7 @@ impl Log {
         Self {
             chain: Chain::default(),
             held: 0,
-            archived: Vec::new(),
+            archived: ArchivedBlocks::default(),
             state: LogState::new(log),
             obstacle: None,
             notices: Vec::new(),
@@ -66,7 +65,7 @@ impl Log {
     }
 
     pub fn get_archived_length(&self) -> u32 {
-        self.archived.len() as u32 * BLOCK_LENGTH
+        self.archived.get_length()
     }
 
     pub fn get_accepted(&self) -> u32 {

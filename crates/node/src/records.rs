@@ -4,7 +4,7 @@
 //! the archive breaks this only until phones have filled the hole. Meanwhile the records before the hole stay usable
 //! here, and go only to peers that can verify them.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::decode;
@@ -13,14 +13,14 @@ use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};
 
 use crate::allowances::AllowanceIndex;
-use crate::archive::{Damage, Location};
+use crate::archive::Damage;
+use crate::archive_index::ArchiveIndex;
 use crate::{Node, Replica};
 
 /// The part of [`Records`] that a snapshot stores.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct RecordIndex {
-    /// Indexed by record number.
-    pub archived: Vec<Location>,
+    pub archived: ArchiveIndex,
     /// Each driver's latest key record.
     pub keys: BTreeMap<DriverId, RecordNumber>,
     /// Each driver's latest grant that names this node's charger.
@@ -32,23 +32,21 @@ pub(crate) struct RecordIndex {
 pub(crate) struct Records {
     pub held: RecordSet,
     pub index: RecordIndex,
-    /// Records that are not yet archived, and those in `arrivals`.
+    pub unarchived: BTreeSet<RecordNumber>,
+    /// The records in `unarchived` and in `arrivals`.
     pub in_memory: HashMap<RecordNumber, Arc<Record>>,
     /// Recent arrivals with their times, oldest first.
     pub arrivals: VecDeque<(i64, RecordNumber)>,
 }
 
 impl Records {
-    pub fn get_location(&self, number: RecordNumber) -> Option<Location> {
-        self.index.archived.get(number as usize).copied().filter(|&location| location != Location::default())
-    }
-
     /// Drops the archived copy. One that is still in memory is archived again with the next snapshot.
     pub fn forget(&mut self, number: RecordNumber) {
-        if !self.in_memory.contains_key(&number) {
+        if self.in_memory.contains_key(&number) {
+            self.unarchived.insert(number);
+        } else {
             self.held.remove(number..number + 1);
         }
-        self.index.archived[number as usize] = Location::default();
     }
 }
 
@@ -91,9 +89,12 @@ impl Replica {
     }
 
     pub(crate) fn read_archived_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
-        // After a truncation, later appends put other records, with valid checksums, at the lost ones' offsets.
+        if !self.records.held.contains(&number) || self.records.unarchived.contains(&number) {
+            return None;
+        }
+        let location = self.records.index.archived.find_location(&self.archive, number);
         let decode = |bytes: &[u8]| decode::<Arc<Record>>(bytes).ok().filter(|record| record.value.number == number);
-        self.archive.read(self.records.get_location(number)?, Damage::Record(number), decode)
+        self.archive.read_item(location, Damage::Record(number), decode)
     }
 
     pub fn read_private_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
@@ -117,6 +118,7 @@ impl Replica {
             return false;
         }
         self.records.held.insert(number..number + 1);
+        self.records.unarchived.insert(number);
         self.records.in_memory.insert(number, record.clone());
         self.apply_public_record(record);
         let private_record = self.read_private_record(number);

@@ -94,15 +94,17 @@ impl Replica {
         chain: &'a Chain,
         sequence: u32,
     ) -> Option<Cow<'a, Segment>> {
-        let Some(&location) = self.logs[log as usize].archived.get((sequence / BLOCK_LENGTH) as usize) else {
+        let archived = &self.logs[log as usize].archived;
+        if sequence >= archived.get_length() {
             return chain.find_segment(sequence).map(Cow::Borrowed);
-        };
+        }
+        let location = archived.index.find_location(&self.archive, sequence / BLOCK_LENGTH);
         let decode = |bytes: &[u8]| {
             let segment = SegmentReader::new(&self.directory).read_stored(bytes, |_, _| None).ok()?.pop()?;
             Some(segment)
                 .filter(|segment| (segment.get_log(), segment.get_block_index()) == (log, sequence / BLOCK_LENGTH))
         };
-        self.archive.read(location, Damage::Log(log), decode).map(Cow::Owned)
+        self.archive.read_item(location, Damage::Log(log), decode).map(Cow::Owned)
     }
 
     /// Returns the segments of the followed branch that hold the entries `start..end`.

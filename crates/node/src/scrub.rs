@@ -35,11 +35,11 @@ impl Node {
             let index = cursor.index;
             cursor.index += 1;
             match replica.logs.get(cursor.log as usize) {
-                Some(log) if (index as usize) < log.archived.len() => {
+                Some(log) if index < log.archived.block_count => {
                     replica.read_segment(cursor.log, index * BLOCK_LENGTH);
                 }
                 Some(_) => *cursor = ScrubCursor { log: cursor.log + 1, index: 0 },
-                None if (index as usize) < replica.records.index.archived.len() => {
+                None if replica.records.held.last().is_some_and(|numbers| index < numbers.end) => {
                     replica.read_archived_record(index);
                 }
                 None => return false,

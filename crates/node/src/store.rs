@@ -1,22 +1,26 @@
 //! The data directory: a snapshot, a journal of what has arrived since, and the archive.
 //!
-//! Flash wears by the byte, so everything is written in batches. A snapshot is taken when the journal has outgrown the
-//! last one, which bounds the bytes written to about twice the bytes learned, and bounds the time to restart.
+//! Flash wears by the byte, so everything is written in batches. A snapshot is taken when the journal has grown to a
+//! multiple of the last one, which bounds both the bytes written and the time to restart. Final blocks move to the
+//! archive more often, which bounds memory; the journal records each move.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::codec::{Reader, decode, encode};
-use cowbridge_protocol::{ChargerId, Evidence, GROUP_SIZE, Hash, Record, Segment, SegmentReader, SegmentWriter};
+use cowbridge_protocol::{
+    ChargerId, Evidence, GROUP_SIZE, Hash, Record, RecordNumber, Segment, SegmentReader, SegmentWriter,
+};
 use cowbridge_storage::StorageError;
 use cowbridge_storage::frames::{encode_frame, read_next_frame};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{ARCHIVE_FILE, Location};
-use crate::arrivals::HORIZON_S;
+use crate::archive::ARCHIVE_FILE;
+use crate::archiving::{ArchiveUpdate, ArchivedBlocks};
 use crate::log::{Log, Notice};
 use crate::records::RecordIndex;
 use crate::{Node, NodeError};
@@ -25,6 +29,10 @@ const STORE_VERSION: u16 = 1;
 pub const SNAPSHOT_FILE: &str = "snapshot";
 const JOURNAL_FILE: &str = "journal";
 const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
+/// A snapshot is due when the journal is this many times the size of the last one.
+const JOURNAL_SNAPSHOT_RATIO: u64 = 2;
+/// Final blocks are archived this many times from one snapshot to the next.
+const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
 
 /// The files of the data directory that only [`Node::open`] reads.
 pub const WRITE_ONLY_FILES: [&str; 2] = [SNAPSHOT_FILE, JOURNAL_FILE];
@@ -35,9 +43,12 @@ pub(crate) struct Store {
     pub records: Vec<Arc<Record>>,
     pub segments: SegmentWriter,
     pub evidence: Vec<(ChargerId, Arc<Evidence>)>,
+    archive_updates: Vec<ArchiveUpdate>,
     /// The state has changed in a way that the journal cannot express: a branch switch or a repair.
     pub is_snapshot_due: bool,
     journal_bytes: u64,
+    /// The value of `journal_bytes` when final blocks were last archived.
+    archiving_offset: u64,
     snapshot_bytes: u64,
     /// The journal has a torn or damaged end, which the next write removes.
     has_invalid_suffix: bool,
@@ -52,6 +63,7 @@ struct Batch {
     #[serde(with = "serde_bytes")]
     segments: Vec<u8>,
     evidence: Vec<(ChargerId, Arc<Evidence>)>,
+    archive_updates: Vec<ArchiveUpdate>,
 }
 
 /// The first frame of a snapshot. One frame per group of logs follows, so that a snapshot is never in memory as a
@@ -63,6 +75,7 @@ struct SnapshotHeader<'a> {
     /// Notices and the grant index are specific to one charger.
     owner: Option<ChargerId>,
     public_records: Vec<Arc<Record>>,
+    held_records: Vec<Range<RecordNumber>>,
     record_index: Cow<'a, RecordIndex>,
     evidence: Cow<'a, BTreeMap<ChargerId, Arc<Evidence>>>,
     log_count: usize,
@@ -70,7 +83,7 @@ struct SnapshotHeader<'a> {
 
 #[derive(Deserialize, Serialize)]
 struct LogSnapshot<'a> {
-    archived: Cow<'a, [Location]>,
+    archived: Cow<'a, ArchivedBlocks>,
     state: Cow<'a, LogState>,
     notices: Cow<'a, [Notice]>,
     #[serde(with = "serde_bytes")]
@@ -78,7 +91,7 @@ struct LogSnapshot<'a> {
 }
 
 /// Encodes consecutive segments, without the authorizations below `final_length`.
-fn encode_chain(segments: &[Segment], final_length: u32) -> Vec<u8> {
+pub(crate) fn encode_chain(segments: &[Segment], final_length: u32) -> Vec<u8> {
     let mut writer = SegmentWriter::default();
     for (index, segment) in segments.iter().enumerate() {
         writer.write(segment, 0, final_length, index == 0);
@@ -103,10 +116,14 @@ fn name_journal(error: std::io::Error) -> StorageError {
 impl Node {
     /// Reads what is intact. Anything else counts as never received: the guard knows what must be fetched again.
     pub(crate) fn load_store(&mut self) -> Result<(), NodeError> {
-        let (mut snapshot_bytes, mut journal_bytes) = (0, 0);
+        let (mut snapshot_bytes, mut journal_bytes, mut archiving_offset) = (0, 0, 0);
         self.restore_snapshot(&mut snapshot_bytes)?;
         while let Some(payload) = read_next_frame(&*self.replica.archive.disk, JOURNAL_FILE, &mut journal_bytes)? {
-            self.replay_batch(decode_versioned(JOURNAL_FILE, &payload)?)?;
+            let batch: Batch = decode_versioned(JOURNAL_FILE, &payload)?;
+            if !batch.archive_updates.is_empty() {
+                archiving_offset = journal_bytes;
+            }
+            self.replay_batch(batch)?;
         }
         let get_size =
             |file| self.replica.archive.disk.get_size(file).map_err(|error| StorageError::from_io(file, error));
@@ -114,7 +131,7 @@ impl Node {
             tracing::warn!(offset = snapshot_bytes, "the snapshot is damaged; fetching the rest again from phones");
         }
         let has_invalid_suffix = journal_bytes < get_size(JOURNAL_FILE)?;
-        self.store = Store { journal_bytes, snapshot_bytes, has_invalid_suffix, ..Store::default() };
+        self.store = Store { journal_bytes, archiving_offset, snapshot_bytes, has_invalid_suffix, ..Store::default() };
         self.statistics = Default::default();
         Ok(())
     }
@@ -132,11 +149,7 @@ impl Node {
         let replica = &mut self.replica;
         snapshot.public_records.iter().for_each(|record| replica.apply_public_record(record));
         replica.records.index = snapshot.record_index.into_owned();
-        for number in 0..replica.records.index.archived.len() as u32 {
-            if replica.records.get_location(number).is_some() {
-                replica.records.held.insert(number..number + 1);
-            }
-        }
+        replica.records.held.extend(snapshot.held_records);
         self.evidence = snapshot.evidence.into_owned();
         replica.extend_logs(snapshot.log_count);
         let report_corruption = |_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() };
@@ -167,12 +180,14 @@ impl Node {
             }
         }
         self.evidence.extend(batch.evidence);
+        batch.archive_updates.iter().for_each(|update| self.replica.apply_archive_update(update));
         Ok(())
     }
 
     pub(crate) fn write_journal(&mut self) -> Result<(), NodeError> {
         let (store, disk) = (&mut self.store, &mut self.replica.archive.disk);
-        if store.records.is_empty() && store.segments.count_bytes() == 0 && store.evidence.is_empty() {
+        if store.records.len() + store.segments.count_bytes() + store.evidence.len() + store.archive_updates.len() == 0
+        {
             return Ok(());
         }
         if std::mem::take(&mut store.has_invalid_suffix) {
@@ -184,25 +199,42 @@ impl Node {
             records: std::mem::take(&mut store.records),
             segments: store.segments.take_bytes(),
             evidence: std::mem::take(&mut store.evidence),
+            archive_updates: std::mem::take(&mut store.archive_updates),
         }));
         disk.append(JOURNAL_FILE, &frame).and_then(|_| disk.sync(JOURNAL_FILE)).map_err(name_journal)?;
         store.journal_bytes += frame.len() as u64;
         Ok(())
     }
 
-    /// If a snapshot is due, moves final blocks and records to the archive, writes it, and empties the journal.
+    /// Writes a snapshot or archives final blocks, if either is due.
     pub(crate) fn compact_store(&mut self, time: i64) -> Result<(), NodeError> {
-        if !self.store.is_snapshot_due && self.store.journal_bytes < self.store.snapshot_bytes.max(MIN_JOURNAL_BYTES) {
-            return Ok(());
+        let store = &mut self.store;
+        let max_journal_bytes = (JOURNAL_SNAPSHOT_RATIO * store.snapshot_bytes).max(MIN_JOURNAL_BYTES);
+        if store.is_snapshot_due || store.journal_bytes >= max_journal_bytes {
+            return self.write_snapshot(time);
         }
-        self.archive_blocks()?;
-        self.archive_records(time)?;
+
+        if store.journal_bytes >= store.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT {
+            // A restart applies the entries since the snapshot again. It needs the own ones with their authorizations,
+            // because the charger extends a channel only from its current link.
+            store.archive_updates = self.replica.archive_blocks(self.replica.own_log)?;
+            self.write_journal()?;
+            self.store.archiving_offset = self.store.journal_bytes;
+        }
+        Ok(())
+    }
+
+    /// Moves final blocks and records to the archive, writes a snapshot, and empties the journal.
+    fn write_snapshot(&mut self, time: i64) -> Result<(), NodeError> {
         let replica = &mut self.replica;
+        replica.archive_blocks(None)?;
+        replica.archive_records(time)?;
         let header = SnapshotHeader {
             version: STORE_VERSION,
             network: self.identity.network,
             owner: replica.own_log,
             public_records: replica.directory.list_public_records().cloned().collect(),
+            held_records: replica.records.held.iter().cloned().collect(),
             record_index: Cow::Borrowed(&replica.records.index),
             evidence: Cow::Borrowed(&self.evidence),
             log_count: replica.logs.len(),
@@ -222,43 +254,6 @@ impl Node {
         disk.truncate(JOURNAL_FILE, 0).map_err(name_journal)?;
         let snapshot_bytes = disk.get_size(SNAPSHOT_FILE).map_err(name_snapshot)?;
         self.store = Store { snapshot_bytes, ..Store::default() };
-        Ok(())
-    }
-
-    /// The block that ends at or holds the final length stays in memory, because agreement goes on from there.
-    fn archive_blocks(&mut self) -> Result<(), StorageError> {
-        let replica = &mut self.replica;
-        let blocks: Vec<Segment> = replica
-            .logs
-            .iter()
-            .flat_map(|log| {
-                log.chain.list_segments().iter().take_while(|segment| segment.get_end() < log.get_finalized())
-            })
-            .cloned()
-            .collect();
-        let payloads = blocks.iter().map(|block| encode_chain(std::slice::from_ref(block), u32::MAX));
-        for (block, location) in blocks.iter().zip(replica.archive.append(payloads)?) {
-            let log = &mut replica.logs[block.get_log() as usize];
-            log.archived.push(location);
-            log.chain.drain_until(block.get_end());
-        }
-        Ok(())
-    }
-
-    fn archive_records(&mut self, time: i64) -> Result<(), StorageError> {
-        let records = &mut self.replica.records;
-        let mut numbers: Vec<_> =
-            records.in_memory.keys().copied().filter(|&number| records.get_location(number).is_none()).collect();
-        numbers.sort_unstable();
-        let locations = self.replica.archive.append(numbers.iter().map(|number| encode(&records.in_memory[number])))?;
-        for (&number, location) in numbers.iter().zip(locations) {
-            let archived = &mut records.index.archived;
-            archived.resize(archived.len().max(number as usize + 1), Location::default());
-            archived[number as usize] = location;
-        }
-        records.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
-        let recent: HashSet<_> = records.arrivals.iter().map(|&(_, number)| number).collect();
-        records.in_memory.retain(|number, _| recent.contains(number));
         Ok(())
     }
 

@@ -17,7 +17,7 @@ fn fill_journal(machine: &mut Machine) {
     machine.charger.get_node_mut().receive_records(sign_filler_records(founding), 0).unwrap();
 }
 
-fn sign_filler_records(founding: &Founding) -> Vec<RecordRun> {
+pub fn sign_filler_records(founding: &Founding) -> Vec<RecordRun> {
     sign_filler_records_from(founding, 1_000)
 }
 

@@ -1,4 +1,5 @@
 mod agreement;
+mod archive;
 mod credit;
 mod disks;
 mod entries;

@@ -1,0 +1,98 @@
+//! Moves final blocks and records from memory to the archive.
+
+use std::collections::HashSet;
+
+use cowbridge_protocol::codec::encode;
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Hash};
+use cowbridge_storage::StorageError;
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::archive_index::ArchiveIndex;
+use crate::arrivals::HORIZON_S;
+use crate::store::encode_chain;
+
+/// The final blocks at the start of one log.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct ArchivedBlocks {
+    pub block_count: u32,
+    byte_count: u64,
+    pub index: ArchiveIndex,
+}
+
+impl ArchivedBlocks {
+    pub fn get_length(&self) -> u32 {
+        self.block_count * BLOCK_LENGTH
+    }
+
+    /// Estimates the bytes of the archived blocks that hold any of `entries`, without reading the index.
+    pub fn estimate_bytes(&self, entries: &std::ops::Range<u32>) -> usize {
+        match entries.end.div_ceil(BLOCK_LENGTH).min(self.block_count).saturating_sub(entries.start / BLOCK_LENGTH) {
+            0 => 0,
+            block_count => (self.byte_count * u64::from(block_count) / u64::from(self.block_count)) as usize,
+        }
+    }
+}
+
+/// Tells a replay of the journal which blocks it can drop from memory again.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct ArchiveUpdate {
+    log: ChargerId,
+    archived: ArchivedBlocks,
+    /// The log's hash at the end of `archived`.
+    end_hash: Hash,
+}
+
+impl Replica {
+    /// Archives the final blocks of all logs but `skipped_log`. The block that ends at or holds the final length stays
+    /// in memory, because agreement goes on from there.
+    pub(crate) fn archive_blocks(
+        &mut self,
+        skipped_log: Option<ChargerId>,
+    ) -> Result<Vec<ArchiveUpdate>, StorageError> {
+        let (mut batch, mut updates) = (self.archive.begin_batch()?, Vec::new());
+        for (id, log) in (0..).zip(&self.logs).filter(|&(id, _)| Some(id) != skipped_log) {
+            let segments = log.chain.list_segments();
+            let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < log.get_finalized())];
+            let Some(last) = blocks.last() else { continue };
+            let mut archived = log.archived.clone();
+            archived.block_count += blocks.len() as u32;
+            let items = blocks.iter().map(|block| {
+                let payload = encode_chain(std::slice::from_ref(block), u32::MAX);
+                archived.byte_count += payload.len() as u64;
+                (block.get_block_index(), payload)
+            });
+            archived.index.insert_items(&self.archive, &mut batch, items);
+            updates.push(ArchiveUpdate { log: id, archived, end_hash: last.get_head().value.hash });
+        }
+        self.archive.append_batch(batch)?;
+        updates.iter().for_each(|update| self.apply_archive_update(update));
+        Ok(updates)
+    }
+
+    /// Has no effect unless the chain continues the blocks of `update`. After damage to the snapshot it may not.
+    pub(crate) fn apply_archive_update(&mut self, update: &ArchiveUpdate) {
+        let (length, Some(log)) = (update.archived.get_length(), self.logs.get_mut(update.log as usize)) else {
+            return;
+        };
+        if (log.get_archived_length() + 1..log.held).contains(&length)
+            && log.chain.get_hash(length) == Some(&update.end_hash)
+        {
+            log.archived = update.archived.clone();
+            log.chain.drain_until(length);
+        }
+    }
+
+    /// Archives all records, and keeps only the recent arrivals in memory.
+    pub(crate) fn archive_records(&mut self, time: i64) -> Result<(), StorageError> {
+        let (records, mut batch) = (&mut self.records, self.archive.begin_batch()?);
+        let items = records.unarchived.iter().map(|number| (*number, encode(&records.in_memory[number])));
+        records.index.archived.insert_items(&self.archive, &mut batch, items);
+        self.archive.append_batch(batch)?;
+        records.unarchived.clear();
+        records.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
+        let recent: HashSet<_> = records.arrivals.iter().map(|&(_, number)| number).collect();
+        records.in_memory.retain(|number, _| recent.contains(number));
+        Ok(())
+    }
+}
