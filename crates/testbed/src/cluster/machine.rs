@@ -135,7 +135,7 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
     let mut command = (supervisor.create_charger_command)()?;
     // Outside the terminal's process group, Ctrl-C reaches only the host, whose death then ends the charger.
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
-    command.envs(ALLOCATOR_SETTINGS);
+    command.envs(ALLOCATOR_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     let child = supervisor.spawner.install(|| command.spawn())?;
     let mut process = Process { child, port: 0, is_exit_expected: Arc::default(), report_reader: None };
     let stdin = process.child.stdin.as_ref().expect("it is piped");
