@@ -41,13 +41,15 @@ impl Federation {
         federation
     }
 
-    /// Also accepts and finalizes what a fast quorum has voted for. The quorum sets of all nodes must have passed
-    /// [`check_one_exchange`](crate::check_one_exchange). Has no effect on a node that also requires a local set.
+    /// Also accepts and finalizes what a fast quorum has voted for: `fast_margin` members more than a quorum. The
+    /// quorum sets of all nodes must have passed [`check_one_exchange`](crate::check_one_exchange); their margins may
+    /// differ. Has no effect on a node that also requires a local set.
     ///
     /// This changes no statement, and lowers the limit's p99 by up to 20 h. It is off by default because it restricts
-    /// every owner's quorum set. Turn it on where all follow one wide, flat backbone (`journal/one-exchange.md`).
-    pub fn enable_one_exchange(&mut self) {
-        self.fast_set = self.own_set.derive_fast_set().ok();
+    /// every owner's quorum set, and because more than `fast_margin` faulty members can keep honest ledgers different.
+    /// Turn it on where all follow one wide, flat backbone (`journal/one-exchange.md`).
+    pub fn enable_one_exchange(&mut self, fast_margin: u32) {
+        self.fast_set = self.own_set.derive_fast_set(fast_margin).ok();
     }
 
     pub fn get_own_set(&self) -> &QuorumSet {
@@ -127,8 +129,10 @@ impl Federation {
         }
     }
 
+    /// Returns the greatest lengths that a fast quorum backs, or 0 if one-exchange finality is not enabled.
+    ///
     /// Counts only nodes that declared `own_set`: with any other set, the honest voters need not be a quorum.
-    fn find_fast_lengths<const N: usize>(&self, get_backed: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+    pub fn find_fast_lengths<const N: usize>(&self, get_backed: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         let Some(fast_set) = &self.fast_set else { return [0; N] };
         fast_set.find_satisfied_lengths(&|node| {
             if self.declared_sets.get(&node) == Some(&self.own_set) { get_backed(node) } else { [0; N] }

@@ -15,5 +15,5 @@ mod quorum_set;
 
 pub use ballot::Ballot;
 pub use federation::Federation;
-pub use one_exchange::{OneExchangeError, check_one_exchange};
+pub use one_exchange::{FULL_FAST_MARGIN, OneExchangeError, check_one_exchange};
 pub use quorum_set::{MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError};

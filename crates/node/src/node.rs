@@ -193,8 +193,8 @@ impl Node {
     }
 
     /// Finalizes on a fast quorum of votes too. See [`Federation::enable_one_exchange`] for when that is safe.
-    pub fn enable_one_exchange(&mut self) {
-        self.federation.enable_one_exchange();
+    pub fn enable_one_exchange(&mut self, fast_margin: u32) {
+        self.federation.enable_one_exchange(fast_margin);
         self.is_one_exchange = true;
     }
 

@@ -38,8 +38,7 @@ struct ConfigFile {
     meter: Option<MeterKind>,
     session_duration_s: Option<u32>,
     quorum_set: NamedQuorumSet,
-    #[serde(default)]
-    one_exchange: bool,
+    fast_margin: Option<u32>,
     ocpp: Option<cowbridge_stations::Config>,
 }
 
@@ -71,10 +70,10 @@ pub struct ChargerConfig {
     pub limits: Limits,
     pub meter: Meter,
     pub quorum_set: NamedQuorumSet,
-    /// Lowers the time to finality by 10 to 20 h. Off by default, because it is safe only while every charger's quorum
-    /// set passes `slices check --one-exchange`; turn it on where the cooperative enforces that
-    /// (`journal/one-exchange.md`).
-    pub is_one_exchange: bool,
+    /// Enables finality after one exchange, which takes 10 to 20 h less. Off by default, because it is safe only while
+    /// every charger's quorum set passes `slices check --one-exchange`, and converges only with at most this many
+    /// faulty backbone members. Turn it on where the cooperative accepts both (`journal/one-exchange.md`).
+    pub fast_margin: Option<u32>,
 }
 
 impl ChargerConfig {
@@ -104,6 +103,9 @@ impl ChargerConfig {
             check_range("contact_timeout_s", file.contact_timeout_s.unwrap_or(max_timeout_s), 1..=max_timeout_s)?;
         let window_bytes =
             check_range("window_bytes", file.window_bytes.unwrap_or(DEFAULT_WINDOW_BYTES), WINDOW_BYTES_RANGE)?;
+        if file.fast_margin == Some(0) {
+            return Err(reject("fast_margin=0 would tolerate no faulty backbone member; use 1 or more, or remove it"));
+        }
         let base_directory = path.parent().unwrap_or(path);
         let [genesis, data_directory, secure_directory] =
             [file.genesis, file.data_directory, file.secure_directory].map(|path| base_directory.join(path));
@@ -119,7 +121,7 @@ impl ChargerConfig {
             limits: Limits { timeout: Duration::from_secs(timeout_s.into()), window_bytes },
             meter,
             quorum_set: file.quorum_set,
-            is_one_exchange: file.one_exchange,
+            fast_margin: file.fast_margin,
         })
     }
 
@@ -139,8 +141,8 @@ impl ChargerConfig {
         }
         let disks = Disks { data: Box::new(FileDisk::open(&self.data_directory)?), secure: Box::new(secure) };
         let mut charger = Charger::open(network, quorum_set, disks)?;
-        if self.is_one_exchange {
-            charger.get_node_mut().enable_one_exchange();
+        if let Some(fast_margin) = self.fast_margin {
+            charger.get_node_mut().enable_one_exchange(fast_margin);
         }
         Ok(charger)
     }
@@ -175,6 +177,12 @@ impl ChargerConfig {
         let identity = load_identity(&FileDisk::open_read_only(&self.secure_directory)?)?;
         let network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
         let quorum_set = resolve_quorum_set(&self.quorum_set, &network.directory, &self.path)?;
+        if let Some(fast_margin) = self.fast_margin
+            && let Err(error) = quorum_set.derive_fast_set(fast_margin)
+        {
+            let reason = format!("fast_margin={fast_margin} needs the backbone's quorum_set: {error}");
+            return Err(RuntimeError::reject_file(&self.path, reason));
+        }
         Ok((network, quorum_set))
     }
 }

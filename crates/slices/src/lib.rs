@@ -10,14 +10,14 @@ mod plan;
 mod traffic;
 
 pub use analysis::{
-    Analysis, FaultImpact, SmallestSet, Tolerance, analyze_quorum_sets, assess_faults, compute_tolerance,
-    find_change_splitting_set,
+    Analysis, FastPath, FastTolerance, FaultImpact, SmallestSet, Tolerance, analyze_quorum_sets, assess_faults,
+    compute_tolerance, find_change_splitting_set,
 };
 pub use file::{SlicesFileError, read_slices, read_slices_for_analysis, write_slices};
 pub use limit::{FINALITY_EXCHANGE_COUNT, Limit, LimitSummary, SCP_EXCHANGE_COUNT, compute_limit};
 pub use named::{NamedQuorumSet, ResolveError};
 pub use plan::{
-    TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse, plan_one_exchange,
-    plan_search,
+    DEFAULT_FAST_MARGIN, TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE, plan_backbone, plan_default, plan_diverse,
+    plan_one_exchange, plan_search,
 };
 pub use traffic::{PlugIn, TrafficHistory};

@@ -27,7 +27,7 @@ pub struct SimOptions<'a> {
     pub seed: u64,
     pub thread_count: usize,
     pub allowance: AllowanceOptions,
-    pub is_one_exchange: bool,
+    pub fast_margin: Option<u32>,
     /// Called after each contact.
     pub report_progress: &'a (dyn Fn() + Sync),
 }
@@ -59,7 +59,7 @@ pub fn simulate_with_firmware(
 ) -> anyhow::Result<RunRecord> {
     let histories = Histories::new(scenario);
     let world = World {
-        is_one_exchange: options.is_one_exchange,
+        fast_margin: options.fast_margin,
         ..World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed)?
     };
     let create_site = |charger: u32| {
@@ -221,6 +221,7 @@ impl Simulation<'_> {
             convictions: sites.iter().flat_map(|site| site.observer.convictions.iter().copied()).collect(),
             balances: Some(clerk.list_balances()?),
             allowances: Vec::new(),
+            fast_margin: self.world.fast_margin,
             grants: clerk.grants,
             metrics: Some(metrics),
         };

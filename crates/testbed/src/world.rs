@@ -17,8 +17,8 @@ use rayon::prelude::*;
 #[derive(Clone)]
 pub struct World {
     pub seed: u64,
-    /// Whether chargers also finalize on a fast quorum of votes.
-    pub is_one_exchange: bool,
+    /// If set, chargers also finalize on the votes of this many members more than a quorum.
+    pub fast_margin: Option<u32>,
     pub network: Network,
     pub region: Region,
     pub office_identity: Identity,
@@ -108,7 +108,7 @@ impl World {
         let openings = genesis.unseal_openings(&office_identity.ledger_key)?.into();
         Ok(Self {
             seed,
-            is_one_exchange: false,
+            fast_margin: None,
             region: Region::new(directory.clone()),
             network: Network { directory, openings },
             office_identity,

@@ -50,7 +50,7 @@ pub struct SessionDelays {
 pub fn measure_finality(run: &Run, quorum_sets: &[QuorumSet]) -> TimeToFinality {
     let sampled = &run.sampled_sessions;
     let contact_indexes: Vec<usize> = sampled.iter().map(|session| session.contact_index).collect();
-    let limit = compute_limit(run.scenario, quorum_sets, &contact_indexes, SCP_EXCHANGE_COUNT);
+    let limit = compute_limit(run.scenario, quorum_sets, None, &contact_indexes, SCP_EXCHANGE_COUNT);
     let collect_bound = |exchange_count| -> Distribution {
         let pairs =
             contact_indexes.iter().flat_map(|&index| run.survivors.iter().map(move |&observer| (index, observer)));

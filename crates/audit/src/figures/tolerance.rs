@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_slices::{SmallestSet, analyze_quorum_sets, assess_faults};
+use cowbridge_slices::{
+    FastPath, FastTolerance, SmallestSet, TrafficHistory, analyze_quorum_sets, assess_faults, compute_tolerance,
+};
 use serde::Serialize;
 
 use crate::run::Run;
@@ -22,6 +24,17 @@ pub struct Tolerance {
     pub faults_can_split: Option<bool>,
     /// Surviving honest chargers that have no quorum of surviving honest chargers.
     pub blocked_charger_count: usize,
+    /// `None` for a run without fast quorums, or whose quorum sets allow no guarantee for them.
+    pub fast_path: Option<FastPathTolerance>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+pub struct FastPathTolerance {
+    pub fast_margin: u32,
+    pub liars: FastTolerance,
+    pub valleys: FastTolerance,
+    /// Whether the margin covers this scenario's tampered and destroyed backbone members.
+    pub covers_faults: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
@@ -48,6 +61,7 @@ pub fn measure_tolerance(run: &Run, quorum_sets: &[QuorumSet]) -> Tolerance {
         .partition(|&charger| run.is_tampered[charger as usize]);
     let (analysis, impact) =
         rayon::join(|| analyze_quorum_sets(quorum_sets), || assess_faults(quorum_sets, &tampered, &destroyed));
+    let faulty_count = count_in_backbone(&tampered) + count_in_backbone(&destroyed);
     Tolerance {
         smallest_splitting_set: analysis.splitting_set_of_any_nodes.into(),
         smallest_blocking_set: analysis.blocking_set.into(),
@@ -56,5 +70,19 @@ pub fn measure_tolerance(run: &Run, quorum_sets: &[QuorumSet]) -> Tolerance {
         destroyed_backbone_count: count_in_backbone(&destroyed),
         faults_can_split: impact.can_split,
         blocked_charger_count: impact.blocked_chargers.len(),
+        fast_path: measure_fast_path(run, quorum_sets, faulty_count),
     }
+}
+
+fn measure_fast_path(run: &Run, quorum_sets: &[QuorumSet], faulty_count: usize) -> Option<FastPathTolerance> {
+    let fast_margin = run.record.fast_margin?;
+    let fast_path = FastPath::new(quorum_sets, fast_margin).ok()?;
+    let derive_tolerance =
+        |domains: &[u32]| Some(fast_path.derive_tolerance(compute_tolerance(quorum_sets, domains)?, domains));
+    Some(FastPathTolerance {
+        fast_margin,
+        liars: derive_tolerance(&Vec::from_iter(0..quorum_sets.len() as u32))?,
+        valleys: derive_tolerance(&TrafficHistory::new(&run.scenario.chargers, &[]).valleys)?,
+        covers_faults: fast_path.covers_members(faulty_count),
+    })
 }

@@ -5,11 +5,14 @@ use std::path::Path;
 
 use cowbridge_scenario::Scenario;
 use cowbridge_tables::{Table, TableError, write_table};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::rows::{RecordRow, Resolver};
-use super::{Balance, Metrics, RunRecord};
+use super::{Balance, RunRecord};
 use crate::error::{AuditError, ignore_missing, write_json};
 
+const FAST_MARGIN_FILE: &str = "fast_margin.json";
 const METRICS_FILE: &str = "metrics.json";
 
 impl RunRecord {
@@ -31,10 +34,8 @@ impl RunRecord {
             Some(balances) => write_rows(directory, scenario, balances)?,
             None => remove_file(&directory.join(Balance::FILE_NAME))?,
         }
-        match &self.metrics {
-            Some(metrics) => write_json(&directory.join(METRICS_FILE), metrics),
-            None => remove_file(&directory.join(METRICS_FILE)),
-        }
+        write_optional_json(&directory.join(FAST_MARGIN_FILE), self.fast_margin.as_ref())?;
+        write_optional_json(&directory.join(METRICS_FILE), self.metrics.as_ref())
     }
 
     /// Reads the record in `directory`. An identifier that `scenario` lacks is an error.
@@ -51,7 +52,8 @@ impl RunRecord {
             convictions: load_rows(directory, resolver)?,
             allowances: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             balances: load_optional_rows(directory, resolver)?,
-            metrics: load_metrics(&directory.join(METRICS_FILE))?,
+            fast_margin: load_optional_json(&directory.join(FAST_MARGIN_FILE))?,
+            metrics: load_optional_json(&directory.join(METRICS_FILE))?,
         })
     }
 }
@@ -77,7 +79,11 @@ fn load_optional_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Re
     table.map(|table| table.map_rows(|row| T::parse_row(row, resolver))).transpose()
 }
 
-fn load_metrics(path: &Path) -> Result<Option<Metrics>, AuditError> {
+fn write_optional_json(path: &Path, value: Option<&impl Serialize>) -> Result<(), AuditError> {
+    value.map_or_else(|| remove_file(path), |value| write_json(path, value))
+}
+
+fn load_optional_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, AuditError> {
     let json = ignore_missing(path, fs::read(path))?;
     json.map(|json| serde_json::from_slice(&json).map_err(|error| AuditError::Json { path: path.into(), error }))
         .transpose()

@@ -72,6 +72,20 @@ fn warns_when_the_liars_can_split_the_network() {
 }
 
 #[test]
+fn states_what_the_fast_path_tolerates_and_warns_beyond_its_margin() {
+    let (directory, (scenario, mut record)) = (tempfile::tempdir().unwrap(), build_run());
+    assert_eq!(build_report().liars_tolerated.fast_path, None);
+    for (fast_margin, expected_text, expects_warning) in [(1, "1 / 1 liars", false), (0, "1 / 0 liars", true)] {
+        record.fast_margin = Some(fast_margin);
+        record.write(directory.path(), &scenario).unwrap();
+        let loaded = cowbridge_audit::RunRecord::load(directory.path(), &scenario).unwrap();
+        let summary = Report::new(&scenario, &loaded, &build_quorum_sets()).to_string();
+        assert!(summary.contains(expected_text), "{summary}");
+        assert_eq!(summary.contains("exceed fast_margin"), expects_warning, "{summary}");
+    }
+}
+
+#[test]
 fn writes_both_files_and_keeps_identifiers_as_text() {
     let (directory, (mut scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
     scenario.chargers[TAMPERED as usize].id = "<script>".into();

@@ -10,6 +10,8 @@ mod demo;
 #[cfg(feature = "testbed")]
 mod limit;
 mod office;
+#[cfg(feature = "testbed")]
+mod one_exchange;
 mod phone;
 mod proof;
 #[cfg(feature = "testbed")]

@@ -12,6 +12,8 @@ use cowbridge_slices::{TrafficHistory, plan_default, plan_one_exchange, read_sli
 use cowbridge_testbed::AllowanceOptions;
 use indicatif::{ProgressBar, ProgressStyle};
 
+use super::one_exchange::OneExchangeArguments;
+
 #[derive(clap::Args)]
 pub struct ReplayArguments {
     /// Scenario directory
@@ -31,9 +33,8 @@ pub struct ReplayArguments {
     /// The most that one driver may owe under the rescue allowance
     #[arg(long, value_name = "WH", default_value_t = DEFAULT_DRIVER_LIMIT_WH)]
     pub driver_limit_wh: u32,
-    /// Also finalize on a fast quorum of votes. The report's limit stays that of two exchanges
-    #[arg(long)]
-    pub one_exchange: bool,
+    #[command(flatten)]
+    pub one_exchange: OneExchangeArguments,
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
@@ -47,12 +48,13 @@ impl ReplayArguments {
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
     pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, Vec<QuorumSet>)> {
         let scenario = Scenario::load(&self.scenario)?;
-        let quorum_sets = match &self.slices {
-            Some(path) => read_slices(path, &list_charger_ids(&scenario))?,
-            None if self.one_exchange => plan_one_exchange(&TrafficHistory::from_scenario(&scenario)),
-            None => plan_default(&TrafficHistory::from_scenario(&scenario)),
+        let fast_margin = self.one_exchange.get_fast_margin();
+        let quorum_sets = match (&self.slices, fast_margin) {
+            (Some(path), _) => read_slices(path, &list_charger_ids(&scenario))?,
+            (None, Some(fast_margin)) => plan_one_exchange(&TrafficHistory::from_scenario(&scenario), fast_margin),
+            (None, None) => plan_default(&TrafficHistory::from_scenario(&scenario)),
         };
-        if self.one_exchange {
+        if fast_margin.is_some() {
             cowbridge_fba::check_one_exchange(&quorum_sets).context("these quorum sets do not allow --one-exchange")?;
         }
         save_quorum_sets(&scenario, &quorum_sets, &self.output_directory)?;

@@ -25,7 +25,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         seed,
         thread_count,
         allowance,
-        is_one_exchange: arguments.replay.one_exchange,
+        fast_margin: arguments.replay.one_exchange.get_fast_margin(),
         report_progress: &|| progress.inc(1),
     };
     let record = simulate(&scenario, &quorum_sets, &options)?;

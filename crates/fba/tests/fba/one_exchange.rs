@@ -1,6 +1,6 @@
 //! Fast quorums and their preconditions, and the certificate rule that they replace.
 
-use cowbridge_fba::{Federation, OneExchangeError, QuorumSet, check_one_exchange};
+use cowbridge_fba::{FULL_FAST_MARGIN, Federation, OneExchangeError, QuorumSet, check_one_exchange};
 
 use crate::model::{
     AGREEMENT, CONVERGENCE, CertificateStorage, EARLY_FINALITY, FINALITY, Rule, SWITCH_THEN_FINALITY, System,
@@ -8,7 +8,9 @@ use crate::model::{
 };
 use crate::two_exchanges::get_forked_heads;
 
-fn create_backbone_system(rule: Rule, heads: &str) -> System {
+pub const FULL_MARGIN_RULE: Rule = Rule::OneExchange { fast_margin: FULL_FAST_MARGIN };
+
+pub fn create_backbone_system(rule: Rule, heads: &str) -> System {
     System::new(rule, &vec![QuorumSet::new_flat(3, 0..4); 3], 1, heads)
 }
 
@@ -18,14 +20,14 @@ pub fn require_both(backbone_set: &QuorumSet, local_set: QuorumSet) -> QuorumSet
 
 #[test]
 fn fast_quorums_agree_and_converge_without_any_stored_statement() {
-    let system = create_backbone_system(Rule::OneExchange, get_forked_heads());
+    let system = create_backbone_system(FULL_MARGIN_RULE, get_forked_heads()).with_office(QuorumSet::new_flat(3, 0..4));
     check_exhaustively(system, &[FINALITY, EARLY_FINALITY, SWITCH_THEN_FINALITY]);
 }
 
 #[test]
 fn node_outside_the_backbone_finalizes_on_a_fast_quorum() {
     let sets = vec![QuorumSet::new_flat(3, [0, 1, 2, 4]); 4];
-    check_exhaustively(System::new(Rule::OneExchange, &sets, 1, "a b"), &[FINALITY, EARLY_FINALITY]);
+    check_exhaustively(System::new(FULL_MARGIN_RULE, &sets, 1, "a b"), &[FINALITY, EARLY_FINALITY]);
 }
 
 /// The fast threshold is 5 of 6, so an honest dissenter can face an entry that is already final.
@@ -33,7 +35,7 @@ fn node_outside_the_backbone_finalizes_on_a_fast_quorum() {
 fn fast_quorum_below_unanimity_agrees_and_converges() {
     let sets = vec![QuorumSet::new_flat(4, 0..6); 5];
     check_exhaustively(
-        System::new(Rule::OneExchange, &sets, 1, "a b").without_convictions(),
+        System::new(FULL_MARGIN_RULE, &sets, 1, "a b").without_convictions(),
         &[EARLY_FINALITY, SWITCH_THEN_FINALITY],
     );
 }
@@ -47,7 +49,7 @@ fn checker_rejects_a_fast_threshold_that_is_one_lower() {
 fn checker_rejects_fast_quorums_beside_a_stricter_quorum_set() {
     let backbone_set = QuorumSet::new_flat(2, [0, 1, 4]);
     let sets = [backbone_set.clone(), backbone_set.clone(), backbone_set, QuorumSet::new_flat(2, [0, 1])];
-    find_counterexample(System::new(Rule::OneExchange, &sets, 1, "a b").without_convictions(), AGREEMENT);
+    find_counterexample(System::new(FULL_MARGIN_RULE, &sets, 1, "a b").without_convictions(), AGREEMENT);
 }
 
 #[test]
@@ -73,7 +75,7 @@ fn fast_quorum_counts_only_voters_that_share_the_quorum_set() {
     }
     let find_final = |observer: &Federation| observer.find_final_lengths(|node| [node + 1], |_| [0]);
     assert_eq!(find_final(&observer), [0]);
-    observer.enable_one_exchange();
+    observer.enable_one_exchange(FULL_FAST_MARGIN);
     assert_eq!(find_final(&observer), [2]);
     observer.declare_quorum_set(5, &QuorumSet::new_flat(6, 0..6));
     assert_eq!(find_final(&observer), [1]);
@@ -82,8 +84,8 @@ fn fast_quorum_counts_only_voters_that_share_the_quorum_set() {
 #[test]
 fn preconditions_name_what_is_wrong() {
     let backbone_set = QuorumSet::new_flat(4, 0..6);
-    let check_with = |last_set| check_one_exchange(&[vec![backbone_set.clone(); 7], vec![last_set]].concat());
-    assert_eq!(check_with(require_both(&backbone_set, QuorumSet::new_flat(1, [6]))), Ok(QuorumSet::new_flat(5, 0..6)));
+    let check_with = |last_set| check_one_exchange(&[vec![backbone_set.clone(); 7], vec![last_set]].concat()).cloned();
+    assert_eq!(check_with(require_both(&backbone_set, QuorumSet::new_flat(1, [6]))), Ok(backbone_set.clone()));
     for unsupported_set in [
         QuorumSet::new_flat(6, 0..6),
         require_both(&backbone_set, QuorumSet::new_flat(1, [5, 6])),
@@ -93,7 +95,7 @@ fn preconditions_name_what_is_wrong() {
     }
     assert_eq!(check_one_exchange(&vec![backbone_set.clone(); 5]), Err(OneExchangeError::NoBackbone));
     for threshold in [3, 5] {
-        let result = check_one_exchange(&vec![QuorumSet::new_flat(threshold, 0..6); 6]);
+        let result = check_one_exchange(&vec![QuorumSet::new_flat(threshold, 0..6); 6]).cloned();
         assert_eq!(result, Err(OneExchangeError::Threshold { threshold, member_count: 6 }));
     }
     let repeating_set =

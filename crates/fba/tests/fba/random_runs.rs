@@ -1,6 +1,6 @@
 //! Seeded random runs of systems too large to enumerate: 4 to 8 nodes, up to 2 liars, logs of up to 3 entries.
 
-use cowbridge_fba::{NodeIndex, QuorumSet, check_one_exchange};
+use cowbridge_fba::{FULL_FAST_MARGIN, NodeIndex, QuorumSet, check_one_exchange};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,9 +9,9 @@ use crate::generators::{generate_backbone_set, generate_quorum_set};
 use crate::is_large_run;
 use crate::model::{
     AGREEMENT, Action, CONVERGENCE, Condition, EARLY_FINALITY, FINALITY, INVARIANTS, Node, Rule, SINGLE_VOTE,
-    SWITCH_THEN_FINALITY, Statement, System,
+    SWITCH_THEN_FINALITY, Statement, System, is_split_by_liars,
 };
-use crate::one_exchange::require_both;
+use crate::one_exchange::{FULL_MARGIN_RULE, require_both};
 
 const HEADS: &str = "a b aa ab ba aaa aab";
 const STEP_COUNT: usize = 80;
@@ -39,13 +39,33 @@ fn generate_backbone_sets(random: &mut ChaCha8Rng, node_count: NodeIndex) -> Vec
     sets
 }
 
+/// Gives all nodes the flat set of all nodes with the highest threshold that has a fast set.
+fn generate_wide_backbone_sets(_: &mut ChaCha8Rng, node_count: NodeIndex) -> Vec<QuorumSet> {
+    vec![QuorumSet::new_flat((2 * node_count + 1) / 3, 0..node_count); node_count as usize]
+}
+
+/// A system, and every state of one run.
+struct Run {
+    system: System,
+    states: Vec<Vec<Node>>,
+    /// The backbone has more liars than the fast margin covers, so convergence is not promised.
+    exceeds_margin: bool,
+}
+
 /// Returns the system of `seed` and every state of one run: random steps, then fair delivery with silent liars.
-fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> (System, Vec<Vec<Node>>) {
+fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> Run {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (node_count, liar_count) = (random.random_range(4..=8), random.random_range(0..=2));
     let honest_count = node_count - liar_count;
     let sets = generate_sets(&mut random, node_count as NodeIndex);
-    let system = System::new(rule, &sets[..honest_count], liar_count, HEADS);
+    let mut system = System::new(rule, &sets[..honest_count], liar_count, HEADS);
+    let mut exceeds_margin = false;
+    if let Rule::OneExchange { fast_margin } = rule {
+        let backbone_set = check_one_exchange(&sets).unwrap();
+        system.office_set = Some(backbone_set.clone()).filter(|set| !is_split_by_liars(set, honest_count));
+        exceeds_margin = backbone_set.collect_nodes().range(honest_count as NodeIndex..).count() > fast_margin as usize
+            && backbone_set.derive_fast_set(fast_margin) != backbone_set.derive_fast_set(FULL_FAST_MARGIN);
+    }
     let majority_head = *system.heads.choose(&mut random).unwrap();
     let mut nodes = system.create_nodes();
     let mut states = Vec::new();
@@ -76,7 +96,7 @@ fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> (System, 
         }
         if states.last() == Some(&nodes) {
             states.dedup();
-            return (system, states);
+            return Run { system, states, exceeds_margin };
         }
         states.push(nodes.clone());
     }
@@ -91,15 +111,24 @@ fn is_violated(invariant: &Condition, system: &System, states: &[Vec<Node>]) -> 
 fn check_random_runs(rule: Rule, generate_sets: SetGenerator) {
     let seed_count = if is_large_run() { LARGE_SEED_COUNT } else { SEED_COUNT };
     let mut coverage = [(FINALITY, 0), (SWITCH_THEN_FINALITY, 0), (EARLY_FINALITY, 0)];
+    let mut divergent_count = 0;
     for seed in 0..seed_count {
-        let (system, states) = generate_run(rule, generate_sets, seed);
+        let Run { system, states, exceeds_margin } = generate_run(rule, generate_sets, seed);
         for invariant in &INVARIANTS {
-            assert!(!is_violated(invariant, &system, &states), "seed={seed} violates: {}", invariant.name);
+            if is_violated(invariant, &system, &states) {
+                assert!(
+                    exceeds_margin && invariant.name == CONVERGENCE.name,
+                    "seed={seed} violates: {}",
+                    invariant.name
+                );
+                divergent_count += 1;
+            }
         }
         for (witness, run_count) in &mut coverage {
             *run_count += u64::from(states.iter().any(|nodes| (witness.holds)(&system, nodes)));
         }
     }
+    println!("{rule:?}: {divergent_count} of {seed_count} runs diverge beyond the margin");
     for (witness, run_count) in coverage {
         println!("{run_count} of {seed_count} runs: {}", witness.name);
         assert!(run_count >= seed_count / 100, "only run_count={run_count} runs reach: {}", witness.name);
@@ -113,7 +142,14 @@ fn two_exchanges_hold_with_unequal_slices() {
 
 #[test]
 fn one_exchange_holds_with_a_backbone() {
-    check_random_runs(Rule::OneExchange, generate_backbone_sets);
+    check_random_runs(FULL_MARGIN_RULE, generate_backbone_sets);
+}
+
+/// 5 of 7 is the smallest backbone that tolerates more liars than a margin of 1.
+#[test]
+fn one_exchange_is_safe_beyond_its_margin_and_converges_within_it() {
+    check_random_runs(Rule::OneExchange { fast_margin: 0 }, generate_backbone_sets);
+    check_random_runs(Rule::OneExchange { fast_margin: 1 }, generate_wide_backbone_sets);
 }
 
 #[test]
@@ -126,7 +162,7 @@ fn random_runs_reject_broken_rules() {
     ];
     for (rule, generate_sets, invariant) in cases {
         let seed = (0..SEED_COUNT).find(|&seed| {
-            let (system, states) = generate_run(rule, generate_sets, seed);
+            let Run { system, states, .. } = generate_run(rule, generate_sets, seed);
             is_violated(&invariant, &system, &states)
         });
         println!("{rule:?} fails at seed={seed:?}");

@@ -137,10 +137,15 @@ impl Cooperative {
         node.commit(self.time).unwrap();
     }
 
+    /// Sends a new relay phone to each of `indexes` in turn, once.
+    pub fn carry_news(&mut self, indexes: &[usize]) {
+        let mut phone = self.create_phone();
+        indexes.iter().for_each(|&index| _ = self.visit_charger(&mut phone, index, 0));
+    }
+
     /// Like [`Self::spread_news`], without the office. The first charger must hold the records that its log cites.
     pub fn spread_partitioned_news(&mut self, indexes: &[usize]) {
-        let mut phone = self.create_phone();
-        indexes.repeat(4).into_iter().for_each(|index| _ = self.visit_charger(&mut phone, index, 0));
+        self.carry_news(&indexes.repeat(4));
     }
 
     /// Sends a new relay phone around the office and `indexes` until they agree.

@@ -5,6 +5,7 @@
 
 mod blocking;
 mod bounds;
+mod fast_path;
 mod formula;
 mod minimize;
 mod quorums;
@@ -14,6 +15,7 @@ use cowbridge_fba::{NodeIndex, QuorumSet};
 use serde::Serialize;
 
 use blocking::{Victims, find_blocking_set};
+pub use fast_path::{FastPath, FastTolerance};
 pub use minimize::SmallestSet;
 use quorums::{NodeSet, Subsystem, collect_all_nodes, find_core_components, find_greatest_quorum};
 use splitting::{find_splitting_set, is_splitting_set};

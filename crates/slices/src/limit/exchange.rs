@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cowbridge_fba::{Federation, NodeIndex, QuorumSet};
 use rayon::prelude::*;
 
+use super::FINALITY_EXCHANGE_COUNT;
 use super::flood::{LANE_COUNT, Steps, Trace, reverse_order};
 
 /// Who listens to whom.
@@ -22,11 +23,11 @@ pub(super) struct Network<'a> {
 type Arrivals = Vec<Vec<Steps>>;
 
 impl<'a> Network<'a> {
-    pub fn new(trace: &'a Trace<'a>, quorum_sets: &[QuorumSet]) -> Self {
+    pub fn new(trace: &'a Trace<'a>, quorum_sets: &[QuorumSet], fast_margin: Option<u32>) -> Self {
         let mut set_indexes: BTreeMap<&QuorumSet, usize> = quorum_sets.iter().map(|set| (set, 0)).collect();
         set_indexes.values_mut().enumerate().for_each(|(position, index)| *index = position);
         let federations: Vec<Federation> =
-            set_indexes.par_iter().map(|(own_set, _)| build_federation(own_set, quorum_sets)).collect();
+            set_indexes.par_iter().map(|(own_set, _)| build_federation(own_set, quorum_sets, fast_margin)).collect();
         let federation_indexes: Vec<usize> = quorum_sets.iter().map(|set| set_indexes[set]).collect();
         let mut listeners = vec![Vec::new(); quorum_sets.len()];
         for (listener, &index) in (0..).zip(&federation_indexes) {
@@ -38,13 +39,19 @@ impl<'a> Network<'a> {
     /// Given when each charger holds each entry, returns when it completes each of `exchange_count` exchanges.
     ///
     /// Odd exchanges are accept steps, so they also end when a blocking set has completed them. Even exchanges confirm.
+    /// The votes of a fast quorum, if enabled, end the exchange that gives finality.
     pub fn run_exchanges(&self, deliveries: Vec<Steps>, exchange_count: usize) -> Vec<Vec<Steps>> {
         let mut arrivals = self.broadcast_phase(&deliveries);
+        let fast_finality = self
+            .apply_rule(&deliveries, &arrivals, |federation, get_lengths| federation.find_fast_lengths(get_lengths));
         let mut phases = vec![deliveries];
         for exchange in 1..=exchange_count {
             let previous = &phases[exchange - 1];
             let mut completed = self
                 .apply_rule(previous, &arrivals, |federation, get_lengths| federation.find_quorum_lengths(get_lengths));
+            if exchange == FINALITY_EXCHANGE_COUNT {
+                lower_steps(&mut completed, &fast_finality);
+            }
             let is_accept_step = exchange % 2 == 1;
             if is_accept_step || exchange < exchange_count {
                 arrivals = self.broadcast_phase(&completed);
@@ -62,12 +69,7 @@ impl<'a> Network<'a> {
         let blocked = self.apply_rule(previous, arrivals, |federation, get_lengths| {
             federation.get_own_set().find_blocking_lengths(&get_lengths)
         });
-        let mut has_changed = false;
-        for (step, &blocked_step) in completed.as_flattened_mut().iter_mut().zip(blocked.as_flattened()) {
-            has_changed |= blocked_step < *step;
-            *step = blocked_step.min(*step);
-        }
-        has_changed
+        lower_steps(completed, &blocked)
     }
 
     fn broadcast_phase(&self, phase: &[Steps]) -> Arrivals {
@@ -97,8 +99,21 @@ impl<'a> Network<'a> {
     }
 }
 
-fn build_federation(own_set: &QuorumSet, quorum_sets: &[QuorumSet]) -> Federation {
+/// Lowers each of `steps` to its bound. Returns whether any changed.
+fn lower_steps(steps: &mut [Steps], bounds: &[Steps]) -> bool {
+    let mut has_changed = false;
+    for (step, &bound) in steps.as_flattened_mut().iter_mut().zip(bounds.as_flattened()) {
+        has_changed |= bound < *step;
+        *step = bound.min(*step);
+    }
+    has_changed
+}
+
+fn build_federation(own_set: &QuorumSet, quorum_sets: &[QuorumSet], fast_margin: Option<u32>) -> Federation {
     let mut federation = Federation::new(None, own_set.clone());
+    if let Some(fast_margin) = fast_margin {
+        federation.enable_one_exchange(fast_margin);
+    }
     // Declaring a non-member is cheap, so those go first.
     let (members, others): (Vec<_>, Vec<_>) = (0..).zip(quorum_sets).partition(|&(node, _)| federation.is_member(node));
     for (node, quorum_set) in others.into_iter().chain(members) {

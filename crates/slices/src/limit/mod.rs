@@ -43,16 +43,18 @@ impl Limit {
     /// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `visits[sessions[..]]`.
     ///
     /// `visits` is sorted by time and holds only contacts that carry news. `sessions` is in ascending order.
-    /// `quorum_sets` is validated and indexed by charger. Summaries cover `observers`.
+    /// `quorum_sets` is validated and indexed by charger. Summaries cover `observers`. With a `fast_margin`, exchange
+    /// [`FINALITY_EXCHANGE_COUNT`] also ends on the votes of a fast quorum.
     pub fn from_visits(
         visits: &[PlugIn],
         quorum_sets: &[QuorumSet],
+        fast_margin: Option<u32>,
         sessions: Vec<usize>,
         observers: Vec<NodeIndex>,
         exchange_count: usize,
     ) -> Self {
         let trace = Trace::new(visits, quorum_sets.len());
-        let network = Network::new(&trace, quorum_sets);
+        let network = Network::new(&trace, quorum_sets, fast_margin);
         let chargers: Vec<NodeIndex> = (0..quorum_sets.len() as NodeIndex).collect();
         let mut delays_s = vec![Vec::new(); exchange_count + 1];
         for batch in sessions.chunks(LANE_COUNT) {

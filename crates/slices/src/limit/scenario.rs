@@ -7,13 +7,15 @@ use super::Limit;
 use crate::PlugIn;
 
 /// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `sampled_contacts`, which are indexes
-/// into `scenario.contacts`. `quorum_sets` is validated and indexed by charger.
+/// into `scenario.contacts`. `quorum_sets` is validated and indexed by charger. [`Limit::from_visits`] describes
+/// `fast_margin`.
 ///
 /// A tampered charger neither votes nor relays, from the start. A stopped charger has no contacts, and a session there
 /// is left out. Every phone relays and no disk loses news, which errs towards a lower limit.
 pub fn compute_limit(
     scenario: &Scenario,
     quorum_sets: &[QuorumSet],
+    fast_margin: Option<u32>,
     sampled_contacts: &[usize],
     exchange_count: usize,
 ) -> Limit {
@@ -27,7 +29,7 @@ pub fn compute_limit(
         sampled_contacts.iter().filter_map(|index| contact_indexes.binary_search(index).ok()).collect();
     steps.sort_unstable();
     let observers = scenario.list_surviving_honest_chargers();
-    let mut limit = Limit::from_visits(&visits, quorum_sets, steps, observers, exchange_count);
+    let mut limit = Limit::from_visits(&visits, quorum_sets, fast_margin, steps, observers, exchange_count);
     limit.sessions.iter_mut().for_each(|session| *session = contact_indexes[*session]);
     limit
 }

@@ -12,6 +12,9 @@ pub use backbone::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE};
 
 use crate::TrafficHistory;
 
+/// Keeps every promise with the liars that a plan must tolerate. Against whole valleys it keeps only safety.
+pub const DEFAULT_FAST_MARGIN: u32 = TARGET_LIAR_TOLERANCE as u32;
+
 /// Returns the quorum sets to use where the operator supplies none.
 pub fn plan_default(traffic: &TrafficHistory) -> Vec<QuorumSet> {
     plan_search(traffic)
@@ -34,9 +37,9 @@ pub fn plan_search(traffic: &TrafficHistory) -> Vec<QuorumSet> {
     plan_for_goal(traffic, search::Goal::TwoExchanges)
 }
 
-/// Like [`plan_search`], for chargers that finalize on a fast quorum of votes.
-pub fn plan_one_exchange(traffic: &TrafficHistory) -> Vec<QuorumSet> {
-    plan_for_goal(traffic, search::Goal::OneExchange)
+/// Like [`plan_search`], for chargers that finalize on the votes of `fast_margin` members more than a quorum.
+pub fn plan_one_exchange(traffic: &TrafficHistory, fast_margin: u32) -> Vec<QuorumSet> {
+    plan_for_goal(traffic, search::Goal::OneExchange { fast_margin })
 }
 
 fn plan_for_goal(traffic: &TrafficHistory, goal: search::Goal) -> Vec<QuorumSet> {

@@ -30,7 +30,7 @@ const MAX_ONE_EXCHANGE_MEMBER_COUNT: usize = 47;
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(super) enum Goal {
     TwoExchanges,
-    OneExchange,
+    OneExchange { fast_margin: u32 },
 }
 
 /// What a flat backbone must satisfy to tolerate as much as the baseline, up to the targets.
@@ -90,7 +90,7 @@ pub(super) fn search_backbone(
 ) -> Option<QuorumSet> {
     let (max_member_count, members_per_valley) = match goal {
         Goal::TwoExchanges => (MAX_MEMBER_COUNT, MAX_MEMBERS_PER_VALLEY),
-        Goal::OneExchange => (
+        Goal::OneExchange { .. } => (
             MAX_ONE_EXCHANGE_MEMBER_COUNT,
             MAX_ONE_EXCHANGE_MEMBER_COUNT.div_ceil(valleys.len().max(1)).clamp(2, MAX_MEMBERS_PER_VALLEY),
         ),
@@ -105,8 +105,8 @@ pub(super) fn search_backbone(
             members.push(charger);
         }
     }
-    // Rounding the threshold up would add one member to a quorum, and two to a fast quorum.
-    if goal == Goal::OneExchange && (members.len() + constraints.faulty_count).is_multiple_of(2) {
+    // Rounding the threshold up would add one member to a quorum, and one or two to a fast quorum.
+    if goal != Goal::TwoExchanges && (members.len() + constraints.faulty_count).is_multiple_of(2) {
         members.pop();
     }
     let threshold = constraints.compute_threshold(members.len())?;
@@ -116,8 +116,8 @@ pub(super) fn search_backbone(
     let model = LatencyModel::new(traffic, &Vec::from_iter(modelled_chargers))?;
     let estimate_set_cost = |set: &QuorumSet| match goal {
         Goal::TwoExchanges => model.estimate_cost(set),
-        Goal::OneExchange => {
-            set.derive_fast_set().map_or(u64::MAX, |fast_set| model.estimate_one_exchange_cost(&fast_set))
+        Goal::OneExchange { fast_margin } => {
+            set.derive_fast_set(fast_margin).map_or(u64::MAX, |fast_set| model.estimate_one_exchange_cost(&fast_set))
         }
     };
     // Each step removes the last member and puts the best possible one first, which may be the same charger.

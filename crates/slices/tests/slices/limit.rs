@@ -52,7 +52,7 @@ fn limit_matches_a_replay_of_each_session() {
             })
             .collect();
         let sessions: Vec<usize> = (0..visits.len()).step_by(3).collect();
-        let limit = Limit::from_visits(&visits, &system, sessions.clone(), Vec::new(), EXCHANGE_COUNT);
+        let limit = Limit::from_visits(&visits, &system, None, sessions.clone(), Vec::new(), EXCHANGE_COUNT);
         for session in sessions {
             for (phase, expected) in replay_session(&system, &visits, session).iter().enumerate() {
                 let actual: Vec<_> =
@@ -66,7 +66,7 @@ fn limit_matches_a_replay_of_each_session() {
 }
 
 /// One phone tours four chargers, one per hour, and buys at the first two stops.
-fn compute_tour_limit(faults: &[(u32, FaultKind, i64, Option<i64>)]) -> Limit {
+fn compute_tour_limit(fast_margin: Option<u32>, faults: &[(u32, FaultKind, i64, Option<i64>)]) -> Limit {
     let build_charger =
         |index| Charger { id: format!("C{index}"), valley: "V".into(), latitude: None, longitude: None };
     let build_contact = |hour: u32| Contact {
@@ -84,7 +84,13 @@ fn compute_tour_limit(faults: &[(u32, FaultKind, i64, Option<i64>)]) -> Limit {
         faults: faults.iter().cloned().map(build_fault).collect(),
         ..Scenario::default()
     };
-    compute_limit(&scenario, &vec![QuorumSet::new_flat(3, 0..4); 4], &scenario.select_sampled_contacts(), 2)
+    compute_limit(
+        &scenario,
+        &vec![QuorumSet::new_flat(3, 0..4); 4],
+        fast_margin,
+        &scenario.select_sampled_contacts(),
+        2,
+    )
 }
 
 fn list_final_hours(limit: &Limit) -> Vec<Option<u32>> {
@@ -93,15 +99,22 @@ fn list_final_hours(limit: &Limit) -> Vec<Option<u32>> {
 
 #[test]
 fn summary_takes_nearest_rank_percentiles_over_pairs() {
-    let limit = compute_tour_limit(&[]);
+    let limit = compute_tour_limit(None, &[]);
     assert_eq!(list_final_hours(&limit), [Some(4), Some(5), Some(6), Some(7)]);
     let summary = limit.summarize_delays(2);
     assert_eq!((summary.p50_hours, summary.p99_hours, summary.pair_count), (Some(5.0), Some(7.0), 8));
 }
 
 #[test]
+fn fast_quorum_finalizes_once_all_votes_are_heard_and_otherwise_falls_back() {
+    assert_eq!(list_final_hours(&compute_tour_limit(Some(1), &[])), [Some(4), Some(5), Some(6), Some(3)]);
+    let limit = compute_tour_limit(Some(1), &[(1, FaultKind::Withhold, 0, None)]);
+    assert_eq!(list_final_hours(&limit), [Some(8), None, Some(6), Some(7)]);
+}
+
+#[test]
 fn tampered_charger_is_silent_from_the_start() {
-    let limit = compute_tour_limit(&[(1, FaultKind::Withhold, 80_000, None)]);
+    let limit = compute_tour_limit(None, &[(1, FaultKind::Withhold, 80_000, None)]);
     assert_eq!(list_final_hours(&limit), [Some(8), None, Some(6), Some(7)]);
     assert_eq!((limit.get_sessions(), limit.get_observers()), (&[0][..], &[0, 2, 3][..]));
 }
@@ -109,8 +122,8 @@ fn tampered_charger_is_silent_from_the_start() {
 #[test]
 fn quorum_waits_for_a_paused_charger_and_never_forms_without_it() {
     let liar = (1, FaultKind::Withhold, 0, None);
-    let paused = compute_tour_limit(&[liar.clone(), (2, FaultKind::Pause, 0, Some(8 * 3_600))]);
+    let paused = compute_tour_limit(None, &[liar.clone(), (2, FaultKind::Pause, 0, Some(8 * 3_600))]);
     assert_eq!(list_final_hours(&paused), [Some(12), None, Some(14), Some(15)]);
-    let summary = compute_tour_limit(&[liar, (2, FaultKind::Destroy, 0, None)]).summarize_delays(2);
+    let summary = compute_tour_limit(None, &[liar, (2, FaultKind::Destroy, 0, None)]).summarize_delays(2);
     assert_eq!((summary.p50_hours, summary.never_count, summary.pair_count), (None, 2, 2));
 }

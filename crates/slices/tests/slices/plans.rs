@@ -106,7 +106,10 @@ fn search_lowers_the_limit_on_other_traffic_without_losing_tolerance() {
     assert_eq!(count_tolerated_faults(&past, &searched), (12, 4));
     let compute_median = |plan: &[QuorumSet]| {
         let sessions = (0..future.visits.len() / 2).step_by(200).collect();
-        Limit::from_visits(&future.visits, plan, sessions, (0..80).collect(), 2).summarize_delays(2).p50_hours.unwrap()
+        Limit::from_visits(&future.visits, plan, None, sessions, (0..80).collect(), 2)
+            .summarize_delays(2)
+            .p50_hours
+            .unwrap()
     };
     let (searched_hours, backbone_hours) = (compute_median(&searched), compute_median(&plan_backbone(&past)));
     assert!(searched_hours < backbone_hours, "searched_hours={searched_hours} backbone_hours={backbone_hours}");

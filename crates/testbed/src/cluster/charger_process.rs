@@ -32,7 +32,7 @@ const PURGE_INTERVAL: u64 = 64;
 pub(super) struct ChargerOptions {
     pub run_id: RunId,
     pub seed: u64,
-    pub is_one_exchange: bool,
+    pub fast_margin: Option<u32>,
     pub charger: u32,
     pub is_honest: bool,
     pub quorum_set: QuorumSet,
@@ -109,7 +109,7 @@ pub fn run_charger_process() -> anyhow::Result<()> {
         std::process::abort();
     }));
     let options: ChargerOptions = read_value(stdin()).context("cannot read the options from standard input")?;
-    let world = World { is_one_exchange: options.is_one_exchange, ..World::new(&read_value(stdin())?, options.seed)? };
+    let world = World { fast_margin: options.fast_margin, ..World::new(&read_value(stdin())?, options.seed)? };
     let firmware = options.open_firmware(&world)?;
     let address = options.listen_address;
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

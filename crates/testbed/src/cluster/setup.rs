@@ -19,8 +19,8 @@ pub(super) type RunId = [u8; 8];
 pub struct Setup {
     pub quorum_sets: Vec<QuorumSet>,
     pub(super) seed: u64,
-    /// Whether chargers also finalize on a fast quorum of votes.
-    pub is_one_exchange: bool,
+    /// If set, chargers also finalize on the votes of this many members more than a quorum.
+    pub fast_margin: Option<u32>,
     pub(super) allowance: AllowanceOptions,
     pub(super) genesis: Genesis,
 }
@@ -35,7 +35,7 @@ impl Setup {
         Ok(Self {
             quorum_sets,
             seed,
-            is_one_exchange: false,
+            fast_margin: None,
             allowance,
             genesis: World::create_genesis(scenario, &Histories::new(scenario), seed)?,
         })
@@ -61,7 +61,7 @@ impl Setup {
             network,
             &self.quorum_sets,
             self.allowance,
-            self.is_one_exchange,
+            self.fast_margin,
             &scenario.faults,
             sizes,
         )));

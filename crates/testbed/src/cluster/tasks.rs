@@ -176,7 +176,7 @@ impl<'a> Parties<'a> {
             let machine = Machine::new(ChargerOptions {
                 run_id: self.connector.run_id,
                 seed: setup.seed,
-                is_one_exchange: setup.is_one_exchange,
+                fast_margin: setup.fast_margin,
                 charger: charger as u32,
                 is_honest: !scenario.is_tampered(charger as u32),
                 quorum_set: setup.quorum_sets[charger].clone(),

@@ -36,8 +36,8 @@ pub fn open_firmware(
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
     let mut charger_core = Charger::open(world.network.clone(), quorum_set.clone(), disks)?;
-    if world.is_one_exchange {
-        charger_core.get_node_mut().enable_one_exchange();
+    if let Some(fast_margin) = world.fast_margin {
+        charger_core.get_node_mut().enable_one_exchange(fast_margin);
     }
     let honest = HonestFirmware::new(charger_core, meter_disk)?;
     let own_faults =

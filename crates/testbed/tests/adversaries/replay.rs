@@ -75,8 +75,9 @@ impl Firmware for InspectedFirmware {
 
 impl Replay {
     /// Every third seed also finalizes on fast quorums, where its quorum sets allow that.
-    pub fn is_one_exchange(&self) -> bool {
-        self.seed.is_multiple_of(3) && cowbridge_fba::check_one_exchange(&self.quorum_sets).is_ok()
+    pub fn select_fast_margin(&self) -> Option<u32> {
+        (self.seed.is_multiple_of(3) && cowbridge_fba::check_one_exchange(&self.quorum_sets).is_ok())
+            .then_some(cowbridge_fba::FULL_FAST_MARGIN)
     }
     pub fn assess_faults(&self) -> FaultImpact {
         let list_chargers = |select: fn(&Scenario, u32) -> bool| {
@@ -116,7 +117,7 @@ impl Replay {
             seed: self.seed,
             thread_count: 1,
             allowance: self.allowance,
-            is_one_exchange: self.is_one_exchange(),
+            fast_margin: self.select_fast_margin(),
             report_progress: &|| {},
         };
         let record = simulate_with_firmware(&self.scenario, &self.quorum_sets, &options, open);

@@ -153,7 +153,7 @@ fn simulate_without_wall_times(replay: &Replay, thread_count: usize) -> RunRecor
         seed: replay.seed,
         thread_count,
         allowance: replay.allowance,
-        is_one_exchange: replay.is_one_exchange(),
+        fast_margin: replay.select_fast_margin(),
         report_progress: &|| {},
     };
     let mut record = simulate(&replay.scenario, &replay.quorum_sets, &options).unwrap();

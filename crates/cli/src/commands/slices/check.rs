@@ -18,7 +18,7 @@ pub struct Arguments {
     /// The quorum sets now in use: also check that changing from them to FILE, one charger at a time, is safe
     #[arg(long, value_name = "OLD_FILE")]
     from: Option<PathBuf>,
-    /// Also require what `one_exchange = true` needs: one backbone that every charger follows
+    /// Also require what `fast_margin` needs: one backbone that every charger follows
     #[arg(long)]
     one_exchange: bool,
     /// Print the result as JSON

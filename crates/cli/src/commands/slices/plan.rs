@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Context;
 use cowbridge_scenario::{load_roster, load_traffic};
 use cowbridge_slices::{
-    TrafficHistory, compute_tolerance, plan_backbone, plan_diverse, plan_one_exchange, plan_search, write_slices,
+    DEFAULT_FAST_MARGIN, FastPath, TrafficHistory, compute_tolerance, plan_backbone, plan_diverse, plan_one_exchange,
+    plan_search, write_slices,
 };
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -23,6 +24,9 @@ pub struct Arguments {
     /// How to choose the quorum sets
     #[arg(long, value_enum, default_value_t = Style::Search)]
     style: Style,
+    /// With `--style one-exchange`: the chargers' `fast_margin` [default: 9]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    fast_margin: Option<u32>,
     /// Where to write the quorum sets
     #[arg(long, value_name = "FILE", default_value = "slices.json")]
     output: PathBuf,
@@ -35,7 +39,7 @@ pub struct Arguments {
 enum Style {
     /// One shared backbone, searched for the earliest finality on past traffic
     Search,
-    /// The same search, for chargers with `one_exchange = true`
+    /// The same search, for chargers with a `fast_margin`
     OneExchange,
     /// One shared backbone: the chargers with the most cross-valley visits
     Backbone,
@@ -44,6 +48,9 @@ enum Style {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let is_one_exchange = matches!(arguments.style, Style::OneExchange);
+    anyhow::ensure!(is_one_exchange || arguments.fast_margin.is_none(), "--fast-margin needs --style one-exchange");
+    let fast_margin = arguments.fast_margin.unwrap_or(DEFAULT_FAST_MARGIN);
     let progress = ProgressBar::new_spinner().with_message("planning quorum sets");
     progress.enable_steady_tick(Duration::from_millis(100));
     let (roster_path, scenario_history) = match arguments.roster.is_dir() {
@@ -58,18 +65,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let traffic = TrafficHistory::new(&chargers, &visits);
     let quorum_sets = match arguments.style {
         Style::Search => plan_search(&traffic),
-        Style::OneExchange => plan_one_exchange(&traffic),
+        Style::OneExchange => plan_one_exchange(&traffic, fast_margin),
         Style::Backbone => plan_backbone(&traffic),
         Style::Diverse => plan_diverse(&traffic),
     };
-    if matches!(arguments.style, Style::OneExchange) {
-        cowbridge_fba::check_one_exchange(&quorum_sets).context("this roster allows no one-exchange plan")?;
-    }
+    let fast_path = is_one_exchange.then(|| FastPath::new(&quorum_sets, fast_margin));
+    let fast_path = fast_path.transpose().context("this roster allows no one-exchange plan")?;
     let prove_tolerance = |domains: &[u32]| {
         compute_tolerance(&quorum_sets, domains).context("cannot prove quorum intersection; no plan was written")
     };
-    let liars = prove_tolerance(&Vec::from_iter(0..chargers.len() as u32))?;
-    let valleys = prove_tolerance(&traffic.valleys)?;
+    let charger_domains = Vec::from_iter(0..chargers.len() as u32);
+    let (liars, valleys) = (prove_tolerance(&charger_domains)?, prove_tolerance(&traffic.valleys)?);
+    let fast_tolerance = fast_path.as_ref().map(|fast_path| {
+        let liars = fast_path.derive_tolerance(liars, &charger_domains);
+        (fast_path.get_fast_set(), liars, fast_path.derive_tolerance(valleys, &traffic.valleys))
+    });
     let charger_ids: Vec<&str> = chargers.iter().map(|charger| charger.id.as_str()).collect();
     write_slices(&arguments.output, &charger_ids, &quorum_sets)?;
     progress.finish_and_clear();
@@ -84,6 +94,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "validator_valley_count": valley_count,
             "tolerated_liars": liars,
             "tolerated_valleys": valleys,
+            "fast_path": fast_tolerance.map(|(fast_set, liars, valleys)| json!({
+                "fast_margin": fast_margin,
+                "threshold": fast_set.threshold,
+                "tolerated_liars": liars,
+                "tolerated_valleys": valleys,
+            })),
         });
         println!("{report:#}");
     } else {
@@ -99,6 +115,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "Whole valleys tolerated: {} against splitting, {} against blocking",
             valleys.splitting, valleys.blocking
         );
+        if let Some((fast_set, liars, valleys)) = fast_tolerance {
+            println!(
+                "With fast_margin = {fast_margin}, a fast quorum is {} of {}",
+                fast_set.threshold,
+                fast_set.count_members()
+            );
+            println!("  Liars tolerated: {} for safety, {} for convergence", liars.safety, liars.convergence);
+            println!(
+                "  Whole valleys tolerated: {} for safety, {} for convergence",
+                valleys.safety, valleys.convergence
+            );
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

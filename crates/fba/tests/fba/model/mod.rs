@@ -15,13 +15,14 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-pub use checker::{check_exhaustively, find_counterexample};
+pub use checker::{check_exhaustively, check_safety_exhaustively, find_counterexample};
 pub use head::Head;
 pub use node::{CertificateStorage, Node, Rule, Statement};
 pub use properties::{
-    AGREEMENT, CONVERGENCE, Condition, EARLY_FINALITY, FINALITY, INVARIANTS, SINGLE_VOTE, SWITCH_THEN_FINALITY,
+    AGREEMENT, CONVERGENCE, Condition, EARLY_FINALITY, FINALITY, INVARIANTS, REPLACEMENT, SINGLE_VOTE,
+    SWITCH_THEN_FINALITY,
 };
-pub use trust::{NodeSet, contains_node};
+pub use trust::{NodeSet, contains_node, is_split_by_liars};
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Action {
@@ -47,6 +48,8 @@ pub struct System {
     pub has_convictions: bool,
     pub intertwined_pairs: Vec<(usize, usize)>,
     pub intact_sets: Vec<Vec<usize>>,
+    /// The quorum set on whose last claims the office replaces credit, if the model has an office.
+    pub office_set: Option<QuorumSet>,
     /// Per honest node, one federation for each quorum set that the liars may declare to it.
     pub federations: Vec<Vec<Federation>>,
     liar_count: usize,
@@ -65,6 +68,7 @@ impl System {
             has_convictions: true,
             intertwined_pairs: trust::find_intertwined_pairs(honest_sets),
             intact_sets: trust::find_intact_sets(honest_sets),
+            office_set: None,
             federations: (0..honest_sets.len())
                 .map(|node| build_federations(rule, honest_sets, node, node_count))
                 .collect(),
@@ -79,6 +83,10 @@ impl System {
     /// Loses no other behaviour: a stopped node acts like one that is never given another entry to vote for.
     pub fn without_convictions(self) -> Self {
         Self { has_convictions: false, ..self }
+    }
+
+    pub fn with_office(self, office_set: QuorumSet) -> Self {
+        Self { office_set: Some(office_set), ..self }
     }
 
     pub fn create_nodes(&self) -> Vec<Node> {
@@ -172,8 +180,8 @@ fn combine_claims(
 fn build_federations(rule: Rule, honest_sets: &[QuorumSet], node: usize, node_count: usize) -> Vec<Federation> {
     let own_set = &honest_sets[node];
     let mut federation = Federation::new(Some(node as NodeIndex), own_set.clone());
-    if rule == Rule::OneExchange {
-        federation.enable_one_exchange();
+    if let Rule::OneExchange { fast_margin } = rule {
+        federation.enable_one_exchange(fast_margin);
     }
     for (peer, quorum_set) in (0..).zip(honest_sets) {
         federation.declare_quorum_set(peer, quorum_set);

@@ -1,15 +1,17 @@
 //! What must hold in every state, and what must be reachable for a check to mean anything.
 
+use cowbridge_fba::QuorumSet;
 use itertools::Itertools;
 
-use super::{Node, System};
+use super::{Head, Node, Statement, System};
 
 pub struct Condition {
     pub name: &'static str,
     pub holds: fn(&System, &Vec<Node>) -> bool,
 }
 
-pub const INVARIANTS: [Condition; 5] = [AGREEMENT, IRREVERSIBILITY, SINGLE_VOTE, SINGLE_ACCEPT, CONVERGENCE];
+pub const INVARIANTS: [Condition; 6] =
+    [AGREEMENT, IRREVERSIBILITY, SINGLE_VOTE, SINGLE_ACCEPT, REPLACEMENT, CONVERGENCE];
 
 pub const AGREEMENT: Condition = Condition {
     name: "intertwined nodes finalize no conflicting entries",
@@ -34,6 +36,23 @@ pub const SINGLE_VOTE: Condition = Condition {
 const SINGLE_ACCEPT: Condition = Condition {
     name: "no honest node accepts conflicting entries",
     holds: |_, nodes| !nodes.iter().any(|node| node.accepted_history.has_conflict()),
+};
+
+/// The office replaces only credit that no last claim of some quorum has spent. A node votes only before it stops, so
+/// every statement in which a voter has stopped covers the vote, however stale the office's copy is.
+pub const REPLACEMENT: Condition = Condition {
+    name: "every quorum of the office has an honest member that voted for each final entry and still claims it",
+    holds: |system, nodes| {
+        let is_witness = |node: &Node, head: Head| {
+            let Statement { voted, accepted, .. } = node.get_statement();
+            node.voted_history.iter().contains(&head) && (head.is_prefix_of(voted) || head.is_prefix_of(accepted))
+        };
+        let can_omit = |set: &QuorumSet, head| {
+            set.is_satisfied_by(&|member| nodes.get(member as usize).is_none_or(|node| !is_witness(node, head)))
+        };
+        let mut final_heads = nodes.iter().map(Node::get_final_head).filter(|&head| head != Head::EMPTY);
+        system.office_set.as_ref().is_none_or(|set| !final_heads.any(|head| can_omit(set, head)))
+    },
 };
 
 /// Ballots only advance, so every fair run reaches a quiescent state, and convergence is an invariant of those states.

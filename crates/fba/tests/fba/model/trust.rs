@@ -33,6 +33,14 @@ pub fn find_intact_sets(honest_sets: &[QuorumSet]) -> Vec<Vec<usize>> {
         .collect()
 }
 
+/// Returns whether two sets of nodes that satisfy `shared_set` can have only liars in common.
+pub fn is_split_by_liars(shared_set: &QuorumSet, honest_count: usize) -> bool {
+    let is_satisfied = |nodes: NodeSet| {
+        shared_set.is_satisfied_by(&|node| node as usize >= honest_count || contains_node(nodes, node as usize))
+    };
+    (0..1 << honest_count).any(|nodes| is_satisfied(nodes) && is_satisfied(!nodes))
+}
+
 /// Returns the non-empty subsets of `trusted` that form a quorum together with all untrusted nodes.
 fn list_quorums(honest_sets: &[QuorumSet], trusted: NodeSet) -> Vec<NodeSet> {
     (1..=trusted).filter(|&nodes| nodes & !trusted == 0 && has_slices(honest_sets, nodes, nodes | !trusted)).collect()
