@@ -96,13 +96,16 @@ impl Phone {
         // A cached segment has a start hash that the wire may have left out.
         self.relay.chain_bytes += bytes.len() + 64 * segments.len();
         for segment in segments {
-            let log = segment.get_log();
+            let (log, last_sequence) = (segment.get_log(), segment.get_end() - 1);
             let chain = self.relay.get_chain_mut(log);
             let proof = chain.find_conflict(&segment).and_then(|held| Proof::from_segments(held, &segment));
             if proof.is_some() {
                 chain.drain_after(0);
             }
             self.relay.insert_segment(segment);
+            if let Some(held) = self.relay.get_chain(log).find_segment(last_sequence) {
+                held.share_run(&self.region.directory);
+            }
             proof.into_iter().for_each(|proof| self.keep_proof(log, proof, time));
         }
         Ok(invalid_count)

@@ -198,10 +198,16 @@ impl Segment {
         };
         let entry = Self::from_run(Run::build(&streams, |head| secret_key.sign(directory.get_network(), head)));
         let segment = same_block.and_then(|tip| tip.merge(&entry)).unwrap_or(entry);
-        if let Some(cache) = &directory.cache {
-            cache.runs.insert(segment.get_head().signature, &segment.run);
-        }
+        segment.share_run(directory);
         segment
+    }
+
+    /// Offers a run that nobody else holds to the shared cache. Without this, each phone of a process would keep a
+    /// private copy of every block that it has merged from pieces.
+    pub fn share_run(&self, directory: &Directory) {
+        if let Some(cache) = directory.cache.as_ref().filter(|_| Arc::strong_count(&self.run) == 1) {
+            cache.runs.insert(self.get_head().signature, &self.run);
+        }
     }
 
     pub fn get_log(&self) -> ChargerId {
