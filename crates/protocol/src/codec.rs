@@ -33,17 +33,6 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     reader.finish().map(|()| value)
 }
 
-/// Packs an energy so that multiples of 100 Wh, the common case, take fewer bytes.
-pub fn pack_energy(energy_wh: u32) -> u32 {
-    if energy_wh.is_multiple_of(100) { (energy_wh / 100) << 1 } else { (energy_wh << 1) | 1 }
-}
-
-pub fn unpack_energy(packed: u32) -> Result<u32, DecodeError> {
-    let energy_wh = u64::from(packed >> 1) * if packed & 1 == 0 { 100 } else { 1 };
-    require_range(energy_wh <= u64::from(crate::MAX_AMOUNT_WH), "energy_wh", energy_wh)?;
-    Ok(energy_wh as u32)
-}
-
 /// Appends LEB128 integers, as postcard does.
 pub trait Writer {
     fn write_varint(&mut self, value: u32);

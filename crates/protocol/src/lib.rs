@@ -11,6 +11,7 @@ mod directory;
 mod entry_wire;
 mod genesis;
 mod operation;
+mod packed_totals;
 mod proof;
 mod receipt;
 mod record;

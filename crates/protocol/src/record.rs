@@ -83,7 +83,7 @@ pub struct Grant {
     /// For each charger that receives a part, in ascending order: the sum of that part and of all parts that earlier
     /// records gave this driver there. A deposit raises the escrow to match a total, so citing a grant twice adds
     /// nothing, and citing the latest one includes all earlier ones.
-    #[serde(with = "packed_totals")]
+    #[serde(with = "crate::packed_totals")]
     pub totals_wh: Vec<(ChargerId, u32)>,
 }
 
@@ -100,7 +100,7 @@ pub enum GrantKind {
 pub struct Allowance {
     pub driver_limit_wh: u32,
     /// In ascending order of charger.
-    #[serde(with = "packed_totals")]
+    #[serde(with = "crate::packed_totals")]
     pub caps_wh: Vec<(ChargerId, u32)>,
 }
 
@@ -179,30 +179,5 @@ impl RecordContent {
     /// Returns an upper bound on the bytes of the record in a file.
     pub fn measure_stored_bytes(&self) -> usize {
         self.body.len() + MAX_STORED_OVERHEAD_BYTES
-    }
-}
-
-/// Encodes totals as (charger difference, packed energy) pairs.
-mod packed_totals {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use crate::codec::{pack_energy, unpack_energy};
-
-    pub fn serialize<S: Serializer>(totals: &[(u32, u32)], serializer: S) -> Result<S::Ok, S::Error> {
-        let mut previous = 0;
-        let pack = |&(charger, total_wh): &(u32, u32)| {
-            (charger.wrapping_sub(std::mem::replace(&mut previous, charger)), pack_energy(total_wh))
-        };
-        totals.iter().map(pack).collect::<Vec<_>>().serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(u32, u32)>, D::Error> {
-        let mut totals = Vec::<(u32, u32)>::deserialize(deserializer)?;
-        let mut previous = 0_u32;
-        for (charger, total) in &mut totals {
-            previous = previous.wrapping_add(*charger);
-            (*charger, *total) = (previous, unpack_energy(*total).map_err(serde::de::Error::custom)?);
-        }
-        Ok(totals)
     }
 }
