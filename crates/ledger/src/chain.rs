@@ -93,6 +93,13 @@ impl Chain {
         }
     }
 
+    /// Drops the authorizations of the segments that end at or before `length`.
+    pub fn strip_until(&mut self, length: u32) {
+        let count = self.segments.len() - self.list_after(length).len();
+        let authorized = self.segments[..count].iter_mut().filter(|held| held.get_authorized_start() < held.get_end());
+        authorized.for_each(|segment| *segment = segment.narrow(0, u32::MAX));
+    }
+
     /// Removes and returns the segments that end at or before `length`.
     pub fn drain_until(&mut self, length: u32) -> std::vec::Drain<'_, Segment> {
         let count = self.segments.len() - self.list_after(length).len();

@@ -205,12 +205,14 @@ impl Node {
         let rotation = salt.select_index(wanted_heads.len());
         wanted_heads.rotate_left(rotation);
         wanted_heads.sort_by_key(|&(side, _)| side);
+        let lag_entry_count = self.count_lag_entries();
         Summary {
             logs: (0..self.replica.count_logs()).map(describe_log).collect(),
             records: self.replica.records.held.clone(),
             wanted_heads: wanted_heads.into_iter().map(|(_, wanted)| wanted).take(MAX_WANTED_HEAD_COUNT).collect(),
             convicted: self.evidence.keys().copied().collect(),
-            lag_entry_count: self.count_lag_entries(),
+            lag_entry_count,
+            priority_groups: if lag_entry_count > 0 { self.replica.list_priority_groups() } else { Vec::new() },
             takes_stripped: self.takes_stripped_entries(),
             statements: self.board.summarize(time, salt),
             ..Summary::default()

@@ -22,6 +22,7 @@ mod log;
 mod node;
 mod own_log;
 mod peers;
+mod priority;
 mod records;
 mod replica;
 mod scrub;

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{ChargerId, Evidence, RECORD_CHAIN_LENGTH, Record, RecordNumber, Segment, SegmentWriter};
+use cowbridge_protocol::{
+    ChargerId, Evidence, RECORD_CHAIN_LENGTH, Record, RecordNumber, Segment, SegmentWriter, Side,
+};
 use cowbridge_sync::{Board, RecordSet, WantedHead};
 
 use crate::visits::Visits;
 
-/// Bounds the segments. Records, statements, evidence and branches together may take as much again.
-pub const DEFAULT_CACHE_BYTES: usize = 16_000_000;
+/// Bounds the segments. With records, statements, evidence and branches the cache stays below 32 MB.
+pub const DEFAULT_CACHE_BYTES: usize = 20_000_000;
 
 const DAY_S: i64 = 86_400;
 /// A phone cannot check an accusation, so it must not keep a false one in place of a true one for long.
@@ -94,23 +96,47 @@ impl Relay {
         });
     }
 
-    /// Makes room for `incoming_bytes`. Each log gives up its oldest blocks in proportion to its size; what a lagging
-    /// charger lacks goes last.
+    /// Lists how much of `log` each cached statement has accepted.
+    pub fn list_accepted_lengths(&self, log: ChargerId) -> impl Iterator<Item = u32> {
+        self.board.list_statements().map(move |statement| statement.get_length(log, Side::Accepted))
+    }
+
+    /// Drops the authorizations of the entries that most signers have accepted. They are three quarters of the bytes,
+    /// and history is what lets a chance visitor help a charger that is weeks behind.
+    fn strip_accepted_entries(&mut self) {
+        let mut lengths = Vec::new();
+        for log in 0..self.chains.len() {
+            lengths.clear();
+            lengths.extend(self.list_accepted_lengths(log as ChargerId));
+            if let Some(index) = lengths.len().checked_sub(1).map(|last_index| last_index / 2) {
+                self.chains[log].strip_until(*lengths.select_nth_unstable(index).1);
+            }
+        }
+    }
+
+    /// Makes room for `incoming_bytes`, first by dropping authorizations. Then each log gives up its oldest blocks in
+    /// proportion to its size; what a lagging charger lacks goes last.
     pub fn evict_segments(&mut self, incoming_bytes: usize) {
         let target_bytes = DEFAULT_CACHE_BYTES.saturating_sub(incoming_bytes);
+        if self.chain_bytes <= target_bytes {
+            return;
+        }
+        self.strip_accepted_entries();
         for round in 0.. {
-            if self.chain_bytes <= target_bytes {
-                return;
-            }
             self.chain_bytes = 0;
             for (log, chain) in (0..).zip(&mut self.chains) {
                 let segments = chain.list_segments();
                 // Round 0 only measures. Later rounds take more, and finally everything.
-                let evicted = &segments[..(segments.len() * round / 4).min(segments.len())];
-                let protected_length = self.visits.find_lagging_length(log).filter(|_| round < 3).unwrap_or(u32::MAX);
+                // The offset staggers the rounding, or short logs would give up nothing and long ones too much.
+                let evicted = &segments[..((segments.len() * round + log as usize % 8) / 8).min(segments.len())];
+                let protected_length = self.visits.find_lagging_length(log).filter(|_| round < 4).unwrap_or(u32::MAX);
                 let end = evicted.last().map_or(0, Segment::get_end).min(protected_length);
                 chain.drain_until(end);
                 self.chain_bytes += chain.list_segments().iter().map(measure_segment).sum::<usize>();
+            }
+            // The slack spares the next few contacts this pass.
+            if self.chain_bytes <= target_bytes - target_bytes / 16 {
+                return;
             }
         }
     }

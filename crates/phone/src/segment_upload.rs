@@ -1,7 +1,7 @@
 //! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees
 //! few phones, and those set the 99th percentile of the time to finality.
 
-use cowbridge_protocol::{ChargerId, GROUP_SIZE, Segment, SegmentWriter, Side};
+use cowbridge_protocol::{ChargerId, GROUP_SIZE, Segment, SegmentWriter};
 use cowbridge_sync::{Salt, Sender, Summary};
 
 use crate::relay::Relay;
@@ -69,19 +69,18 @@ impl Relay {
             for (group, lead) in leads.iter_mut().enumerate() {
                 *lead *= 64 + u64::from(salt.0[group % 16].rotate_left(group as u32 / 16));
             }
-            // A recovering charger sells again once it has its own log.
-            backlogs.sort_by_key(|backlog| {
-                (Some(backlog.log) != charger, std::cmp::Reverse(leads[backlog.log as usize / GROUP_SIZE]))
+            // A recovering charger sells again once it has its own log, and it checks an accusation once it has the
+            // entries before the accused one.
+            let is_urgent =
+                |log| Some(log) == charger || (self.evidence.contains_key(&log) && !summary.convicted.contains(&log));
+            backlogs.sort_by_cached_key(|backlog| {
+                let group = backlog.log as usize / GROUP_SIZE;
+                let rank = summary.priority_groups.iter().position(|&priority| usize::from(priority) == group);
+                (!is_urgent(backlog.log), rank.unwrap_or(usize::MAX), std::cmp::Reverse(leads[group]))
             });
             // What can become final at once goes first.
-            let find_accepted =
-                |log| self.board.list_statements().map(|statement| statement.get_length(log, Side::Accepted)).max();
-
-            send_pass(
-                &mut backlogs,
-                &|log| find_accepted(log).filter(|_| Some(log) != charger).unwrap_or(u32::MAX),
-                share_bytes,
-            );
+            let find_end = |log| self.list_accepted_lengths(log).max().filter(|_| !is_urgent(log)).unwrap_or(u32::MAX);
+            send_pass(&mut backlogs, &find_end, share_bytes);
             send_pass(&mut backlogs, &|_| u32::MAX, share_bytes);
         }
         send_pass(&mut backlogs, &|_| u32::MAX, usize::MAX);

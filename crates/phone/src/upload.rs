@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use cowbridge_protocol::{ChargerId, Claim, GROUP_SIZE, RecordNumber};
 use cowbridge_sync::{
-    ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, Summary,
-    WantedHead, trace_branch,
+    ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, StatementPosition,
+    Summary, WantedHead, trace_branch,
 };
 
 use crate::relay::Relay;
@@ -14,8 +14,9 @@ use crate::visits::Visit;
 /// The upload leaves this fraction of the window, so that even a charger far behind gets its own news out.
 const DOWNLOAD_RESERVE_DIVISOR: usize = 16;
 const QUIET_DOWNLOAD_RESERVE_DIVISOR: usize = 64;
+const FAR_BEHIND_STATEMENT_INTERVAL_MINUTES: u32 = 4 * 24 * 60;
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
-const MIN_ENTRY_BYTES: usize = 8;
+const MIN_ENTRY_BYTES: usize = 6;
 /// These needs come last, so a charger that only pretends to refuse entries gets nothing but spare budget.
 const MAX_AUTHORIZATION_NEED_COUNT: usize = 128;
 
@@ -42,13 +43,8 @@ impl Relay {
         // A quiet charger has little to pass on. While it lags, entries are worth more to it than fresh statements.
         let reserve_divisor =
             if summary.takes_stripped { QUIET_DOWNLOAD_RESERVE_DIVISOR } else { DOWNLOAD_RESERVE_DIVISOR };
-        let statement_divisor = if summary.is_far_behind(link.get_window_bytes()) {
-            8
-        } else if summary.takes_stripped && summary.lag_entry_count > 0 {
-            6
-        } else {
-            3
-        };
+        let statement_divisor = if summary.takes_stripped && summary.lag_entry_count > 0 { 6 } else { 3 };
+        let (urgent_positions, spare_positions) = self.split_statement_positions(summary, link.get_window_bytes());
         let reserved_bytes =
             cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / reserve_divisor;
         let mut sender = Sender::new(link, reserved_bytes);
@@ -59,12 +55,15 @@ impl Relay {
         let missing = missing_runs.into_iter().flat_map(|run| self.records.range(run)).map(|(&number, _)| number);
         let (mut records, budget_bytes) = (summary.records.clone(), sender.count_remaining_bytes() / 3);
         sender.send_records(missing, |number| self.records.get(&number).cloned(), &mut records, budget_bytes);
-        sender.send_statements(&self.board, &summary.statements, salt, statement_divisor);
+        sender.send_statements(&self.board, &urgent_positions, salt, statement_divisor);
         let floor_bytes = sender.count_remaining_bytes() / 2;
         for wanted in &summary.wanted_heads {
             sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
         }
         let lengths = self.send_segments(&mut sender, charger, summary, salt);
+        if !spare_positions.is_empty() {
+            sender.send_statements(&self.board, &spare_positions, salt, 1);
+        }
         sender.finish();
         let sent_count = lengths
             .iter()
@@ -76,6 +75,22 @@ impl Relay {
         let refused_entries = self.list_refused_entries(charger, summary);
         self.visits.record(charger, lengths, records, lag_entry_count, refused_entries);
         link.send(&own_summary)
+    }
+
+    /// Splits the peer's statements into those to replace ahead of the entries and those to replace with spare budget.
+    /// A charger that is far behind cannot yet use the ones that it holds, so it needs newer ones only rarely, to
+    /// finalize its priority groups.
+    fn split_statement_positions(
+        &self,
+        summary: &Summary,
+        window_bytes: usize,
+    ) -> (Vec<StatementPosition>, Vec<StatementPosition>) {
+        let is_far_behind = summary.is_far_behind(window_bytes);
+        summary.statements.iter().partition(|position| {
+            let counter = self.board.get_statement(position.signer).map_or(0, |statement| statement.counter);
+            let is_stale = counter.saturating_sub(position.counter) >= FAR_BEHIND_STATEMENT_INTERVAL_MINUTES;
+            !is_far_behind || position.counter == 0 || is_stale
+        })
     }
 
     fn merge_wanted_heads(&mut self, wanted_heads: &[WantedHead]) {
@@ -119,6 +134,7 @@ impl Relay {
             records: self.list_known_records(),
             wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
             convicted: Vec::new(),
+            priority_groups: Vec::new(),
             takes_stripped: false,
             stripe: self.stripe,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),

@@ -13,8 +13,10 @@ pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 /// A summary with more runs of records names only the first ones, and costs its sender some duplicates.
 const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
+pub const MAX_PRIORITY_GROUP_COUNT: usize = 8;
+
 /// The typical size of an entry without authorizations.
-const FINAL_ENTRY_BYTES: usize = 10;
+const FINAL_ENTRY_BYTES: usize = 8;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -71,6 +73,8 @@ pub struct Summary {
     /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old news.
     /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its needs are not urgent.
     pub lag_entry_count: u32,
+    /// From a charger that lags: the groups of logs that its own drivers wait for, most urgent first.
+    pub priority_groups: Vec<u8>,
     /// From a charger: if the window is too short, it prefers more entries to their authorizations.
     pub takes_stripped: bool,
     /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with
@@ -92,6 +96,7 @@ pub struct WireSummary {
     pub wanted_heads: Vec<WantedHead>,
     pub convicted: Vec<ChargerId>,
     pub lag_entry_count: u32,
+    pub priority_groups: Vec<u8>,
     pub takes_stripped: bool,
     pub stripe: u8,
     pub needs: Vec<Need>,
@@ -169,6 +174,7 @@ impl Summary {
             wanted_heads: self.wanted_heads.clone(),
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
+            priority_groups: self.priority_groups.clone(),
             takes_stripped: self.takes_stripped,
             stripe: self.stripe,
             needs: self.needs.clone(),
@@ -204,6 +210,7 @@ impl Summary {
             ("statement_count", wire.statements.len(), MAX_CHARGER_COUNT),
             ("wanted_head_count", wire.wanted_heads.len(), MAX_WANTED_HEAD_COUNT),
             ("convicted_count", wire.convicted.len(), MAX_CHARGER_COUNT),
+            ("priority_group_count", wire.priority_groups.len(), MAX_PRIORITY_GROUP_COUNT),
             ("need_count", wire.needs.len(), MAX_CHARGER_COUNT),
         ] {
             require_range(count <= maximum, field, count)?;
@@ -215,6 +222,7 @@ impl Summary {
             wanted_heads: wire.wanted_heads,
             convicted: wire.convicted,
             lag_entry_count: wire.lag_entry_count,
+            priority_groups: wire.priority_groups,
             takes_stripped: wire.takes_stripped,
             stripe: wire.stripe,
             needs: wire.needs,

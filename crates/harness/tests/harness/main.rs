@@ -11,6 +11,7 @@ mod proofs;
 mod record_runs;
 mod rescue_allowance;
 mod segments;
+mod short_windows;
 mod statement_flights;
 mod statements;
 mod validity;
