@@ -150,6 +150,9 @@ impl Node {
             let held = self.find_useful_length(id);
             let start =
                 snapshot.get(id as usize).copied().unwrap_or(0).clamp(held.saturating_sub(max_entry_count), held);
+            // Own entries that are not settled may exist nowhere else, whatever their age.
+            let unsettled_start = self.replica.logs[id as usize].get_settled().max(held.saturating_sub(BLOCK_LENGTH));
+            let start = if Some(id) == self.replica.own_log { start.min(unsettled_start) } else { start };
             self.plan_piece(id, start, positions[id as usize])
         };
         let mut snapshots = Vec::from_iter(self.arrivals.list_snapshots());

@@ -1,7 +1,8 @@
 //! Finality among real chargers. The voting rules themselves are model-checked in `cowbridge-fba`.
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Branch, Cooperative};
+use cowbridge_harness::{Branch, Cooperative, run_contact};
+use cowbridge_phone::PlugIn;
 use cowbridge_protocol::SegmentWriter;
 
 fn set_quorum_set(cooperative: &mut Cooperative, charger: usize, quorum_set: QuorumSet) {
@@ -75,4 +76,26 @@ fn checking_ahead_of_the_commit_casts_no_vote_and_still_convicts() {
     assert_eq!(node.get_log_status(3).unwrap().voted, 0);
     node.commit(0).unwrap();
     assert_eq!((node.get_log_status(3).unwrap().voted, node.get_status().convicted), (1, vec![3]));
+}
+
+/// Every phone that has taken the sale of charger 3 is lost. The first one to arrive elsewhere has a short contact.
+#[test]
+fn old_own_entry_that_no_phone_has_delivered_leaves_with_a_short_download() {
+    let mut cooperative = Cooperative::default();
+    cooperative.buy_energy(0, 3, 1_000).unwrap();
+    for _ in 0..14 {
+        for charger in 0..2 {
+            (0..12).for_each(|_| _ = cooperative.buy_energy(charger + 1, charger, 100).unwrap());
+            cooperative.send_courier(charger);
+        }
+        cooperative.send_courier(3);
+        cooperative.replace_courier();
+        cooperative.time += 86_400;
+    }
+    let plug_in = PlugIn { window_bytes: 2_000, ..cooperative.plan_plug_in(0) };
+    run_contact(&mut cooperative.courier, &mut cooperative.machines[3].charger, plug_in, usize::MAX);
+    cooperative.send_courier(1);
+    let [delivered_length, own_length] =
+        [1, 3].map(|charger| cooperative.machines[charger].get_node().get_replica().get_held_length(3));
+    assert_eq!(delivered_length, own_length);
 }

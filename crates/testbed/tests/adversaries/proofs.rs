@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_node::Node;
-use cowbridge_protocol::{Accusation, Attestation, Evidence, Proof};
-use cowbridge_scenario::FaultKind;
+use cowbridge_protocol::{Accusation, Attestation, BLOCK_LENGTH, Evidence, Proof};
+use cowbridge_scenario::{DAY_S, FaultKind};
 use parking_lot::Mutex;
 
 use crate::traces::{BACKBONE, CHARGER_COUNT, Trace, equivocate_to_remote_valley};
@@ -97,11 +97,11 @@ fn entries_after_an_invalid_one_are_not_relayed() {
     let mut trace = Trace::new();
     trace.add_fault(FaultKind::Flood, 7, 0..99).add_tours(2, 0..1, &[7; 10], 100).add_tours(2, 1..2, &[0], 0);
     trace.add_tours(0, 2..8, &[0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11], 0);
-    let inspect = |charger, time, node: &cowbridge_node::Node| {
+    let inspect = |charger, time, node: &Node| {
         let held_length = node.get_replica().get_held_length(7);
         let checked_length = node.get_replica().get_checked_state(7).unwrap().get_length();
-        if time > 2 * cowbridge_scenario::DAY_S {
-            let has_tail = held_length > checked_length + cowbridge_protocol::BLOCK_LENGTH;
+        if time > 2 * DAY_S {
+            let has_tail = held_length > checked_length + BLOCK_LENGTH;
             assert_eq!(has_tail, charger == 0, "charger={charger} held_length={held_length}");
         }
     };
