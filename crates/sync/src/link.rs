@@ -18,6 +18,8 @@ pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
 const NOISE_PROTOCOL: &str = "Noise_NN_25519_AESGCM_SHA256";
 /// A cut loses at most the incomplete frame and the incomplete message.
 const FRAME_PLAINTEXT_BYTES: usize = 16 * 1_024;
+/// An output of this size usually goes on to fill the window.
+const LARGE_OUTPUT_BYTES: usize = 128 * 1_024;
 const TAG_BYTES: usize = 16;
 const FRAME_OVERHEAD: usize = 2 + TAG_BYTES;
 const MESSAGE_HEADER_BYTES: usize = 3;
@@ -218,31 +220,38 @@ impl Link {
             self.unsealed_plaintext.extend_from_slice(&bytes.len().to_le_bytes()[..MESSAGE_HEADER_BYTES]);
             self.unsealed_plaintext.extend_from_slice(&bytes);
             self.sent.add(message.get_item(), byte_count);
+            // Sealing whole frames now keeps the plaintext small and in the cache.
+            self.seal_frames(self.unsealed_plaintext.len() / FRAME_PLAINTEXT_BYTES * FRAME_PLAINTEXT_BYTES);
         }
         fits
     }
 
     /// Encrypts the queued messages, and returns the bytes for the peer.
     pub fn take_output(&mut self) -> Vec<u8> {
+        self.seal_frames(self.unsealed_plaintext.len());
+        std::mem::take(&mut self.output)
+    }
+
+    /// Moves the first `byte_count` bytes of the plaintext to the output, once the handshake is complete.
+    fn seal_frames(&mut self, byte_count: usize) {
         #[cfg(feature = "tamper")]
         if self.is_output_held {
-            return std::mem::take(&mut self.output);
+            return;
         }
-        if let Cipher::Transport(transport) = &mut self.cipher {
-            let frame_count = self.unsealed_plaintext.len().div_ceil(FRAME_PLAINTEXT_BYTES);
-            let mut offset = self.output.len();
-            let byte_count = self.unsealed_plaintext.len() + frame_count * FRAME_OVERHEAD;
-            self.output.resize(offset + byte_count, 0);
-            for plaintext in self.unsealed_plaintext.chunks(FRAME_PLAINTEXT_BYTES) {
-                let (prefix, frame) = self.output[offset..].split_at_mut(2);
-                let length = transport.write_message(plaintext, frame).expect("the frame has room for the tag");
-                prefix.copy_from_slice(&(length as u16).to_le_bytes());
-                offset += 2 + length;
-            }
-            self.used_bytes += byte_count;
-            self.sent.add(Item::Link, frame_count * FRAME_OVERHEAD);
-            self.unsealed_plaintext.clear();
+        let Cipher::Transport(transport) = &mut self.cipher else { return };
+        if byte_count > 0 && self.output.len() >= LARGE_OUTPUT_BYTES {
+            // Growing by doubling would copy and page in a window's worth of bytes once more.
+            let window_bytes = self.window_bytes.min(DEFAULT_WINDOW_BYTES as usize);
+            self.output.reserve(window_bytes.saturating_sub(self.used_bytes));
         }
-        std::mem::take(&mut self.output)
+        for plaintext in self.unsealed_plaintext[..byte_count].chunks(FRAME_PLAINTEXT_BYTES) {
+            self.output.extend(((plaintext.len() + TAG_BYTES) as u16).to_le_bytes());
+            let offset = self.output.len();
+            self.output.resize(offset + plaintext.len() + TAG_BYTES, 0);
+            transport.write_message(plaintext, &mut self.output[offset..]).expect("the frame has room for the tag");
+            self.used_bytes += plaintext.len() + FRAME_OVERHEAD;
+            self.sent.add(Item::Link, FRAME_OVERHEAD);
+        }
+        self.unsealed_plaintext.drain(..byte_count);
     }
 }
