@@ -1,12 +1,14 @@
 //! The append-only file of final blocks, of records, and of the pages that index them.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 
 use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_storage::frames::{decode_frame, encode_frame};
-use cowbridge_storage::{Disk, StorageError};
+use cowbridge_storage::{Disk, FileReader, StorageError};
 use serde::{Deserialize, Serialize};
+
+use crate::archive_index::PageCache;
 
 pub(crate) const ARCHIVE_FILE: &str = "archive";
 
@@ -33,6 +35,9 @@ pub(crate) struct Archive {
     /// The data directory.
     pub disk: Box<dyn Disk>,
     pub damage: RefCell<BTreeSet<Damage>>,
+    pub page_cache: PageCache,
+    /// Opening the file costs more than reading a frame.
+    reader: OnceCell<FileReader>,
 }
 
 /// Frames that [`Archive::append_batch`] writes with one sync. Until then their locations cannot be read.
@@ -55,9 +60,16 @@ fn name_archive(error: std::io::Error) -> StorageError {
 }
 
 impl Archive {
+    pub fn new(disk: Box<dyn Disk>) -> Self {
+        Self { disk, damage: RefCell::default(), page_cache: PageCache::default(), reader: OnceCell::new() }
+    }
+
     pub fn read_frame<T>(&self, location: Location, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
-        let frame = self.disk.read_at(ARCHIVE_FILE, location.0 >> Location::LENGTH_BITS, location.get_byte_count());
-        decode(decode_frame(&frame.ok()?).ok()?.0)
+        if self.reader.get().is_none() {
+            _ = self.reader.set(self.disk.open_reader(ARCHIVE_FILE).ok()?);
+        }
+        let frame = self.reader.get()?(location.0 >> Location::LENGTH_BITS, location.get_byte_count()).ok()?;
+        decode(decode_frame(&frame).ok()?.0)
     }
 
     /// Reads an archived item, and notes it as damaged if its index has lost the `location` or the frame is invalid.
@@ -85,6 +97,8 @@ impl Archive {
         if batch.bytes.is_empty() {
             return Ok(());
         }
+        // If the file has been lost or truncated, this append creates another one or reuses locations.
+        (self.reader, self.page_cache) = Default::default();
         self.disk.append(ARCHIVE_FILE, &batch.bytes).and_then(|_| self.disk.sync(ARCHIVE_FILE)).map_err(name_archive)
     }
 }

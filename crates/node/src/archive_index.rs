@@ -6,6 +6,10 @@
 //! Pages are not trusted: a damaged or wrong one yields no location or a wrong one, which [`Archive::read_item`]
 //! reports as damage to the item.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use cowbridge_protocol::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +18,10 @@ use crate::archive::{Archive, ArchiveBatch, Location};
 const PAGE_SLOT_COUNT: u32 = 64;
 
 type Page = Vec<Option<Location>>;
+
+/// The page last read at each level. Consecutive keys share all of their pages.
+#[derive(Default)]
+pub(crate) struct PageCache(RefCell<BTreeMap<u8, (Location, Arc<Page>)>>);
 
 /// At level 0, `key` names an item. At each higher level it names a page of the level below.
 #[derive(Clone, Copy, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -51,10 +59,17 @@ impl ArchiveIndex {
         }
     }
 
-    fn read_page(&self, archive: &Archive, slot: Slot) -> Option<Page> {
+    fn read_page(&self, archive: &Archive, slot: Slot) -> Option<Arc<Page>> {
+        let location = self.resolve_slot(archive, slot)?;
+        let mut cache = archive.page_cache.0.borrow_mut();
+        if let Some((_, page)) = cache.get(&slot.level).filter(|(cached, _)| *cached == location) {
+            return Some(page.clone());
+        }
         let decode_page =
             |bytes: &[u8]| decode::<Page>(bytes).ok().filter(|page| page.len() == PAGE_SLOT_COUNT as usize);
-        archive.read_frame(self.resolve_slot(archive, slot)?, decode_page)
+        let page = Arc::new(archive.read_frame(location, decode_page)?);
+        cache.insert(slot.level, (location, page.clone()));
+        Some(page)
     }
 
     /// Puts the payloads of `items`, and every page but the last of each level, into `batch`. Call it at most once per
@@ -71,7 +86,9 @@ impl ArchiveIndex {
         while let Some(end) = self.find_inner_page_end() {
             let parent = self.slots[end - 1].0.get_parent();
             let start = self.slots.partition_point(|(slot, _)| slot.get_parent() < parent);
-            let mut page = self.read_page(archive, parent).unwrap_or_else(|| vec![None; PAGE_SLOT_COUNT as usize]);
+            let mut page = self
+                .read_page(archive, parent)
+                .map_or_else(|| vec![None; PAGE_SLOT_COUNT as usize], Arc::unwrap_or_clone);
             self.slots.drain(start..end).for_each(|(slot, location)| page[slot.get_index_in_page()] = Some(location));
             self.set_slot(parent, batch.push_frame(&encode(&page)));
         }
@@ -96,8 +113,6 @@ impl ArchiveIndex {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use cowbridge_storage::{Disk, MemoryDisk};
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -114,7 +129,7 @@ mod tests {
     impl Fixture {
         fn new() -> Self {
             let disk = MemoryDisk::new();
-            let archive = Archive { disk: Box::new(disk.clone()), damage: Default::default() };
+            let archive = Archive::new(Box::new(disk.clone()));
             Self { disk, archive, index: ArchiveIndex::default() }
         }
 

@@ -241,9 +241,21 @@ impl Node {
     /// whether all of them fit.
     fn send_entries(&self, sender: &mut Sender, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> bool {
         let final_length = self.replica.get_final_length(id);
-        let mut segments = self.replica.read_segments(id, entries.start, entries.end).enumerate();
-        segments.all(|(index, segment)| {
-            sender.send_segment(&segment, entries.start, final_length, has_start_hash && index == 0)
-        })
+        let (log, first_block) = (&self.replica.logs[id as usize], entries.start / BLOCK_LENGTH);
+        let end = entries.end.min(log.held);
+        let end_block = if entries.start < end { end.div_ceil(BLOCK_LENGTH) } else { 0 };
+        let mut results = (first_block..end_block).map_while(|block| {
+            let has_start_hash = has_start_hash && block == first_block;
+            if block < log.archived.block_count && block * BLOCK_LENGTH >= entries.start {
+                // A whole archived block is already in the form in which it travels, so it needs no hashing.
+                return self.replica.read_archived_block(id, block, |_, mut wire| {
+                    wire.start_hash.take_if(|_| !has_start_hash);
+                    Some(sender.send_stored_segment(&wire))
+                });
+            }
+            let segment = self.replica.read_segment(id, block * BLOCK_LENGTH)?;
+            Some(sender.send_segment(&segment, entries.start, final_length, has_start_hash))
+        });
+        results.all(|is_sent| is_sent)
     }
 }

@@ -110,7 +110,7 @@ impl Node {
                 own_log,
                 logs: Vec::new(),
                 records: Default::default(),
-                archive: Archive { disk: disks.data, damage: Default::default() },
+                archive: Archive::new(disks.data),
                 dirty_groups: Vec::new(),
             },
             identity,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cowbridge_ledger::{Chain, Citations, LogState, Transfer};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, GROUP_SIZE, Hash, LedgerKey, MAX_ENTRY_BYTES, Openings,
-    PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream,
+    PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, WireSegment,
 };
 
 use crate::archive::{Archive, Damage};
@@ -94,17 +94,27 @@ impl Replica {
         chain: &'a Chain,
         sequence: u32,
     ) -> Option<Cow<'a, Segment>> {
-        let archived = &self.logs[log as usize].archived;
-        if sequence >= archived.get_length() {
+        if sequence >= self.logs[log as usize].get_archived_length() {
             return chain.find_segment(sequence).map(Cow::Borrowed);
         }
-        let location = archived.index.find_location(&self.archive, sequence / BLOCK_LENGTH);
-        let decode = |bytes: &[u8]| {
-            let segment = SegmentReader::new(&self.directory).read_stored(bytes, |_, _| None).ok()?.pop()?;
-            Some(segment)
-                .filter(|segment| (segment.get_log(), segment.get_block_index()) == (log, sequence / BLOCK_LENGTH))
+        let build_segment = |bytes: &[u8], _: WireSegment| {
+            SegmentReader::new(&self.directory).read_stored(bytes, |_, _| None).ok()?.pop()
         };
-        self.archive.read_item(location, Damage::Log(log), decode).map(Cow::Owned)
+        self.read_archived_block(log, sequence / BLOCK_LENGTH, build_segment).map(Cow::Owned)
+    }
+
+    /// Passes an archived block to `read`, encoded and decoded but not hashed. `None` from `read` counts as damage.
+    pub(crate) fn read_archived_block<T>(
+        &self,
+        log: ChargerId,
+        block_index: u32,
+        read: impl FnOnce(&[u8], WireSegment) -> Option<T>,
+    ) -> Option<T> {
+        let location = self.logs[log as usize].archived.index.find_location(&self.archive, block_index);
+        self.archive.read_item(location, Damage::Log(log), |bytes| {
+            let wire = SegmentReader::decode(bytes).ok()?.pop()?;
+            ((wire.log, wire.start) == (log, block_index * BLOCK_LENGTH)).then(|| read(bytes, wire))?
+        })
     }
 
     /// Returns the segments of the followed branch that hold the entries `start..end`.

@@ -3,7 +3,7 @@
 //! A charger reads an old block only for a phone that asks for it. Without a scrub, damage would stay until the day on
 //! which the block is needed, and by then the other copies may have decayed too.
 
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId};
+use cowbridge_protocol::ChargerId;
 
 use crate::Node;
 
@@ -36,7 +36,7 @@ impl Node {
             cursor.index += 1;
             match replica.logs.get(cursor.log as usize) {
                 Some(log) if index < log.archived.block_count => {
-                    replica.read_segment(cursor.log, index * BLOCK_LENGTH);
+                    replica.read_archived_block(cursor.log, index, |_, _| Some(()));
                 }
                 Some(_) => *cursor = ScrubCursor { log: cursor.log + 1, index: 0 },
                 None if replica.records.held.last().is_some_and(|numbers| index < numbers.end) => {

@@ -17,6 +17,12 @@ use crate::{
 const HAS_START_HASH: u8 = 0x40;
 const HAS_STRIPPED_ENTRIES: u8 = 0x80;
 
+/// Returns an upper bound on the bytes of a segment that precede its streams.
+#[inline]
+fn measure_header(has_start_hash: bool, has_authorization_hash: bool) -> usize {
+    64 + 7 + 32 * usize::from(has_start_hash) + 17 * usize::from(has_authorization_hash)
+}
+
 /// Writes segments one after another.
 #[derive(Default)]
 pub struct SegmentWriter {
@@ -30,33 +36,49 @@ impl SegmentWriter {
     pub fn measure(segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) -> usize {
         let (_, first_authorized) = segment.clamp_bounds(start, authorized_start);
         let has_authorization_hash = first_authorized != segment.get_block_index() * BLOCK_LENGTH;
-        let optional_bytes = 32 * usize::from(has_start_hash) + 17 * usize::from(has_authorization_hash);
-        segment.measure_streams(start, authorized_start) + 64 + 7 + optional_bytes
+        segment.measure_streams(start, authorized_start) + measure_header(has_start_hash, has_authorization_hash)
     }
 
     /// Writes `segment.narrow(start, authorized_start)`. Without `has_start_hash` the reader must know the log's hash
     /// at `start`, or have just read the segment that ends there.
     pub fn write(&mut self, segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) {
         let (start, authorized_start) = segment.clamp_bounds(start, authorized_start);
-        let (run, output) = (&*segment.run, &mut self.bytes);
-        let start_hash_flag = if has_start_hash { HAS_START_HASH } else { 0 };
-        let stripped_flag = if authorized_start > start { HAS_STRIPPED_ENTRIES } else { 0 };
-        output.push((segment.end - start - 1) as u8 | start_hash_flag | stripped_flag);
-        output.write_difference(segment.get_log(), self.previous_log);
-        self.previous_log = segment.get_log();
-        output.write_varint(start);
-        if authorized_start > start {
-            output.push((authorized_start - start) as u8);
+        let (run, end) = (&*segment.run, segment.end);
+        self.write_wire(&WireSegment {
+            log: segment.get_log(),
+            start,
+            authorized_start,
+            end,
+            start_hash: has_start_hash.then(|| run.get_mark(start).hash),
+            start_authorization_hash: run.get_mark(authorized_start).authorization_hash,
+            signature: run.head.signature,
+            operations: run.slice_operations(start, end),
+            authorizations: run.slice_authorizations(authorized_start, end),
+        });
+    }
+
+    /// Writes a decoded segment again, without computing its hashes.
+    #[inline]
+    pub fn write_wire(&mut self, wire: &WireSegment) {
+        let (output, stripped_count) = (&mut self.bytes, wire.authorized_start - wire.start);
+        let start_hash_flag = if wire.start_hash.is_some() { HAS_START_HASH } else { 0 };
+        let stripped_flag = if stripped_count > 0 { HAS_STRIPPED_ENTRIES } else { 0 };
+        output.push((wire.end - wire.start - 1) as u8 | start_hash_flag | stripped_flag);
+        output.write_difference(wire.log, self.previous_log);
+        self.previous_log = wire.log;
+        output.write_varint(wire.start);
+        if stripped_count > 0 {
+            output.push(stripped_count as u8);
         }
-        if has_start_hash {
-            output.extend_from_slice(&run.get_mark(start).hash);
+        if let Some(start_hash) = &wire.start_hash {
+            output.extend_from_slice(start_hash);
         }
-        if authorized_start != segment.get_block_index() * BLOCK_LENGTH {
-            output.extend_from_slice(&run.get_mark(authorized_start).authorization_hash);
+        if wire.start % BLOCK_LENGTH + stripped_count > 0 {
+            output.extend_from_slice(&wire.start_authorization_hash);
         }
-        output.extend_from_slice(run.head.signature.as_bytes());
-        output.extend_from_slice(run.slice_operations(start, segment.end));
-        output.extend_from_slice(run.slice_authorizations(authorized_start, segment.end));
+        output.extend_from_slice(wire.signature.as_bytes());
+        output.extend_from_slice(wire.operations);
+        output.extend_from_slice(wire.authorizations);
     }
 
     /// Returns the encoding of whole `segments`, each with its start hash.
@@ -82,7 +104,7 @@ pub struct WireSegment<'a> {
     pub start: u32,
     pub authorized_start: u32,
     pub end: u32,
-    start_hash: Option<Hash>,
+    pub start_hash: Option<Hash>,
     start_authorization_hash: AuthorizationHash,
     signature: Signature,
     operations: &'a [u8],
@@ -90,6 +112,11 @@ pub struct WireSegment<'a> {
 }
 
 impl<'a> WireSegment<'a> {
+    /// Returns an upper bound on the bytes that [`SegmentWriter::write_wire`] appends.
+    pub fn measure_bytes(&self) -> usize {
+        self.operations.len() + self.authorizations.len() + measure_header(self.start_hash.is_some(), true)
+    }
+
     fn read(reader: &mut Reader<'a>, previous_log: ChargerId) -> Result<Self, DecodeError> {
         let flags = reader.read_byte()?;
         let entry_count = u32::from(flags) % BLOCK_LENGTH + 1;

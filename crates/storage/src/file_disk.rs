@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
 use crate::register::{MAX_RETAINED_SLOT_BYTES, Pointer, SLOT_ALIGNMENT_BYTES};
-use crate::{Disk, check_range};
+use crate::{Disk, FileReader, check_range};
 
 /// Staging file of [`Disk::replace`]. One name suffices, because there is one writer; a leftover is overwritten.
 const STAGING_FILE: &str = ".staging";
@@ -95,11 +95,15 @@ impl Disk for FileDisk {
 
     fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         check_range(file, offset, length, self.get_size(file)?)?;
-        let mut bytes = vec![0; length];
-        if length > 0 {
-            File::open(self.path.join(file))?.read_exact_at(&mut bytes, offset)?;
-        }
-        Ok(bytes)
+        if length == 0 { Ok(Vec::new()) } else { self.open_reader(file)?(offset, length) }
+    }
+
+    fn open_reader(&self, file: &str) -> io::Result<FileReader> {
+        let handle = File::open(self.path.join(file))?;
+        Ok(Box::new(move |offset, length| {
+            let mut bytes = vec![0; length];
+            handle.read_exact_at(&mut bytes, offset).map(|()| bytes)
+        }))
     }
 
     fn get_size(&self, file: &str) -> io::Result<u64> {

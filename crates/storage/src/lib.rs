@@ -19,6 +19,9 @@ pub use file_disk::FileDisk;
 pub use frames::{load_value, save_value};
 pub use memory_disk::MemoryDisk;
 
+/// Takes an offset and a length, and returns exactly that many bytes of one file.
+pub type FileReader = Box<dyn Fn(u64, usize) -> io::Result<Vec<u8>> + Send>;
+
 /// A flat set of named files. A missing file behaves as an empty one.
 ///
 /// An operation that returns an error may have taken effect: `append` in part, the others entirely or not at all.
@@ -28,6 +31,10 @@ pub trait Disk: Send {
 
     /// Returns exactly `length` bytes, or `UnexpectedEof` if the range ends beyond the file.
     fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Opens an existing file for many reads, whose lengths the caller must bound. After a [`Disk::replace`] the reader
+    /// may return either version.
+    fn open_reader(&self, file: &str) -> io::Result<FileReader>;
 
     fn get_size(&self, file: &str) -> io::Result<u64>;
 

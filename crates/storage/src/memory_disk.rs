@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Disk, FaultPlan, FaultTiming, check_range};
+use crate::{Disk, FaultPlan, FaultTiming, FileReader, check_range};
 
 /// A file's capacity grows by this fraction of its size. Doubling would waste gigabytes across a whole simulation.
 const GROWTH_DIVISOR: usize = 16;
@@ -115,6 +115,11 @@ impl Disk for MemoryDisk {
             check_range(file, offset, length, bytes.len() as u64)?;
             Ok(bytes[offset as usize..][..length].to_vec())
         })
+    }
+
+    fn open_reader(&self, file: &str) -> io::Result<FileReader> {
+        let (disk, file) = (self.clone(), file.to_owned());
+        Ok(Box::new(move |offset, length| disk.read_at(&file, offset, length)))
     }
 
     fn get_size(&self, file: &str) -> io::Result<u64> {

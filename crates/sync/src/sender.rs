@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature};
+use cowbridge_protocol::{
+    ChargerId, Evidence, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature, WireSegment,
+};
 
 use crate::{Board, Link, Message, RecordSet, Salt, StatementPosition, pack_records};
 
@@ -78,10 +80,20 @@ impl<'a> Sender<'a> {
 
     /// Sends `segment.narrow(start, authorized_start)` if it fits.
     pub fn send_segment(&mut self, segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) -> bool {
-        if SegmentWriter::measure(segment, start, authorized_start, has_start_hash) > self.count_remaining_bytes() {
+        let byte_count = SegmentWriter::measure(segment, start, authorized_start, has_start_hash);
+        self.queue_segment(byte_count, |writer| writer.write(segment, start, authorized_start, has_start_hash))
+    }
+
+    /// Sends a segment that this end verified before it stored it, if it fits.
+    pub fn send_stored_segment(&mut self, wire: &WireSegment) -> bool {
+        self.queue_segment(wire.measure_bytes(), |writer| writer.write_wire(wire))
+    }
+
+    fn queue_segment(&mut self, byte_count: usize, write: impl FnOnce(&mut SegmentWriter)) -> bool {
+        if byte_count > self.count_remaining_bytes() {
             return false;
         }
-        self.segments.write(segment, start, authorized_start, has_start_hash);
+        write(&mut self.segments);
         if self.segments.count_bytes() >= BATCH_BYTES {
             self.flush_segments();
         }
