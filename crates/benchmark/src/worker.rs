@@ -65,6 +65,7 @@ fn read_value<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
 
 /// Answers requests on standard input until the process is killed.
 pub fn serve_requests(config_path: &Path) -> Result<()> {
+    cowbridge_runtime::disable_huge_pages();
     let mut charger = ChargerConfig::read(config_path)?.open_charger()?;
     let mut contact = None;
     loop {
