@@ -1,6 +1,7 @@
 //! Bit-level encoding, least significant bit first, for the values that every charger receives every day.
-
-use bitter::{BitReader as _, LittleEndianReader};
+//!
+//! Most inputs are shorter than a machine word, which is the slow path of a general bit reader: see
+//! `journal/log-encoding.md`.
 
 use crate::DecodeError;
 use crate::codec::require_range;
@@ -16,12 +17,17 @@ pub(crate) struct NumberCode {
 }
 
 impl NumberCode {
-    /// Returns the first value and the offset width of each class, up to one that holds `u32::MAX`.
+    /// Returns the class that holds `u32::MAX`.
     #[inline]
-    fn list_classes(self) -> impl Iterator<Item = (u64, u32)> {
-        std::iter::successors(Some((0, self.width)), move |&(first, width)| {
-            (width < u32::BITS).then(|| (first + (1 << width), (width + self.step).min(u32::BITS)))
-        })
+    fn get_last_class(self) -> u32 {
+        (u32::BITS - self.width).div_ceil(self.step)
+    }
+
+    /// Returns the first value of `class`, which is the sum of a geometric series, and the width of its offsets.
+    #[inline]
+    fn get_class(self, class: u32) -> (u64, u32) {
+        let first = (((1 << (class * self.step)) - 1) / ((1 << self.step) - 1)) << self.width;
+        (first, (self.width + class * self.step).min(u32::BITS))
     }
 }
 
@@ -63,10 +69,9 @@ impl BitWriter {
     }
 
     pub fn write_number(&mut self, code: NumberCode, value: u32) {
-        let mut classes = (0..).zip(code.list_classes());
-        let (class, (first, width)) = classes
-            .find(|&(_, (first, width))| u64::from(value) < first + (1 << width))
-            .expect("the last class holds u32::MAX");
+        let class =
+            (1..=code.get_last_class()).take_while(|&class| code.get_class(class).0 <= value.into()).count() as u32;
+        let (first, width) = code.get_class(class);
         self.write_unary(class);
         self.write_bits(value - first as u32, width);
     }
@@ -82,59 +87,86 @@ impl BitWriter {
     }
 }
 
-pub(crate) struct BitReader<'a>(LittleEndianReader<'a>);
+/// Its methods are always inlined, so that the widths of a [`NumberCode`] become constants.
+pub(crate) struct BitReader<'a> {
+    bytes: &'a [u8],
+    /// The last 8 bytes, or all of a shorter input, and the bit offset at which they start.
+    last_word: u64,
+    last_word_offset: usize,
+    /// In bits. Never beyond the end of `bytes`.
+    offset: usize,
+}
 
 impl<'a> BitReader<'a> {
+    #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self(LittleEndianReader::new(bytes))
+        let (leading, last) = bytes.split_at(bytes.len().saturating_sub(size_of::<u64>()));
+        let last_word = last.iter().rev().fold(0, |word, &byte| word << u8::BITS | u64::from(byte));
+        Self { bytes, last_word, last_word_offset: leading.len() * 8, offset: 0 }
     }
 
-    /// Returns the number of zeros that come next, counting up to at least 56 or the end of the input.
-    #[inline]
-    fn peek_zero_count(&mut self) -> u32 {
-        self.0.refill_lookahead();
-        let bit_count = self.0.lookahead_bits();
-        self.0.peek(bit_count).trailing_zeros().min(bit_count)
+    /// Returns at least the next 57 bits, with zeros beyond the end.
+    #[inline(always)]
+    fn peek_bits(&self) -> u64 {
+        match self.bytes[self.offset / 8..].first_chunk() {
+            Some(word) => u64::from_le_bytes(*word) >> (self.offset % 8),
+            None => self.last_word.unbounded_shr((self.offset - self.last_word_offset) as u32),
+        }
+    }
+
+    #[inline(always)]
+    fn count_remaining_bits(&self) -> usize {
+        self.bytes.len() * 8 - self.offset
+    }
+
+    #[inline(always)]
+    fn skip_bits(&mut self, bit_count: u32) -> Result<(), DecodeError> {
+        if bit_count as usize > self.count_remaining_bits() {
+            return Err(DecodeError::Truncated);
+        }
+        self.offset += bit_count as usize;
+        Ok(())
     }
 
     /// Returns whether only the padding of the last byte is left.
-    #[inline]
-    pub fn is_finished(&mut self) -> bool {
-        let zero_count = self.peek_zero_count();
-        zero_count < u8::BITS && zero_count == self.0.lookahead_bits()
+    #[inline(always)]
+    pub fn is_finished(&self) -> bool {
+        self.count_remaining_bits() < 8 && self.peek_bits() == 0
     }
 
     /// `width` is at most 32.
-    #[inline]
+    #[inline(always)]
     pub fn read_bits(&mut self, width: u32) -> Result<u32, DecodeError> {
-        self.0.read_bits(width).map(|bits| bits as u32).ok_or(DecodeError::Truncated)
+        let bits = self.peek_bits() & ((1 << width) - 1);
+        self.skip_bits(width).map(|()| bits as u32)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_flag(&mut self) -> Result<bool, DecodeError> {
         Ok(self.read_bits(1)? == 1)
     }
 
-    /// Reads zeros up to a one. After `maximum` zeros, at most 33, it stops and returns `maximum`.
-    #[inline]
+    /// Reads zeros up to a one. After `maximum` zeros, at most 57, it stops and returns `maximum`.
+    #[inline(always)]
     pub fn read_unary(&mut self, maximum: u32) -> Result<u32, DecodeError> {
-        let value = self.peek_zero_count().min(maximum);
-        self.0.read_bits((value + 1).min(maximum)).map(|_| value).ok_or(DecodeError::Truncated)
+        let value = self.peek_bits().trailing_zeros().min(maximum);
+        self.skip_bits((value + 1).min(maximum)).map(|()| value)
     }
 
     #[inline(always)]
     pub fn read_number(&mut self, code: NumberCode) -> Result<u32, DecodeError> {
-        let class = self.read_unary(u32::BITS + 1)?;
-        let (first, width) = code
-            .list_classes()
-            .nth(class as usize)
-            .ok_or(DecodeError::OutOfRange { field: "number_class", value: class.into() })?;
+        let class = self.read_unary(code.get_last_class() + 1)?;
+        require_range(class <= code.get_last_class(), "number_class", class)?;
+        let (first, width) = code.get_class(class);
         let value = first + u64::from(self.read_bits(width)?);
         require_range(value <= u32::MAX.into(), "number", value).map(|()| value as u32)
     }
 
     pub fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
         let mut bytes = [0; N];
-        self.0.read_bytes(&mut bytes).then_some(bytes).ok_or(DecodeError::Truncated)
+        for byte in &mut bytes {
+            *byte = self.read_bits(u8::BITS)? as u8;
+        }
+        Ok(bytes)
     }
 }

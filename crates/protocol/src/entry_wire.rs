@@ -174,8 +174,10 @@ struct EntryReader<'a> {
 impl EntryReader<'_> {
     fn read_kind(&mut self, kinds: &Kinds) -> Result<Kind, DecodeError> {
         let index = self.bits.read_unary(kinds.len() as u32)?;
-        let kind = kinds.get(index as usize).copied();
-        kind.ok_or(DecodeError::Unsupported { field: "operation", value: index.into() })
+        match kinds.get(index as usize) {
+            Some(&kind) => Ok(kind),
+            None => Err(DecodeError::Unsupported { field: "operation", value: index.into() }),
+        }
     }
 
     fn read_account(&mut self) -> Result<u32, DecodeError> {
