@@ -66,6 +66,7 @@ impl PhoneContact {
         phone.wallet.settle_transfers(plug_in.time);
         phone.relay.stripe = u8::from_le_bytes(phone.wallet.key.derive("stripe", &()));
         phone.relay.expire_accusations(plug_in.time);
+        phone.relay.records.evict_records();
         let mut link = Link::initiate(&phone.wallet.network, plug_in.window_bytes)?;
         let output = link.take_output();
         let contact = Self {

@@ -24,7 +24,7 @@ impl Phone {
         records: impl IntoIterator<Item = Arc<Record>>,
     ) -> Result<(), VerifyError> {
         for record in records {
-            if record.signature.is_none() || self.relay.records.get(&record.value.number) != Some(&record) {
+            if record.signature.is_none() || self.relay.records.get_record(record.value.number) != Some(&record) {
                 self.keep_record(self.region.directory.verify_record(Arc::unwrap_or_clone(record))?);
             }
         }
@@ -33,18 +33,18 @@ impl Phone {
 
     /// Takes the valid `runs`. Returns the number of invalid ones.
     pub(crate) fn receive_record_runs(&mut self, runs: Vec<RecordRun>) -> Result<usize, DecodeError> {
-        let read_held = |number| self.relay.records.get(&number).cloned();
+        let read_held = |number| self.relay.records.get_record(number).cloned();
         let (records, invalid_count) = self.region.directory.verify_record_runs(runs, read_held)?;
         records.into_iter().for_each(|record| self.keep_record(record));
         Ok(invalid_count)
     }
 
     fn keep_record(&mut self, record: Arc<Record>) {
-        if !self.relay.records.contains_key(&record.value.number) {
+        if self.relay.records.get_record(record.value.number).is_none() {
             if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
                 self.region = Region::new(self.region.directory.clone());
             }
-            self.relay.insert_record(record);
+            self.relay.records.insert_record(record);
         }
     }
 

@@ -9,6 +9,7 @@ mod download;
 mod error;
 mod files;
 mod phone;
+mod record_cache;
 mod relay;
 mod relay_store;
 mod segment_upload;

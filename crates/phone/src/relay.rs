@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{
-    ChargerId, Evidence, RECORD_CHAIN_LENGTH, Record, RecordNumber, Segment, SegmentWriter, Side,
-};
-use cowbridge_sync::{Board, RecordSet, WantedHead};
+use cowbridge_protocol::{ChargerId, Evidence, Segment, SegmentWriter, Side};
+use cowbridge_sync::{Board, WantedHead};
 
+use crate::record_cache::RecordCache;
 use crate::visits::Visits;
 
 /// Bounds the segments. With records, statements, evidence and branches the cache stays below 32 MB.
@@ -17,7 +16,6 @@ pub const DEFAULT_CACHE_BYTES: usize = 20_000_000;
 const DAY_S: i64 = 86_400;
 /// A phone cannot check an accusation, so it must not keep a false one in place of a true one for long.
 const ACCUSATION_LIFETIME_S: i64 = 2 * DAY_S;
-const MAX_RECORD_BYTES: usize = 1_800_000;
 pub(crate) const MAX_BRANCH_SEGMENT_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -30,13 +28,7 @@ pub(crate) struct Relay {
     pub branches: VecDeque<Segment>,
     /// Newest first.
     pub wanted_heads: Vec<WantedHead>,
-    pub records: BTreeMap<RecordNumber, Arc<Record>>,
-    pub record_set: RecordSet,
-    /// The numbers in `records`, in order of arrival.
-    pub record_order: VecDeque<RecordNumber>,
-    record_bytes: usize,
-    /// The end of the last chain with an evicted record. Above it, runs may rely on what the summary lists.
-    evicted_record_end: RecordNumber,
+    pub records: RecordCache,
     pub board: Board,
     /// With the time of arrival.
     pub evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
@@ -60,29 +52,6 @@ impl Relay {
             self.chains.resize(log as usize + 1, Chain::new());
         }
         &mut self.chains[log as usize]
-    }
-
-    pub fn insert_record(&mut self, record: Arc<Record>) {
-        let number = record.value.number;
-        self.record_bytes += record.value.measure_stored_bytes();
-        self.record_set.insert(number..number + 1);
-        self.record_order.push_back(number);
-        self.records.insert(number, record);
-        while self.record_bytes > MAX_RECORD_BYTES
-            && let Some(number) = self.record_order.pop_front()
-        {
-            self.record_bytes -= self.records.remove(&number).map_or(0, |record| record.value.measure_stored_bytes());
-            self.record_set.remove(number..number + 1);
-            self.evicted_record_end = self.evicted_record_end.max((number + 1).next_multiple_of(RECORD_CHAIN_LENGTH));
-        }
-    }
-
-    /// Returns the cached records, and all that are as old as an evicted one. Fetching those again would evict newer ones,
-    /// and spend a quarter of every download on doing so, so the phone does it only for a charger that lags.
-    pub fn list_known_records(&self) -> RecordSet {
-        let mut records = self.record_set.clone();
-        records.extend(Some(0..self.evicted_record_end).filter(|evicted| !evicted.is_empty()));
-        records
     }
 
     /// Returns the segments from which a wanted branch of `log` can be traced.
@@ -139,25 +108,5 @@ impl Relay {
                 return;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cowbridge_protocol::RecordContent;
-
-    use super::*;
-
-    #[test]
-    fn evicted_records_stay_known() {
-        let mut relay = Relay::default();
-        for number in (0..400).step_by(20) {
-            let value =
-                RecordContent { number, previous_hash: [0; _], is_sealed: true, body: vec![0; MAX_RECORD_BYTES / 10] };
-            relay.insert_record(Record { value, signature: None }.into());
-        }
-        assert_eq!(relay.records.keys().next(), Some(&220));
-        let known = relay.list_known_records();
-        assert_eq!(known.iter().take(2).cloned().collect::<Vec<_>>(), [0..256, 260..261]);
     }
 }

@@ -36,7 +36,7 @@ impl Phone {
         let stored = StoredRelay {
             time,
             public_records: self.region.directory.list_public_records().cloned().collect(),
-            records: relay.record_order.iter().map(|number| relay.records[number].clone()).collect(),
+            records: relay.records.list_records().cloned().collect(),
             segments: SegmentWriter::encode_all(relay.chains.iter().flat_map(|chain| chain.list_segments())).into(),
             branches: SegmentWriter::encode_all(&relay.branches).into(),
             wanted_heads: relay.wanted_heads.clone(),
@@ -59,7 +59,7 @@ impl Phone {
             self.region = Region::new(self.region.directory.clone());
         }
         let (directory, relay) = (&self.region.directory, &mut self.relay);
-        stored.records.into_iter().for_each(|record| relay.insert_record(record));
+        stored.records.into_iter().for_each(|record| relay.records.insert_record(record));
         let read_segments = |bytes| SegmentReader::new(directory).read_stored(bytes, |_, _| None).unwrap_or_default();
         read_segments(&stored.segments)
             .into_iter()

@@ -51,10 +51,10 @@ impl Relay {
         let evidence = self.evidence.iter().filter(|(accused, _)| !summary.convicted.contains(accused));
         sender.send_evidence(evidence.map(|(&accused, (evidence, _))| (accused, evidence)));
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
-        let missing_runs = Vec::from_iter(summary.records.gaps(&(0..RecordNumber::MAX)));
-        let missing = missing_runs.into_iter().flat_map(|run| self.records.range(run)).map(|(&number, _)| number);
+        let lacking: RecordSet = summary.records.gaps(&(0..RecordNumber::MAX)).collect();
+        let missing = self.records.get_numbers().intersection(&lacking).flatten();
         let (mut records, budget_bytes) = (summary.records.clone(), sender.count_remaining_bytes() / 3);
-        sender.send_records(missing, |number| self.records.get(&number).cloned(), &mut records, budget_bytes);
+        sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
         sender.send_statements(&self.board, &urgent_positions, salt, statement_divisor);
         let floor_bytes = sender.count_remaining_bytes() / 2;
         for wanted in &summary.wanted_heads {
@@ -131,7 +131,7 @@ impl Relay {
         needs.extend(self.list_authorization_needs(charger, summary).take(MAX_AUTHORIZATION_NEED_COUNT));
         Summary {
             logs,
-            records: self.list_known_records(),
+            records: self.records.list_known_numbers(),
             wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
             convicted: Vec::new(),
             priority_groups: Vec::new(),
@@ -218,7 +218,7 @@ impl Relay {
     fn list_needed_records(&self, served: &[&Visit], is_urgent: bool, summary: &Summary) -> RecordSet {
         let all = 0..RecordNumber::MAX;
         let lacking: RecordSet = served.iter().flat_map(|visit| visit.records.gaps(&all)).collect();
-        let known = if is_urgent { self.record_set.clone() } else { self.list_known_records() };
+        let known = if is_urgent { self.records.get_numbers().clone() } else { self.records.list_known_numbers() };
         let uncached: RecordSet = known.gaps(&all).collect();
         &(&lacking & &uncached) & &summary.records
     }
