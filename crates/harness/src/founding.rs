@@ -43,7 +43,7 @@ impl Founding {
         };
         let openings = Openings((0..DRIVER_COUNT).map(open_accounts).collect());
         let chargers = (0..charger_count).map(Self::describe_charger).collect();
-        let (genesis, office_identity) = create_genesis(derive_key("office", 0), 0, chargers, &openings);
+        let (genesis, office_identity) = create_genesis(derive_key("office", 0), 0, chargers, None, &openings);
         let directory = Directory::new(genesis.roster);
         Self {
             region: Region::new(directory.clone()),

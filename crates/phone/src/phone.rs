@@ -1,9 +1,5 @@
 //! The phone's state and everything that happens away from a charger.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use cowbridge_placement::{Atlas, Site};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
     ChannelId, ChargerId, Directory, DriverId, Evidence, Opening, OpeningMember, PublicKey, Receipt, ReceiptTerms,
@@ -13,38 +9,13 @@ use cowbridge_storage::frames::{encode_frame, salvage_frames};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use cowbridge_sync::ReceiptStatus;
 
-use crate::PhoneError;
 use crate::relay::Relay;
 use crate::wallet::{Wallet, WatchedReceipt};
+use crate::{PhoneError, Region};
 
 const WALLET_VERSION: u16 = 1;
 const WALLET_FILE: &str = "wallet";
 const RECEIPTS_FILE: &str = "receipts";
-
-/// What is public about the cooperative. Cheap to clone.
-#[derive(Clone)]
-pub struct Region {
-    pub(crate) directory: Directory,
-    pub(crate) atlas: Arc<Atlas>,
-    valleys: Arc<BTreeMap<String, u32>>,
-}
-
-impl Region {
-    pub fn new(directory: Directory) -> Self {
-        let mut valleys = BTreeMap::new();
-        let mut describe_site = |charger| {
-            let info = directory.get_charger(charger);
-            let next_index = valleys.len() as u32;
-            Site {
-                valley: *valleys.entry(info.map(|info| info.valley.clone()).unwrap_or_default()).or_insert(next_index),
-                position: info.and_then(|info| info.position),
-                daily_sessions: info.map_or(0.0, |info| info.daily_sessions),
-            }
-        };
-        let atlas = Atlas::new((0..directory.count_logs() as ChargerId).map(&mut describe_site).collect());
-        Self { directory, atlas: atlas.into(), valleys: valleys.into() }
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct StoredReceipt {

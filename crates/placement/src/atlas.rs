@@ -1,15 +1,19 @@
-//! Public knowledge about chargers, shared by all wallets.
+//! Public knowledge about chargers and their drivers, shared by all wallets.
 
 use std::collections::BTreeMap;
 
+use crate::Population;
+
 const EARTH_RADIUS_KM: f64 = 6_371.0;
 /// Distance at which the prior probability of a first visit is halved.
-const PROXIMITY_SCALE_KM: f64 = 25.0;
+const PROXIMITY_SCALE_KM: f64 = 60.0;
 /// Bounds the work per prediction in a valley of any size.
 const MAX_VALLEY_CANDIDATES: usize = 128;
 const MAX_NEARBY_CANDIDATES: usize = 12;
 /// Share of the mean traffic added to every charger, so that a new charger has a nonzero prior.
-const TRAFFIC_SMOOTHING: f64 = 0.05;
+const TRAFFIC_SMOOTHING: f64 = 0.01;
+/// Converts traffic to preference. Traffic grows more slowly, because a charger can be only one of a driver's habits.
+pub(crate) const PREFERENCE_EXPONENT: f64 = 1.25;
 
 /// What is published about one charger.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -28,11 +32,12 @@ pub struct Atlas {
     sites: Vec<Site>,
     /// Earth-centred coordinates in km.
     points: Vec<Option<[f64; 3]>>,
-    /// Smoothed `daily_sessions`; always positive.
+    /// Smoothed `daily_sessions`, to the power of [`PREFERENCE_EXPONENT`]; always positive.
     traffic: Vec<f64>,
     /// Every charger, by descending traffic.
     busiest: Vec<u32>,
     valleys: BTreeMap<u32, Valley>,
+    population: Population,
 }
 
 /// The chargers that a driver in one valley may visit for the first time.
@@ -50,7 +55,7 @@ impl Atlas {
         let traffic = smooth_traffic(&sites);
         let mut busiest: Vec<u32> = (0..sites.len() as u32).collect();
         busiest.sort_by(|&a, &b| traffic[b as usize].total_cmp(&traffic[a as usize]));
-        let mut atlas = Self { sites, points, traffic, busiest, valleys: BTreeMap::new() };
+        let mut atlas = Self { sites, points, traffic, busiest, ..Self::default() };
         for &charger in &atlas.busiest {
             let valley = atlas.sites[charger as usize].valley;
             if !atlas.valleys.contains_key(&valley) {
@@ -58,6 +63,15 @@ impl Atlas {
             }
         }
         atlas
+    }
+
+    /// Replaces the default population. A parameter outside its supported range counts as the nearest bound.
+    pub fn with_population(self, population: Population) -> Self {
+        Self { population: population.clamp_parameters(), ..self }
+    }
+
+    pub fn get_population(&self) -> &Population {
+        &self.population
     }
 
     pub fn get_site(&self, charger: u32) -> Option<&Site> {
@@ -128,5 +142,5 @@ fn smooth_traffic(sites: &[Site]) -> Vec<f64> {
     let traffic = traffic.map(|sessions| if sessions.is_finite() { sessions.max(0.0) } else { 0.0 });
     let mean = traffic.clone().sum::<f64>() / sites.len() as f64;
     let floor = if mean > 0.0 { mean * TRAFFIC_SMOOTHING } else { 1.0 };
-    traffic.map(|sessions| sessions + floor).collect()
+    traffic.map(|sessions| libm::pow(sessions + floor, PREFERENCE_EXPONENT)).collect()
 }

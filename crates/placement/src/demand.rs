@@ -8,10 +8,13 @@
 
 use crate::{Candidate, Prediction, STEP_WH, round_up_to_step};
 
-const CELLS_PER_SESSION: f64 = 3.0;
-const MAX_SESSION_CELLS: usize = 10;
+const CELLS_PER_SESSION: f64 = 4.0;
+const MAX_SESSION_CELLS: usize = 14;
 /// Bounds the work for any balance: a larger one is modelled as fewer, larger sessions.
 const MAX_BALANCE_SESSIONS: f64 = 128.0;
+/// Subtracted from each share's relative variance. Independent Poisson counts let the total demand vary by about this
+/// much, although the balance fixes it.
+const TOTAL_RELATIVE_VARIANCE: f64 = 0.03;
 /// Approximates the Poisson limit with a finite shape.
 const MIN_RELATIVE_VARIANCE: f64 = 1e-3;
 
@@ -42,7 +45,7 @@ impl DemandModel {
 
     /// Returns the demand at `candidate` while the driver buys `horizon_wh` at all chargers together.
     pub fn build_curve(&self, candidate: &Candidate, horizon_wh: f64) -> DemandCurve<'_> {
-        let shape = 1.0 / candidate.relative_variance.max(MIN_RELATIVE_VARIANCE);
+        let shape = 1.0 / (candidate.relative_variance - TOTAL_RELATIVE_VARIANCE).max(MIN_RELATIVE_VARIANCE);
         let scale = candidate.probability * horizon_wh / self.mean_session_wh / shape;
         let zero_mass = libm::exp(-shape * libm::log1p(scale));
         let ratio = scale / (1.0 + scale);

@@ -142,7 +142,11 @@ impl Forecast {
             return Vec::new();
         }
         let prediction = self.predict_demand(atlas, time, is_usable);
-        Policy::default().propose_transfers(&prediction, current_charger, is_purchase, holdings, is_usable)
+        Policy::default().propose_transfers(atlas, &prediction, current_charger, is_purchase, holdings, is_usable)
+    }
+
+    pub(crate) fn has_visits(&self) -> bool {
+        !self.visits.is_empty()
     }
 
     /// Returns `(charger, count)` by descending count, each count multiplied by the probability that

@@ -6,10 +6,11 @@
 use std::collections::BinaryHeap;
 
 use crate::demand::{DemandCurve, DemandModel};
-use crate::policy::HORIZON_SHARE;
-use crate::{GRANT_PART_BYTES, Holding, Policy, Prediction, round_down_to_step, round_up_to_step, sum_usable_wh};
+use crate::{GRANT_PART, Holding, Policy, Prediction, round_down_to_step, round_up_to_step, sum_usable_wh};
 
 pub const MAX_GRANT_PARTS: usize = 64;
+/// Share of the balance that a driver is expected to spend before the next top-up.
+const HORIZON_SHARE: f64 = 0.52;
 
 struct Part<'a> {
     charger: u32,
@@ -54,8 +55,7 @@ impl Policy {
         }
 
         let cutoff = assign_cells(&mut parts, unassigned_wh, model.cell_wh);
-        let part_bytes = if is_opening_balance { 0 } else { GRANT_PART_BYTES };
-        let part_cost_wh = self.byte_price * prediction.mean_session_wh * f64::from(part_bytes);
+        let part_cost_wh = if is_opening_balance { 0.0 } else { self.get_cost_wh(GRANT_PART) };
         // A dropped part's credit would still gain about `cutoff` per Wh elsewhere.
         let get_net_gain_wh = |part: &Part| part.gain_wh - cutoff * f64::from(part.amount_wh);
         parts.sort_by(|a, b| {

@@ -3,13 +3,14 @@
 //! The prior weight of a charger is its valley's share of the driver's visits, divided within the
 //! valley by traffic and distance. [`crate::habit`] combines it with the driver's visit counts.
 
+use crate::atlas::PREFERENCE_EXPONENT;
 use crate::habit::{Observation, estimate_shares};
 use crate::{Atlas, Forecast, MAX_GRANT_PARTS};
 
 /// Weight of the declared home valley, in visits.
 const HOME_VALLEY_VISITS: f64 = 3.0;
 /// Weight of the valleys that the driver has never visited, in visits.
-const NEW_VALLEY_VISITS: f64 = 0.25;
+const NEW_VALLEY_VISITS: f64 = 0.15;
 /// Bounds the work per prediction: unvisited chargers of further valleys are not candidates.
 const MAX_VALLEYS: usize = 4;
 /// Added to the weight of a visited charger, which may be outside those valleys or the atlas.
@@ -48,13 +49,12 @@ impl Forecast {
     /// Returns the prediction at `time`. It has a candidate if any charger of `atlas` is usable.
     pub fn predict_demand(&self, atlas: &Atlas, time: i64, is_usable: &dyn Fn(u32) -> bool) -> Prediction {
         let observations = self.collect_observations(atlas, is_usable);
-        let shares = estimate_shares(&observations);
-        // Demand at an unusable charger moves to the others, hence the normalization.
-        let total_share: f64 = shares.iter().map(|share| share.mean).sum();
+        let shares = estimate_shares(&observations, atlas.get_population());
+        let total_share: f64 = shares.iter().map(|share| share.get_mean()).sum();
         let candidates = observations.iter().zip(shares).map(|(observation, share)| Candidate {
             charger: observation.charger,
-            probability: share.mean / total_share,
-            relative_variance: share.relative_variance,
+            probability: share.get_mean() / total_share,
+            relative_variance: share.get_relative_variance(),
             planned_wh: 0,
         });
         let mut candidates: Vec<Candidate> = candidates.collect();
@@ -79,8 +79,9 @@ impl Forecast {
     }
 
     /// Returns one observation per usable charger that the driver has visited or may visit. Without
-    /// any, as for a tourist who names no valley, it returns the busiest usable chargers.
-    fn collect_observations(&self, atlas: &Atlas, is_usable: &dyn Fn(u32) -> bool) -> Vec<Observation> {
+    /// any, as for a tourist who names no valley, it returns the busiest usable chargers. The weights
+    /// sum to 1: demand at an unusable charger moves to the others.
+    pub(crate) fn collect_observations(&self, atlas: &Atlas, is_usable: &dyn Fn(u32) -> bool) -> Vec<Observation> {
         let visits = self.estimate_active_counts();
         let mut observations = build_prior(atlas, &visits, self.home_valley);
         observations.extend(visits.iter().map(|&(charger, count)| Observation {
@@ -103,6 +104,8 @@ impl Forecast {
             }
             is_duplicate
         });
+        let total_weight: f64 = observations.iter().map(|observation| observation.weight).sum();
+        observations.iter_mut().for_each(|observation| observation.weight /= total_weight);
         observations
     }
 }
@@ -129,6 +132,8 @@ fn build_prior(atlas: &Atlas, visits: &[(u32, f64)], home_valley: Option<u32>) -
             None => uses.push(addition),
         }
     }
+    uses.iter_mut()
+        .for_each(|valley_use| valley_use.visit_count = libm::pow(valley_use.visit_count, PREFERENCE_EXPONENT));
     uses.sort_by(|a, b| b.visit_count.total_cmp(&a.visit_count));
     let total_count = uses.iter().map(|valley_use| valley_use.visit_count).sum::<f64>() + NEW_VALLEY_VISITS;
     let known = uses.iter().filter_map(|valley_use| Some((valley_use, atlas.get_valley(valley_use.valley)?)));

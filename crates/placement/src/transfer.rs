@@ -1,18 +1,26 @@
 //! Moving credit between chargers: for planned stops, from a surplus, and out of disused chargers.
 
 use crate::demand::{DemandCurve, DemandModel};
-use crate::policy::HORIZON_SHARE;
+use crate::policy::{LOCAL_REQUEST_DELAY_S, REMOTE_REQUEST_DELAY_S};
 use crate::{
-    Candidate, DIRECT_TRANSFER, Holding, Policy, Prediction, REQUESTED_TRANSFER, TransferCost, round_down_to_step,
-    round_up_to_step, sum_usable_wh,
+    Atlas, Candidate, DIRECT_TRANSFER, Holding, Policy, Prediction, REQUESTED_TRANSFER, TRANSFER_DELAY_S,
+    round_down_to_step, round_up_to_step, sum_usable_wh,
 };
 
 pub const MAX_TRANSFERS: usize = 4;
 /// Only this many chargers, those with the highest marginal value, are tried as destinations.
 const MAX_DESTINATIONS: usize = 4;
-/// Share of a transfer's computed gain that counts. The computation overstates it: it bounds a joint
-/// probability from above, and ignores that unsold credit would still serve after the next top-up.
-const GAIN_SHARE: f64 = 0.3;
+/// Share of the balance over whose demand a transfer is valued. It is lower than for a grant, because a later transfer
+/// can still cover a more distant shortage.
+const HORIZON_SHARE: f64 = 0.42;
+/// Share of a transfer's delay that is subtracted from the horizon. The real horizon varies, so the expected demand
+/// after the arrival falls more slowly than the delay rises.
+const DELAY_SHARE: f64 = 0.65;
+/// By how much a transfer must raise the probability that credit is sold. Below that, waiting for more visits is worth
+/// more, because credit in transit cannot be redirected.
+const MIN_MARGIN: f64 = 0.12;
+/// Share of a transfer's computed gain that counts: without it, a later transfer or top-up would gain the rest.
+const GAIN_SHARE: f64 = 0.33;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Transfer {
@@ -26,6 +34,8 @@ pub struct Transfer {
 struct Account<'a> {
     candidate: Candidate,
     holding: Holding,
+    /// The route of an order with this source.
+    route: Route,
     /// Demand until the next top-up.
     curve: DemandCurve<'a>,
 }
@@ -38,6 +48,22 @@ impl Account<'_> {
 
     fn get_movable_wh(&self) -> u32 {
         round_down_to_step(self.holding.available_wh.saturating_sub(self.candidate.planned_wh))
+    }
+
+    /// Returns the expected share that is sold of one more cell of a transfer of `amount_wh` to this charger.
+    ///
+    /// The cell is sold if the total demand exceeds the escrow plus `amount_wh`, and the late demand exceeds
+    /// `amount_wh`: an early session that was refused does not come back. This is the probability of the first
+    /// condition, less that of the cases in which only the second fails.
+    fn get_delayed_marginal_value(&mut self, amount_wh: u32, demand: &mut DividedDemand, cell_wh: u32) -> f64 {
+        let total_wh = self.get_escrow_wh().saturating_add(amount_wh);
+        let (mut value, mut late_survival) = (self.curve.get_marginal_value(total_wh), 1.0);
+        for late_wh in (0..=amount_wh).step_by(cell_wh as usize) {
+            let late_mass = late_survival - demand.late.get_marginal_value(late_wh);
+            value -= late_mass * demand.early.get_marginal_value(total_wh - late_wh);
+            late_survival -= late_mass;
+        }
+        value.min(late_survival)
     }
 
     fn get_plan_shortfall_wh(&self) -> u32 {
@@ -53,13 +79,37 @@ struct Move {
     amount_wh: u32,
 }
 
+/// How an order reaches its source.
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Route {
+    Direct,
+    LocalRequest,
+    RemoteRequest,
+}
+
+impl Route {
+    fn get_request_delay_s(self) -> i64 {
+        match self {
+            Self::Direct => 0,
+            Self::LocalRequest => LOCAL_REQUEST_DELAY_S,
+            Self::RemoteRequest => REMOTE_REQUEST_DELAY_S,
+        }
+    }
+}
+
+/// The demand at a destination, divided at a transfer's arrival.
+struct DividedDemand<'a> {
+    early: DemandCurve<'a>,
+    /// Until the next top-up.
+    late: DemandCurve<'a>,
+}
+
 struct Planner<'a> {
+    policy: Policy,
     prediction: &'a Prediction,
     model: &'a DemandModel,
     accounts: Vec<Account<'a>>,
-    current_charger: u32,
     horizon_wh: f64,
-    byte_price_wh: f64,
 }
 
 impl Policy {
@@ -67,6 +117,7 @@ impl Policy {
     /// take no more from a source than its `available_wh`. Unless `is_purchase`, they serve only plans.
     pub fn propose_transfers(
         &self,
+        atlas: &Atlas,
         prediction: &Prediction,
         current_charger: u32,
         is_purchase: bool,
@@ -83,16 +134,15 @@ impl Policy {
         let accounts = prediction.candidates.iter().copied().chain(disused).map(|candidate| Account {
             candidate,
             holding: Holding::find(holdings, candidate.charger),
+            route: match candidate.charger {
+                charger if charger == current_charger => Route::Direct,
+                charger if atlas.get_valley_id(charger) == atlas.get_valley_id(current_charger) => Route::LocalRequest,
+                _ => Route::RemoteRequest,
+            },
             curve: model.build_curve(&candidate, horizon_wh),
         });
-        let mut planner = Planner {
-            prediction,
-            model: &model,
-            accounts: accounts.collect(),
-            current_charger,
-            horizon_wh,
-            byte_price_wh: self.byte_price * prediction.mean_session_wh,
-        };
+        let mut planner =
+            Planner { policy: *self, prediction, model: &model, accounts: accounts.collect(), horizon_wh };
         let moves = std::iter::from_fn(|| {
             let next = planner.find_plan_move().or_else(|| is_purchase.then(|| planner.find_surplus_move())?)?;
             Some(planner.apply_move(next))
@@ -108,11 +158,11 @@ impl<'a> Planner<'a> {
         let destination = self.accounts.iter().position(|account| account.get_plan_shortfall_wh() > 0)?;
         let shortfall_wh = self.accounts[destination].get_plan_shortfall_wh();
         let sources = self.accounts.iter().enumerate().filter(|(_, account)| account.get_movable_wh() > 0);
-        let current = sources.clone().find(|(_, account)| account.holding.charger == self.current_charger);
+        let current = sources.clone().find(|(_, account)| account.route == Route::Direct);
         let (source, account) = current.or_else(|| {
             let source_probability: f64 = sources.clone().map(|(_, account)| account.candidate.probability).sum();
-            let travel_s = (REQUESTED_TRANSFER.delay_s - DIRECT_TRANSFER.delay_s) as f64;
-            let is_request_faster = self.prediction.mean_interval_s > travel_s * source_probability;
+            let is_request_faster =
+                self.prediction.mean_interval_s > REMOTE_REQUEST_DELAY_S as f64 * source_probability;
             let largest = sources.max_by_key(|(_, account)| account.get_movable_wh());
             largest.filter(|_| is_request_faster)
         })?;
@@ -121,35 +171,30 @@ impl<'a> Planner<'a> {
 
     /// Returns the move with the highest expected gain net of its bytes, if that is positive.
     fn find_surplus_move(&mut self) -> Option<Move> {
+        self.get_late_wh(Route::Direct)?;
         let mut destinations: Vec<(f64, usize)> = (self.accounts.iter_mut().enumerate())
             .map(|(index, account)| (account.curve.get_marginal_value(account.get_escrow_wh()), index))
             .collect();
         destinations.sort_by(|a, b| b.0.total_cmp(&a.0));
         destinations.truncate(MAX_DESTINATIONS);
-        let mut best = None;
-        let mut best_gain_wh = 0.0;
-        for (marginal_value, destination) in destinations {
-            for (cost, is_direct) in [(DIRECT_TRANSFER, true), (REQUESTED_TRANSFER, false)] {
-                let cost_wh = self.byte_price_wh * f64::from(cost.bytes);
-                let mut late_curve = self.build_late_curve(destination, cost);
-                for source in 0..self.accounts.len() {
+        let (mut best, mut best_gain_wh) = (None, 0.0);
+        for route in [Route::Direct, Route::LocalRequest, Route::RemoteRequest] {
+            let Some(late_wh) = self.get_late_wh(route) else { break };
+            let bytes = if route == Route::Direct { DIRECT_TRANSFER } else { REQUESTED_TRANSFER };
+            let cost_wh = self.policy.get_cost_wh(bytes) / GAIN_SHARE;
+            for &(marginal_value, destination) in &destinations {
+                let mut demand = None;
+                for source in (0..self.accounts.len()).filter(|&source| source != destination) {
                     let account = &self.accounts[source];
-                    // A request gains only if the driver does not reach the source within two
-                    // horizons; otherwise a direct transfer does the same for half the bytes.
-                    let absence_probability = if is_direct { 1.0 } else { 1.0 - account.curve.get_visit_probability() };
-                    let gain_share = GAIN_SHARE * absence_probability * absence_probability;
-                    let max_gain_wh = f64::from(account.get_movable_wh()) * marginal_value * gain_share - cost_wh;
-                    if source == destination
-                        || (account.holding.charger == self.current_charger) != is_direct
-                        || max_gain_wh <= best_gain_wh
-                    {
+                    let max_gain_wh = f64::from(account.get_movable_wh()) * marginal_value - cost_wh;
+                    if account.route != route || max_gain_wh <= best_gain_wh {
                         continue;
                     }
-                    let (amount_wh, gain_wh) = self.optimize_amount(source, destination, &mut late_curve);
-                    let net_gain_wh = gain_wh * gain_share - cost_wh;
+                    let demand = demand.get_or_insert_with(|| self.divide_demand(destination, late_wh));
+                    let (amount_wh, gain_wh) = self.optimize_amount(source, destination, demand);
+                    let net_gain_wh = gain_wh - cost_wh;
                     if net_gain_wh > best_gain_wh {
-                        best_gain_wh = net_gain_wh;
-                        best = Some(Move { source, destination, amount_wh });
+                        (best, best_gain_wh) = (Some(Move { source, destination, amount_wh }), net_gain_wh);
                     }
                 }
             }
@@ -158,17 +203,14 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns the amount at which the two marginal values meet, and its expected gain in Wh.
-    fn optimize_amount(&mut self, source: usize, destination: usize, late_curve: &mut DemandCurve) -> (u32, f64) {
+    fn optimize_amount(&mut self, source: usize, destination: usize, demand: &mut DividedDemand) -> (u32, f64) {
         let [source, destination] =
             self.accounts.get_disjoint_mut([source, destination]).expect("source and destination differ");
         let (mut amount_wh, mut gain_wh) = (0, 0.0);
         while amount_wh < source.get_movable_wh() {
             let increment_wh = self.model.cell_wh.min(source.get_movable_wh() - amount_wh);
-            let loss = source.curve.get_marginal_value(source.get_escrow_wh() - amount_wh - increment_wh);
-            // The credit is sold only if the total demand exceeds the escrow, and the demand after
-            // its arrival exceeds the amount. The smaller probability bounds the joint one.
-            let gain = destination.curve.get_marginal_value(destination.get_escrow_wh().saturating_add(amount_wh));
-            let gain = gain.min(late_curve.get_marginal_value(amount_wh));
+            let loss = MIN_MARGIN + source.curve.get_marginal_value(source.get_escrow_wh() - amount_wh - increment_wh);
+            let gain = destination.get_delayed_marginal_value(amount_wh, demand, self.model.cell_wh);
             if gain <= loss {
                 break;
             }
@@ -178,10 +220,16 @@ impl<'a> Planner<'a> {
         (amount_wh, gain_wh)
     }
 
-    /// Returns the demand at `destination` between the transfer's arrival and the next top-up.
-    fn build_late_curve(&self, destination: usize, cost: TransferCost) -> DemandCurve<'a> {
-        let early_wh = cost.delay_s as f64 / self.prediction.mean_interval_s * self.prediction.mean_session_wh;
-        self.model.build_curve(&self.accounts[destination].candidate, (self.horizon_wh - early_wh).max(0.0))
+    /// Returns the energy that the driver buys between a transfer's arrival and the next top-up, if it arrives in time.
+    fn get_late_wh(&self, route: Route) -> Option<f64> {
+        let delay_s = (TRANSFER_DELAY_S + route.get_request_delay_s()) as f64 * DELAY_SHARE;
+        let early_wh = delay_s / self.prediction.mean_interval_s * self.prediction.mean_session_wh;
+        Some(self.horizon_wh - early_wh).filter(|&late_wh| late_wh > 0.0)
+    }
+
+    fn divide_demand(&self, destination: usize, late_wh: f64) -> DividedDemand<'a> {
+        let build_curve = |horizon_wh| self.model.build_curve(&self.accounts[destination].candidate, horizon_wh);
+        DividedDemand { early: build_curve(self.horizon_wh - late_wh), late: build_curve(late_wh) }
     }
 
     fn apply_move(&mut self, Move { source, destination, amount_wh }: Move) -> Transfer {

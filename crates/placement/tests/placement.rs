@@ -3,10 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_placement::{
-    Atlas, Forecast, Holding, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, STEP_WH, Site, Transfer,
+    Atlas, Forecast, Holding, LogNormal, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, Population, STEP_WH, Site,
+    Transfer,
 };
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
+use rand::SeedableRng;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 
 const HOUR_S: i64 = 3_600;
 const DAY_S: i64 = 24 * HOUR_S;
@@ -73,6 +79,50 @@ fn exploring_driver_gets_more_credit_at_unvisited_chargers() {
     assert!(sum_unvisited_wh(&exploring) > sum_unvisited_wh(&regular));
 }
 
+/// Fits a population to 200 drivers with `habit_count` Zipf-distributed habits among 30 equally busy chargers.
+fn fit_population(habit_count: usize, exploration_ratio: f64) -> Population {
+    let atlas = Atlas::new(vec![Site::default(); 30]);
+    let get_rate = |index| exploration_ratio / 30.0 + if index < habit_count { 1.0 / (index + 1) as f64 } else { 0.0 };
+    let ranks = WeightedIndex::new((0..30).map(get_rate)).unwrap();
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let draw_forecast = |_| {
+        let mut chargers = Vec::from_iter(0..30);
+        chargers.shuffle(&mut rng);
+        build_forecast(Vec::from_iter((0..40).map(|_| chargers[ranks.sample(&mut rng)])), 40)
+    };
+    Population::fit_histories(&atlas, &Vec::from_iter((0..200).map(draw_forecast))).unwrap()
+}
+
+#[test]
+fn population_fit_recovers_habit_count_and_exploration_ratio() {
+    for (habit_count, exploration_ratio) in [(3, 0.6), (7, 0.1)] {
+        let population = fit_population(habit_count, exploration_ratio);
+        assert!((population.habit_count.median - habit_count as f64).abs() < 1.0, "population={population:?}");
+        assert!(
+            (population.exploration_ratio.median / exploration_ratio).ln().abs() < 0.4,
+            "population={population:?}"
+        );
+        assert!(population.unranked_share < 0.1, "population={population:?}");
+    }
+}
+
+#[test]
+fn population_fit_needs_20_drivers_with_visits() {
+    let mut forecasts = vec![build_forecast([4, 5], 10); 20];
+    assert!(Population::fit_histories(&build_atlas(), &forecasts).is_some());
+    forecasts[0] = Forecast::default();
+    assert_eq!(Population::fit_histories(&build_atlas(), &forecasts), None);
+}
+
+#[test]
+fn long_history_overrides_population() {
+    let atlas = build_atlas().with_population(fit_population(7, 0.6));
+    let forecast = build_forecast([4, 4, 4, 4, 4, 4, 4, 4, 4, 5], 200);
+    let candidates = forecast.predict_demand(&atlas, 0, ALL_USABLE).candidates;
+    let favorite = candidates.iter().find(|candidate| candidate.charger == 4).unwrap();
+    assert!((favorite.probability - 0.9).abs() < 0.03, "favorite={favorite:?}");
+}
+
 #[test]
 fn newcomer_gets_credit_in_home_valley_by_traffic() {
     let mut forecast = Forecast::default();
@@ -123,6 +173,19 @@ fn surplus_moves_to_empty_charger_only_at_purchase() {
         "transfers={transfers:?}"
     );
     assert_eq!(forecast.propose_transfers(&atlas, 0, 4, false, &holdings, ALL_USABLE), []);
+}
+
+#[test]
+fn surplus_is_requested_from_another_habitual_charger() {
+    let holdings = build_holdings(&[(4, 300_000)]);
+    let transfers = build_forecast([4, 5], 60).propose_transfers(&build_atlas(), 0, 5, true, &holdings, ALL_USABLE);
+    assert!(matches!(transfers[0], Transfer { source: 4, destination: 5, .. }), "transfers={transfers:?}");
+}
+
+#[test]
+fn surplus_stays_if_transfer_would_arrive_after_next_top_up() {
+    let holdings = build_holdings(&[(4, 50_000)]);
+    assert_eq!(build_forecast([4, 5], 60).propose_transfers(&build_atlas(), 0, 4, true, &holdings, ALL_USABLE), []);
 }
 
 #[test]
@@ -215,16 +278,22 @@ fn generate_case() -> impl Strategy<Value = Case> {
         .prop_map(|(valley, position, daily_sessions)| Site { valley, position, daily_sessions });
     let rows = |max_count| vec((time(), prop_oneof![0..4u32, 0..160u32], generate_energy_wh()), 0..max_count);
     let holdings = btree_map(0..160u32, (generate_energy_wh(), generate_energy_wh()), 0..12);
+    let parameter = || prop_oneof![0.0..8.0f64, proptest::num::f64::ANY];
+    let log_normal = || (parameter(), parameter()).prop_map(|(median, spread)| LogNormal { median, spread });
+    let population =
+        (log_normal(), log_normal(), parameter()).prop_map(|(exploration_ratio, habit_count, unranked_share)| {
+            Population { exploration_ratio, habit_count, unranked_share }
+        });
     (
-        vec(site, 1..150),
-        rows(200),
+        (vec(site, 1..150), population).prop_map(|(sites, population)| Atlas::new(sites).with_population(population)),
+        rows(600),
         rows(4),
         proptest::option::of(0..8u32),
         holdings,
         btree_set(1..160u32, 0..100),
         time(),
     )
-        .prop_map(|(sites, visits, plans, home_valley, holdings, unusable, time)| {
+        .prop_map(|(atlas, visits, plans, home_valley, holdings, unusable, time)| {
             let mut forecast = Forecast::default();
             home_valley.into_iter().for_each(|valley| forecast.set_home_valley(valley));
             visits
@@ -236,7 +305,7 @@ fn generate_case() -> impl Strategy<Value = Case> {
                 available_wh,
                 incoming_wh,
             });
-            Case { atlas: Atlas::new(sites), forecast, holdings: holdings.collect(), unusable, time }
+            Case { atlas, forecast, holdings: holdings.collect(), unusable, time }
         })
 }
 

@@ -17,6 +17,20 @@ pub struct ChargerInfo {
     pub daily_sessions: f32,
 }
 
+/// How drivers spread their visits over chargers, fitted to past traffic. Wallets use it as a prior, and nothing else
+/// depends on it. A spread is the standard deviation, over drivers, of the natural logarithm.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct DriverHabits {
+    /// A driver's visits outside any habit, per habitual visit to the most used charger.
+    pub exploration_ratio_median: f32,
+    pub exploration_ratio_spread: f32,
+    /// The number of a driver's habitual chargers.
+    pub habit_count_median: f32,
+    pub habit_count_spread: f32,
+    /// The share of drivers whose visits do not follow Zipf's law.
+    pub unranked_share: f32,
+}
+
 /// The public part of the genesis file, which phones hold too. Its hash identifies the cooperative's network.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Roster {
@@ -24,6 +38,8 @@ pub struct Roster {
     /// Unix time in seconds from which entries and counters count minutes.
     pub start_time: i64,
     pub chargers: Vec<ChargerInfo>,
+    /// `None` without past traffic.
+    pub habits: Option<DriverHabits>,
     pub openings_hash: Hash,
 }
 
@@ -83,13 +99,14 @@ impl Genesis {
         office_key: PublicKey,
         start_time: i64,
         chargers: Vec<ChargerInfo>,
+        habits: Option<DriverHabits>,
         openings: &Openings,
         ledger_key: &LedgerKey,
     ) -> Self {
         let mut sealed_openings = encode(openings);
         let openings_hash = blake3::keyed_hash(&ledger_key.0, &sealed_openings).into();
         ledger_key.apply_keystream(Stream::Openings, 0, 0, &openings_hash, &mut sealed_openings);
-        Self { roster: Roster { office_key, start_time, chargers, openings_hash }, sealed_openings }
+        Self { roster: Roster { office_key, start_time, chargers, habits, openings_hash }, sealed_openings }
     }
 
     /// Decrypts the opening balances, and checks them against the roster.

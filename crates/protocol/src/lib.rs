@@ -28,7 +28,7 @@ pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, ST
 pub use codec::DecodeError;
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError};
-pub use genesis::{ChargerInfo, Genesis, Opening, OpeningMember, Openings, Roster};
+pub use genesis::{ChargerInfo, DriverHabits, Genesis, Opening, OpeningMember, Openings, Roster};
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::Parser;
-use cowbridge_placement::{Atlas, Policy, Site};
+use cowbridge_placement::{Atlas, Forecast, Policy, Population, Site, TRANSFER_DELAY_S};
 use cowbridge_scenario::{Contact, DAY_S, Scenario};
 use rayon::prelude::*;
 
@@ -23,7 +23,7 @@ struct Arguments {
     /// Scenario directories.
     #[arg(required = true)]
     scenarios: Vec<PathBuf>,
-    /// Prices to try, in mean sessions of expected served energy per ledger byte.
+    /// Prices to try, in Wh of expected served energy per byte of the final ledger.
     #[arg(long, value_delimiter = ',', default_values_t = [Policy::default().byte_price])]
     byte_price: Vec<f64>,
     /// Give each wallet its driver's visit frequencies over the whole trace, the future included.
@@ -35,7 +35,13 @@ struct Arguments {
     /// Propose transfers only for plans.
     #[arg(long)]
     no_surplus_transfers: bool,
-    /// Also print refusals by cause and planned stops by lead time.
+    /// Use the default population, as a cooperative without past traffic would, instead of fitting it to history.csv.
+    #[arg(long)]
+    default_population: bool,
+    /// Median time from a transfer's entry until it is final at its destination.
+    #[arg(long, default_value_t = (TRANSFER_DELAY_S / 3_600) as u32)]
+    transfer_hours: u32,
+    /// Also print the population, refusals by cause and planned stops by lead time.
     #[arg(long)]
     details: bool,
 }
@@ -54,6 +60,8 @@ fn main() -> anyhow::Result<()> {
     for directory in &arguments.scenarios {
         let scenario = Scenario::load(directory)?;
         let atlas = build_atlas(&scenario);
+        let population = (!arguments.default_population).then(|| fit_population(&scenario, &atlas)).flatten();
+        let atlas = atlas.with_population(population.unwrap_or_default());
         let events = group_events(&scenario);
         for &byte_price in &arguments.byte_price {
             anyhow::ensure!(
@@ -66,7 +74,7 @@ fn main() -> anyhow::Result<()> {
                 .reduce(Report::default, Report::merge);
             println!("{} byte_price={byte_price}: {}", directory.display(), report.format_summary());
             if arguments.details {
-                print!("{}", report.format_details());
+                print!("  {:.2?}\n{}", atlas.get_population(), report.format_details());
             }
         }
     }
@@ -92,6 +100,14 @@ fn build_atlas(scenario: &Scenario) -> Atlas {
         sites[visit.charger as usize].daily_sessions += 1.0 / history_days;
     }
     Atlas::new(sites)
+}
+
+fn fit_population(scenario: &Scenario, atlas: &Atlas) -> Option<Population> {
+    let mut forecasts = vec![Forecast::default(); scenario.driver_ids.len()];
+    for visit in &scenario.history {
+        forecasts[visit.driver as usize].record_visit(visit.time, visit.charger, visit.delivered_wh);
+    }
+    Population::fit_histories(atlas, &forecasts)
 }
 
 /// Returns each driver's events in time order.

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cowbridge_placement::LedgerBytes;
+
 /// Why a session was not served in full.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Cause {
@@ -19,9 +21,11 @@ pub enum Counter {
     Sessions,
     DemandWh,
     ServedWh,
-    GrantBytes,
-    DirectBytes,
-    RequestedBytes,
+    GrantParts,
+    DirectTransfers,
+    RequestedTransfers,
+    FreshBytes,
+    FinalizedBytes,
     PolicyCalls,
     UnservedWh(Cause),
     PlannedStops { lead_days: i64 },
@@ -39,6 +43,12 @@ impl Report {
         *self.counters.entry(counter).or_default() += u64::from(count);
     }
 
+    pub fn add_operation(&mut self, counter: Counter, bytes: LedgerBytes) {
+        self.add_count(counter, 1);
+        self.add_count(Counter::FreshBytes, bytes.fresh);
+        self.add_count(Counter::FinalizedBytes, bytes.finalized);
+    }
+
     pub fn record_policy_call(&mut self, elapsed: Duration) {
         self.add_count(Counter::PolicyCalls, 1);
         self.policy_time += elapsed;
@@ -53,13 +63,16 @@ impl Report {
     }
 
     pub fn format_summary(&self) -> String {
-        let [grant, direct, requested] = [Counter::GrantBytes, Counter::DirectBytes, Counter::RequestedBytes]
-            .map(|counter| self.get_count(counter) / self.get_count(Counter::Sessions));
+        let get_mean = |counter| self.get_count(counter) / self.get_count(Counter::Sessions);
         format!(
-            "served {:.2}%, {:.2} B/session (grants {grant:.2}, direct {direct:.2}, requested {requested:.2}), \
-             planned 5+ days ahead {}/{}, {:.0} us/call",
+            "served {:.2}%, {:.2} / {:.2} B per session fresh / final \
+             (parts {:.3}, direct {:.3}, requested {:.3}), planned 5+ days ahead {}/{}, {:.0} us/call",
             100.0 * self.get_count(Counter::ServedWh) / self.get_count(Counter::DemandWh),
-            grant + direct + requested,
+            get_mean(Counter::FreshBytes),
+            get_mean(Counter::FinalizedBytes),
+            get_mean(Counter::GrantParts),
+            get_mean(Counter::DirectTransfers),
+            get_mean(Counter::RequestedTransfers),
             self.sum_counts(|counter| matches!(counter, Counter::PlannedStopsServed { lead_days: 5.. })),
             self.sum_counts(|counter| matches!(counter, Counter::PlannedStops { lead_days: 5.. })),
             self.policy_time.as_secs_f64() * 1e6 / self.get_count(Counter::PolicyCalls),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use cowbridge_placement::{
-    Atlas, Candidate, DIRECT_TRANSFER, Forecast, GRANT_PART_BYTES, Holding, Policy, Prediction, REQUESTED_TRANSFER,
-    STEP_WH, Transfer,
+    Atlas, Candidate, DIRECT_TRANSFER, Forecast, GRANT_PART, Holding, LOCAL_REQUEST_DELAY_S, Policy, Prediction,
+    REMOTE_REQUEST_DELAY_S, REQUESTED_TRANSFER, STEP_WH, Transfer,
 };
 use cowbridge_scenario::{Contact, DAY_S};
 use rand::{Rng, SeedableRng};
@@ -96,7 +96,9 @@ impl<'a> Wallet<'a> {
         assert_eq!(parts.iter().map(|&(_, part_wh)| part_wh).sum::<u32>(), amount_wh);
         for (charger, part_wh) in parts {
             *self.escrow_wh.entry(charger).or_default() += part_wh;
-            self.report.add_count(Counter::GrantBytes, if time == 0 { 0 } else { GRANT_PART_BYTES });
+            if time > 0 {
+                self.report.add_operation(Counter::GrantParts, GRANT_PART);
+            }
         }
     }
 
@@ -123,17 +125,25 @@ impl<'a> Wallet<'a> {
     fn start_transfers(&mut self, time: i64, charger: u32, is_purchase: bool) {
         let holdings = self.list_holdings();
         let start = Instant::now();
-        let transfers =
-            self.policy.propose_transfers(&self.predict_demand(time), charger, is_purchase, &holdings, &|_| true);
+        let transfers = self.policy.propose_transfers(
+            self.atlas,
+            &self.predict_demand(time),
+            charger,
+            is_purchase,
+            &holdings,
+            &|_| true,
+        );
         self.report.record_policy_call(start.elapsed());
         for transfer in transfers {
-            let (counter, cost) = if transfer.source == charger {
-                (Counter::DirectBytes, DIRECT_TRANSFER)
+            let (counter, bytes) = if transfer.source == charger {
+                (Counter::DirectTransfers, DIRECT_TRANSFER)
             } else {
-                (Counter::RequestedBytes, REQUESTED_TRANSFER)
+                (Counter::RequestedTransfers, REQUESTED_TRANSFER)
             };
-            self.report.add_count(counter, cost.bytes);
-            let due_time = time + draw_delay_s(&mut self.rng);
+            self.report.add_operation(counter, bytes);
+            let is_local = self.get_valley(transfer.source) == self.get_valley(charger);
+            let mean_delay_s = if is_local { LOCAL_REQUEST_DELAY_S } else { REMOTE_REQUEST_DELAY_S };
+            let due_time = time + self.rng.random_range(mean_delay_s / 2..=mean_delay_s * 3 / 2);
             self.pending.push(PendingTransfer { transfer, is_debited: false, due_time });
         }
     }
@@ -162,13 +172,16 @@ impl<'a> Wallet<'a> {
         sold_wh - served_wh
     }
 
+    fn get_valley(&self, charger: u32) -> Option<u32> {
+        self.atlas.get_site(charger).map(|site| site.valley)
+    }
+
     fn classify_refusal(&self, charger: u32) -> Cause {
-        let get_valley = |charger| self.atlas.get_site(charger).map(|site| site.valley);
         match self.visit_counts.get(&charger) {
             _ if self.pending.iter().any(|pending| pending.transfer.destination == charger) => Cause::CreditInTransit,
             Some(3..) => Cause::ExhaustedAtFamiliarCharger,
             Some(_) => Cause::ExhaustedAfterOneOrTwoVisits,
-            None if self.visit_counts.keys().any(|&visited| get_valley(visited) == get_valley(charger)) => {
+            None if self.visit_counts.keys().any(|&visited| self.get_valley(visited) == self.get_valley(charger)) => {
                 Cause::FirstVisitToCharger
             }
             None => Cause::FirstVisitToValley,
@@ -188,7 +201,7 @@ impl<'a> Wallet<'a> {
                 transfer.amount_wh = transfer.amount_wh.min(*escrow_wh);
                 *escrow_wh -= transfer.amount_wh;
                 *is_debited = true;
-                *due_time += draw_delay_s(&mut self.rng);
+                *due_time += draw_delay_s(self.arguments.transfer_hours, &mut self.rng);
             }
             if *due_time <= time {
                 *self.escrow_wh.entry(transfer.destination).or_default() += transfer.amount_wh;
@@ -234,7 +247,7 @@ impl<'a> Wallet<'a> {
     }
 }
 
-/// Returns the time for one leg: a request to its source, or a transfer to finality.
-fn draw_delay_s(rng: &mut ChaCha8Rng) -> i64 {
-    DIRECT_TRANSFER.delay_s + (0..3).map(|_| rng.random_range(-DELAY_JITTER_S..=DELAY_JITTER_S)).sum::<i64>()
+/// Returns the time from a transfer's entry until it is final at its destination.
+fn draw_delay_s(median_hours: u32, rng: &mut ChaCha8Rng) -> i64 {
+    i64::from(median_hours) * 3_600 + (0..3).map(|_| rng.random_range(-DELAY_JITTER_S..=DELAY_JITTER_S)).sum::<i64>()
 }

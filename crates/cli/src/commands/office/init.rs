@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use cowbridge_node::provision_identity;
 use cowbridge_office::create_genesis;
+use cowbridge_phone::fit_driver_habits;
 use cowbridge_protocol::{ChargerInfo, MAX_CHARGER_COUNT, Openings};
 use cowbridge_runtime::{GenesisFile, get_unix_time, write_atomically};
 use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
@@ -64,8 +65,9 @@ pub fn run_command(directory: &OfficeDirectory, arguments: Arguments) -> anyhow:
             daily_sessions,
         });
     }
+    let habits = fit_driver_habits(&infos, visits.iter().map(|visit| (visit.driver, visit.charger)));
     let office_key = rand::random::<[u8; 32]>().into();
-    let (genesis, identity) = create_genesis(office_key, get_unix_time(), infos, &Openings::default());
+    let (genesis, identity) = create_genesis(office_key, get_unix_time(), infos, habits, &Openings::default());
     directory.publish_genesis(&GenesisFile { genesis, enrolments: Vec::new() })?;
     // The identity goes last, so an interrupted run leaves no usable office.
     provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;
