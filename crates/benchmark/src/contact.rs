@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use cowbridge_harness::derive_key;
 use cowbridge_phone::{Phone, PhoneContact};
-use cowbridge_protocol::Claim;
+use cowbridge_protocol::{Claim, Statement, StatementEncoder};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, LinkBinding, Message, Peer};
 use cpu_time::ThreadTime;
 
@@ -25,10 +25,11 @@ pub struct Sample {
 }
 
 /// Passes the messages in `bytes` on and counts them. Each link has its own handshake hash, so the two signatures of it
-/// are made again.
+/// are made again. The link expands statements, so they are coded again too.
 fn forward_messages(world: &World, bytes: &[u8], [input, output]: [&mut Link; 2], load: &mut Load) -> Result<Vec<u8>> {
     load.byte_count += bytes.len() as f64;
     input.push(bytes)?;
+    let mut encoder = StatementEncoder::default();
     while let Some(mut message) = input.receive()? {
         let sign_binding = |party, index| {
             let handshake_hash = *output.get_handshake_hash().expect("messages follow the handshake");
@@ -39,6 +40,12 @@ fn forward_messages(world: &World, bytes: &[u8], [input, output]: [&mut Link; 2]
             Message::Hello(hello) => hello.signature = sign_binding("charger", MEASURED_CHARGER),
             Message::Customer(customer) => customer.signature = sign_binding("driver", customer.driver),
             message => load.add_message(message)?,
+        }
+        if let Message::Statement(bytes) = &message {
+            encoder.send_statement(&Statement::decode(bytes)?, |coding| {
+                message = Message::CodedStatement(coding);
+                true
+            });
         }
         output.send(&message)?;
     }
