@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive_index::PageCache;
 
-pub(crate) const ARCHIVE_FILE: &str = "archive";
+pub const ARCHIVE_FILE: &str = "archive";
 
 /// Offset and length of a frame.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

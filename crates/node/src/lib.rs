@@ -33,6 +33,7 @@ mod tamper;
 mod unmatched_receipts;
 mod validation;
 
+pub use archive::ARCHIVE_FILE;
 pub use contact::{Contact, Event};
 pub use error::{NodeError, Unavailable};
 pub use guard::{Identity, load_identity, provision_identity};

@@ -45,6 +45,11 @@ pub fn decode_frame(bytes: &[u8]) -> Result<(&[u8], &[u8]), FrameError> {
     Ok((payload, rest))
 }
 
+/// Returns the size that the header at the start of `bytes` gives its frame, without checking it.
+pub(crate) fn measure_frame(bytes: &[u8]) -> Option<usize> {
+    FRAME_OVERHEAD.checked_add(split_u32(bytes)?.0 as usize)
+}
+
 /// Returns the payloads before the first invalid frame, and the length of the prefix that holds them.
 pub fn read_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
     let mut payloads = Vec::new();

@@ -6,6 +6,7 @@
 mod error;
 mod fault_plan;
 mod file_disk;
+mod frame_pool;
 pub mod frames;
 pub mod header;
 mod memory_disk;
@@ -16,6 +17,7 @@ use std::io;
 pub use error::StorageError;
 pub use fault_plan::{FaultKind, FaultPlan, FaultTiming};
 pub use file_disk::FileDisk;
+pub use frame_pool::FramePool;
 pub use frames::{load_value, save_value};
 pub use memory_disk::MemoryDisk;
 

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Disk, FaultPlan, FaultTiming, FileReader, check_range};
+use crate::frame_pool::PooledBytes;
+use crate::{Disk, FaultPlan, FaultTiming, FileReader, FramePool, check_range};
 
 /// A file's capacity grows by this fraction of its size. Doubling would waste gigabytes across a whole simulation.
 const GROWTH_DIVISOR: usize = 16;
@@ -24,13 +26,25 @@ struct DiskState {
     fault_plan: FaultPlan,
 }
 
-/// Invariants: `synced_size <= size`; `bytes` has `size` bytes, or none if `is_discarded`.
+/// Invariants: `synced_size <= size`; `contents` has `size` bytes unless it is discarded.
 #[derive(Clone, Default)]
 struct MemoryFile {
-    bytes: Vec<u8>,
+    contents: Contents,
     size: usize,
     synced_size: usize,
-    is_discarded: bool,
+}
+
+#[derive(Clone)]
+enum Contents {
+    Owned(Vec<u8>),
+    Pooled(PooledBytes),
+    Discarded,
+}
+
+impl Default for Contents {
+    fn default() -> Self {
+        Self::Owned(Vec::new())
+    }
 }
 
 impl MemoryDisk {
@@ -51,8 +65,9 @@ impl MemoryDisk {
             let synced_size = file.synced_size;
             let kept_size = if random.random() { synced_size } else { random.random_range(synced_size..=file.size) };
             let intact_size = if random.random() { kept_size } else { random.random_range(synced_size..=kept_size) };
-            file.truncate(kept_size);
-            file.bytes.iter_mut().skip(intact_size).for_each(|byte| *byte = 0);
+            file.truncate(intact_size);
+            file.append(&vec![0; kept_size - intact_size]);
+            file.synced_size = kept_size;
         }
     }
 
@@ -68,8 +83,11 @@ impl MemoryDisk {
     /// If `file` does not hold that bit.
     pub fn flip_bit(&self, file: &str, bit: u64) {
         let mut state = self.0.lock();
-        let byte = state.files.get_mut(file).and_then(|stored| stored.bytes.get_mut((bit / 8) as usize));
+        let stored = state.files.entry(file.to_owned()).or_default();
+        let mut bytes = stored.read(0..stored.size).unwrap_or_default();
+        let byte = bytes.get_mut((bit / 8) as usize);
         *byte.unwrap_or_else(|| panic!("file {file} does not hold bit={bit}")) ^= 1 << (bit % 8);
+        stored.rewrite(&bytes);
     }
 
     /// Returns the file names in ascending order.
@@ -79,17 +97,18 @@ impl MemoryDisk {
 
     /// From now on, tracks only the size of `file`; reading it is an error. Saves memory on write-only files.
     pub fn discard_file(&self, file: &str) {
-        let mut state = self.0.lock();
-        let stored = state.files.entry(file.to_owned()).or_default();
-        stored.is_discarded = true;
-        stored.bytes = Vec::new();
+        self.0.lock().files.entry(file.to_owned()).or_default().contents = Contents::Discarded;
     }
 
-    fn inspect_file<T>(&self, file: &str, inspect: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {
-        match self.0.lock().files.get(file) {
-            Some(stored) if stored.is_discarded => Err(io::Error::other(format!("file {file} has been discarded"))),
-            Some(stored) => inspect(&stored.bytes),
-            None => inspect(&[]),
+    /// From now on, keeps the frames of `file` in `pool`. Saves memory if other files hold the same frames, and changes
+    /// nothing that a [`Disk`] method returns.
+    pub fn share_frames(&self, file: &str, pool: &FramePool) {
+        let mut state = self.0.lock();
+        let stored = state.files.entry(file.to_owned()).or_default();
+        if let Contents::Owned(bytes) = &stored.contents {
+            let mut pooled = PooledBytes::new(pool);
+            pooled.append(bytes);
+            stored.contents = Contents::Pooled(pooled);
         }
     }
 
@@ -107,14 +126,15 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn read(&self, file: &str) -> io::Result<Vec<u8>> {
-        self.inspect_file(file, |bytes| Ok(bytes.to_vec()))
+        self.read_at(file, 0, self.get_size(file)? as usize)
     }
 
     fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.inspect_file(file, |bytes| {
-            check_range(file, offset, length, bytes.len() as u64)?;
-            Ok(bytes[offset as usize..][..length].to_vec())
-        })
+        let (state, missing) = (self.0.lock(), MemoryFile::default());
+        let stored = state.files.get(file).unwrap_or(&missing);
+        check_range(file, offset, length, stored.size as u64)?;
+        let bytes = stored.read(offset as usize..offset as usize + length);
+        bytes.ok_or_else(|| io::Error::other(format!("file {file} has been discarded")))
     }
 
     fn open_reader(&self, file: &str) -> io::Result<FileReader> {
@@ -160,7 +180,9 @@ impl Disk for MemoryDisk {
             }
             stored.truncate(0);
             chunks.for_each(|chunk| stored.append(&chunk));
-            stored.bytes.shrink_to_fit();
+            if let Contents::Owned(bytes) = &mut stored.contents {
+                bytes.shrink_to_fit();
+            }
             stored.synced_size = stored.size;
             stored.size
         })
@@ -172,19 +194,44 @@ impl Disk for MemoryDisk {
 }
 
 impl MemoryFile {
+    /// Returns `None` if the contents are discarded. `range` must lie within the file.
+    fn read(&self, range: Range<usize>) -> Option<Vec<u8>> {
+        match &self.contents {
+            Contents::Owned(bytes) => Some(bytes[range].to_vec()),
+            Contents::Pooled(pooled) => Some(pooled.read(range)),
+            Contents::Discarded => None,
+        }
+    }
+
     fn append(&mut self, bytes: &[u8]) {
         self.size += bytes.len();
-        if !self.is_discarded {
-            if self.size > self.bytes.capacity() {
-                self.bytes.reserve_exact(bytes.len().max(self.size / GROWTH_DIVISOR));
+        match &mut self.contents {
+            Contents::Owned(owned) => {
+                if self.size > owned.capacity() {
+                    owned.reserve_exact(bytes.len().max(self.size / GROWTH_DIVISOR));
+                }
+                owned.extend_from_slice(bytes);
             }
-            self.bytes.extend_from_slice(bytes);
+            Contents::Pooled(pooled) => pooled.append(bytes),
+            Contents::Discarded => {}
         }
     }
 
     fn truncate(&mut self, size: usize) {
-        self.bytes.truncate(size);
+        match &mut self.contents {
+            Contents::Owned(bytes) => bytes.truncate(size),
+            Contents::Pooled(pooled) => pooled.truncate(size),
+            Contents::Discarded => {}
+        }
         self.size = size;
         self.synced_size = size;
+    }
+
+    /// Replaces the contents with as many other `bytes`, and keeps `synced_size`.
+    fn rewrite(&mut self, bytes: &[u8]) {
+        let synced_size = self.synced_size;
+        self.truncate(0);
+        self.append(bytes);
+        self.synced_size = synced_size;
     }
 }

@@ -3,9 +3,12 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use cowbridge_storage::frames::{FRAME_OVERHEAD, encode_frame, read_frames};
 use cowbridge_storage::{
-    Disk, FaultKind, FaultPlan, FaultTiming, FileDisk, MemoryDisk, StorageError, load_value, save_value,
+    Disk, FaultKind, FaultPlan, FaultTiming, FileDisk, FramePool, MemoryDisk, StorageError, load_value, save_value,
 };
 
 fn check_disk_contract(disk: &mut dyn Disk) {
@@ -34,6 +37,43 @@ fn check_disk_contract(disk: &mut dyn Disk) {
 fn both_disks_meet_the_contract() {
     check_disk_contract(&mut MemoryDisk::new());
     check_disk_contract(&mut FileDisk::open(tempfile::tempdir().unwrap().path()).unwrap());
+}
+
+#[test]
+fn pooled_file_behaves_like_an_owned_one() {
+    let (mut random, mut disks) = (ChaCha8Rng::seed_from_u64(1), [MemoryDisk::new(), MemoryDisk::new()]);
+    disks.iter_mut().for_each(|disk| _ = disk.append("log", b"earlier bytes").unwrap());
+    disks[1].share_frames("log", &FramePool::default());
+    for step in 0..2_000 {
+        let size = disks[0].get_size("log").unwrap();
+        let (operation, offset) = (random.random_range(0..10), random.random_range(0..=size));
+        let frames = [encode_frame(&vec![7; random.random_range(0..4)]), encode_frame(&[step as u8; 20])].concat();
+        for disk in &mut disks {
+            match operation {
+                0 => disk.truncate("log", offset).unwrap(),
+                1 => disk.lose_unsynced(step),
+                2 if offset < size => disk.flip_bit("log", offset * 8),
+                3 => _ = disk.append("log", &frames[..offset as usize % frames.len()]).unwrap(),
+                4 => disk.sync("log").unwrap(),
+                _ => _ = disk.append("log", &frames).unwrap(),
+            }
+        }
+        let [expected, actual] =
+            disks.each_ref().map(|disk| (disk.read("log").ok(), disk.read_at("log", offset, 30).ok()));
+        assert_eq!(actual, expected, "step={step}");
+    }
+}
+
+#[test]
+fn pool_holds_equal_frames_once() {
+    let (pool, first, second) = (FramePool::default(), encode_frame(b"first"), encode_frame(b"second"));
+    for bytes in [[&first[..], &second].concat(), [&second[..], &first].concat()] {
+        let mut disk = MemoryDisk::new();
+        disk.share_frames("log", &pool);
+        disk.append("log", &bytes).unwrap();
+        assert_eq!(disk.read("log").unwrap(), bytes);
+    }
+    assert_eq!(pool.count_bytes(), first.len() + second.len());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use cowbridge_audit::Metrics;
 use cowbridge_fba::QuorumSet;
-use cowbridge_node::{Disks, WRITE_ONLY_FILES, provision_identity};
+use cowbridge_node::{ARCHIVE_FILE, Disks, WRITE_ONLY_FILES, provision_identity};
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 
@@ -89,6 +89,7 @@ impl<'a> Site<'a> {
 
     pub fn start_process(&mut self) -> anyhow::Result<()> {
         self.fault_plan.clear();
+        self.data_disk.share_frames(ARCHIVE_FILE, &self.world.archive_pool);
         [&self.data_disk, &self.secure_disk].iter().for_each(|disk| disk.set_fault_plan(&self.fault_plan));
         let disks = Disks { data: Box::new(self.data_disk.clone()), secure: Box::new(self.secure_disk.clone()) };
         let disks = (disks, Box::new(self.meter_disk.clone()) as _);

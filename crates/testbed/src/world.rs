@@ -9,7 +9,7 @@ use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region, fit_driver_habits};
 use cowbridge_protocol::{ChargerInfo, Directory, Genesis, Openings, SecretKey, SharedCache};
 use cowbridge_scenario::{DAY_S, Identifiers, Scenario, Visit};
-use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_storage::{Disk, FramePool, MemoryDisk};
 use cowbridge_sync::Peer;
 use rayon::prelude::*;
 
@@ -23,6 +23,8 @@ pub struct World {
     pub region: Region,
     pub office_identity: Identity,
     pub cache: Arc<SharedCache>,
+    /// Holds the frames of the simulated chargers' archives.
+    pub archive_pool: FramePool,
 }
 
 /// What each driver did before the replay, for their own wallet only.
@@ -114,6 +116,7 @@ impl World {
             network: Network { directory, openings },
             office_identity,
             cache,
+            archive_pool: FramePool::default(),
         })
     }
 
