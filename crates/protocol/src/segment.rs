@@ -153,20 +153,46 @@ impl Run {
 #[derive(Clone)]
 pub struct Segment {
     pub(crate) run: Arc<Run>,
-    pub(crate) start: u32,
-    pub(crate) authorized_start: u32,
-    pub(crate) end: u32,
+    end: u32,
+    /// Copied from the head, which saves a cache miss.
+    log: u16,
+    entry_count: u8,
+    authorized_count: u8,
 }
+
+// A phone holds tens of thousands of segments.
+const _: () = assert!(size_of::<Segment>() <= 16 && crate::MAX_CHARGER_COUNT <= 1 << u16::BITS);
 
 impl std::fmt::Debug for Segment {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "Segment(log={}, {}..{}..{})", self.get_log(), self.start, self.authorized_start, self.end)
+        write!(
+            formatter,
+            "Segment(log={}, {}..{}..{})",
+            self.get_log(),
+            self.get_start(),
+            self.get_authorized_start(),
+            self.end
+        )
     }
 }
 
 impl Segment {
+    /// Requires `run.start <= start <= authorized_start <= run.head.value.length`.
+    #[inline]
+    pub(crate) fn new(run: Arc<Run>, start: u32, authorized_start: u32) -> Self {
+        let Head { log, length: end, .. } = run.head.value;
+        Self {
+            run,
+            end,
+            log: log as u16,
+            entry_count: (end - start) as u8,
+            authorized_count: (end - authorized_start) as u8,
+        }
+    }
+
     pub(crate) fn from_run(run: Run) -> Self {
-        Self { start: run.start, authorized_start: run.authorized_start, end: run.head.value.length, run: run.into() }
+        let (start, authorized_start) = (run.start, run.authorized_start);
+        Self::new(run.into(), start, authorized_start)
     }
 
     /// Encrypts and signs the entry that follows `tip`, or the first entry of `log`. The result covers what `tip` held
@@ -210,39 +236,45 @@ impl Segment {
         }
     }
 
+    #[inline]
     pub fn get_log(&self) -> ChargerId {
-        self.run.head.value.log
+        self.log.into()
     }
 
+    #[inline]
     pub fn get_head(&self) -> &Signed<Head> {
         &self.run.head
     }
 
+    #[inline]
     pub fn get_start(&self) -> u32 {
-        self.start
+        self.end - u32::from(self.entry_count)
     }
 
+    #[inline]
     pub fn get_authorized_start(&self) -> u32 {
-        self.authorized_start
+        self.end - u32::from(self.authorized_count)
     }
 
+    #[inline]
     pub fn get_end(&self) -> u32 {
         self.end
     }
 
+    #[inline]
     pub fn get_block_index(&self) -> u32 {
-        self.start / BLOCK_LENGTH
+        self.get_start() / BLOCK_LENGTH
     }
 
     /// Returns the log's hash at `length`, if that is in `start..=end`.
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<&Hash> {
-        (self.start..=self.end).contains(&length).then(|| &self.run.get_mark(length).hash)
+        (self.get_start()..=self.end).contains(&length).then(|| &self.run.get_mark(length).hash)
     }
 
     /// Returns the operations stream of entries `start..end`, which must lie in this segment.
     pub fn get_operations(&self, start: u32, end: u32) -> &[u8] {
-        assert!(self.start <= start, "start={start} is outside {self:?}");
+        assert!(self.get_start() <= start, "start={start} is outside {self:?}");
         self.run.slice_operations(start, end)
     }
 
@@ -255,7 +287,7 @@ impl Segment {
         buffer: &'b mut [u8; MAX_ENTRY_BYTES],
     ) -> Option<&'b [u8]> {
         let is_operations = matches!(stream, Stream::Operations);
-        let first = if is_operations { self.start } else { self.authorized_start };
+        let first = if is_operations { self.get_start() } else { self.get_authorized_start() };
         let mark = (first..self.end).contains(&sequence).then(|| self.run.get_mark(sequence))?;
         let item = match is_operations {
             true => get_item(stream, &self.run.operations, mark.operations_offset),
@@ -278,14 +310,14 @@ impl Segment {
     /// this segment holds; `start` must be below `end`.
     pub fn narrow(&self, start: u32, authorized_start: u32) -> Self {
         let (start, authorized_start) = self.clamp_bounds(start, authorized_start);
-        Self { run: self.run.clone(), start, authorized_start, end: self.end }
+        Self::new(self.run.clone(), start, authorized_start)
     }
 
     #[inline]
     pub(crate) fn clamp_bounds(&self, start: u32, authorized_start: u32) -> (u32, u32) {
-        let start = start.max(self.start);
+        let start = start.max(self.get_start());
         assert!(start < self.end, "start={start} is beyond {self:?}");
-        (start, authorized_start.max(start).max(self.authorized_start).min(self.end))
+        (start, authorized_start.max(start).max(self.get_authorized_start()).min(self.end))
     }
 
     /// Returns the bytes of both streams of `self.narrow(start, authorized_start)`.
@@ -305,21 +337,22 @@ impl Segment {
 
     /// Returns the union of two segments of one block, or `None` if there is a gap or a conflict between them.
     pub fn merge(&self, other: &Self) -> Option<Self> {
-        let is_upper = (self.end, other.authorized_start) >= (other.end, self.authorized_start);
+        let is_upper = (self.end, other.get_authorized_start()) >= (other.end, self.get_authorized_start());
         let (lower, upper) = if is_upper { (other, self) } else { (self, other) };
         if *upper.get_hash(lower.end)? != lower.get_head().value.hash {
             return None;
         }
-        let joins_authorizations = lower.authorized_start < upper.authorized_start
-            && upper.authorized_start <= lower.end
+        let joins_authorizations = lower.get_authorized_start() < upper.get_authorized_start()
+            && upper.get_authorized_start() <= lower.end
             && upper.run.get_mark(lower.end).authorization_hash == lower.get_head().value.authorization_hash;
         let first_authorized = if joins_authorizations { lower } else { upper };
-        let (start, authorized_start) = (lower.start.min(upper.start), first_authorized.authorized_start);
+        let (start, authorized_start) =
+            (lower.get_start().min(upper.get_start()), first_authorized.get_authorized_start());
         // Equal hashes at `lower.end` mean that the upper run, if it reaches back far enough, holds `lower`'s bytes.
         if upper.run.start <= start && upper.run.authorized_start <= authorized_start {
-            return Some(Self { run: upper.run.clone(), start, authorized_start, end: upper.end });
+            return Some(Self::new(upper.run.clone(), start, authorized_start));
         }
-        let first = if lower.start < upper.start { lower } else { upper };
+        let first = if lower.get_start() < upper.get_start() { lower } else { upper };
         let operations =
             [first.run.slice_operations(start, lower.end), upper.run.slice_operations(lower.end, upper.end)];
         let junction = first_authorized.end;

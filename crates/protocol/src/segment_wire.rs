@@ -43,7 +43,7 @@ impl SegmentWriter {
     /// at `start`, or have just read the segment that ends there.
     pub fn write(&mut self, segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) {
         let (start, authorized_start) = segment.clamp_bounds(start, authorized_start);
-        let (run, end) = (&*segment.run, segment.end);
+        let (run, end) = (&*segment.run, segment.get_end());
         self.write_wire(&WireSegment {
             log: segment.get_log(),
             start,
@@ -163,7 +163,7 @@ impl<'a> WireSegment<'a> {
             && run.get_mark(self.authorized_start).authorization_hash == self.start_authorization_hash
             && run.slice_operations(self.start, self.end) == self.operations
             && run.slice_authorizations(self.authorized_start, self.end) == self.authorizations;
-        is_equal.then_some(Segment { run, start: self.start, authorized_start: self.authorized_start, end: self.end })
+        is_equal.then(|| Segment::new(run, self.start, self.authorized_start))
     }
 }
 
