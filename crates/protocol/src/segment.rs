@@ -377,6 +377,10 @@ impl Segment {
                 }
             }
         }
+        // Each entry keeps the verdict of the run that its authorizations come from.
+        let lower_mask = ((1_u128 << (junction - upper.get_block_index() * BLOCK_LENGTH)) - 1) as u64;
+        let [lower_entries, upper_entries] =
+            [first_authorized, upper].map(|part| part.run.authorized_entries.load(Ordering::Relaxed));
         Some(Self::from_run(Run {
             head: upper.run.head.clone(),
             start,
@@ -384,7 +388,7 @@ impl Segment {
             operations: operations.into(),
             authorizations: authorizations.into(),
             marks: marks.into(),
-            authorized_entries: AtomicU64::new(0),
+            authorized_entries: AtomicU64::new(lower_entries & lower_mask | upper_entries & !lower_mask),
         }))
     }
 }
