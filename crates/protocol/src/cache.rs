@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use dashmap::DashMap;
 
-use crate::segment::Run;
+use crate::run_index::RunIndex;
 use crate::{Record, RecordNumber, Signature, Statement};
 
 /// Lets many phones or simulated chargers of one cooperative verify a value once and hold one copy of it.
@@ -14,7 +14,7 @@ use crate::{Record, RecordNumber, Signature, Statement};
 /// cache, and behaves exactly as it would without one.
 #[derive(Default)]
 pub struct SharedCache {
-    pub(crate) runs: Interner<Run>,
+    pub(crate) runs: RunIndex,
     pub(crate) statements: Interner<Statement>,
     /// By number, and by whether the copy has its signature.
     pub(crate) records: Interner<Record, (RecordNumber, bool)>,

@@ -12,10 +12,12 @@ mod entry_wire;
 mod genesis;
 mod operation;
 mod packed_totals;
+mod prefetch;
 mod proof;
 mod receipt;
 mod record;
 mod record_run;
+mod run_index;
 mod segment;
 mod segment_wire;
 mod statement;
@@ -30,6 +32,7 @@ pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Sig
 pub use directory::{Directory, VerifyError};
 pub use genesis::{ChargerInfo, DriverHabits, Genesis, Opening, OpeningMember, Openings, Roster};
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
+pub use prefetch::PrefetchDepth;
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{

@@ -135,6 +135,15 @@ impl Run {
         &self.marks[(length - self.start) as usize]
     }
 
+    /// Returns the operations from `start` on, and the authorizations from `authorized_start` on.
+    #[inline]
+    pub(crate) fn get_streams(&self, start: u32, authorized_start: u32) -> [&[u8]; 2] {
+        [
+            &self.operations[self.get_mark(start).operations_offset.into()..],
+            &self.authorizations[self.get_mark(authorized_start).authorizations_offset.into()..],
+        ]
+    }
+
     pub(crate) fn slice_operations(&self, start: u32, end: u32) -> &[u8] {
         &self.operations[self.get_mark(start).operations_offset.into()..self.get_mark(end).operations_offset.into()]
     }
@@ -232,7 +241,7 @@ impl Segment {
     /// private copy of every block that it has merged from pieces.
     pub fn share_run(&self, directory: &Directory) {
         if let Some(cache) = directory.cache.as_ref().filter(|_| Arc::strong_count(&self.run) == 1) {
-            cache.runs.insert(self.get_head().signature, &self.run);
+            cache.runs.insert(&self.run);
         }
     }
 
@@ -269,7 +278,11 @@ impl Segment {
     /// Returns the log's hash at `length`, if that is in `start..=end`.
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<&Hash> {
-        (self.get_start()..=self.end).contains(&length).then(|| &self.run.get_mark(length).hash)
+        match length == self.end {
+            // The last mark has the same hash, behind one more pointer.
+            true => Some(&self.get_head().value.hash),
+            false => (self.get_start()..self.end).contains(&length).then(|| &self.run.get_mark(length).hash),
+        }
     }
 
     /// Returns the operations stream of entries `start..end`, which must lie in this segment.
@@ -324,9 +337,7 @@ impl Segment {
     #[inline]
     pub fn measure_streams(&self, start: u32, authorized_start: u32) -> usize {
         let (start, authorized_start) = self.clamp_bounds(start, authorized_start);
-        let run = &*self.run;
-        run.operations.len() - usize::from(run.get_mark(start).operations_offset) + run.authorizations.len()
-            - usize::from(run.get_mark(authorized_start).authorizations_offset)
+        self.run.get_streams(start, authorized_start).iter().map(|stream| stream.len()).sum()
     }
 
     /// Returns whether the two segments of one log overlap or touch, and disagree there.

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use crate::codec::{Reader, Writer, require_range};
 use crate::crypto::verify_batch;
+use crate::prefetch::prefetch_runs;
 use crate::segment::{Run, Streams};
 use crate::stream_item::read_items;
 use crate::{
-    AuthorizationHash, BLOCK_LENGTH, ChargerId, DecodeError, Directory, Hash, MAX_CHARGER_COUNT, Segment, Signable,
-    Signature, Signed, Stream, VerifyError,
+    AuthorizationHash, BLOCK_LENGTH, ChargerId, DecodeError, Directory, Hash, MAX_CHARGER_COUNT, PrefetchDepth,
+    Segment, Signable, Signature, Signed, Stream, VerifyError,
 };
 
 /// The low six bits of the first byte hold `entry_count - 1`.
@@ -44,6 +45,7 @@ impl SegmentWriter {
     pub fn write(&mut self, segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) {
         let (start, authorized_start) = segment.clamp_bounds(start, authorized_start);
         let (run, end) = (&*segment.run, segment.get_end());
+        let [operations, authorizations] = run.get_streams(start, authorized_start);
         self.write_wire(&WireSegment {
             log: segment.get_log(),
             start,
@@ -52,8 +54,8 @@ impl SegmentWriter {
             start_hash: has_start_hash.then(|| run.get_mark(start).hash),
             start_authorization_hash: run.get_mark(authorized_start).authorization_hash,
             signature: run.head.signature,
-            operations: run.slice_operations(start, end),
-            authorizations: run.slice_authorizations(authorized_start, end),
+            operations,
+            authorizations,
         });
     }
 
@@ -157,12 +159,12 @@ impl<'a> WireSegment<'a> {
     /// Returns a view of `run` if it holds exactly these bytes.
     fn match_run(&self, start_hash: &Hash, run: Arc<Run>) -> Option<Segment> {
         let is_equal = (run.head.value.log, run.head.value.length) == (self.log, self.end)
+            && run.head.signature == self.signature
             && run.start <= self.start
             && run.authorized_start <= self.authorized_start
             && run.get_mark(self.start).hash == *start_hash
             && run.get_mark(self.authorized_start).authorization_hash == self.start_authorization_hash
-            && run.slice_operations(self.start, self.end) == self.operations
-            && run.slice_authorizations(self.authorized_start, self.end) == self.authorizations;
+            && run.get_streams(self.start, self.authorized_start) == [self.operations, self.authorizations];
         is_equal.then(|| Segment::new(run, self.start, self.authorized_start))
     }
 }
@@ -215,7 +217,7 @@ impl<'a> SegmentReader<'a> {
         let invalid_count = count_before - segments.len();
         if let Some(cache) = &self.directory.cache {
             for (segment, _) in segments.iter().filter(|(_, is_verified)| !is_verified) {
-                cache.runs.insert(segment.get_head().signature, &segment.run);
+                cache.runs.insert(&segment.run);
             }
         }
         Ok((segments.into_iter().map(|(segment, _)| segment).collect(), invalid_count))
@@ -242,24 +244,39 @@ impl<'a> SegmentReader<'a> {
         bytes: &[u8],
         get_hash: impl Fn(ChargerId, u32) -> Option<Hash>,
     ) -> Result<Vec<(Segment, bool)>, DecodeError> {
-        let wire_segments = Self::decode(bytes)?;
+        let mut wire_segments = Self::decode(bytes)?;
+        wire_segments.retain(|wire| self.directory.get_charger(wire.log).is_some());
+        // These lookups have their own loops, so that their cache misses overlap.
+        let own_hashes = Vec::from_iter(wire_segments.iter().map(|wire| match (wire.start_hash, wire.start) {
+            (Some(_), _) => None,
+            (None, 0) => Some(self.directory.compute_initial_hash(wire.log)),
+            (None, start) => get_hash(wire.log, start),
+        }));
+        let mut cached_runs = self.find_cached_runs(&wire_segments).into_iter();
         let mut segments: Vec<(Segment, bool)> = Vec::with_capacity(wire_segments.len());
-        for wire in wire_segments.iter().filter(|wire| self.directory.get_charger(wire.log).is_some()) {
-            let previous = segments.last().map(|(segment, _)| &segment.get_head().value);
-            let start_hash = wire
-                .start_hash
-                .or_else(|| {
-                    previous.filter(|head| (head.log, head.length) == (wire.log, wire.start)).map(|head| head.hash)
-                })
-                .or_else(|| (wire.start == 0).then(|| self.directory.compute_initial_hash(wire.log)))
-                .or_else(|| get_hash(wire.log, wire.start));
-            let Some(start_hash) = start_hash else { continue };
-            let cached = self.directory.cache.as_ref().and_then(|cache| cache.runs.get(&wire.signature));
-            segments.push(match cached.and_then(|run| wire.match_run(&start_hash, run)) {
+        for (wire, own_hash) in wire_segments.iter().zip(own_hashes) {
+            let cached_run = cached_runs.next().flatten();
+            let previous = segments.last().map(|(segment, _)| segment).filter(|segment| segment.get_log() == wire.log);
+            let previous_hash =
+                previous.filter(|segment| segment.get_end() == wire.start).map(|segment| segment.get_head().value.hash);
+            let Some(start_hash) = wire.start_hash.or(previous_hash).or(own_hash) else { continue };
+            segments.push(match cached_run.and_then(|run| wire.match_run(&start_hash, run)) {
                 Some(segment) => (segment, true),
                 None => (wire.build_segment(start_hash), false),
             });
         }
         Ok(segments)
+    }
+
+    /// Returns one candidate per segment, or an empty list without a cache.
+    fn find_cached_runs(&self, wire_segments: &[WireSegment]) -> Vec<Option<Arc<Run>>> {
+        let Some(cache) = &self.directory.cache else { return Vec::new() };
+        let runs = cache.runs.find_runs(&Vec::from_iter(wire_segments.iter().map(|wire| (wire.log, &wire.signature))));
+        let ranges = runs
+            .iter()
+            .zip(wire_segments)
+            .filter_map(|(run, wire)| Some((run.as_deref()?, wire.start, wire.authorized_start)));
+        prefetch_runs(ranges, PrefetchDepth::Streams);
+        runs
     }
 }
