@@ -3,6 +3,7 @@
 mod account;
 mod advances;
 mod chain;
+mod prefetch;
 mod rejection;
 mod state;
 mod transition;
@@ -10,6 +11,7 @@ mod transition;
 pub use account::{Account, Channel, OpenSession};
 pub use advances::Advances;
 pub use chain::Chain;
+pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};
 pub use state::{Authorizations, Citations, LogState, Posting, PostingKind, Transfer};
 pub use transition::{MAX_OPEN_SESSION_COUNT, WRITE_BUDGET_CAPACITY};

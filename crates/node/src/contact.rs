@@ -1,5 +1,6 @@
 //! The answering end of a contact.
 
+use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{Accusation, ChargerId, Evidence};
 use cowbridge_sync::{
     ContactError, Hello, Link, LinkBinding, LogPosition, MAX_RECEIPT_QUERY_COUNT, MAX_WANTED_HEAD_COUNT, Message, Salt,
@@ -207,7 +208,11 @@ impl Node {
         wanted_heads.sort_by_key(|&(side, _)| side);
         let lag_entry_count = self.count_lag_entries();
         Summary {
-            logs: (0..self.replica.count_logs()).map(describe_log).collect(),
+            logs: self
+                .replica
+                .prefetch_logs(0..self.replica.count_logs(), |_, _| ChainAccess::Tip)
+                .map(describe_log)
+                .collect(),
             records: self.replica.records.held.clone(),
             wanted_heads: wanted_heads.into_iter().map(|(_, wanted)| wanted).take(MAX_WANTED_HEAD_COUNT).collect(),
             convicted: self.evidence.keys().copied().collect(),

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, GROUP_SIZE, Segment, SegmentWriter};
 use cowbridge_sync::{LogPosition, Salt, Sender, Summary, WantedHead, trace_branch};
 
@@ -73,7 +74,10 @@ impl Node {
         let need_bytes = sender.count_remaining_bytes()
             - pieces.iter().map(|piece| piece.byte_count).sum::<usize>().min(budget_bytes);
         order.retain(|&id| !pieces[id as usize].entries.is_empty());
-        for &id in &order {
+        for id in self.replica.prefetch_logs(order.iter().copied(), |id, log| ChainAccess::Entries {
+            start: pieces[id as usize].entries.start,
+            authorized_start: log.get_finalized(),
+        }) {
             let Piece { entries, has_start_hash, .. } = &pieces[id as usize];
             self.send_entries(&mut sender, id, entries.clone(), *has_start_hash);
         }
@@ -144,8 +148,9 @@ impl Node {
     ) -> Vec<Piece> {
         let max_entry_count =
             (budget_bytes / LOG_SHARE_DIVISOR / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
-        let positions =
-            Vec::from_iter((0..self.replica.count_logs()).map(|id| self.check_position(id, phone.get_log(id), salt)));
+        let ids = 0..self.replica.count_logs();
+        let prefetched_ids = self.replica.prefetch_logs(ids.clone(), |id, _| ChainAccess::Hash(phone.get_log(id).end));
+        let positions = Vec::from_iter(prefetched_ids.map(|id| self.check_position(id, phone.get_log(id), salt)));
         let plan_log = |id: ChargerId, snapshot: &[u32]| {
             let held = self.find_useful_length(id);
             let start =
@@ -164,7 +169,11 @@ impl Node {
         let own_index = snapshots.partition_point(|&(age_s, _)| age_s < OWN_LOG_AGE_S).min(snapshots.len() - 2);
         let plan_all = |index: usize| {
             let select = |id| snapshots[if Some(id) == self.replica.own_log { index.max(own_index) } else { index }].1;
-            Vec::from_iter((0..self.replica.count_logs()).map(|id| plan_log(id, select(id))))
+            let prefetched_ids = self.replica.prefetch_logs(ids.clone(), |id, log| ChainAccess::Size {
+                start: phone.get_log(id).end.max(select(id).get(id as usize).copied().unwrap_or(0)),
+                authorized_start: log.get_finalized(),
+            });
+            Vec::from_iter(prefetched_ids.map(|id| plan_log(id, select(id))))
         };
         let sum_bytes = |pieces: &[Piece]| pieces.iter().map(|piece| piece.byte_count).sum::<usize>();
         // Bisect for the oldest snapshot that fits. In most contacts the very oldest does.

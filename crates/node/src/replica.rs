@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cowbridge_ledger::{Chain, Citations, LogState, Transfer};
+use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, Transfer, prefetch_chains};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, GROUP_SIZE, Hash, LedgerKey, MAX_ENTRY_BYTES, Openings,
     PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, WireSegment,
@@ -130,6 +130,15 @@ impl Replica {
         let segment = self.read_segment(log, sequence)?;
         entry.decode_from(segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer)?).ok()?;
         Some(entry)
+    }
+
+    /// Returns `ids` unchanged, and prefetches the part of each followed branch that `describe_access` names.
+    pub(crate) fn prefetch_logs(
+        &self,
+        ids: impl Iterator<Item = ChargerId> + Clone,
+        describe_access: impl Fn(ChargerId, &Log) -> ChainAccess,
+    ) -> impl Iterator<Item = ChargerId> {
+        prefetch_chains(ids, move |id| (&self.logs[id as usize].chain, describe_access(id, &self.logs[id as usize])))
     }
 
     pub(crate) fn mark_dirty(&mut self, log: ChargerId) {

@@ -1,6 +1,7 @@
 //! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees
 //! few phones, and those set the 99th percentile of the time to finality.
 
+use cowbridge_ledger::{ChainAccess, prefetch_chains};
 use cowbridge_protocol::{ChargerId, GROUP_SIZE, Segment, SegmentWriter};
 use cowbridge_sync::{Salt, Sender, Summary};
 
@@ -25,9 +26,10 @@ impl Relay {
         salt: &Salt,
     ) -> Box<[u32]> {
         let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
-        let mut backlogs = Vec::from_iter(
-            (0..lengths.len() as ChargerId).filter_map(|log| self.find_backlog(sender, log, summary, salt)),
-        );
+        let logs = prefetch_chains(0..lengths.len() as ChargerId, |log| {
+            (self.get_chain(log), ChainAccess::Hash(lengths[log as usize]))
+        });
+        let mut backlogs = Vec::from_iter(logs.filter_map(|log| self.find_backlog(sender, log, summary, salt)));
         let get_settled = |log: ChargerId| summary.logs[log as usize].end + summary.logs[log as usize].missing_count;
         let measure = |backlog: &Backlog| -> usize {
             backlog

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cowbridge_ledger::{ChainAccess, prefetch_chains};
 use cowbridge_protocol::{ChargerId, Claim, GROUP_SIZE, RecordNumber};
 use cowbridge_sync::{
     ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, StatementPosition,
@@ -117,7 +118,9 @@ impl Relay {
             let fingerprint = chain.get_tip().map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash));
             LogPosition { start: chain.find_run_start(), end: chain.get_end(), fingerprint, ..LogPosition::default() }
         };
-        let logs = (0..summary.logs.len() as ChargerId).map(describe_log).collect();
+        let logs = prefetch_chains(0..summary.logs.len() as ChargerId, |log| (self.get_chain(log), ChainAccess::Tip))
+            .map(describe_log)
+            .collect();
         let missing_heads = Vec::from_iter(self.wanted_heads.iter().map(|wanted| self.trace_wanted_head(wanted).1));
         let mut is_missing = missing_heads.iter().map(Option::is_some);
         self.wanted_heads.retain(|_| is_missing.next().unwrap_or(false));

@@ -1,0 +1,61 @@
+//! Overlaps the cache misses of a loop over many chains.
+
+use std::hint::black_box;
+
+use cowbridge_protocol::{PrefetchDepth, Segment};
+
+use crate::Chain;
+
+/// Enough chains to keep the memory bus busy, and few enough for their data to stay in the L2 cache.
+const BATCH_LENGTH: usize = 64;
+/// A long backlog may not be read to its end.
+const MAX_SEGMENT_COUNT: usize = 4;
+
+/// What a loop is about to read of one chain.
+#[derive(Clone, Copy)]
+pub enum ChainAccess {
+    /// The last head.
+    Tip,
+    /// The hash at a length.
+    Hash(u32),
+    /// The size of the entries from `start` on.
+    Size { start: u32, authorized_start: u32 },
+    /// The entries from `start` on.
+    Entries { start: u32, authorized_start: u32 },
+}
+
+/// Returns `items` unchanged. Before each batch of them, it prefetches what `describe_access` names for each.
+pub fn prefetch_chains<'a, T>(
+    items: impl Iterator<Item = T> + Clone,
+    describe_access: impl Fn(T) -> (&'a Chain, ChainAccess),
+) -> impl Iterator<Item = T> {
+    let mut accesses = items.clone().map(describe_access);
+    items.enumerate().map(move |(index, item)| {
+        if index.is_multiple_of(BATCH_LENGTH) {
+            prefetch_batch(&Vec::from_iter(accesses.by_ref().take(BATCH_LENGTH)));
+        }
+        item
+    })
+}
+
+fn prefetch_batch(accesses: &[(&Chain, ChainAccess)]) {
+    accesses.iter().for_each(|(chain, _)| _ = black_box(chain.get_end()));
+    let (mut items, mut max_depth) = (Vec::with_capacity(2 * accesses.len()), PrefetchDepth::Head);
+    for &(chain, access) in accesses {
+        let (depth, start, authorized_start, segment_count) = match access {
+            ChainAccess::Tip => (PrefetchDepth::Head, chain.get_end().saturating_sub(1), 0, 1),
+            ChainAccess::Hash(length) => (PrefetchDepth::Hash, length, 0, 1),
+            ChainAccess::Size { start, authorized_start } => {
+                (PrefetchDepth::Hash, start, authorized_start, MAX_SEGMENT_COUNT)
+            }
+            ChainAccess::Entries { start, authorized_start } => {
+                (PrefetchDepth::Streams, start, authorized_start, MAX_SEGMENT_COUNT)
+            }
+        };
+        // The hash at a length is in the segment that ends there, if one does.
+        let segments = chain.list_after(start.saturating_sub(matches!(access, ChainAccess::Hash(_)).into()));
+        items.extend(segments.iter().take(segment_count).map(|segment| (segment, start, authorized_start)));
+        max_depth = max_depth.max(depth);
+    }
+    Segment::prefetch_batch(&items, max_depth);
+}
