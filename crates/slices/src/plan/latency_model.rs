@@ -98,13 +98,12 @@ impl LatencyModel {
                 let column = self.columns[voter as usize];
                 let (mut delays, hops) = ([0; WIDTH], get_hops(column, deliveries[column]));
                 delays.iter_mut().zip(&members).for_each(|(delay, &member)| *delay = hops[member]);
-                delays.map(|delay| delay.saturating_add(deliveries[column]))
+                add_delay(&delays, deliveries[column])
             });
             let finals = select_quorum_delays(backbone, &|acceptor| {
                 let column = self.columns[acceptor as usize];
                 let accept = accepts[lanes[column]];
-                let hops = &get_hops(column, accept)[..WIDTH];
-                std::array::from_fn(|observer| hops[observer].saturating_add(accept))
+                add_delay(get_hops(column, accept), accept)
             });
             sum_costs(&finals)
         };
@@ -117,7 +116,7 @@ impl LatencyModel {
             sum_costs(&select_quorum_delays(fast_set, &|voter| {
                 let column = self.columns[voter as usize];
                 let hops = self.get_hops(column, hour + usize::from(deliveries[column]));
-                std::array::from_fn(|observer| hops[observer].saturating_add(deliveries[column]))
+                add_delay(hops, deliveries[column])
             }))
         };
         self.sessions.iter().map(estimate_session).sum()
@@ -127,6 +126,16 @@ impl LatencyModel {
     fn get_hops(&self, column: usize, hour: usize) -> &[u8] {
         &self.hops[column - WIDTH][hour % self.period_hours * self.column_count..][..self.column_count]
     }
+}
+
+/// Returns the first [`WIDTH`] of `hops`, each later by `delay`.
+#[inline]
+fn add_delay(hops: &[u8], delay: u8) -> Delays {
+    let mut delays: Delays = *hops.first_chunk().expect("a row starts with WIDTH observers");
+    for hop in &mut delays {
+        *hop = hop.saturating_add(delay);
+    }
+    delays
 }
 
 fn sum_costs(delays: &Delays) -> u64 {
@@ -152,9 +161,10 @@ fn select_quorum_delays(set: &QuorumSet, get_delays: &impl Fn(NodeIndex) -> Dela
     let mut greatest = vec![[0; WIDTH]; spare_count + 1];
     let mut insert = |mut delays: Delays| {
         for row in &mut greatest {
-            let kept = *row;
-            *row = std::array::from_fn(|lane| kept[lane].max(delays[lane]));
-            delays = std::array::from_fn(|lane| kept[lane].min(delays[lane]));
+            // Without link-time optimization, `array::from_fn` is not vectorized here.
+            for (kept, delay) in row.iter_mut().zip(&mut delays) {
+                (*kept, *delay) = if *kept < *delay { (*delay, *kept) } else { (*kept, *delay) };
+            }
         }
     };
     set.validators.iter().for_each(|&node| insert(get_delays(node)));
