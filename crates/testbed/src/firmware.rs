@@ -142,7 +142,7 @@ impl Firmware for HonestFirmware {
         let statistics = self.get_node().get_statistics();
         metrics.add("new_bytes.up.segments", statistics.learned_segment_bytes);
         metrics.add("new_bytes.up.records", statistics.learned_record_bytes);
-        metrics.add("new_bytes.up.statements", statistics.learned_statement_bytes);
+        metrics.add("new_bytes.up.uncoded_statements", statistics.learned_statement_bytes);
         metrics.add("disk.written_bytes", statistics.written_bytes);
     }
 }
