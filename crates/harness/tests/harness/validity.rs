@@ -274,7 +274,7 @@ fn flood_exhausts_the_write_budget_and_delivered_energy_refills_it() {
 }
 
 #[test]
-fn large_session_funds_only_four_requests() {
+fn large_session_funds_only_three_requests() {
     let mut log = Log::new();
     log.apply(&[build_payment(40_000)], None).unwrap();
     let order = TransferOrder { driver: 0, source: 1, destination: 2, limit_wh: 1, nonce: 1 };
@@ -282,8 +282,8 @@ fn large_session_funds_only_four_requests() {
     let count_requests = |log: &mut Log| (0..).take_while(|_| log.apply(&request, None).is_ok()).count();
     count_requests(&mut log);
     log.apply(&[build_close(0, 0)], None).unwrap();
-    // The session earns 320 units, 64 were left, and a request costs 96.
-    assert_eq!(count_requests(&mut log), 4);
+    // The session earns 320 units, and a request costs 96.
+    assert_eq!(count_requests(&mut log), 3);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 
 use super::Accomplices;
 
-/// With these, a flooder that starts with a full write budget uses it up in 5 contacts.
+/// With these, a flooder that starts with a full write budget uses it up in 3 contacts.
 const FLOOD_ENTRY_COUNT: usize = 256;
 /// A flooder that stays within the write budget leaves this much, so that it can go on selling.
 const FLOOD_BUDGET_RESERVE: u32 = 1_024;

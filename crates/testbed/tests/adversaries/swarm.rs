@@ -89,7 +89,7 @@ fn draw_replay(seed: u64) -> Replay {
     // The regression seeds reproduce their failures on the trace in which every driver stops when the drain starts.
     let deadline_days = if REGRESSION_SEEDS.contains(&seed) { 0 } else { DELIVERY_DEADLINE_DAYS };
     add_delivery_stops(&mut scenario, &options, deadline_days);
-    // A flood's 130 kB would not pass through such windows within the drain.
+    // A flood's 65 kB would not pass through such windows within the drain.
     if seed % 11 < 3 && scenario.faults.iter().all(|fault| fault.kind != FaultKind::Flood) {
         scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = TIGHT_WINDOW_BYTES);
     }
