@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_runtime::accept_connections;
+use cowbridge_runtime::{accept_connections, disable_huge_pages};
 use cowbridge_scenario::Scenario;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
@@ -104,6 +104,8 @@ enum Job {
 pub fn run_host(scenario: &Scenario, setup: &Setup, options: &HostOptions) -> anyhow::Result<()> {
     let (host, host_count) = (options.host_index, options.hosts.len());
     anyhow::ensure!(host < host_count, "host_index={host} is not below the number of hosts, {host_count}");
+    // The charger processes inherit this.
+    disable_huge_pages();
     // Each phone holds its directory open.
     let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;

@@ -23,9 +23,6 @@ use super::journal::{Entry, Journal};
 use super::wire::{read_value, write_frame, write_value};
 use crate::{DataDirectory, SiteEvent, World};
 
-/// Those of a charger's systemd unit. Huge pages and delayed purges would keep each process near its peak size.
-const ALLOCATOR_SETTINGS: [(&str, &str); 2] = [("MIMALLOC_ALLOW_THP", "0"), ("MIMALLOC_PURGE_DELAY", "0")];
-
 /// What a host's machines share.
 pub(super) struct Supervisor {
     pub create_charger_command: fn() -> std::io::Result<Command>,
@@ -135,7 +132,6 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
     let mut command = (supervisor.create_charger_command)()?;
     // Outside the terminal's process group, Ctrl-C reaches only the host, whose death then ends the charger.
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
-    command.envs(ALLOCATOR_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     let child = supervisor.spawner.install(|| command.spawn())?;
     let mut process = Process { child, port: 0, is_exit_expected: Arc::default(), report_reader: None };
     let stdin = process.child.stdin.as_ref().expect("it is piped");
