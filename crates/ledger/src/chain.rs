@@ -1,16 +1,48 @@
 //! The segments of one branch of one log that a party holds in memory.
 
+use std::ops::Range;
+
 use cowbridge_protocol::{BLOCK_LENGTH, Hash, Segment};
 
 /// At most one segment per block, in order. A charger's chain is contiguous; a phone's may have gaps.
 #[derive(Clone, Debug, Default)]
 pub struct Chain {
     segments: Vec<Segment>,
+    /// A function of `segments`. Every contact reads it for every log, so it is stored inline.
+    last_run: LastRun,
+}
+
+/// As much of a hash as a fingerprint needs.
+pub type HashPrefix = [u8; 16];
+
+/// The contiguous entries that end at the tip. All zero in an empty chain.
+#[derive(Clone, Debug, Default)]
+struct LastRun {
+    /// The end of the last segment before `start`, or 0 if there is none.
+    previous_end: u32,
+    start: u32,
+    end: u32,
+    end_hash_prefix: HashPrefix,
+}
+
+impl LastRun {
+    fn from_segments(segments: &[Segment]) -> Self {
+        let Some(tip) = segments.last() else { return Self::default() };
+        let gap =
+            segments.windows(2).map(|pair| (pair[0].get_end(), pair[1].get_start())).rfind(|(end, start)| end != start);
+        let (previous_end, start) = gap.unwrap_or((0, segments[0].get_start()));
+        Self { previous_end, start, end: tip.get_end(), end_hash_prefix: *get_prefix(&tip.get_head().value.hash) }
+    }
+}
+
+#[inline]
+fn get_prefix(hash: &Hash) -> &HashPrefix {
+    hash.first_chunk().expect("a hash is longer than its prefix")
 }
 
 impl Chain {
     pub const fn new() -> Self {
-        Self { segments: Vec::new() }
+        Self { segments: Vec::new(), last_run: LastRun { previous_end: 0, start: 0, end: 0, end_hash_prefix: [0; _] } }
     }
 
     pub fn list_segments(&self) -> &[Segment] {
@@ -22,25 +54,29 @@ impl Chain {
     }
 
     /// Returns the length of the log at the tip, or 0.
+    #[inline]
     pub fn get_end(&self) -> u32 {
-        self.get_tip().map_or(0, Segment::get_end)
+        self.last_run.end
     }
 
     /// Returns the start of the contiguous entries that end at the tip.
-    pub fn find_run_start(&self) -> u32 {
-        let mut start = self.get_end();
-        for segment in self.segments.iter().rev() {
-            if segment.get_end() != start {
-                break;
-            }
-            start = segment.get_start();
-        }
-        start
+    #[inline]
+    pub fn get_run_start(&self) -> u32 {
+        self.last_run.start
+    }
+
+    /// Returns the missing entries before [`Self::get_run_start`], if a segment precedes them.
+    #[inline]
+    pub fn get_last_gap(&self) -> Option<Range<u32>> {
+        Some(self.last_run.previous_end..self.last_run.start).filter(|gap| gap.start > 0)
     }
 
     /// Returns the segments that end after `length`.
     #[inline]
     pub fn list_after(&self, length: u32) -> &[Segment] {
+        if length >= self.get_end() {
+            return &[];
+        }
         // Most queries are about the last one or two segments.
         let count = self.segments.iter().rev().take(2).take_while(|segment| segment.get_end() > length).count();
         match count {
@@ -52,6 +88,9 @@ impl Chain {
     /// Returns the segments that hold the entries from `length` on, up to the first gap.
     pub fn list_contiguous(&self, length: u32) -> &[Segment] {
         let segments = self.list_after(length);
+        if length >= self.last_run.start {
+            return segments;
+        }
         let mut end = length;
         let is_contiguous = |segment: &&Segment| segment.get_start() <= std::mem::replace(&mut end, segment.get_end());
         &segments[..segments.iter().take_while(is_contiguous).count()]
@@ -66,6 +105,15 @@ impl Chain {
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<&Hash> {
         self.list_after(length.saturating_sub(1)).iter().take(2).find_map(|segment| segment.get_hash(length))
+    }
+
+    /// Like [`Self::get_hash`], but follows no pointer if `length` is the end.
+    #[inline]
+    pub fn get_hash_prefix(&self, length: u32) -> Option<&HashPrefix> {
+        match length > 0 && length == self.get_end() {
+            true => Some(&self.last_run.end_hash_prefix),
+            false => self.get_hash(length).map(get_prefix),
+        }
     }
 
     /// Returns a segment of this chain that conflicts with `segment`.
@@ -91,6 +139,14 @@ impl Chain {
                 self.segments.insert(index, segment);
             }
         }
+        // Usually the last run has only grown at its end, which the last two segments show.
+        let recent_run = LastRun::from_segments(&self.segments[self.segments.len().saturating_sub(2)..]);
+        let LastRun { previous_end, start, end, .. } = self.last_run;
+        let is_at_tip = index > 0 && index + 1 == self.segments.len();
+        self.last_run = match is_at_tip && (start..end).contains(&recent_run.start) && recent_run.previous_end == 0 {
+            true => LastRun { previous_end, start, ..recent_run },
+            false => LastRun::from_segments(&self.segments),
+        };
     }
 
     /// Drops the authorizations of the segments that end at or before `length`.
@@ -103,12 +159,14 @@ impl Chain {
     /// Removes and returns the segments that end at or before `length`.
     pub fn drain_until(&mut self, length: u32) -> std::vec::Drain<'_, Segment> {
         let count = self.segments.len() - self.list_after(length).len();
+        self.last_run = LastRun::from_segments(&self.segments[count..]);
         self.segments.drain(..count)
     }
 
     /// Removes and returns the segments that end after `length`.
     pub fn drain_after(&mut self, length: u32) -> std::vec::Drain<'_, Segment> {
         let count = self.segments.len() - self.list_after(length).len();
+        self.last_run = LastRun::from_segments(&self.segments[..count]);
         self.segments.drain(count..)
     }
 }

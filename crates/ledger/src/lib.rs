@@ -10,7 +10,7 @@ mod transition;
 
 pub use account::{Account, Channel, OpenSession};
 pub use advances::Advances;
-pub use chain::Chain;
+pub use chain::{Chain, HashPrefix};
 pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};
 pub use state::{Authorizations, Citations, LogState, Posting, PostingKind, Transfer};

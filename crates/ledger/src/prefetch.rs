@@ -14,14 +14,20 @@ const MAX_SEGMENT_COUNT: usize = 4;
 /// What a loop is about to read of one chain.
 #[derive(Clone, Copy)]
 pub enum ChainAccess {
-    /// The last head.
-    Tip,
-    /// The hash at a length.
+    /// [`Chain::get_hash_prefix`] at a length.
     Hash(u32),
     /// The size of the entries from `start` on.
     Size { start: u32, authorized_start: u32 },
     /// The entries from `start` on.
     Entries { start: u32, authorized_start: u32 },
+}
+
+impl ChainAccess {
+    #[inline]
+    fn get_start(self) -> u32 {
+        let (Self::Hash(start) | Self::Size { start, .. } | Self::Entries { start, .. }) = self;
+        start
+    }
 }
 
 /// Returns `items` unchanged. Before each batch of them, it prefetches what `describe_access` names for each.
@@ -32,18 +38,18 @@ pub fn prefetch_chains<'a, T>(
     let mut accesses = items.clone().map(describe_access);
     items.enumerate().map(move |(index, item)| {
         if index.is_multiple_of(BATCH_LENGTH) {
-            prefetch_batch(&Vec::from_iter(accesses.by_ref().take(BATCH_LENGTH)));
+            let batch = accesses.by_ref().take(BATCH_LENGTH);
+            prefetch_batch(&Vec::from_iter(batch.filter(|(chain, access)| access.get_start() < chain.get_end())));
         }
         item
     })
 }
 
 fn prefetch_batch(accesses: &[(&Chain, ChainAccess)]) {
-    accesses.iter().for_each(|(chain, _)| _ = black_box(chain.get_end()));
-    let (mut items, mut max_depth) = (Vec::with_capacity(2 * accesses.len()), PrefetchDepth::Head);
+    accesses.iter().for_each(|(chain, _)| _ = black_box(chain.get_tip().map(Segment::get_end)));
+    let (mut items, mut max_depth) = (Vec::with_capacity(2 * accesses.len()), PrefetchDepth::Hash);
     for &(chain, access) in accesses {
         let (depth, start, authorized_start, segment_count) = match access {
-            ChainAccess::Tip => (PrefetchDepth::Head, chain.get_end().saturating_sub(1), 0, 1),
             ChainAccess::Hash(length) => (PrefetchDepth::Hash, length, 0, 1),
             ChainAccess::Size { start, authorized_start } => {
                 (PrefetchDepth::Hash, start, authorized_start, MAX_SEGMENT_COUNT)

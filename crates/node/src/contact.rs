@@ -1,6 +1,5 @@
 //! The answering end of a contact.
 
-use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{Accusation, ChargerId, Evidence};
 use cowbridge_sync::{
     ContactError, Hello, Link, LinkBinding, LogPosition, MAX_RECEIPT_QUERY_COUNT, MAX_WANTED_HEAD_COUNT, Message, Salt,
@@ -196,8 +195,8 @@ impl Node {
             end: logs[id as usize].held,
             fingerprint: logs[id as usize]
                 .chain
-                .get_tip()
-                .map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash)),
+                .get_hash_prefix(logs[id as usize].chain.get_end())
+                .map_or(0, |prefix| salt.compute_fingerprint(prefix)),
             is_closed: self.is_log_closed(id),
             unauthorized_count: logs[id as usize].count_unauthorized_entries(),
             missing_count: logs[id as usize].count_missing_entries(),
@@ -208,11 +207,7 @@ impl Node {
         wanted_heads.sort_by_key(|&(side, _)| side);
         let lag_entry_count = self.count_lag_entries();
         Summary {
-            logs: self
-                .replica
-                .prefetch_logs(0..self.replica.count_logs(), |_, _| ChainAccess::Tip)
-                .map(describe_log)
-                .collect(),
+            logs: (0..self.replica.count_logs()).map(describe_log).collect(),
             records: self.replica.records.held.clone(),
             wanted_heads: wanted_heads.into_iter().map(|(_, wanted)| wanted).take(MAX_WANTED_HEAD_COUNT).collect(),
             convicted: self.evidence.keys().copied().collect(),

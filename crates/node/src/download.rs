@@ -205,7 +205,7 @@ impl Node {
     /// Returns the phone's position, and whether its tip is on the other side of a fork that nobody has proved yet.
     fn check_position(&self, id: ChargerId, position: LogPosition, salt: &Salt) -> (LogPosition, bool) {
         let log = &self.replica.logs[id as usize];
-        let hash = log.chain.get_hash(position.end).filter(|_| position.end > position.start);
+        let hash = log.chain.get_hash_prefix(position.end).filter(|_| position.end > position.start);
         match hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint) {
             true if self.evidence.contains_key(&id) => (LogPosition::default(), false),
             is_forked => (position, is_forked),

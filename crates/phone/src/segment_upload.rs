@@ -98,7 +98,7 @@ impl Relay {
         if position.is_closed || chain.get_end() < position.end {
             return None;
         }
-        let hash = chain.get_hash(position.end).filter(|_| position.end > 0);
+        let hash = chain.get_hash_prefix(position.end).filter(|_| position.end > 0);
         if hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint) {
             // With this segment and its own head, the charger builds the proof.
             let segment = chain.find_segment(position.end - 1).or(chain.find_segment(position.end));

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_ledger::{ChainAccess, prefetch_chains};
 use cowbridge_protocol::{ChargerId, Claim, GROUP_SIZE, RecordNumber};
 use cowbridge_sync::{
     ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, StatementPosition,
@@ -115,12 +114,11 @@ impl Relay {
     ) -> Summary {
         let describe_log = |log| {
             let chain = self.get_chain(log);
-            let fingerprint = chain.get_tip().map_or(0, |tip| salt.compute_fingerprint(&tip.get_head().value.hash));
-            LogPosition { start: chain.find_run_start(), end: chain.get_end(), fingerprint, ..LogPosition::default() }
+            let fingerprint =
+                chain.get_hash_prefix(chain.get_end()).map_or(0, |prefix| salt.compute_fingerprint(prefix));
+            LogPosition { start: chain.get_run_start(), end: chain.get_end(), fingerprint, ..LogPosition::default() }
         };
-        let logs = prefetch_chains(0..summary.logs.len() as ChargerId, |log| (self.get_chain(log), ChainAccess::Tip))
-            .map(describe_log)
-            .collect();
+        let logs = (0..summary.logs.len() as ChargerId).map(describe_log).collect();
         let missing_heads = Vec::from_iter(self.wanted_heads.iter().map(|wanted| self.trace_wanted_head(wanted).1));
         let mut is_missing = missing_heads.iter().map(Option::is_some);
         self.wanted_heads.retain(|_| is_missing.next().unwrap_or(false));
@@ -169,10 +167,9 @@ impl Relay {
         // Spare budget closes the gaps that short downloads have left, for the quiet charger that the driver visits by
         // chance.
         let find_gap = |log: ChargerId| {
-            let mut pairs =
-                self.get_chain(log).list_segments().windows(2).map(|pair| pair[0].get_end()..pair[1].get_start());
-            let gap = pairs
-                .rfind(|gap| !gap.is_empty())
+            let gap = self
+                .get_chain(log)
+                .get_last_gap()
                 .filter(|gap| lagging.is_none() && gap.start < summary.get_log(log).end)?;
             Some(Need { log, start: gap.start, entry_count: gap.end - gap.start })
         };

@@ -11,10 +11,9 @@ use crate::segment::Run;
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// How much of a segment the caller is about to read. Each depth includes the ones before it.
+/// How much of a segment the caller is about to read. The second includes the first.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub enum PrefetchDepth {
-    Head,
     /// The hash at a length, and the size of the entries from there on.
     Hash,
     /// The entries from a length on.
@@ -32,11 +31,9 @@ pub(crate) fn prefetch_runs<'a>(runs: impl Iterator<Item = (&'a Run, u32, u32)> 
     }
     let clamp = |run: &Run, length: u32| length.max(run.start).min(run.head.value.length);
     let runs = runs.map(|(run, start, authorized_start)| (run, clamp(run, start), clamp(run, authorized_start)));
-    if depth >= PrefetchDepth::Hash {
-        for (run, start, authorized_start) in runs.clone() {
-            let (mark, authorized_mark) = (run.get_mark(start), run.get_mark(authorized_start));
-            black_box((mark.hash[0], mark.operations_offset, authorized_mark.authorizations_offset));
-        }
+    for (run, start, authorized_start) in runs.clone() {
+        let (mark, authorized_mark) = (run.get_mark(start), run.get_mark(authorized_start));
+        black_box((mark.hash[0], mark.operations_offset, authorized_mark.authorizations_offset));
     }
     if depth == PrefetchDepth::Streams {
         for (run, start, authorized_start) in runs {

@@ -142,15 +142,27 @@ fn chain_answers_as_the_set_of_entries_that_it_holds() {
             chain.insert(view);
             greatest_end = greatest_end.max(end);
         }
+        match seed % 4 {
+            0 if greatest_end > 64 => drop(chain.drain_until(64)),
+            1 => {
+                drop(chain.drain_after(128));
+                greatest_end = chain.get_tip().map_or(0, Segment::get_end);
+            }
+            _ => {}
+        }
         let segments = chain.list_segments();
         let held = BTreeSet::from_iter(segments.iter().flat_map(|segment| segment.get_start()..segment.get_end()));
         assert!(segments.is_sorted_by(|left, right| left.get_block_index() < right.get_block_index()), "seed={seed}");
         assert_eq!(chain.get_end(), greatest_end, "seed={seed}");
         let run_start = (1..=greatest_end).rfind(|length| !held.contains(&(length - 1))).unwrap_or(0);
-        assert_eq!(chain.find_run_start(), run_start, "seed={seed}");
+        assert_eq!(chain.get_run_start(), run_start, "seed={seed}");
+        let last_gap = held.range(..run_start).last().map(|sequence| sequence + 1..run_start);
+        assert_eq!(chain.get_last_gap(), last_gap, "seed={seed}");
         for length in 1..=LENGTH {
             let hash = (held.contains(&length) || held.contains(&(length - 1))).then(|| branch.get_claim(length).hash);
             assert_eq!(chain.get_hash(length).copied(), hash, "seed={seed}, length={length}");
+            let prefix = hash.as_ref().and_then(|hash| hash.first_chunk());
+            assert_eq!(chain.get_hash_prefix(length), prefix, "seed={seed}, length={length}");
             assert_eq!(chain.find_segment(length).is_some(), held.contains(&length), "seed={seed}, length={length}");
             let contiguous_end = chain.list_contiguous(length).last().map_or(length, Segment::get_end);
             assert_eq!(Some(contiguous_end), (length..).find(|sequence| !held.contains(sequence)), "seed={seed}");
