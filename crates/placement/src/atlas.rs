@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::Population;
+use crate::{Population, TRANSFER_DELAY_S};
 
 const EARTH_RADIUS_KM: f64 = 6_371.0;
 /// Distance at which the prior probability of a first visit is halved.
@@ -15,6 +15,9 @@ const TRAFFIC_SMOOTHING: f64 = 0.01;
 /// Converts traffic to preference. Traffic grows more slowly, because a charger can be only one of a driver's habits.
 pub(crate) const PREFERENCE_EXPONENT: f64 = 1.25;
 
+/// Plug-ins, each waiting for the previous one, that carry an entry through two quorum exchanges.
+const FINALITY_VISIT_COUNT: f64 = 10.0;
+
 /// What is published about one charger.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Site {
@@ -23,6 +26,12 @@ pub struct Site {
     pub position: Option<(f32, f32)>,
     /// Past traffic. Zero, negative and non-finite values count as unknown.
     pub daily_sessions: f32,
+}
+
+impl Site {
+    fn get_known_sessions(&self) -> f64 {
+        if self.daily_sessions.is_finite() { f64::from(self.daily_sessions).max(0.0) } else { 0.0 }
+    }
 }
 
 /// All chargers, indexed by charger number. Chargers beyond the atlas are valid arguments
@@ -38,6 +47,8 @@ pub struct Atlas {
     busiest: Vec<u32>,
     valleys: BTreeMap<u32, Valley>,
     population: Population,
+    /// 0 if no charger's traffic is known.
+    mean_daily_sessions: f64,
 }
 
 /// The chargers that a driver in one valley may visit for the first time.
@@ -52,10 +63,13 @@ pub(crate) struct Valley {
 impl Atlas {
     pub fn new(sites: Vec<Site>) -> Self {
         let points = sites.iter().map(|site| site.position.and_then(convert_to_point)).collect();
-        let traffic = smooth_traffic(&sites);
+        let mean_daily_sessions = sites.iter().map(Site::get_known_sessions).sum::<f64>() / sites.len().max(1) as f64;
+        let floor = if mean_daily_sessions > 0.0 { mean_daily_sessions * TRAFFIC_SMOOTHING } else { 1.0 };
+        let traffic =
+            Vec::from_iter(sites.iter().map(|site| libm::pow(site.get_known_sessions() + floor, PREFERENCE_EXPONENT)));
         let mut busiest: Vec<u32> = (0..sites.len() as u32).collect();
         busiest.sort_by(|&a, &b| traffic[b as usize].total_cmp(&traffic[a as usize]));
-        let mut atlas = Self { sites, points, traffic, busiest, ..Self::default() };
+        let mut atlas = Self { sites, points, traffic, busiest, mean_daily_sessions, ..Self::default() };
         for &charger in &atlas.busiest {
             let valley = atlas.sites[charger as usize].valley;
             if !atlas.valleys.contains_key(&valley) {
@@ -97,6 +111,12 @@ impl Atlas {
         nearest
     }
 
+    /// Returns [`TRANSFER_DELAY_S`], or more where so few phones plug in that news waits for them.
+    pub(crate) fn estimate_transfer_delay_s(&self) -> f64 {
+        let interval_s = if self.mean_daily_sessions > 0.0 { 86_400.0 / self.mean_daily_sessions } else { 0.0 };
+        (FINALITY_VISIT_COUNT * interval_s).max(TRANSFER_DELAY_S as f64)
+    }
+
     pub(crate) fn get_valley_id(&self, charger: u32) -> Option<u32> {
         self.get_site(charger).map(|site| site.valley)
     }
@@ -135,12 +155,4 @@ fn convert_to_point((latitude, longitude): (f32, f32)) -> Option<[f64; 3]> {
         let (sin_longitude, cos_longitude) = libm::sincos(f64::from(longitude).to_radians());
         [cos_latitude * cos_longitude, cos_latitude * sin_longitude, sin_latitude].map(|axis| axis * EARTH_RADIUS_KM)
     })
-}
-
-fn smooth_traffic(sites: &[Site]) -> Vec<f64> {
-    let traffic = sites.iter().map(|site| f64::from(site.daily_sessions));
-    let traffic = traffic.map(|sessions| if sessions.is_finite() { sessions.max(0.0) } else { 0.0 });
-    let mean = traffic.clone().sum::<f64>() / sites.len() as f64;
-    let floor = if mean > 0.0 { mean * TRAFFIC_SMOOTHING } else { 1.0 };
-    traffic.map(|sessions| libm::pow(sessions + floor, PREFERENCE_EXPONENT)).collect()
 }

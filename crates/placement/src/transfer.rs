@@ -3,8 +3,8 @@
 use crate::demand::{DemandCurve, DemandModel};
 use crate::policy::{LOCAL_REQUEST_DELAY_S, REMOTE_REQUEST_DELAY_S};
 use crate::{
-    Atlas, Candidate, DIRECT_TRANSFER, Holding, Policy, Prediction, REQUESTED_TRANSFER, TRANSFER_DELAY_S,
-    round_down_to_step, round_up_to_step, sum_usable_wh,
+    Atlas, Candidate, DIRECT_TRANSFER, Holding, Policy, Prediction, REQUESTED_TRANSFER, round_down_to_step,
+    round_up_to_step, sum_usable_wh,
 };
 
 pub const MAX_TRANSFERS: usize = 4;
@@ -110,6 +110,7 @@ struct Planner<'a> {
     model: &'a DemandModel,
     accounts: Vec<Account<'a>>,
     horizon_wh: f64,
+    transfer_delay_s: f64,
 }
 
 impl Policy {
@@ -141,8 +142,14 @@ impl Policy {
             },
             curve: model.build_curve(&candidate, horizon_wh),
         });
-        let mut planner =
-            Planner { policy: *self, prediction, model: &model, accounts: accounts.collect(), horizon_wh };
+        let mut planner = Planner {
+            policy: *self,
+            prediction,
+            model: &model,
+            accounts: accounts.collect(),
+            horizon_wh,
+            transfer_delay_s: atlas.estimate_transfer_delay_s(),
+        };
         let moves = std::iter::from_fn(|| {
             let next = planner.find_plan_move().or_else(|| is_purchase.then(|| planner.find_surplus_move())?)?;
             Some(planner.apply_move(next))
@@ -222,7 +229,7 @@ impl<'a> Planner<'a> {
 
     /// Returns the energy that the driver buys between a transfer's arrival and the next top-up, if it arrives in time.
     fn get_late_wh(&self, route: Route) -> Option<f64> {
-        let delay_s = (TRANSFER_DELAY_S + route.get_request_delay_s()) as f64 * DELAY_SHARE;
+        let delay_s = (self.transfer_delay_s + route.get_request_delay_s() as f64) * DELAY_SHARE;
         let early_wh = delay_s / self.prediction.mean_interval_s * self.prediction.mean_session_wh;
         Some(self.horizon_wh - early_wh).filter(|&late_wh| late_wh > 0.0)
     }

@@ -189,6 +189,13 @@ fn surplus_stays_if_transfer_would_arrive_after_next_top_up() {
 }
 
 #[test]
+fn surplus_stays_where_traffic_is_too_sparse_for_finality() {
+    let atlas = Atlas::new(vec![Site { daily_sessions: 0.05, ..Site::default() }; 10]);
+    let holdings = build_holdings(&[(4, 300_000)]);
+    assert_eq!(build_forecast([4, 5], 60).propose_transfers(&atlas, 0, 4, true, &holdings, ALL_USABLE), []);
+}
+
+#[test]
 fn credit_is_recalled_from_disused_charger_unless_it_is_unusable() {
     let (atlas, forecast) = (build_atlas(), build_forecast([4, 5], 60));
     let holdings = build_holdings(&[(4, 40_000), (5, 40_000), (29, 200_000)]);

@@ -61,12 +61,11 @@ impl<'a> Wallet<'a> {
             Event::History { charger, .. } | Event::Contact(Contact { charger, .. }) => Some(charger),
             _ => None,
         });
-        // A driver without history names the valley of the first stop at enrolment.
-        let has_history = !self.arguments.newcomers && matches!(events.first(), Some((_, Event::History { .. })));
-        if let Some(site) =
-            visits.clone().next().and_then(|charger| self.atlas.get_site(charger)).filter(|_| !has_history)
+        // A newcomer names the valley of the first stop at enrolment.
+        if let Some(valley) =
+            visits.clone().next().and_then(|charger| self.get_valley(charger)).filter(|_| self.arguments.newcomers)
         {
-            self.forecast.set_home_valley(site.valley);
+            self.forecast.set_home_valley(valley);
         }
         if self.arguments.oracle {
             let visit_count = visits.clone().count() as f64;
@@ -75,7 +74,7 @@ impl<'a> Wallet<'a> {
         for &(time, event) in events {
             self.settle_transfers(time);
             match event {
-                Event::History { charger, delivered_wh } if has_history => {
+                Event::History { charger, delivered_wh } if !self.arguments.newcomers => {
                     self.record_visit(time, charger, delivered_wh)
                 }
                 Event::History { .. } => {}
