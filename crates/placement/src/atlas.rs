@@ -10,8 +10,10 @@ const PROXIMITY_SCALE_KM: f64 = 60.0;
 /// Bounds the work per prediction in a valley of any size.
 const MAX_VALLEY_CANDIDATES: usize = 128;
 const MAX_NEARBY_CANDIDATES: usize = 12;
-/// Share of the mean traffic added to every charger, so that a new charger has a nonzero prior.
+/// Share of the mean traffic added to every charger, because a small figure is imprecise.
 const TRAFFIC_SMOOTHING: f64 = 0.01;
+/// Share of the mean traffic assumed for a charger without a figure, such as a new one.
+const UNKNOWN_TRAFFIC_SHARE: f64 = 0.5;
 /// Converts traffic to preference. Traffic grows more slowly, because a charger can be only one of a driver's habits.
 pub(crate) const PREFERENCE_EXPONENT: f64 = 1.25;
 
@@ -64,9 +66,13 @@ impl Atlas {
     pub fn new(sites: Vec<Site>) -> Self {
         let points = sites.iter().map(|site| site.position.and_then(convert_to_point)).collect();
         let mean_daily_sessions = sites.iter().map(Site::get_known_sessions).sum::<f64>() / sites.len().max(1) as f64;
-        let floor = if mean_daily_sessions > 0.0 { mean_daily_sessions * TRAFFIC_SMOOTHING } else { 1.0 };
-        let traffic =
-            Vec::from_iter(sites.iter().map(|site| libm::pow(site.get_known_sessions() + floor, PREFERENCE_EXPONENT)));
+        let typical_sessions = if mean_daily_sessions > 0.0 { mean_daily_sessions } else { 1.0 };
+        let estimate_preference = |site: &Site| {
+            let sessions = Some(site.get_known_sessions()).filter(|&sessions| sessions > 0.0);
+            let sessions = sessions.unwrap_or(typical_sessions * UNKNOWN_TRAFFIC_SHARE);
+            libm::pow(sessions + typical_sessions * TRAFFIC_SMOOTHING, PREFERENCE_EXPONENT)
+        };
+        let traffic = Vec::from_iter(sites.iter().map(estimate_preference));
         let mut busiest: Vec<u32> = (0..sites.len() as u32).collect();
         busiest.sort_by(|&a, &b| traffic[b as usize].total_cmp(&traffic[a as usize]));
         let mut atlas = Self { sites, points, traffic, busiest, mean_daily_sessions, ..Self::default() };
