@@ -52,7 +52,7 @@ the drain was too short for the entries on that phone. The review at the end of 
 In seed 4572 a twin released a transfer at hour 234 of 384. It became final at its honest destination at hour 300, which then appended
 a `TransferIn` to collect a repayment. That entry was 84 hours old at the end; the previous entry of that log had needed 88 to become final
 everywhere. A liar chooses when to release a transfer, so no fixed drain covers it. All other entries and checks keep the deadline. If the
-ledgers differ only from such an entry on, every check must pass after a second drain (`late_transfers.rs`).
+ledgers differ only from such an entry on, every check must pass after a second drain. That exception has since been removed (last section).
 
 ## Not fixed
 
@@ -126,3 +126,12 @@ Seeds 0 to 10,001 at commit `6142611`, after the fixes above: 9,428 with progres
 - **5593.** Entries 2 to 6 of a `garbage` charger's own log were accepted about 200 hours after most chargers had voted for them. Several chargers held a seventh entry that they could not vote for, so the likely cause is a voter that had those entries only without authorizations. Only the liar's log was late.
 
 **Review of the deadline for late transfers**, by a reader who did not write it: the test was wrong, because a liar chooses when an honest destination appends that entry. The replacement is as strict for everything else. It applies only if `equal_ledgers` alone fails and the ledgers agree up to such an entry, and it then demands every check after a second drain. It does not excuse the two failures above.
+
+## The causes of 2409 and 5593
+
+- **2409.** Nothing was delayed: the late entry was appended at hour 343, to collect a repayment. [`quiescence.md`](quiescence.md) has the fix. It also covers 4572, so the swarm's second drain for late transfers is gone, and every entry has the same deadline.
+- **5593.** Voter 12 lacked entries 1 to 5 of the liar's log until hour 296. Its regular visitor was a `garbage_phone`. Two honest phones visited it once each. Both had held those entries with authorizations, until the liar gave them a later, stripped head of the same block, and a chain keeps one head per block.
+
+The first fix for 5593 kept an authorized segment beside the chain once a charger had refused the stripped one. It failed: a refusal takes two visits. Now a phone drops a stripped segment that would displace authorizations, unless more than a third of its statements have accepted those entries, and after a refusal it goes back to a shorter authorized one. Tests: `stripped_head_does_not_displace_authorized_entries_on_a_phone` and `phone_replaces_a_refused_stripped_head_by_authorized_entries`; both fail without the fix. A charger that takes the stripped head still cannot vote for the rest of that block, which delays only the liar's log.
+
+Both seeds pass on their original traces. At commit `332c222`, seeds 30,000 to 31,499 pass, 1,428 of them with progress checked, at 0.9 core-seconds each.
