@@ -10,10 +10,23 @@ use crate::Charger;
 /// pay for a payment could not recover.
 const PAYMENT_BUDGET_RESERVE: u32 = WRITE_BUDGET_CAPACITY / 4;
 
+/// A charger with fewer visitors often takes entries without their authorizations.
+const BUSY_DAILY_SESSIONS: f32 = 12.0;
+
 impl Charger {
     /// Executes an order whose source is this charger, or puts it into the log, where its source will find it.
     pub(crate) fn take_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> OrderResult {
         self.try_order(order, time).unwrap_or(OrderResult::Declined)
+    }
+
+    /// Returns whether a request can do without its signature in the final ledger. A busy source gets entries with their
+    /// authorizations unless it is cut off for days, and the credit then merely stays there. An order that may repay an
+    /// advance has to arrive in any case.
+    fn may_expire(&self, order: &TransferOrder) -> bool {
+        let replica = self.node.get_replica();
+        let source = replica.get_directory().get_charger(order.source);
+        let may_repay = order.destination == self.id && replica.find_allowance().is_some();
+        !may_repay && source.is_some_and(|source| source.daily_sessions >= BUSY_DAILY_SESSIONS)
     }
 
     fn try_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> Option<OrderResult> {
@@ -29,8 +42,12 @@ impl Charger {
         self.node.get_own_state().ok().filter(|state| state.get_write_budget() > PAYMENT_BUDGET_RESERVE)?;
         self.admit_write(driver, time).ok()?;
         if source != self.id {
-            let request = Operation::TransferRequest(order.clone().into());
-            return self.append_operations(Vec::new(), vec![request], &[], time).ok().map(|_| OrderResult::Forwarded);
+            let (request, authorizations) = match self.may_expire(&order.value) {
+                true => (Operation::ExpiringRequest(order.value), order.signature.as_bytes()),
+                false => (Operation::TransferRequest(order.clone().into()), &[][..]),
+            };
+            self.append_operations(Vec::new(), vec![request], authorizations, time).ok()?;
+            return Some(OrderResult::Forwarded);
         }
         let draft = self.draft_account(driver).ok().filter(|draft| nonce > draft.account.order_nonce)?;
         let amount_wh = Some(limit_wh.min(draft.account.escrow_wh)).filter(|&amount_wh| amount_wh > 0)?;

@@ -35,6 +35,11 @@ impl Founding {
     }
 
     pub fn new(charger_count: u32) -> Self {
+        Self::from_chargers((0..charger_count).map(Self::describe_charger).collect())
+    }
+
+    pub fn from_chargers(chargers: Vec<ChargerInfo>) -> Self {
+        let charger_count = chargers.len() as u32;
         let open_accounts = |driver| {
             let open =
                 |charger| Opening { charger, amount_wh: OPENING_WH, root: Self::compute_link(driver, charger, 0) };
@@ -42,7 +47,6 @@ impl Founding {
             OpeningMember { key, openings: (0..charger_count).map(open).collect() }
         };
         let openings = Openings((0..DRIVER_COUNT).map(open_accounts).collect());
-        let chargers = (0..charger_count).map(Self::describe_charger).collect();
         let (genesis, office_identity) = create_genesis(derive_key("office", 0), 0, chargers, None, &openings);
         let directory = Directory::new(genesis.roster);
         Self {

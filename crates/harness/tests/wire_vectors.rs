@@ -91,6 +91,7 @@ fn build_vectors() -> Vec<Value> {
         Operation::Close { session_index: 1, returned_wh: 321, duration_minutes: 12 },
         Operation::TransferOut { account: 0, destination: 1, amount_wh: 2_450, limit_wh: 2_500, nonce: 91 },
         Operation::TransferIn { account: 0, source: 1, sequence: 300 },
+        Operation::ExpiringRequest(order.value),
         Operation::TransferRequest(order.into()),
         Operation::AdvancedPayment { account: 0, amount_wh: 7_500, advanced_wh: 2_500, record: 2 },
     ];

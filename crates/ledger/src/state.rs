@@ -59,6 +59,8 @@ pub enum PostingKind {
     TransferOut { destination: ChargerId, amount_wh: u32 },
     TransferIn { source: ChargerId, sequence: u32, amount_wh: u32 },
     TransferRequest(Box<Signed<TransferOrder>>),
+    // `None` if the entry was applied without its authorizations.
+    ExpiringRequest(Option<Box<Signed<TransferOrder>>>),
     Advance { amount_wh: u32 },
     Repayment { amount_wh: u32 },
 }
@@ -74,7 +76,7 @@ impl PostingKind {
             Self::Close { .. } => "close",
             Self::TransferOut { .. } => "transfer_out",
             Self::TransferIn { .. } => "transfer_in",
-            Self::TransferRequest(_) => "transfer_request",
+            Self::TransferRequest(_) | Self::ExpiringRequest(_) => "transfer_request",
             Self::Advance { .. } => "advance",
             Self::Repayment { .. } => "repayment",
         }
@@ -83,7 +85,7 @@ impl PostingKind {
     /// Returns the size of the driver's authorization of this operation.
     pub fn count_authorization_bytes(&self) -> usize {
         match self {
-            Self::OpenChannel { .. } | Self::TransferOut { .. } => size_of::<Signature>(),
+            Self::OpenChannel { .. } | Self::TransferOut { .. } | Self::ExpiringRequest(_) => size_of::<Signature>(),
             Self::Payment { .. } => size_of::<ChannelLink>(),
             _ => 0,
         }

@@ -5,7 +5,8 @@ mod advance;
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
     AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, MAX_AMOUNT_WH,
-    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, TransferOrder, count_steps,
+    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, TransferOrder,
+    count_steps,
 };
 
 use crate::{
@@ -189,6 +190,11 @@ impl<'a, C: Citations> Transition<'a, C> {
                 self.spend_budget(SIGNED_OPERATION_COST)?;
                 Ok(Posting { driver: order.value.driver, kind: PostingKind::TransferRequest(order.clone()) })
             }
+            Operation::ExpiringRequest(value) => {
+                self.spend_budget(SIGNED_OPERATION_COST)?;
+                let order = self.read_signature(value.driver)?.map(|signature| Box::new(Signed { value, signature }));
+                Ok(Posting { driver: value.driver, kind: PostingKind::ExpiringRequest(order) })
+            }
         }
     }
 
@@ -304,14 +310,18 @@ impl<'a, C: Citations> Transition<'a, C> {
         ChannelId { driver: account.driver, charger: self.state.log, number: account.channel.number }
     }
 
+    /// Consumes the next authorization as a signature of `driver`, unless the authorizations are absent.
+    fn read_signature(&mut self, driver: DriverId) -> Result<Option<Signature>, Violation> {
+        let bytes = self.authorizations.as_mut().map(Reader::read_array).transpose();
+        Ok(bytes.map_err(|_| Violation::Unauthorized(driver))?.map(Signature::from_bytes))
+    }
+
     /// Consumes the next authorization as the driver's signature of `value`.
     fn check_signature(&mut self, account: &Account, value: &impl Signable) -> Result<(), Rejection> {
-        let Some(reader) = &mut self.authorizations else { return Ok(()) };
-        let unauthorized = Violation::Unauthorized(account.driver);
-        let signature = Signature::from_bytes(reader.read_array().map_err(|_| unauthorized.clone())?);
+        let Some(signature) = self.read_signature(account.driver)? else { return Ok(()) };
         let is_valid = !self.verifies_authorizations
             || self.find_key(account)?.is_some_and(|key| key.verify(self.citations.get_network(), value, &signature));
-        if is_valid { Ok(()) } else { Err(unauthorized.into()) }
+        if is_valid { Ok(()) } else { Err(Violation::Unauthorized(account.driver).into()) }
     }
 
     fn find_key(&self, account: &Account) -> Result<Option<PublicKey>, Dependency> {

@@ -189,6 +189,8 @@ impl Node {
 
     fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
         self.note_own_interest(time);
+        // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
+        self.detached_blocks.list_runs().iter().for_each(|run| self.attach_blocks(run.log));
         let logs = &self.replica.logs;
         let describe_log = |id: ChargerId| LogPosition {
             start: 0,
@@ -213,6 +215,7 @@ impl Node {
             convicted: self.evidence.keys().copied().collect(),
             lag_entry_count,
             priority_groups: if lag_entry_count > 0 { self.replica.list_priority_groups() } else { Vec::new() },
+            detached_blocks: self.detached_blocks.list_runs(),
             takes_stripped: self.takes_stripped_entries(),
             statements: self.board.summarize(time, salt),
             ..Summary::default()

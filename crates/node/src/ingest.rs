@@ -41,13 +41,18 @@ impl Node {
     pub fn receive_segments(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
         let (segments, invalid_count) = self.verify_segments(bytes)?;
         self.update_settled_lengths();
-        segments.iter().for_each(|segment| self.insert_segment(segment));
+        for segment in &segments {
+            self.insert_segment(segment);
+            self.keep_detached_block(segment);
+            self.attach_blocks(segment.get_log());
+        }
         Ok(invalid_count)
     }
 
     pub(crate) fn verify_segments(&self, bytes: &[u8]) -> Result<(Vec<Segment>, usize), DecodeError> {
-        SegmentReader::new(&self.replica.directory)
-            .read_verified(bytes, |log, length| self.replica.get_hash(log, length))
+        SegmentReader::new(&self.replica.directory).read_verified(bytes, |log, length| {
+            self.replica.get_hash(log, length).or_else(|| self.detached_blocks.get_end_hash(log, length))
+        })
     }
 
     pub fn receive_proof(&mut self, accused: ChargerId, proof: &Proof) -> Result<(), VerifyError> {
@@ -70,6 +75,7 @@ impl Node {
         let evidence = Arc::new(evidence);
         self.store.evidence.push((charger, evidence.clone()));
         self.evidence.insert(charger, evidence);
+        self.drop_detached_blocks(charger);
         self.replica.mark_dirty(charger);
         if Some(charger) == self.replica.own_log {
             self.halt("conflicting or invalid data");

@@ -11,6 +11,7 @@ mod archive_index;
 mod archiving;
 mod arrivals;
 mod contact;
+mod detached;
 mod double_vote;
 mod download;
 mod error;

@@ -10,6 +10,7 @@ use cowbridge_sync::{Board, Peer};
 
 use crate::archive::{Archive, Damage};
 use crate::arrivals::Arrivals;
+use crate::detached::DetachedBlocks;
 use crate::fork::Fork;
 use crate::guard::{BlockGuard, GuardFile, GuardedBallot, MAX_GUARDED_VOTE_COUNT, OwnGuard, VoteGuard};
 use crate::log::Log;
@@ -67,6 +68,7 @@ pub struct Node {
     pub(crate) forks: BTreeMap<ChargerId, Fork>,
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
     pub(crate) unmatched_receipts: UnmatchedReceipts,
+    pub(crate) detached_blocks: DetachedBlocks,
     pub(crate) arrivals: Arrivals,
     pub(crate) store: Store,
     pub(crate) secure_disk: Box<dyn Disk>,
@@ -121,6 +123,7 @@ impl Node {
             forks: BTreeMap::new(),
             evidence: BTreeMap::new(),
             unmatched_receipts: UnmatchedReceipts::default(),
+            detached_blocks: DetachedBlocks::default(),
             arrivals: Arrivals::default(),
             store: Store::default(),
             own_guard: OwnGuard::load(&*disks.secure)?,

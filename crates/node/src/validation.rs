@@ -101,7 +101,9 @@ impl Replica {
                 &PostingKind::TransferOut { destination, amount_wh } if Some(destination) == self.own_log => {
                     NoticeKind::IncomingTransfer { amount_wh }
                 }
-                PostingKind::TransferRequest(order) if Some(order.value.source) == self.own_log => {
+                PostingKind::TransferRequest(order) | PostingKind::ExpiringRequest(Some(order))
+                    if Some(order.value.source) == self.own_log =>
+                {
                     NoticeKind::TransferRequest(order.clone())
                 }
                 _ => continue,

@@ -40,7 +40,8 @@ impl Relay {
                 })
                 .sum()
         };
-        let is_short = backlogs.iter().map(measure).sum::<usize>() > sender.count_remaining_bytes();
+        let is_short = summary.is_starved(sender.get_window_bytes())
+            || backlogs.iter().map(measure).sum::<usize>() > sender.count_remaining_bytes();
 
         let get_authorized_start = |log| if is_short && summary.takes_stripped { u32::MAX } else { get_settled(log) };
         let share_bytes = sender.count_remaining_bytes() / LOG_SHARE_DIVISOR;
@@ -52,14 +53,12 @@ impl Relay {
                 let mut has_start_hash = *length != summary.logs[*log as usize].end;
                 while let Some(segment) =
                     segments.first().filter(|_| *length < end && sender.count_remaining_bytes() >= floor_bytes)
-                    && sender.send_segment(
-                        segment,
-                        *length,
-                        get_authorized_start(*log),
-                        std::mem::take(&mut has_start_hash),
-                    )
                 {
-                    (*length, *segments) = (segment.get_end(), &segments[1..]);
+                    let is_held = summary.has_detached_block(*log, segment.get_block_index());
+                    if !is_held && !sender.send_segment(segment, *length, get_authorized_start(*log), has_start_hash) {
+                        break;
+                    }
+                    (*length, *segments, has_start_hash) = (segment.get_end(), &segments[1..], is_held);
                 }
             }
         };
@@ -90,6 +89,26 @@ impl Relay {
             self.send_authorizations(sender, summary);
         }
         lengths
+    }
+
+    /// Sends the settled blocks beyond a gap after `lengths`, which the charger keeps until other phones close it.
+    pub(crate) fn send_detached_blocks(&self, sender: &mut Sender, summary: &Summary, lengths: &[u32]) {
+        for ((log, position), &length) in (0..).zip(&summary.logs).zip(lengths) {
+            let is_missing = |segment: &&Segment| {
+                segment.is_whole_block()
+                    && length < segment.get_start()
+                    && segment.get_end() <= position.end + position.missing_count
+                    && !summary.has_detached_block(log, segment.get_block_index())
+                    && !summary.convicted.contains(&log)
+            };
+            let mut sent_end = 0;
+            for segment in self.get_chain(log).list_after(length).iter().filter(is_missing) {
+                if !sender.send_segment(segment, 0, u32::MAX, segment.get_start() != sent_end) {
+                    return;
+                }
+                sent_end = segment.get_end();
+            }
+        }
     }
 
     /// Returns what continues the charger's tip of `log`. If the tips conflict, sends the evidence instead.

@@ -56,11 +56,16 @@ impl Relay {
         let (mut records, budget_bytes) = (summary.records.clone(), sender.count_remaining_bytes() / 3);
         sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
         sender.send_statements(&self.board, &urgent_positions, salt, statement_divisor);
-        let floor_bytes = sender.count_remaining_bytes() / 2;
-        for wanted in &summary.wanted_heads {
-            sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
+        // Most heads that a starved charger wants are merely ahead of its replica, and come cheaper as plain entries.
+        let is_starved = summary.is_starved(sender.get_window_bytes());
+        if !is_starved {
+            self.send_wanted_branches(&mut sender, summary);
         }
         let lengths = self.send_segments(&mut sender, charger, summary, salt);
+        if is_starved {
+            self.send_detached_blocks(&mut sender, summary, &lengths);
+            self.send_wanted_branches(&mut sender, summary);
+        }
         if !spare_positions.is_empty() {
             sender.send_statements(&self.board, &spare_positions, salt, 1);
         }
@@ -91,6 +96,13 @@ impl Relay {
             let is_stale = counter.saturating_sub(position.counter) >= FAR_BEHIND_STATEMENT_INTERVAL_MINUTES;
             !is_far_behind || position.counter == 0 || is_stale
         })
+    }
+
+    fn send_wanted_branches(&self, sender: &mut Sender, summary: &Summary) {
+        let floor_bytes = sender.count_remaining_bytes() / 2;
+        for wanted in &summary.wanted_heads {
+            sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
+        }
     }
 
     fn merge_wanted_heads(&mut self, wanted_heads: &[WantedHead]) {
@@ -136,6 +148,7 @@ impl Relay {
             wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
             convicted: Vec::new(),
             priority_groups: Vec::new(),
+            detached_blocks: Vec::new(),
             takes_stripped: false,
             stripe: self.stripe,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),

@@ -38,6 +38,7 @@ enum Kind {
     TransferOut,
     TransferIn,
     OpenChannel,
+    ExpiringRequest,
     TransferRequest,
     AdvancedPayment,
     BindKey,
@@ -45,18 +46,18 @@ enum Kind {
 
 /// An operation starts with the index of its kind in one of these lists, in unary, so it never looks like padding.
 /// Greater indexes are left to later releases.
-type Kinds = [Kind; 10];
+type Kinds = [Kind; 11];
 
 /// Applies where a close is likely. A charger writes closes first, by descending `session_index`.
 #[rustfmt::skip]
 const LEADING_KINDS: Kinds = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
-    Kind::OpenChannel, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
+    Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
 ];
 #[rustfmt::skip]
 const TRAILING_KINDS: Kinds = [
     Kind::Payment, Kind::OpenAccount, Kind::Deposit, Kind::TransferIn, Kind::Close, Kind::TransferOut,
-    Kind::OpenChannel, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
+    Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
 ];
 
 fn select_kinds(previous: Option<&Operation>) -> &'static Kinds {
@@ -96,6 +97,15 @@ impl EntryWriter {
             units.find(|&(_, (unit_wh, _))| energy_wh.is_multiple_of(unit_wh)).expect("the last unit is 1 Wh");
         self.bits.write_unary(index);
         self.bits.write_number(code, energy_wh / unit_wh);
+    }
+
+    fn write_order(&mut self, kind: Kind, order: &TransferOrder) {
+        self.write_kind(kind);
+        self.bits.write_number(DRIVER, order.driver);
+        self.bits.write_number(CHARGER, order.source);
+        self.bits.write_number(CHARGER, order.destination);
+        self.write_energy(order.limit_wh);
+        self.bits.write_number(NONCE, order.nonce);
     }
 
     fn write_operation(&mut self, operation: &Operation) {
@@ -152,14 +162,9 @@ impl EntryWriter {
                 self.bits.write_number(CHARGER, source);
                 self.bits.write_number(SEQUENCE, sequence);
             }
+            Operation::ExpiringRequest(ref order) => self.write_order(Kind::ExpiringRequest, order),
             Operation::TransferRequest(ref order) => {
-                let TransferOrder { driver, source, destination, limit_wh, nonce } = order.value;
-                self.write_kind(Kind::TransferRequest);
-                self.bits.write_number(DRIVER, driver);
-                self.bits.write_number(CHARGER, source);
-                self.bits.write_number(CHARGER, destination);
-                self.write_energy(limit_wh);
-                self.bits.write_number(NONCE, nonce);
+                self.write_order(Kind::TransferRequest, &order.value);
                 self.bits.write_bytes(order.signature.as_bytes());
             }
         }
@@ -194,6 +199,16 @@ impl EntryReader<'_> {
         let (unit_wh, code) = ENERGY_UNITS[index as usize];
         let energy_wh = u64::from(self.bits.read_number(code)?) * u64::from(unit_wh);
         require_range(energy_wh <= MAX_AMOUNT_WH.into(), "energy_wh", energy_wh).map(|()| energy_wh as u32)
+    }
+
+    fn read_order(&mut self) -> Result<TransferOrder, DecodeError> {
+        Ok(TransferOrder {
+            driver: self.bits.read_number(DRIVER)?,
+            source: self.bits.read_number(CHARGER)?,
+            destination: self.bits.read_number(CHARGER)?,
+            limit_wh: self.read_energy()?,
+            nonce: self.bits.read_number(NONCE)?,
+        })
     }
 
     fn read_operation(&mut self, kinds: &Kinds) -> Result<Operation, DecodeError> {
@@ -242,14 +257,9 @@ impl EntryReader<'_> {
                 source: self.bits.read_number(CHARGER)?,
                 sequence: self.bits.read_number(SEQUENCE)?,
             },
+            Kind::ExpiringRequest => Operation::ExpiringRequest(self.read_order()?),
             Kind::TransferRequest => Operation::TransferRequest(Box::new(Signed {
-                value: TransferOrder {
-                    driver: self.bits.read_number(DRIVER)?,
-                    source: self.bits.read_number(CHARGER)?,
-                    destination: self.bits.read_number(CHARGER)?,
-                    limit_wh: self.read_energy()?,
-                    nonce: self.bits.read_number(NONCE)?,
-                },
+                value: self.read_order()?,
                 signature: Signature::from_bytes(self.bits.read_array()?),
             })),
         })

@@ -29,8 +29,8 @@ impl Signable for TransferOrder {
 /// `account` is an index into the accounts of this log, in the order of their `OpenAccount` operations, or
 /// [`OPENED_ACCOUNT`].
 ///
-/// An entry's authorizations are the concatenation, in operation order, of a signature per `OpenChannel` and
-/// `TransferOut`, and a link per `Payment` and `AdvancedPayment`.
+/// An entry's authorizations are the concatenation, in operation order, of a signature per `OpenChannel`,
+/// `TransferOut` and `ExpiringRequest`, and a link per `Payment` and `AdvancedPayment`.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Operation {
     /// Introduces a driver, with the opening balance and channel that the genesis file gives them here.
@@ -80,9 +80,12 @@ pub enum Operation {
         source: ChargerId,
         sequence: u32,
     },
-    /// Carries an order to its source. The signature is in the operation, because the source needs it after the
+    /// Carries an order to its source. The signature is in the operation, so that the source has it after the
     /// authorizations have been dropped.
     TransferRequest(Box<Signed<TransferOrder>>),
+    /// Like `TransferRequest`, with the signature among the authorizations. It takes a sixth of the bytes once it is
+    /// final, and a source that first gets it in that form cannot execute it.
+    ExpiringRequest(TransferOrder),
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq)]

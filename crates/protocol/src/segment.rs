@@ -275,6 +275,10 @@ impl Segment {
         self.get_start() / BLOCK_LENGTH
     }
 
+    pub fn is_whole_block(&self) -> bool {
+        self.get_end() - self.get_start() == BLOCK_LENGTH
+    }
+
     /// Returns the log's hash at `length`, if that is in `start..=end`.
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<&Hash> {

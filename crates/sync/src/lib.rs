@@ -32,6 +32,9 @@ pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, Re
 pub use record_packer::pack_records;
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
 pub use sender::Sender;
-pub use summary::{LogPosition, MAX_PRIORITY_GROUP_COUNT, Need, RecordSet, Salt, Summary, WireSummary};
+pub use summary::{
+    BlockRun, LogPosition, MAX_DETACHED_BLOCK_COUNT, MAX_PRIORITY_GROUP_COUNT, Need, RecordSet, Salt, Summary,
+    WireSummary,
+};
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger};
 pub use traffic::{Item, Traffic};

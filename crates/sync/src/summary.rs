@@ -13,6 +13,8 @@ pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 /// A summary with more runs of records names only the first ones, and costs its sender some duplicates.
 const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
+/// A full window of entries without authorizations, and about 17 MB of memory.
+pub const MAX_DETACHED_BLOCK_COUNT: usize = 4_096;
 pub const MAX_PRIORITY_GROUP_COUNT: usize = 8;
 
 /// The typical size of an entry without authorizations.
@@ -62,6 +64,14 @@ pub struct Need {
     pub entry_count: u32,
 }
 
+/// Consecutive whole blocks of one log.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct BlockRun {
+    pub log: ChargerId,
+    pub first_index: u32,
+    pub block_count: u32,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Summary {
     pub logs: Vec<LogPosition>,
@@ -75,6 +85,8 @@ pub struct Summary {
     pub lag_entry_count: u32,
     /// From a charger that lags: the groups of logs that its own drivers wait for, most urgent first.
     pub priority_groups: Vec<u8>,
+    /// From a charger: the blocks that it holds beyond a gap, in ascending order.
+    pub detached_blocks: Vec<BlockRun>,
     /// From a charger: if the window is too short, it prefers more entries to their authorizations.
     pub takes_stripped: bool,
     /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with
@@ -97,6 +109,7 @@ pub struct WireSummary {
     pub convicted: Vec<ChargerId>,
     pub lag_entry_count: u32,
     pub priority_groups: Vec<u8>,
+    pub detached_blocks: Vec<BlockRun>,
     pub takes_stripped: bool,
     pub stripe: u8,
     pub needs: Vec<Need>,
@@ -134,6 +147,18 @@ impl Summary {
         if let Some(evicted) = self.needed_records.intersection(&self.records).last() {
             records.remove(0..evicted.end.checked_next_multiple_of(RECORD_CHAIN_LENGTH).unwrap_or(RecordNumber::MAX));
         }
+    }
+
+    /// Returns whether the charger's own visitors are the bottleneck of its finality.
+    pub fn is_starved(&self, window_bytes: usize) -> bool {
+        self.takes_stripped && self.is_far_behind(window_bytes)
+    }
+
+    pub fn has_detached_block(&self, log: ChargerId, block_index: u32) -> bool {
+        let count = self.detached_blocks.partition_point(|run| (run.log, run.first_index) <= (log, block_index));
+        let contains_block =
+            |run: &BlockRun| run.log == log && block_index.wrapping_sub(run.first_index) < run.block_count;
+        self.detached_blocks[..count].last().is_some_and(contains_block)
     }
 
     /// Returns the position of `log`. A party that has not heard of a charger holds nothing of its log.
@@ -175,6 +200,7 @@ impl Summary {
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
             priority_groups: self.priority_groups.clone(),
+            detached_blocks: self.detached_blocks.clone(),
             takes_stripped: self.takes_stripped,
             stripe: self.stripe,
             needs: self.needs.clone(),
@@ -211,6 +237,7 @@ impl Summary {
             ("wanted_head_count", wire.wanted_heads.len(), MAX_WANTED_HEAD_COUNT),
             ("convicted_count", wire.convicted.len(), MAX_CHARGER_COUNT),
             ("priority_group_count", wire.priority_groups.len(), MAX_PRIORITY_GROUP_COUNT),
+            ("detached_run_count", wire.detached_blocks.len(), MAX_DETACHED_BLOCK_COUNT),
             ("need_count", wire.needs.len(), MAX_CHARGER_COUNT),
         ] {
             require_range(count <= maximum, field, count)?;
@@ -223,6 +250,7 @@ impl Summary {
             convicted: wire.convicted,
             lag_entry_count: wire.lag_entry_count,
             priority_groups: wire.priority_groups,
+            detached_blocks: wire.detached_blocks,
             takes_stripped: wire.takes_stripped,
             stripe: wire.stripe,
             needs: wire.needs,

@@ -59,6 +59,7 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
             let advanced_wh = generate_number(input)?;
             Operation::AdvancedPayment { account, amount_wh: OPENING_WH.saturating_add(number), advanced_wh, record: 4 }
         }
+        _ if input.arbitrary()? => Operation::ExpiringRequest(generate_order(input)?),
         _ => Operation::TransferRequest(Founding::get_default().sign_order(generate_order(input)?).into()),
     })
 }

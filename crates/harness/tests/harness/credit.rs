@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone};
-use cowbridge_protocol::{ChargerId, Operation, TransferOrder};
+use cowbridge_protocol::{ChargerId, ChargerInfo, Operation, TransferOrder};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, OrderResult};
 
 /// Hands over `orders` as driver 0. Returns the (escrow, incoming) Wh that the charger offered first, and the results.
@@ -145,5 +145,25 @@ fn flood_of_orders_cannot_stop_a_charger_from_selling() {
     }
     for driver in 0..3 {
         cooperative.plug_in(driver, 2, 1, usize::MAX).outcome.sale.unwrap().unwrap();
+    }
+}
+
+#[test]
+fn request_to_a_busy_source_expires_with_its_authorizations_and_loses_no_credit() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
+        let describe_charger = |id| ChargerInfo { daily_sessions: 60.0, ..Founding::describe_charger(id) };
+        Founding::from_chargers((0..4).map(describe_charger).collect())
+    });
+    for (is_source_cut_off, moved_wh) in [(false, ORDER.limit_wh), (true, 0)] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        assert_eq!(hand_over(&mut cooperative, 2, &[ORDER]).1, [OrderResult::Forwarded]);
+        if is_source_cut_off {
+            cooperative.gossip_among(&[1, 2, 3]);
+            cooperative.replace_courier();
+            cooperative.send_courier(1);
+        }
+        cooperative.converge();
+        let offers = [0, 1].map(|charger| request_offer(&mut cooperative, charger));
+        assert_eq!(offers, [(OPENING_WH - moved_wh, 0), (OPENING_WH + moved_wh, 0)]);
     }
 }

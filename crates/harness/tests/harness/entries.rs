@@ -23,7 +23,7 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Operation {
         let unit_wh = [1, 100, 500][random.random_range(0..3)];
         generate_number(random).min(MAX_AMOUNT_WH) / unit_wh * unit_wh
     });
-    match random.random_range(0..10) {
+    match random.random_range(0..11) {
         0 => OpenAccount { driver: first },
         1 => BindKey { account, record: second },
         2 => Deposit { account, record: second },
@@ -36,6 +36,13 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Operation {
             TransferOut { account, destination: second, amount_wh, limit_wh, nonce: third }
         }
         8 => TransferIn { account, source: second, sequence: third },
+        9 => ExpiringRequest(TransferOrder {
+            driver: first,
+            source: second,
+            destination: third,
+            limit_wh: amount_wh,
+            nonce: fourth,
+        }),
         _ => TransferRequest(Box::new(Signed {
             value: TransferOrder {
                 driver: first,

@@ -2,10 +2,11 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_harness::{Cooperative, Founding, ScriptedPhone, run_contact};
+use cowbridge_harness::{Cooperative, Founding, ScriptedCharger, ScriptedPhone, run_contact};
+use cowbridge_node::Replica;
 use cowbridge_phone::PlugIn;
-use cowbridge_protocol::ChargerId;
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, SegmentWriter};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
 
 /// Four groups of logs. The last one holds `LAGGING` and `NEIGHBOR`.
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(100));
@@ -26,26 +27,65 @@ fn sell_sessions(cooperative: &mut Cooperative, charger: ChargerId) {
     }
 }
 
-#[test]
-fn lagging_charger_finalizes_its_own_drivers_receipts_first() {
+/// Returns a cooperative in which every entry is final on the backbone, and `LAGGING` has only its own log.
+fn create_backlog() -> Cooperative {
     let mut cooperative = Cooperative::new(&FOUNDING);
-    // Its own group is the one in which it lags least, so only the priority can put that group first.
     for charger in DISTANT.into_iter().chain([NEIGHBOR, LAGGING]) {
         sell_sessions(&mut cooperative, charger);
     }
     cooperative.send_courier(LAGGING);
     cooperative.gossip_among(&Vec::from_iter((0..4).chain(DISTANT).chain([NEIGHBOR])));
-    let get_final_length = |cooperative: &Cooperative, log| {
-        cooperative.machines[LAGGING as usize].get_node().get_replica().get_final_length(log)
-    };
-    for _ in 0..4 {
-        let plug_in = PlugIn { window_bytes: 3_000, ..cooperative.plan_plug_in(0) };
-        let charger = &mut cooperative.machines[LAGGING as usize].charger;
-        let exchange = run_contact(&mut cooperative.courier, charger, plug_in, usize::MAX);
-        assert!(exchange.outcome.is_synced, "{exchange:?}");
-    }
-    assert!(get_final_length(&cooperative, LAGGING) >= SESSION_COUNT);
+    cooperative
+}
+
+/// Sends the courier to `LAGGING`, a day after its last visitor.
+fn visit_lagging(cooperative: &mut Cooperative, window_bytes: u32) {
+    cooperative.time += 86_400;
+    let plug_in = PlugIn { window_bytes, ..cooperative.plan_plug_in(0) };
+    let charger = &mut cooperative.machines[LAGGING as usize].charger;
+    let exchange = run_contact(&mut cooperative.courier, charger, plug_in, usize::MAX);
+    assert!(exchange.outcome.is_synced, "{exchange:?}");
+}
+
+fn get_lagging_replica(cooperative: &Cooperative) -> &Replica {
+    cooperative.machines[LAGGING as usize].get_node().get_replica()
+}
+
+/// Replaces the courier by one that carries only the block at `block_index` of each distant log.
+fn load_courier(cooperative: &mut Cooperative, block_index: u32) {
+    let replica = cooperative.machines[0].get_node().get_replica();
+    let read_block = |log| replica.read_segment(log, block_index * BLOCK_LENGTH).unwrap().narrow(0, u32::MAX);
+    let bytes = SegmentWriter::encode_all(&DISTANT.map(read_block));
+    cooperative.replace_courier();
+    let (plug_in, courier) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
+    let (mut charger, _) = ScriptedCharger::connect(&FOUNDING, 0, courier, plug_in).unwrap();
+    charger.exchange(courier, &[Message::Summary(Summary::default().encode(None))]).unwrap();
+    charger.exchange(courier, &[Message::Segments(bytes), Message::End]).unwrap();
+}
+
+#[test]
+fn lagging_charger_finalizes_its_own_drivers_receipts_first() {
+    // Its own group is the one in which it lags least, so only the priority can put that group first.
+    let mut cooperative = create_backlog();
+    (0..4).for_each(|_| visit_lagging(&mut cooperative, 3_000));
+    assert!(get_lagging_replica(&cooperative).get_final_length(LAGGING) >= SESSION_COUNT);
     assert!(cooperative.machines[LAGGING as usize].get_node().get_status().missing_entry_count > SESSION_COUNT);
     cooperative.send_courier(LAGGING);
-    assert!(DISTANT.iter().all(|&log| get_final_length(&cooperative, log) >= SESSION_COUNT));
+    assert!(DISTANT.iter().all(|&log| get_lagging_replica(&cooperative).get_final_length(log) >= SESSION_COUNT));
+}
+
+#[test]
+fn starved_charger_keeps_blocks_that_arrive_before_their_predecessors() {
+    let mut cooperative = create_backlog();
+    (0..2).for_each(|_| visit_lagging(&mut cooperative, 2_500));
+    let list_lengths = |cooperative: &_| DISTANT.map(|log| get_lagging_replica(cooperative).get_held_length(log));
+    let lengths = list_lengths(&cooperative);
+    assert!(lengths.iter().filter(|&&length| length == 0).count() > DISTANT.len() / 2, "{lengths:?}");
+    load_courier(&mut cooperative, 1);
+    visit_lagging(&mut cooperative, 7_000);
+    assert!(list_lengths(&cooperative).contains(&0));
+    load_courier(&mut cooperative, 0);
+    visit_lagging(&mut cooperative, 7_000);
+    let lengths = list_lengths(&cooperative);
+    assert!(lengths.iter().all(|&length| length >= 2 * BLOCK_LENGTH), "{lengths:?}");
 }

@@ -315,7 +315,7 @@ fn rolls_back_every_kind_of_operation() {
 #[test]
 fn unknown_operation_is_pending_and_a_malformed_one_is_invalid() {
     let decode = |bytes: &[u8]| Rejection::from(Entry::default().decode_from(bytes).unwrap_err());
-    assert_eq!(decode(&[0x10, 0, 0x04]), Dependency::Release.into());
+    assert_eq!(decode(&[0x10, 0, 0x08]), Dependency::Release.into());
     assert_eq!(decode(&[0x10, 0x01]), Violation::Malformed(DecodeError::Truncated).into());
     assert!(matches!(decode(&[0x10]), Rejection::Invalid(Violation::Malformed(_))));
 }
