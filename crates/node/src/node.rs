@@ -14,7 +14,7 @@ use crate::detached::DetachedBlocks;
 use crate::fork::Fork;
 use crate::guard::{BlockGuard, GuardFile, GuardedBallot, MAX_GUARDED_VOTE_COUNT, OwnGuard, VoteGuard};
 use crate::log::Log;
-use crate::peers::Peers;
+use crate::peers::{Peers, collect_lanes};
 use crate::store::Store;
 use crate::unmatched_receipts::UnmatchedReceipts;
 use crate::{Identity, NodeError, Replica, Unavailable};
@@ -307,10 +307,15 @@ impl Node {
 
     fn sign_statement(&mut self, signer: ChargerId) {
         let (mut claims, mut singles) = (Vec::with_capacity(self.replica.logs.len()), Vec::new());
-        for (id, log) in (0..).zip(&self.replica.logs) {
-            let lengths = [log.get_voted(), log.get_accepted()];
-            let [voted, accepted] =
-                lengths.map(|length| if length == 0 { None } else { self.replica.get_claim(id, length) });
+        let group_claims = (0..self.replica.dirty_groups.len()).flat_map(|group| {
+            let [voted, accepted] = [Log::get_voted, Log::get_accepted].map(|get_length| {
+                let lengths = collect_lanes(&self.replica, group, get_length);
+                let hashes = self.replica.get_group_hashes(group, &lengths);
+                hashes.into_iter().zip(lengths).map(|(hash, length)| Some(Claim { length, hash: hash? }))
+            });
+            voted.zip(accepted)
+        });
+        for ((id, log), (voted, accepted)) in (0..).zip(&self.replica.logs).zip(group_claims) {
             let lost_vote = self.find_lost_vote(id);
             claims.push([voted.or(lost_vote), accepted]);
             if log.ballot.is_stopped() || log.get_voted() > log.get_accepted() + SINGLE_VOTE_LEAD {

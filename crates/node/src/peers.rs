@@ -74,8 +74,8 @@ pub(crate) struct Peers {
 /// Returns the hashes under a digest with `lengths`, if the replica holds them all.
 pub(crate) fn collect_hashes(replica: &Replica, group: usize, lengths: &Lanes) -> Option<Vec<Hash>> {
     let mut hashes = Vec::with_capacity(GROUP_SIZE);
-    for (log, &length) in ((group * GROUP_SIZE) as ChargerId..).zip(lengths).filter(|(_, length)| **length > 0) {
-        hashes.push(replica.get_hash(log, length)?);
+    for (hash, _) in replica.get_group_hashes(group, lengths).iter().zip(lengths).filter(|(_, length)| **length > 0) {
+        hashes.push((*hash)?);
     }
     Some(hashes)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, Transfer, prefetch_chains};
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, GROUP_SIZE, Hash, LedgerKey, MAX_ENTRY_BYTES, Openings,
+    BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, GROUP_SIZE, Hash, Lanes, LedgerKey, MAX_ENTRY_BYTES, Openings,
     PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, WireSegment,
 };
 
@@ -71,6 +71,20 @@ impl Replica {
             _ if length >= held.get_archived_length() && held.held > 0 => held.chain.get_hash(length).copied(),
             _ => self.read_segment(log, length - 1)?.get_hash(length).copied(),
         }
+    }
+
+    /// Returns [`Self::get_hash`] for each log of `group` that has a nonzero length in `lengths`.
+    pub(crate) fn get_group_hashes(&self, group: usize, lengths: &Lanes) -> [Option<Hash>; GROUP_SIZE] {
+        // Each hash is three cache misses away. One pass per miss lets the processor overlap those of all lanes.
+        let segments: [_; GROUP_SIZE] = std::array::from_fn(|lane| {
+            let sequence = lengths[lane].checked_sub(1)?;
+            self.logs.get(group * GROUP_SIZE + lane)?.chain.find_segment(sequence)
+        });
+        let in_memory: [_; GROUP_SIZE] = std::array::from_fn(|lane| segments[lane]?.get_hash(lengths[lane]));
+        std::array::from_fn(|lane| match in_memory[lane] {
+            None if lengths[lane] > 0 => self.get_hash((group * GROUP_SIZE + lane) as ChargerId, lengths[lane]),
+            hash => hash.copied(),
+        })
     }
 
     pub(crate) fn get_claim(&self, log: ChargerId, length: u32) -> Option<Claim> {
