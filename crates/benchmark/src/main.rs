@@ -14,8 +14,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use cowbridge_runtime::get_unix_time;
-use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_node::{JOURNAL_FILE, JOURNAL_SNAPSHOT_RATIO, SNAPSHOT_FILE};
+use cowbridge_runtime::{ChargerConfig, get_unix_time};
+use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
+use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use cpu_time::ThreadTime;
 use indicatif::ProgressIterator;
 use rand::{Rng, SeedableRng};
@@ -177,17 +179,36 @@ impl Benchmark {
     fn measure_full_contacts(&mut self, mut worker: Worker) -> Result<()> {
         let (mut uploads, mut downloads) = (Vec::new(), Vec::new());
         for _ in 0..FULL_CONTACT_COUNT {
-            self.world.advance_time(FULL_WINDOW_S);
-            let mut phone = self.world.open_phone(&self.phone_disks[0], true)?;
-            self.world.load_phone(&mut phone, &self.world.collect_news(0, 1))?;
-            uploads.push(measure_contact(&mut self.world, &mut phone, &mut worker)?);
+            uploads.push(self.measure_full_upload(&mut worker, true)?);
             let mut phone = self.world.open_phone(&self.phone_disks[0], true)?;
             downloads.push(measure_contact(&mut self.world, &mut phone, &mut worker)?);
         }
         self.print_contacts("full upload", &uploads, &uploads);
         self.print_contacts("full download", &downloads, &downloads);
+        self.fill_journal(&mut worker)?;
         println!("worker: peak_memory_mb={:.0}", worker.process.read_peak_memory_mb()?);
         Ok(())
+    }
+
+    fn measure_full_upload(&mut self, worker: &mut Worker, is_phone_measured: bool) -> Result<Sample> {
+        self.world.advance_time(FULL_WINDOW_S);
+        let mut phone = self.world.open_phone(&self.phone_disks[0], is_phone_measured)?;
+        self.world.load_phone(&mut phone, &self.world.collect_news(0, 1))?;
+        measure_contact(&mut self.world, &mut phone, worker)
+    }
+
+    /// Uploads news until a snapshot is almost due. The restart is then the slowest that occurs, and the service writes
+    /// a snapshot under load.
+    fn fill_journal(&mut self, worker: &mut Worker) -> Result<()> {
+        let disk = FileDisk::open_read_only(&ChargerConfig::read(&self.config_path)?.data_directory)?;
+        loop {
+            let (journal_bytes, snapshot_bytes) = (disk.get_size(JOURNAL_FILE)?, disk.get_size(SNAPSHOT_FILE)?);
+            if journal_bytes + 2 * u64::from(DEFAULT_WINDOW_BYTES) >= JOURNAL_SNAPSHOT_RATIO * snapshot_bytes {
+                println!("files: journal_mb={} snapshot_mb={}", journal_bytes / 1_000_000, snapshot_bytes / 1_000_000);
+                return Ok(());
+            }
+            self.measure_full_upload(worker, false)?;
+        }
     }
 
     /// In each round half of the phones bring a window of news, and the others take one.

@@ -43,5 +43,5 @@ pub use node::{Disks, Network, Node, Statistics};
 pub use replica::Replica;
 pub use scrub::ScrubCursor;
 pub use status::{LogStatus, MemberStatus, NodeStatus};
-pub use store::{SNAPSHOT_FILE, WRITE_ONLY_FILES};
+pub use store::{JOURNAL_FILE, JOURNAL_SNAPSHOT_RATIO, SNAPSHOT_FILE, WRITE_ONLY_FILES};
 pub use validation::AppliedEntry;

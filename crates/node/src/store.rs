@@ -27,10 +27,10 @@ use crate::{Node, NodeError};
 
 const STORE_VERSION: u16 = 1;
 pub const SNAPSHOT_FILE: &str = "snapshot";
-const JOURNAL_FILE: &str = "journal";
+pub const JOURNAL_FILE: &str = "journal";
 const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
 /// A snapshot is due when the journal is this many times the size of the last one.
-const JOURNAL_SNAPSHOT_RATIO: u64 = 2;
+pub const JOURNAL_SNAPSHOT_RATIO: u64 = 2;
 /// Final blocks are archived this many times from one snapshot to the next.
 const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
 
