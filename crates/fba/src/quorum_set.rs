@@ -81,8 +81,7 @@ impl QuorumSet {
         self.select_lengths(get_lengths, |set| set.count_members() + 1 - set.threshold as usize)
     }
 
-    /// Selects the `get_rank(set)`-th greatest member length at every level. A lane is one log: the min/max insertion
-    /// network has no data-dependent branch, so the compiler vectorizes it across logs.
+    /// Selects the `get_rank(set)`-th greatest member length at every level.
     fn select_lengths<const N: usize>(
         &self,
         get_lengths: &impl Fn(NodeIndex) -> [u32; N],
@@ -92,13 +91,20 @@ impl QuorumSet {
         let mut greatest = vec![[0; N]; rank];
         let validators = self.validators.iter().map(|&node| get_lengths(node));
         let inner_sets = self.inner_sets.iter().map(|inner| inner.select_lengths(get_lengths, get_rank));
-        for (member_index, mut lengths) in validators.chain(inner_sets).enumerate() {
-            for row in greatest.iter_mut().take(member_index + 1) {
-                for (kept, carried) in row.iter_mut().zip(&mut lengths) {
-                    (*kept, *carried) = ((*kept).max(*carried), (*kept).min(*carried));
-                }
-            }
+        for (member_index, lengths) in validators.chain(inner_sets).enumerate() {
+            insert_lengths(&mut greatest[..rank.min(member_index + 1)], lengths);
         }
         greatest[rank - 1]
+    }
+}
+
+/// Inserts `lengths` into `rows`, which descend in each lane, and drops the least. A lane is one log: this has no
+/// data-dependent branch, so the compiler vectorizes it across logs. Baseline x86-64 has no unsigned vector maximum.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn insert_lengths<const N: usize>(rows: &mut [[u32; N]], mut lengths: [u32; N]) {
+    for row in rows {
+        for (kept, carried) in row.iter_mut().zip(&mut lengths) {
+            (*kept, *carried) = ((*kept).max(*carried), (*kept).min(*carried));
+        }
     }
 }
