@@ -17,8 +17,8 @@ impl Node {
         self.wake_blocked_logs();
         // A dependency that is present and does not match wakes its log once, so only new finality repeats the loop.
         loop {
-            let counts_votes = self.is_voter() || self.is_one_exchange;
-            self.peers.verify_pending(&mut self.replica, counts_votes);
+            let is_voter = self.is_voter();
+            self.peers.verify_pending(&mut self.replica, is_voter, self.is_one_exchange);
             let group_count = self.replica.dirty_groups.len();
             let dirty_groups = std::mem::replace(&mut self.replica.dirty_groups, vec![false; group_count]);
             let mut has_finalized = false;

@@ -93,7 +93,8 @@ fn exceeds_anywhere(lengths: &Lanes, bounds: &Lanes) -> bool {
 /// The own lengths of one group that decide whether a digest can be verified, and whether that is of any use.
 struct GroupBounds {
     held: Lanes,
-    /// Indexed by side: votes are of no use below the accepted length, nor accepts below the final one.
+    /// Indexed by side: accepts are of no use below the final length, nor votes below the accepted one, unless they
+    /// can complete a fast quorum.
     useful_above: [Lanes; 2],
 }
 
@@ -120,8 +121,12 @@ impl Peers {
             return;
         }
         if member.pending.len() == MAX_PENDING_COUNT {
-            // The oldest are the first that entries will catch up with.
-            member.pending.remove(0);
+            // The oldest stays, because entries catch up with it first. Of the others, evict the one whose neighbours
+            // are closest in time, so that verified lengths advance in even steps.
+            let counters = Vec::from_iter(member.pending.iter().map(|pending| pending.statement.counter));
+            let counters = [&[statement.counter][..], &counters].concat();
+            let gaps = counters.windows(3).map(|window| window[0].abs_diff(window[2]));
+            member.pending.remove(gaps.zip(0..).min().map_or(0, |(_, index)| index));
         }
         member.pending.insert(0, Pending::new(statement));
         (member.latest, self.has_new_claims) = (Some(statement.clone()), true);
@@ -199,9 +204,10 @@ impl Peers {
 
     /// Verifies what the replica now allows, and marks the groups whose backing grew as dirty.
     ///
-    /// Votes under digests matter only to a node whose own accept helps others. Any other node can wait for the accepts
-    /// that it needs for finality anyway, which halves its hashing.
-    pub fn verify_pending(&mut self, replica: &mut Replica, counts_votes: bool) {
+    /// Votes under digests matter only to a node whose own accept helps others, or that finalizes on fast quorums. Any
+    /// other node can wait for the accepts that it needs for finality anyway, which halves its hashing.
+    pub fn verify_pending(&mut self, replica: &mut Replica, is_voter: bool, is_one_exchange: bool) {
+        let counts_votes = is_voter || is_one_exchange;
         if std::mem::replace(&mut self.counts_votes, counts_votes) != counts_votes {
             replica.dirty_groups.fill(true);
         }
@@ -210,7 +216,7 @@ impl Peers {
         for &id in &self.member_ids {
             let member = self.members[id as usize].as_mut().expect("member_ids lists the members");
             for side in Side::BOTH.into_iter().filter(|&side| counts_votes || side == Side::Accepted) {
-                member.verify_groups(replica, side, &mut bounds, &mut dirty_groups);
+                member.verify_groups(replica, side, is_one_exchange, &mut bounds, &mut dirty_groups);
             }
             member.verify_singles(replica, &mut dirty_groups);
             let mut is_newest = true;
@@ -245,6 +251,7 @@ impl Member {
         &mut self,
         replica: &Replica,
         side: Side,
+        is_one_exchange: bool,
         bounds: &mut [Option<GroupBounds>],
         dirty_groups: &mut [bool],
     ) {
@@ -267,7 +274,8 @@ impl Member {
                     return true;
                 }
                 backing.extend_to(group);
-                let (backed, useful_above) = (&mut backing.lengths[group], &bounds.useful_above[side as usize]);
+                let useful_above = &bounds.useful_above[if is_one_exchange { Side::Accepted } else { side } as usize];
+                let backed = &mut backing.lengths[group];
                 if !exceeds_anywhere(&lengths, &std::array::from_fn(|lane| backed[lane].max(useful_above[lane]))) {
                     superseded[group] = lengths != Lanes::default();
                     return false;

@@ -99,3 +99,16 @@ fn old_own_entry_that_no_phone_has_delivered_leaves_with_a_short_download() {
         [1, 3].map(|charger| cooperative.machines[charger].get_node().get_replica().get_held_length(3));
     assert_eq!(delivered_length, own_length);
 }
+
+#[test]
+fn vote_for_an_already_accepted_entry_completes_a_fast_quorum() {
+    let mut cooperative = Cooperative::default();
+    cooperative.machines[2].charger.get_node_mut().enable_one_exchange(1);
+    cooperative.converge();
+    cooperative.buy_energy(0, 0, 1_000).unwrap();
+    for (route, expected_payment_count) in [([0, 1, 2], 0), ([0, 3, 2], 1)] {
+        cooperative.replace_courier();
+        route.into_iter().for_each(|charger| _ = cooperative.send_courier(charger));
+        assert_eq!(cooperative.machines[2].list_final_payments(0).len(), expected_payment_count, "route={route:?}");
+    }
+}
