@@ -1,6 +1,7 @@
 //! What a log means. Validity is a pure function of a log's prefix and of the records and final entries that it cites.
 
 mod account;
+mod accounts;
 mod advances;
 mod chain;
 mod prefetch;
@@ -9,6 +10,7 @@ mod state;
 mod transition;
 
 pub use account::{Account, Channel, OpenSession};
+pub use accounts::Accounts;
 pub use advances::Advances;
 pub use chain::{Chain, HashPrefix};
 pub use prefetch::{ChainAccess, prefetch_chains};

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{
-    ChannelLink, ChargerId, DriverId, Entry, Hash, OPENED_ACCOUNT, Openings, Operation, PrivateRecord, RecordNumber,
-    Signature, Signed, TransferOrder,
+    ChannelLink, ChargerId, Directory, DriverId, Entry, Hash, OPENED_ACCOUNT, Openings, Operation, PrivateRecord,
+    RecordNumber, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::transition::Transition;
-use crate::{Account, Advances, OpenSession, Rejection, WRITE_BUDGET_CAPACITY};
+use crate::{Accounts, Advances, OpenSession, Rejection, WRITE_BUDGET_CAPACITY};
+
+/// Entries between two bases of the accounts. Each base costs a comparison of all accounts, and the accounts changed
+/// since the last one are private.
+const REBASE_INTERVAL: u32 = 32;
 
 /// Everything outside a log that its validity depends on. All of it is immutable once it is known.
 pub trait Citations {
@@ -110,7 +114,7 @@ pub struct LogState {
     /// The time of the last entry by its origin's clock, in minutes since the roster's start time.
     pub(crate) minute: u32,
     pub(crate) write_budget: u32,
-    pub(crate) accounts: Vec<Account>,
+    pub(crate) accounts: Accounts,
     pub(crate) open_sessions: Vec<OpenSession>,
     /// Per source, one more than the sequence number of the last transfer taken in. Taking them in order makes each
     /// single-use without a set that grows with the ledger.
@@ -125,7 +129,7 @@ impl LogState {
             length: 0,
             minute: 0,
             write_budget: WRITE_BUDGET_CAPACITY,
-            accounts: Vec::new(),
+            accounts: Accounts::default(),
             open_sessions: Vec::new(),
             transfer_ends: BTreeMap::new(),
             advances: Advances::default(),
@@ -144,6 +148,18 @@ impl LogState {
         Transition::new(self, authorizations, citations).run(entry, postings)
     }
 
+    /// Shares the memory of the accounts with the other nodes that use the cache of `directory`, if it has one. Call it
+    /// after each entry.
+    #[inline]
+    pub fn share_accounts(&mut self, directory: &Directory) {
+        if self.length.is_multiple_of(REBASE_INTERVAL)
+            && let Some(base) =
+                directory.share_base((self.log, self.length), || self.accounts.iter().copied().collect())
+        {
+            self.accounts.rebase(base);
+        }
+    }
+
     pub fn get_log(&self) -> ChargerId {
         self.log
     }
@@ -160,13 +176,13 @@ impl LogState {
         self.write_budget
     }
 
-    pub fn list_accounts(&self) -> &[Account] {
+    pub fn list_accounts(&self) -> &Accounts {
         &self.accounts
     }
 
     /// Returns the index of the driver's account.
     pub fn find_account(&self, driver: DriverId) -> Option<u32> {
-        self.accounts.iter().position(|account| account.driver == driver).map(|index| index as u32)
+        self.accounts.find_index(driver).map(|index| index as u32)
     }
 
     pub fn list_open_sessions(&self) -> &[OpenSession] {

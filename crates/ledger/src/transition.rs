@@ -91,7 +91,7 @@ impl<'a, C: Citations> Transition<'a, C> {
         let state = self.state;
         for undo in self.undo_log.into_iter().rev() {
             match undo {
-                Undo::OpenAccount => _ = state.accounts.pop(),
+                Undo::OpenAccount => state.accounts.pop(),
                 Undo::ChangeAccount(index, account) => state.accounts[index] = account,
                 Undo::OpenSession => _ = state.open_sessions.pop(),
                 Undo::CloseSession(index, session) => state.open_sessions.insert(index, session),
@@ -221,12 +221,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             return Err(Violation::DuplicateAccount(driver).into());
         }
         let account = Account::open(driver, self.state.log, self.citations.get_openings());
-        let accounts = &mut self.state.accounts;
-        if accounts.len() == accounts.capacity() {
-            // Doubling would waste a third of the largest structure in memory.
-            accounts.reserve_exact(8 + accounts.len() / 8);
-        }
-        accounts.push(account);
+        self.state.accounts.push(account);
         self.opened_account = Some(self.state.accounts.len() as u32 - 1);
         self.undo_log.push(Undo::OpenAccount);
         Ok(Posting { driver, kind: PostingKind::OpenAccount { opening_wh: account.escrow_wh } })

@@ -62,6 +62,7 @@ impl Replica {
             if matches!(authorizations, Authorizations::Verify(_)) {
                 segment.mark_authorized(sequence);
             }
+            state.share_accounts(&self.directory);
             let hash = segment.get_hash(sequence + 1).expect("the segment holds this sequence number");
             visit(AppliedEntry { sequence, hash, postings: &postings, state });
         }

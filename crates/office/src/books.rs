@@ -123,7 +123,7 @@ impl Office {
                     }
                 }
             });
-            for (index, account) in (0..).zip(state.list_accounts()).skip(account_count) {
+            for (index, account) in (0..).zip(state.list_accounts().iter()).skip(account_count) {
                 get_flows_mut(flows, log, account.driver).account_index = Some(index);
             }
             let is_recovering = self.node.get_log_status(log).is_some_and(|status| status.is_recovering);

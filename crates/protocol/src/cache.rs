@@ -1,12 +1,13 @@
 //! Sharing of verified, immutable values between the nodes of one process.
 
+use std::any::Any;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use dashmap::DashMap;
 
 use crate::run_index::RunIndex;
-use crate::{Record, RecordNumber, Signature, Statement};
+use crate::{ChargerId, Directory, Record, RecordNumber, Signature, Statement};
 
 /// Lets many phones or simulated chargers of one cooperative verify a value once and hold one copy of it.
 ///
@@ -18,6 +19,8 @@ pub struct SharedCache {
     pub(crate) statements: Interner<Statement>,
     /// By number, and by whether the copy has its signature.
     pub(crate) records: Interner<Record, (RecordNumber, bool)>,
+    /// By log and length. See [`Directory::share_base`].
+    bases: Interner<dyn Any + Send + Sync, (ChargerId, u32)>,
 }
 
 impl SharedCache {
@@ -26,18 +29,40 @@ impl SharedCache {
         self.runs.purge();
         self.statements.purge();
         self.records.purge();
+        self.bases.purge();
     }
 }
 
-pub(crate) struct Interner<T, K = Signature>(DashMap<K, Weak<T>>);
+impl Directory {
+    /// Returns what some node has offered for this log and length, or else offers `create_base()`. Returns `None`
+    /// without a cache.
+    ///
+    /// The result may come from another branch. It is only a base for delta encoding: the caller must compare all of it
+    /// with its own value, and keep the differences.
+    pub fn share_base<T: Any + Send + Sync>(
+        &self,
+        key: (ChargerId, u32),
+        create_base: impl FnOnce() -> T,
+    ) -> Option<Arc<T>> {
+        let bases = &self.cache.as_ref()?.bases;
+        let base = bases.get(&key).unwrap_or_else(|| {
+            let base = Arc::new(create_base()) as _;
+            bases.insert(key, &base);
+            base
+        });
+        base.downcast().ok()
+    }
+}
 
-impl<T, K: Eq + Hash> Default for Interner<T, K> {
+pub(crate) struct Interner<T: ?Sized, K = Signature>(DashMap<K, Weak<T>>);
+
+impl<T: ?Sized, K: Eq + Hash> Default for Interner<T, K> {
     fn default() -> Self {
         Self(DashMap::with_shard_amount(1_024))
     }
 }
 
-impl<T, K: Eq + Hash> Interner<T, K> {
+impl<T: ?Sized, K: Eq + Hash> Interner<T, K> {
     pub(crate) fn get(&self, key: &K) -> Option<Arc<T>> {
         self.0.get(key)?.upgrade()
     }
