@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{ChargerId, Evidence, Segment, SegmentWriter, Side};
+use cowbridge_protocol::{ChargerId, Evidence, GROUP_SIZE, Segment, SegmentWriter, Side};
 use cowbridge_sync::{Board, WantedHead};
 
 use crate::record_cache::RecordCache;
@@ -49,6 +49,9 @@ impl Relay {
 
     pub fn get_chain_mut(&mut self, log: ChargerId) -> &mut Chain {
         if self.chains.len() <= log as usize {
+            // The roster hardly grows, so doubling would only waste memory.
+            let chain_count = (log as usize + 1).next_multiple_of(GROUP_SIZE);
+            self.chains.reserve_exact(chain_count - self.chains.len());
             self.chains.resize(log as usize + 1, Chain::new());
         }
         &mut self.chains[log as usize]
