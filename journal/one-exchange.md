@@ -22,7 +22,7 @@ A copy on the phone that was told was rejected on paper, since phones are truste
 ## Fast quorums
 
 The hole exists because finality rests on a liar's signature. So wait for enough votes that the honest ones alone are a quorum. A set with threshold `t` of `n` tolerates
-`f = 2t - n - 1` liars; its *fast set* has threshold `t + f`, at every level of nesting. A node accepts and finalizes what a fast quorum has voted for or accepted. The two-exchange
+`f = 2t - n - 1` liars; its *fast set* has threshold `t + f` (the full margin; smaller ones are below), at every level of nesting. A node accepts and finalizes what a fast quorum has voted for or accepted. The two-exchange
 rules go on unchanged. If the liars do not split the backbone, those honest voters can accept nothing else, they do accept the entry, and they block every other node. Their votes
 are in their guards. There is no new message, nothing more to store, and when too few answer, finality takes two exchanges as before.
 
@@ -70,10 +70,89 @@ The nested 13 x 4 backbone is a poor fit: its fast quorum is unanimity, and one 
 **Decision.** Fast quorums are in the product (`Federation::enable_one_exchange`). Certificates are 5 to 18 h faster at p99 on the flat backbones above, but they can leave honest ledgers different for good,
 so they exist only in the model.
 
+## A smaller margin
+
+With `t + f`, 42 of 47, `sim --one-exchange` measured 68.2 / 90.7 h and 68.6 / 93.1 h on `medium` 2 and 3. The aim was a p99 of 85 h, and even the unlimited figure is above that.
+
+No design without a hole was found. The members beyond `t` have one job: to leave an honest quorum of voters once the liars retract. With `p` members spared, that needs
+`n >= 3f + 2p + 1`. If 4 of 16 valleys may lie, `f` is a quarter of `n`, so a fast quorum is at least seven eighths of the backbone however wide it is. The first three rows below agree.
+
+Safety needs no margin at all. A fast quorum is a quorum, so it shares an honest voter with every other one, the office's included. Hence `fast_margin`: a fast set has
+threshold `t + min(fast_margin, f)` at every level. Unlimited bandwidth on `medium` 1, each with its own search (`slices plan --style one-exchange`, `limit --one-exchange`;
+the wider backbones by changing the search's constants). All are safe against 4 whole valleys.
+
+| Backbone | Margin | Fast quorum | Converges with: members, valleys | p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 30 of 47 | 12 | 42 | 12, 4 | 60.7 / 86.1 |
+| 40 of 63 | 16 | 56 | 16, 4 | 60.8 / 85.7 |
+| 50 of 79 | 20 | 70 | 20, 4 | 61.2 / 86.1 |
+| 21 of 32 | 9 | 30 | 9, 4 | 63.0 / 87.2 |
+| 30 of 47 | 11 | 41 | 11, 3 | 58.6 / 83.9 |
+| 30 of 47 | 10 | 40 | 10, 3 | 57.0 / 80.2 |
+| **30 of 47** | **9** | **39** | **9, 3** | **55.7 / 78.3** |
+| 30 of 47 | 8 | 38 | 8, 2 | 54.6 / 76.5 |
+| 40 of 63 | 12 | 52 | 12, 3 | 55.8 / 78.1 |
+| 40 of 63 | 9 | 49 | 9, 2 | 53.7 / 75.7 |
+| 50 of 79 | 9 | 59 | 9, 1 | 52.9 / 74.8 |
+
+39 of 47 keeps every promise for the 9 liars that a plan must tolerate. 52 of 63 is as fast and covers 12, but needs a third more statements; it was not simulated.
+
+### The counterexample beyond the margin
+
+Ten of the 47 lie. An origin signs `a` and `b`; 29 honest members vote for `a` and 8 for `b`. The liars show votes for `a` to one charger, which counts 39 and finalizes. Then they fall silent.
+29 is no quorum and one accept blocks nobody, so no other charger ever finalizes `a`, nor `b`. With 9 liars the same run converges. Both are in `crates/fba/tests/fba/fast_margin.rs`.
+
+- **Wrong guess: it takes a fork.** The checker found it on a log without one. It is enough that the other members never vote, as after a conviction or a retirement.
+- No disk has to be lost. Destroyed members whose last votes reached only some chargers count like liars.
+- If `a` is a transfer, its destination counts it, and the destination's own log then stays pending everywhere else from that entry on. This follows from the validity rule; no test checks it.
+
+| Check | Result |
+| --- | --- |
+| 3 of 4, margin 0, one liar, forks at either position: all invariants but convergence | No violation in 165,472 states (282,816 in the large run) |
+| The same, convergence | Diverges in 4 steps, with or without a fork |
+| 300,000 random runs, margin 0, nested backbones and local sets | 4,341 diverge, all with more backbone liars than the margin; no other violation |
+| 300,000 random runs, margin 1, flat backbones of 4 to 8 | 331 diverge, likewise |
+| 300,000 random runs, full margin | No violation |
+
+These include a new invariant for the office: each of its quorums has an honest member that voted for every final entry and still claims it, so no replacement grant covers what that entry spent.
+It fails in 3 steps for an office that trusts 2 of 4. With real chargers and the real office, `never_replaces_a_transfer_that_a_fast_quorum_made_final_at_its_destination_alone` runs the counterexample with a transfer and a retirement.
+
+**Decision.** The fast path stays off by default: 4 lying valleys can break promise 6 under the commands' default margin of 9. A charger's configuration has no default margin, and plans and reports state both tolerances.
+
 ## In the real system
 
-`slices plan --style one-exchange` searches for the fastest fast quorum, and gives 30 of 47 with a fast threshold of 42 on `medium`. `sim --one-exchange` then measured 68.2 / 90.7 h and 68.6 / 93.1 h on seeds 2 and 3, against 77.3 / 97.0 and 75.7 / 95.7 without. The aim was a p99 of 85 h, and it is missed.
+`sim --one-exchange` on `medium`, with the drain cut to 7 days. Hours at p50 / p99, one run each.
 
-About 5 h separate that from the unlimited figures above. The likely cause, not confirmed: a vote names the voter's newest entries, and counts only once the observer holds all 32 logs of the group that far. Accepts are a day older, so two exchanges hardly pay this.
+| Seed | Code | Unlimited | Measured |
+| --- | --- | --- | --- |
+| 1 | Margin 9 alone | 55.7 / 78.3 (the uncut trace) | 63.5 / 89.6 |
+| 2 | With smaller encodings, changes to what phones carry, and the two changes below | 56.5 / 75.5 | 60.4 / 83.9 |
+| 3 | The same | 57.0 / 77.2 | 61.0 / 84.2 |
+| 4 | The same | 58.8 / 79.4 | 63.5 / 87.2 |
 
-A third of the swarm's seeds run with the fast path on, where their quorum sets allow it.
+Seeds 2 and 3 meet the aim, and seed 4 misses it. Seed 3 fails the check of equal ledgers: one charger, last visited 5.5 days after the last sale, ends 6 entries behind.
+The cut drain is the likely cause; the uncut trace was not run.
+
+The margin alone missed the aim. To see where the hours went, a temporary probe recorded when each stage was reached for 179 entries written from 24 to 82 h into seed 1, at 100 observers.
+That build already had bit-packed entries and statements coded against each other.
+
+| Stage | p50 / p99 |
+| --- | --- |
+| A member holds the entry; it votes | 23.4 / 45.1 both |
+| The observer holds the entry, and statements that claim a fast quorum | 56.4 / 75.5 |
+| They could be verified with one hash per log | 56.5 / 75.6 |
+| With one digest per 8 logs | 56.9 / 75.9 |
+| With one digest per 32 logs, keeping 24 statements per member and skipping none | 57.6 / 77.1 |
+| They were verified | 58.7 / 79.3 |
+
+The guess that digests of 32 logs cost 5 h was wrong, at least in those days: they cost about 1.5 h, and smaller groups would about double a statement. The last 2 h were in `Peers`, which got two changes:
+
+- It dropped votes below the observer's accepted length. Those are the very ones that turn a quorum into a fast quorum.
+- Of 6 pending statements per member it kept the oldest 5, however close in time. It now evicts the one whose neighbours are closest.
+
+Their gains on `medium` were not measured apart from each other, or from the smaller encodings. On `small` 1 with a 50 kB window, neither moves p50 or p99: 45.9 / 69.8 with a margin of 2, and 60.5 / 75.7 with two exchanges.
+
+Whole runs still end 7 to 8 h above the unlimited p99, twice what the probe saw in the first days, and that difference is unexplained. The next things to try are the probe on a whole run,
+and 49 of 63, whose unlimited p99 is 2.6 h lower but which converges with only 2 lying valleys.
+
+A third of the swarm's seeds run with the fast path on and the full margin, where their quorum sets allow it.
