@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, GROUP_SIZE, Segment, SegmentWriter};
-use cowbridge_sync::{LogPosition, Salt, Sender, Summary, WantedHead, trace_branch};
+use cowbridge_sync::{LogPosition, Message, Salt, Sender, Summary, WantedHead, trace_branch};
 
 use crate::Node;
 
@@ -14,6 +14,10 @@ const LOG_SHARE_DIVISOR: usize = 8;
 const TYPICAL_ENTRY_BYTES: usize = 28;
 /// A phone takes the own log back at least this far: no other charger has it first.
 const OWN_LOG_AGE_S: i64 = 24 * 3_600;
+
+/// If the upload has left less than this fraction of the window, one statement could use it up. The entries that exist
+/// nowhere else then go first.
+const SMALL_DOWNLOAD_DIVISOR: usize = 32;
 
 /// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this, a
 /// phone takes fewer groups.
@@ -59,6 +63,9 @@ impl Node {
     }
 
     pub(crate) fn send_news(&mut self, mut sender: Sender, phone: &Summary, accused: &[ChargerId], salt: &Salt) {
+        if sender.count_remaining_bytes() < sender.get_window_bytes() / SMALL_DOWNLOAD_DIVISOR {
+            sender.send_message(&Message::Segments(self.encode_untaken_entries()));
+        }
         self.send_evidence(&mut sender, accused);
         let shares = Shares::select(phone, sender.get_window_bytes());
         self.send_records(&mut sender, phone, salt, &shares);

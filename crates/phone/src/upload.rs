@@ -11,9 +11,6 @@ use cowbridge_sync::{
 use crate::relay::Relay;
 use crate::visits::Visit;
 
-/// The upload leaves this fraction of the window, so that even a charger far behind gets its own news out.
-const DOWNLOAD_RESERVE_DIVISOR: usize = 16;
-const QUIET_DOWNLOAD_RESERVE_DIVISOR: usize = 64;
 const FAR_BEHIND_STATEMENT_INTERVAL_MINUTES: u32 = 4 * 24 * 60;
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
 const MIN_ENTRY_BYTES: usize = 6;
@@ -40,11 +37,15 @@ impl Relay {
         let own_summary = Message::Summary(
             self.summarize((charger, summary, salt), link.get_window_bytes(), time).encode(Some(summary)),
         );
-        // A quiet charger has little to pass on. While it lags, entries are worth more to it than fresh statements.
-        let reserve_divisor =
-            if summary.takes_stripped { QUIET_DOWNLOAD_RESERVE_DIVISOR } else { DOWNLOAD_RESERVE_DIVISOR };
-        let statement_divisor = if summary.takes_stripped && summary.lag_entry_count > 0 { 6 } else { 3 };
+        // A quiet charger has little to pass on, and entries are worth more to it than fresh statements.
+        let is_starved = summary.is_starved(link.get_window_bytes());
+        let (reserve_divisor, statement_divisor) = match (summary.takes_stripped, is_starved) {
+            (false, _) => (16, 3),
+            (true, false) => (64, 6),
+            (true, true) => (256, 8),
+        };
         let (urgent_positions, spare_positions) = self.split_statement_positions(summary, link.get_window_bytes());
+        // The reserve lets even a charger that is far behind get its own news out.
         let reserved_bytes =
             cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / reserve_divisor;
         let mut sender = Sender::new(link, reserved_bytes);
@@ -57,7 +58,6 @@ impl Relay {
         sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
         sender.send_statements(&self.board, &urgent_positions, salt, statement_divisor);
         // Most heads that a starved charger wants are merely ahead of its replica, and come cheaper as plain entries.
-        let is_starved = summary.is_starved(sender.get_window_bytes());
         if !is_starved {
             self.send_wanted_branches(&mut sender, summary);
         }
@@ -94,7 +94,7 @@ impl Relay {
         summary.statements.iter().partition(|position| {
             let counter = self.board.get_statement(position.signer).map_or(0, |statement| statement.counter);
             let is_stale = counter.saturating_sub(position.counter) >= FAR_BEHIND_STATEMENT_INTERVAL_MINUTES;
-            !is_far_behind || position.counter == 0 || is_stale
+            !is_far_behind || (position.interest_age_hours == 0 && (position.counter == 0 || is_stale))
         })
     }
 
@@ -140,7 +140,9 @@ impl Relay {
         let served = Vec::from_iter(
             lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
         );
-        let mut needs = self.list_needs(&served, lagging, summary, salt, window_bytes);
+        // A starved charger has no budget left to answer needs.
+        let need_bytes = if summary.is_starved(window_bytes) { 0 } else { window_bytes };
+        let mut needs = self.list_needs(&served, lagging, summary, salt, need_bytes);
         needs.extend(self.list_authorization_needs(charger, summary).take(MAX_AUTHORIZATION_NEED_COUNT));
         Summary {
             logs,
