@@ -13,4 +13,25 @@
 
 **The new attack that it opens.** A driver can drain an honest charger's budget with 4,096 empty sessions. So below half of the budget a charger gives each account 16 writes a day, and one ordinary 4 kWh session earns 1,000 units back.
 
-**Not solved.** A charger whose station delivers nothing for 4,096 paid sessions in a row stops selling until a deposit earns it some budget. Nobody has a record that refills it.
+**Not solved.** A charger whose station delivers nothing for 2,048 paid sessions in a row stops selling until a deposit earns it some budget. Nobody has a record that refills it.
+
+## The rates were too generous
+
+The choice above considered only small sessions. One of 20 kWh earned 5,000 units, which paid for 48 flood entries of 89 bytes. So a session now earns at most 320, and the capacity is 65,536 instead of 131,072. Replaying the costs over the final ledger of `medium-faults` seed 1, with 320 for every close, no honest log was ever more than 576 units below the capacity. That was without a rescue allowance, whose requests cost more.
+
+Smaller earnings make the attack with empty sessions cheaper, so the daily limit per account now falls with the budget, from 16 to 2.
+
+`cowbridge sim` on `medium-faults` seed 1, one run each. It has one flooder that stays within the budget and one that exceeds it. A temporary probe counted the bytes of segments per log at honest chargers. Each later column also includes changes to the encoding, and the last one changes to the carry policy and to credit placement.
+
+| | Before | Earnings capped, relay ends at an invalid entry | Capacity halved too |
+| --- | --- | --- | --- |
+| Final requests in the log within the budget | 3,749 | 2,030 | 1,409 |
+| That log's share of downloaded / uploaded segments | 4.9% / 4.4% | 3.1% / 2.8% | Not measured |
+| The convicted flooder's share | 1.8% / 1.5% | 2.0% / 1.7% | Not measured |
+| Logs with forged debits | 0.3% / 0.3% | 0.2% / 1.7% | Not measured |
+| Evidence, share of all bytes down / up | 1.1% / 4.5% | 1.1% / 4.5% | 1.3% / 4.7% |
+| Flooder's conviction, from the first charger to the median / the last | 48 / 119 h | 47 / 119 h | 30 / 92 h |
+
+- **Attempts are not bytes.** The flooders wrote about 70,000 entries in each run. Nearly all follow the invalid one and never leave the flooder.
+- **A wrong guess:** that entries after the invalid one were the waste. Each charger received about 112 kB of the convicted log, which is the initial budget. Ending the relay at the invalid entry gained nothing here; it bounds the case in which one phone delivers thousands of entries at once. The uploads of logs with forged debits rose in that run. The cause was not traced; stripped entries that chargers refuse repeatedly are likely.
+- **Accusations keep their whole block,** because its entries before the invalid one help the next charger confirm it. Confirming also needs every record and final transfer that the prefix cites, so a charger that lags cannot convict before it has caught up with those.
