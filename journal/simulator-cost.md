@@ -1,0 +1,72 @@
+# The cost of the simulator
+
+**Problem.** `sim` on `full` took 15 core-hours and 107 GB. The target is 30 minutes and 100 GB on 32 cores. The simulator may share immutable data and the results of pure functions between nodes, but nothing that changes a record.
+
+**Method.** All runs are release builds without LTO, with fixed `--slices`, on a 32-core AMD EPYC at a load of 70 to 240. Versions ran at the same time, once each. Two such runs of the same work can differ by 10% in CPU time, so differences under 5% mean little. `full` was not run again. The scenarios are cut from seed 1:
+
+| Name | Source | Contacts |
+| --- | --- | --- |
+| week | `medium`: 3 days of sales, 4 of drain | 139,049 |
+| drain | `medium`: 14 hours of sales, then drain until day 9 | 178,967 |
+| start | `full`: the first 36 hours | 164,720 |
+
+Within each table, every version gave the same `plug_ins.csv` (without `receipt_ms`), `replicas.csv` and `finality.csv`.
+
+## Where the time went
+
+The profile is flat. In the third day of `full`, over 40% of the samples were in functions that copy, compare, look up or measure segments, and these mostly wait for memory: each of 1,800 logs leads through a chain, a run, a mark and two streams, one cache miss after another. In the drain of `medium`, 27% were in reading the tip of each chain. AES-GCM was 2%.
+
+## Where the memory went
+
+Live heap on `week` after 7 days, from jemalloc's sampling profiler, with inline tips but without shared accounts:
+
+| Structure | MB | Grows with |
+| --- | --- | --- |
+| Accounts | 492 | chargers × accounts |
+| Phones' tables of chains | 179 | phones × logs |
+| Phones' segments | 134 | phones × blocks |
+| Phones' visits | 69 | phones × logs |
+| Phones' records | 66 | phones × records |
+| Runs | 40 | heads |
+| Chargers' tables of logs, and members' backing | 54 | chargers × logs |
+| Statements | 12 | |
+| Everything else | 224 | |
+
+The resident size was 1,410 MB for these 1,270. On `full`, 294,000 accounts of 48 bytes at 1,800 chargers come to 25 GB.
+
+## Changes
+
+Each row includes those above it. CPU is user time.
+
+| Change | `week`: CPU, s | Peak, MB | `start`: CPU, s | Peak, MB |
+| --- | --- | --- | --- | --- |
+| Before | 464 | 1,779 | 1,192 | 12,263 |
+| Archives share equal frames; a `Segment` has 16 bytes, not 24 | 452 | 1,604 | | |
+| Runs are looked up in batches, by 8 bytes of the signature; merged runs keep their authorization verdicts | 415 | 1,595 | | |
+| Loops over all logs prefetch 64 chains at a time | 399 | 1,613 | 1,116 | 11,585 |
+
+The first two changed rows each hold two changes that were not measured apart. Both scenarios end before much is archived, so they say little about shared frames. On `start`, 310 s go to setup, mostly the hash chains of the genesis file; the contacts alone fell from 912 to 840 s.
+
+The next table starts from a later commit, with other wire formats and larger phone caches.
+
+| Change | `week`: CPU, s | Peak, MB | `drain`: CPU, s | Peak, MB |
+| --- | --- | --- | --- | --- |
+| Before | 436 | 1,405 | 237 | 704 |
+| A `Chain` holds its end, last gap and tip hash inline | 439 | 1,515 | 226 | 831 |
+| Accounts are stored as differences from a shared base | 420 | 1,107 | | |
+
+The last row ran three minutes later than the others, so its CPU time shows only that the comparisons cost little.
+
+- **The inline tip gained less than expected:** nothing during sales and 5% in the drain, for 32 bytes per phone and log. Most of the miss moved to the next function that reads the chain. It stays because the drain is 58% of the contacts of `full`. The table of chains then stopped doubling, which by calculation returns 60 MB on `medium`.
+- **Accounts.** Interning pages was rejected on paper. Each payment dirties a page at every charger, which costs a copy and a lookup, and a charger that once applied an entry without its authorization keeps an older link, so that page differs for good. Differences from a base cost one comparison per 32 entries, and confine such a difference to one account. A node without a shared cache has no base.
+
+## Found on the way
+
+- Without `--slices`, a run first searches for quorum sets. Without LTO that search was not vectorized: it took about a tenth of `medium`, and had not finished on `full` after 7 core-minutes. Its loops were rewritten; the gain was not measured.
+- That search and the genesis file use every core, whatever `--threads` says. `RAYON_NUM_THREADS` limits them.
+
+## Not done
+
+- A wallet hashes up to 4,096 links per payment. BLAKE3 as a whole is a fifth of `week`, genesis included. Checkpoints in the wallet would save part of that, but only 0.3 ms per sale.
+- Memoizing decrypted entries: the keystream was 2% of the profile.
+- Snapshots are still encoded and then discarded. They did not show among the largest items.
