@@ -1,60 +1,96 @@
 # Where a wallet places its credit
 
 **Problem.** A charger sells only against escrow held there, and the wallet must place credit before it knows the next stop.
-A simple split serves 92% of demand on `medium` and 83% on `uneven`. The targets were 94% and 86%, within about 7 ledger bytes per charging session,
-and 95% of stops planned five days ahead served in full.
+A simple split serves 92% of demand on `medium` and 83% on `uneven`. The targets are 94% and 86%, and 95% of stops planned five days ahead served in full.
+The first design, described at the end, missed `uneven` on every seed. The second could spend about 1.5 B more per final session.
 
 **Method.** `cargo run --release -p cowbridge-placement --example replay -- SCENARIO... [--details] [--oracle] [--byte-price P,...]` (32-core AMD EPYC, shared).
-It replays escrow only: no ledger and no faults. Each leg of a transfer takes a random 80 h (p99 about 100 h). Bytes are assumed, not encoded:
-5 per grant part, 85 per direct transfer, 170 per travelling request. A wallet sees its own driver's past and the traffic in `history.csv`.
-Constants were tuned on seed 1 and on the recorded workplace traffic (Asensio et al., 2021), so neither is held out. Seeds 2 to 4 were measured once before the last tuning step too; seed 5 was not.
+It replays escrow only: no ledger and no faults. A transfer takes a random 72 h, and a request 8 h more within a valley or 30 h beyond; those two are assumed, not measured.
+Bytes are assumed too, fresh / final: 5 / 5 per grant part, 80 / 16 per direct transfer, 158 / 94 per request. A wallet sees its own driver's past and public figures derived from `history.csv`.
+The second design was tuned on seed 11 and on the recorded workplace traffic (Asensio et al., 2021), so neither is held out. No constant that affects generated traffic changed after seeds 2 to 5 were measured.
 
 ## Chosen design
 
 1. A charger's prior weight is its valley's share of the driver's visits, divided by traffic and distance.
-2. Each charger is either habitual or occasional for the driver. The exploration rate and the number of habits are fitted per driver.
-3. Demand at a charger until the next top-up is compound negative binomial. Credit goes where it is most likely to be sold.
-4. A grant part or a transfer is made only if its expected gain exceeds a price on its bytes. Plans are funded first, at any price.
+2. A driver's habitual chargers follow Zipf's law. The wallet sums over all rankings, and averages the result with a Dirichlet model by their evidence.
+3. The priors of the exploration ratio, the habit count and the Dirichlet model's share are five public numbers. The office fits them to past traffic and puts them in the roster.
+4. Demand at a charger until the next top-up is compound negative binomial. Credit goes where it is most likely to be sold.
+5. A grant part or a transfer is made only if its expected gain exceeds a price in Wh on its final bytes. Plans are funded first, at any price.
 
 ## Results
 
-| Workload | Served share, seeds 1 / 2 / 3 / 4 / 5 | Bytes per session | Mean µs per plug-in |
+These are the replay's figures. For the first design, `cowbridge sim` was within 0.1 points of the replay.
+
+| Workload | First design, seeds 1 / 2 / 3 / 4 / 5 | Chosen design | Bytes per session, fresh / final |
 | --- | --- | --- | --- |
-| `medium` | 93.83 / 93.99 / 94.05 / 94.06 / 94.05 | 6.1 to 6.3 | 25 to 27 |
-| `uneven` | 85.50 / 85.78 / 84.79 / 85.69 / 85.28 | 3.2 | 19 to 23 |
-| `full`, seed 2 | 92.16 | 6.5 | 52 |
-| Workplace | 87.41 | 12.2 | 15 |
-| `medium`, `uneven` with `--days 60`, seed 1, first 1,000 drivers | 95.00, 90.59 | 7.5, 4.4 | 29 |
-| `medium`, `uneven` with `--newcomers` (home valley only), seed 2 | 72.31, 74.14 | 16.7, 5.1 | 25 |
+| `medium` | 93.83 / 93.99 / 94.05 / 94.06 / 94.05 | 94.48 / 94.69 / 94.57 / 94.70 / 94.65 | 6.1 / 2.7 |
+| `uneven` | 85.50 / 85.78 / 84.79 / 85.69 / 85.28 | 86.32 / 86.53 / **85.53** / 86.39 / 86.09 | 5.7 / 3.3 |
+| `medium`, `uneven` with `--newcomers` (home valley only), seed 2 | 72.31, 74.14 | 78.96, 76.02 | 26.2 / 14.5, 13.8 / 7.7 |
 
-**`medium` is at its target, with seed 2 short by 0.01. `uneven` misses on every seed, by 0.2 to 1.2 points.**
-`full` is lower because a valley has 45 chargers, not 19. The workplace figure is optimistic: news there takes months, not 80 h.
-The 60-day figures gain from longer histories, and also from unserved credit, which accumulates because the trace's top-ups are fixed.
-The price is not a cap: newcomers, workplace drivers and `medium` over 60 days exceed 7 B.
+**`uneven` still misses on seed 3, by 0.5 points.** The first design's column assumed 80 h per leg; the shorter delays alone account for about 0.1 of the difference.
+A prediction with its transfers takes 60 to 80 µs on the loaded machine, about twice as long as before. The price is not a cap: newcomers spend far more bytes.
 
-Planned stops served in full, `medium` and `uneven`, seeds 2 to 4. Five or more days ahead: 199 of 201, or 99% (`full`: 174 of 177).
+Planned stops served in full, `medium` and `uneven`, seeds 2 to 4. Five or more days ahead: 200 of 201.
 Most plans under one day ahead date from time 0, and the opening balance funds them.
 
 | Whole days ahead | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Served / planned | 122 / 124 | 96 / 256 | 91 / 217 | 106 / 168 | 125 / 143 | 116 / 117 | 83 / 84 |
+| Served / planned | 122 / 124 | 97 / 256 | 95 / 217 | 128 / 168 | 133 / 143 | 116 / 117 | 84 / 84 |
 
-| Unserved, % of demand | `medium`, seed 2 | `uneven`, seed 2 | Workplace |
-| --- | --- | --- | --- |
-| Escrow exhausted at a charger visited 3 times or more | 2.23 | 6.95 | 3.06 |
-| Escrow exhausted at a charger visited once or twice | 0.98 | 2.60 | 3.28 |
-| First visit to the charger | 1.68 | 4.08 | 2.38 |
-| First visit to the valley | 0.03 | 0.04 | 1.43 |
-| A transfer to the charger still in transit | 1.09 | 0.54 | 2.44 |
+| Unserved, % of demand, seed 2: first design, chosen | `medium` | `uneven` |
+| --- | --- | --- |
+| Escrow exhausted at a charger visited 3 times or more | 2.23, 1.40 | 6.95, 5.97 |
+| Escrow exhausted at a charger visited once or twice | 0.98, 0.71 | 2.60, 2.55 |
+| First visit to the charger | 1.68, 1.91 | 4.08, 3.64 |
+| First visit to the valley | 0.03, 0.03 | 0.04, 0.04 |
+| A transfer to the charger still in transit | 1.09, 1.26 | 0.54, 1.27 |
 
-### Served share against bytes (seed 2)
+### Each change's own gain (seed 11)
 
-| `byte_price` | 0.05 | 0.01 | 0.0025 | **0.0012** | 0.0006 | 0.0003 |
-| --- | --- | --- | --- | --- | --- | --- |
-| `medium`: served, B | 93.01, 0.6 | 93.50, 0.9 | 93.83, 2.9 | **93.99, 6.1** | 94.07, 12.6 | 94.03, 24.4 |
-| `uneven`: served, B | 83.83, 0.9 | 85.45, 1.3 | 85.68, 2.0 | **85.78, 3.2** | 85.84, 5.5 | 85.84, 9.8 |
+| Variant | `medium` | `uneven` |
+| --- | --- | --- |
+| First design, transfers for plans only | 93.55 | 85.22 |
+| Ranked model with the default population, retuned constants | 93.86 | 85.59 |
+| With the fitted population | 93.96 | 85.76 |
+| With surplus transfers: **chosen** | 94.59 | 86.11 |
 
-No budget reaches 86% on `uneven`. If bytes become scarce, 0.0025 halves them on `medium` for 0.16 points.
+On intermediate versions, direct transfers alone gained 0.25 on `uneven`, and requests the remaining 0.1. Of the retuned constants, a wider distance scale gained 0.04, a lower horizon 0.10 on `medium` only,
+the variance correction 0.05 on `medium`, and a finer grid 0.01. Pricing bytes in Wh instead of in the driver's mean sessions cut the final bytes of `medium` from 5.7 to 3.2, for 0.13 points.
+
+### Served share against bytes (seed 11)
+
+| `byte_price`, Wh | 16 | **8** | 4 | 2 | 1 |
+| --- | --- | --- | --- | --- | --- |
+| `medium`: served, final B | 94.42, 1.6 | **94.59, 2.7** | 94.78, 5.0 | 94.94, 8.4 | 95.03, 12.6 |
+| `uneven`: served, final B | 85.97, 2.2 | **86.11, 3.3** | 86.26, 5.4 | 86.39, 8.7 | 86.50, 12.9 |
+
+### Why seed 3 stays below 86%
+
+- **The forecast is near its limit.** A Markov chain Monte Carlo wallet that was given the generator's own model, constants and true popularities served 85.76% of seed 11 without transfers, as the chosen design does.
+  It used the first design's allocator, and the first design's forecast for the 12% of drivers who commute, so the real limit is a little higher. The gap to the ceiling below is sampling noise in 42 visits.
+- **Bytes do not buy it.** Seed 3 reaches 85.84% at a price of 2, and 85.95% at 1, for 13 final bytes per session.
+- **Transfers are too slow.** With 50 h instead of 72 h, and the policy unchanged, seed 3 reaches 85.80%. Most demand falls within one transfer time of a top-up.
+
+Not built: requests that travel on phones outside the ledger, or whose signature is dropped once final. Either would give the gains of the low prices for a fraction of the final bytes.
+
+### Recorded workplace traffic
+
+`cowbridge sim` serves 65.9% with the first design. The replay's earlier 87% was wrong in two ways: it gave drivers without history a home valley, which the simulator does not, and transfers there take a year.
+The new model alone served 64.5%. Estimating the transfer time from the public traffic raised that to 65.4%, in the simulator and the corrected replay alike.
+Assuming half the mean traffic for the third of the chargers without a figure raised the replay to 66.0%. With a home valley and no transfers, the new model trails the first design, 80.9% to 81.5%.
+
+### Failures and wrong guesses
+
+- **A request was modelled as a second finality**, 80 h. It needs only delivery. That error had hidden most of the value of requests.
+- **Rankings with a prior that ignores the order** made the fit explain busy chargers by exploration, and served 85.39 / 93.41 (`uneven` / `medium`). Giving busy chargers the first ranks served 85.66 / 93.80.
+- **Drawing unvisited chargers with replacement** biased the fit against the ranked model. A test that recovers known parameters found it; the correction gained 0.02 / 0.04.
+- **An unbounded exploration ratio** fitted the workplace at its upper limit, because the prior weights already reflect the driver's own valleys. The bound gained about 0.5 there.
+- **No gain above 0.03 on `uneven`:** a fifth tier, a horizon from the generator's true top-up threshold, a horizon capped in days or sessions, eight destinations instead of four, more credit at the most used charger as a hub.
+
+## The first design
+
+Each charger was either habitual or occasional for the driver, with gamma-distributed shares fitted per driver. Bytes were priced in mean sessions, and each leg of a transfer was assumed to take 80 h.
+The figures from here on are that design's. Its workplace figures have both errors described above.
 
 ### Ceiling
 
@@ -68,13 +104,13 @@ but that overstates the ceiling: much of the trace is the very visits being serv
 
 The gap is the cost of estimating probabilities from 14 days of visits. The rest is the randomness of demand against a fixed balance.
 
-## Each idea's own effect (seed 1)
+### Each idea's own effect (seed 1)
 
-Each row changes one thing in the chosen design. The first table has no surplus transfers.
+Each row changes one thing in the first design. The first table has no surplus transfers.
 
 | Variant | `medium` | `uneven` | Workplace |
 | --- | --- | --- | --- |
-| Chosen | 93.32 | 85.33 | 81.46 |
+| First design | 93.32 | 85.33 | 81.46 |
 | Raw visit frequencies instead of the mixture | 92.16 | 84.36 | 80.13 |
 | Discounted counts (Pitman-Yor), concentration 1 | 92.83 | 84.93 | 81.08 |
 | The same, concentration 3 | 92.95 | 85.20 | 81.55 |
@@ -96,17 +132,17 @@ Each row changes one thing in the chosen design. The first table has no surplus 
 The mixture beats well-tuned discounted counts only on `medium` (by 0.4), and trails them slightly elsewhere. Distance gains nothing measurable,
 because generated drivers ignore it within a valley; it stays to rank the chargers of other valleys. Recall and abandonment matter only on recorded traffic, where habits change.
 
-## Failures and wrong guesses
+### Failures and wrong guesses
 
 These were measured on intermediate versions; pairs are `medium` / `uneven`, seed 1.
 
 - **Valuing a request like a direct transfer.** The first version spent 9.4 of 13.0 B per session on requests, and quadrupling the bytes *lowered* the served share (92.85 to 92.68).
   It ignored that the driver would soon be at the source anyway.
 - **Learning the balance at which the driver tops up**, to know the horizon: 93.81 / 85.41 against 93.81 / 85.39 without. Even the generator's true threshold gained only 0.14 / 0.03. Removed.
-- **A habitual share independent of traffic** equalled the chosen mixture on generated traffic, but served 77.5% of the workplace's against 81%.
+- **A habitual share independent of traffic** equalled the mixture on generated traffic, but served 77.5% of the workplace's against 81%.
 - **A horizon capped in days.** 14 days gained 0.09 / 0.02, and lost on the 60-day `medium` trace; 7 days lost 0.3 on `medium` and 8 points on the workplace. The gain comes from the trace ending on day 10.
 - **No gain above 0.06:** an uncertain horizon, a grid twice as fine, a power of the traffic figure, a margin on the source's loss in a transfer.
 - **Fast decay of counts** (half-life 69 visits) cost 0.1 on both. Slow decay with an explicit test for abandonment costs 0.01.
 - **A coordinate search over 12 constants** gained only 0.08 / 0.10. Three different priors end within 0.5 points of each other, which suggests, but does not prove, that little is left in the prediction.
 
-Not tried: time of day and day of week (generated traffic has no such signal per charger), and priors learned from all drivers' histories, which a wallet does not hold.
+Not tried: time of day and day of week (generated traffic has no such signal per charger).
