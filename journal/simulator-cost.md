@@ -60,6 +60,10 @@ The last row ran three minutes later than the others, so its CPU time shows only
 - **The inline tip gained less than expected:** nothing during sales and 5% in the drain, for 32 bytes per phone and log. Most of the miss moved to the next function that reads the chain. It stays because the drain is 58% of the contacts of `full`. The table of chains then stopped doubling, which by calculation returns 60 MB on `medium`.
 - **Accounts.** Interning pages was rejected on paper. Each payment dirties a page at every charger, which costs a copy and a lookup, and a charger that once applied an entry without its authorization keeps an older link, so that page differs for good. Differences from a base cost one comparison per 32 entries, and confine such a difference to one account. A node without a shared cache has no base.
 
+All of `small-faults` 1 also gave equal records before and after. The first table's changes took it from 609 s and 2,020 MB to 564 s and 1,830 MB; the second's from 675 s and 1,720 MB to 683 s and 1,640 MB.
+
+**The CPU aim is missed.** It was half of the time, and these changes save 6 to 14%.
+
 ## Found on the way
 
 - Without `--slices`, a run first searches for quorum sets. Without LTO that search was not vectorized: it took about a tenth of `medium`, and had not finished on `full` after 7 core-minutes. Its loops were rewritten; the gain was not measured.
