@@ -86,6 +86,10 @@ impl Contact {
             }
             (Phase::Download(summary), _) => {
                 node.commit_if_due(time)?;
+                // The commit may have finalized a transfer that an accused log cites.
+                if node.check_accusations(&self.accusations) {
+                    node.commit(time)?;
+                }
                 // Room for `End`.
                 node.send_news(Sender::new(&mut self.link, 4), summary, &self.accused, &self.salt);
                 self.link.send(&Message::End)?;
@@ -155,7 +159,7 @@ impl Contact {
                 let summary = Summary::decode(*wire, Some(own_summary))?.retain_known_signers(&node.replica.directory);
                 node.board.merge_interest(&summary.statements, time);
                 node.note_taken_entries(&summary);
-                node.check_accusations(std::mem::take(&mut self.accusations));
+                node.check_accusations(&self.accusations);
                 self.phase = Phase::Download(summary.into());
                 return Ok(Some(Event::NewsReceived));
             }
@@ -166,14 +170,16 @@ impl Contact {
 }
 
 impl Node {
-    fn check_accusations(&mut self, accusations: Vec<Accusation>) {
-        let mut replay_count = 1;
+    /// Returns whether one of them convicted a charger.
+    fn check_accusations(&mut self, accusations: &[Accusation]) -> bool {
+        let (conviction_count, mut replay_count) = (self.evidence.len(), 1);
         for accusation in accusations {
             // The phone could not check it, so a false one is the fault of the charger that gave it to the phone.
-            if let Err(error) = self.receive_accusation(&accusation, &mut replay_count) {
+            if let Err(error) = self.receive_accusation(accusation, &mut replay_count) {
                 tracing::debug!(%error, "ignoring an accusation");
             }
         }
+        self.evidence.len() > conviction_count
     }
 
     /// Notes that this node wants to hear from the members of its possible quorums.

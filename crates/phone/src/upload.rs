@@ -1,8 +1,9 @@
 //! The phone's turn: what it gives a charger, and what it asks for.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Claim, GROUP_SIZE, RecordNumber};
+use cowbridge_protocol::{ChargerId, Claim, Evidence, GROUP_SIZE, RecordNumber};
 use cowbridge_sync::{
     ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, StatementPosition,
     Summary, WantedHead, trace_branch,
@@ -11,11 +12,13 @@ use cowbridge_sync::{
 use crate::relay::Relay;
 use crate::visits::Visit;
 
-const FAR_BEHIND_STATEMENT_INTERVAL_MINUTES: u32 = 4 * 24 * 60;
+const FAR_BEHIND_STATEMENT_INTERVAL_MINUTES: u32 = 7 * 24 * 60;
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
 const MIN_ENTRY_BYTES: usize = 6;
 /// These needs come last, so a charger that only pretends to refuse entries gets nothing but spare budget.
 const MAX_AUTHORIZATION_NEED_COUNT: usize = 128;
+
+type EvidenceList<'a> = Vec<(ChargerId, &'a Arc<Evidence>)>;
 
 /// Returns all logs from a random group on, so that groups arrive whole and phones differ.
 fn order_logs(log_count: usize, salt: &Salt) -> impl Iterator<Item = ChargerId> + Clone + use<> {
@@ -34,9 +37,8 @@ impl Relay {
     ) -> Result<(), ContactError> {
         self.board.merge_interest(&summary.statements, time);
         self.merge_wanted_heads(&summary.wanted_heads);
-        let own_summary = Message::Summary(
-            self.summarize((charger, summary, salt), link.get_window_bytes(), time).encode(Some(summary)),
-        );
+        let own_summary = self.summarize((charger, summary, salt), link.get_window_bytes(), time);
+        let full_summary = Message::Summary(own_summary.encode(Some(summary)));
         // A quiet charger has little to pass on, and entries are worth more to it than fresh statements.
         let is_starved = summary.is_starved(link.get_window_bytes());
         let (reserve_divisor, statement_divisor) = match (summary.takes_stripped, is_starved) {
@@ -45,12 +47,17 @@ impl Relay {
             (true, true) => (256, 8),
         };
         let (urgent_positions, spare_positions) = self.split_statement_positions(summary, link.get_window_bytes());
+        // If a starved charger's upload fills the window, the phone asks for no more than that charger's own log.
+        let short_summary = is_starved.then(|| {
+            let short = Summary { logs: own_summary.logs, records: summary.records.clone(), ..Summary::default() };
+            Message::Summary(short.encode(Some(summary)))
+        });
         // The reserve lets even a charger that is far behind get its own news out.
-        let reserved_bytes =
-            cowbridge_protocol::codec::encode(&own_summary).len() + link.get_window_bytes() / reserve_divisor;
+        let reserved_bytes = cowbridge_protocol::codec::encode(short_summary.as_ref().unwrap_or(&full_summary)).len()
+            + link.get_window_bytes() / reserve_divisor;
         let mut sender = Sender::new(link, reserved_bytes);
-        let evidence = self.evidence.iter().filter(|(accused, _)| !summary.convicted.contains(accused));
-        sender.send_evidence(evidence.map(|(&accused, (evidence, _))| (accused, evidence)));
+        let (urgent_evidence, spare_evidence) = self.split_evidence(summary, salt, is_starved);
+        sender.send_evidence(urgent_evidence);
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         let lacking: RecordSet = summary.records.gaps(&(0..RecordNumber::MAX)).collect();
         let missing = self.records.get_numbers().intersection(&lacking).flatten();
@@ -63,6 +70,7 @@ impl Relay {
         }
         let lengths = self.send_segments(&mut sender, charger, summary, salt);
         if is_starved {
+            sender.send_evidence(spare_evidence);
             self.send_detached_blocks(&mut sender, summary, &lengths);
             self.send_wanted_branches(&mut sender, summary);
         }
@@ -79,7 +87,23 @@ impl Relay {
             if sent_count >= summary.lag_entry_count.saturating_mul(4) { 0 } else { summary.lag_entry_count };
         let refused_entries = self.list_refused_entries(charger, summary);
         self.visits.record(charger, lengths, records, lag_entry_count, refused_entries);
-        link.send(&own_summary)
+        match short_summary {
+            Some(_) if link.try_send(&full_summary, link.get_window_bytes() / 16) => Ok(()),
+            short_summary => link.send(&short_summary.unwrap_or(full_summary)),
+        }
+    }
+
+    /// Splits the evidence that the peer lacks into what goes ahead of all news and what gets spare budget. An accusation
+    /// can be checked only after all that its log's prefix cites is final, so a starved charger is offered one at a time.
+    fn split_evidence(&self, summary: &Summary, salt: &Salt, is_starved: bool) -> (EvidenceList<'_>, EvidenceList<'_>) {
+        let missing = self.evidence.iter().filter(|(accused, _)| !summary.convicted.contains(accused));
+        let (mut urgent, mut spare): (Vec<_>, Vec<_>) = missing
+            .map(|(&accused, (evidence, _))| (accused, evidence))
+            .partition(|(_, evidence)| !is_starved || matches!(***evidence, Evidence::Proof(_)));
+        if !spare.is_empty() {
+            urgent.push(spare.swap_remove(salt.select_index(spare.len())));
+        }
+        (urgent, spare)
     }
 
     /// Splits the peer's statements into those to replace ahead of the entries and those to replace with spare budget.
@@ -140,9 +164,7 @@ impl Relay {
         let served = Vec::from_iter(
             lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
         );
-        // A starved charger has no budget left to answer needs.
-        let need_bytes = if summary.is_starved(window_bytes) { 0 } else { window_bytes };
-        let mut needs = self.list_needs(&served, lagging, summary, salt, need_bytes);
+        let mut needs = self.list_needs(&served, lagging, summary, salt, window_bytes);
         needs.extend(self.list_authorization_needs(charger, summary).take(MAX_AUTHORIZATION_NEED_COUNT));
         Summary {
             logs,
