@@ -142,7 +142,9 @@ impl Forecast {
             return Vec::new();
         }
         let prediction = self.predict_demand(atlas, time, is_usable);
-        Policy::default().propose_transfers(atlas, &prediction, current_charger, is_purchase, holdings, is_usable)
+        // One purchase says nothing about the driver's pace, so it is no reason to put credit out of reach for days.
+        let moves_surplus = is_purchase && self.visits.iter().map(|visit| visit.count).sum::<f32>() > 1.0;
+        Policy::default().propose_transfers(atlas, &prediction, current_charger, moves_surplus, holdings, is_usable)
     }
 
     pub(crate) fn has_visits(&self) -> bool {

@@ -4,7 +4,8 @@
 pub const GRANT_PART: LedgerBytes = LedgerBytes { fresh: 5, finalized: 5 };
 /// A transfer whose source is the charger where the phone is.
 pub const DIRECT_TRANSFER: LedgerBytes = LedgerBytes { fresh: 80, finalized: 16 };
-/// A transfer whose request must first travel to the source. The request keeps its signature once it is final.
+/// A transfer whose request must first travel to the source. It is weighed as a request that keeps its signature
+/// once it is final. An expiring one takes 64 bytes less then, but as many while it is fresh.
 pub const REQUESTED_TRANSFER: LedgerBytes = LedgerBytes { fresh: 158, finalized: 94 };
 
 /// Typical time from a transfer's entry until the destination can sell against the credit.
