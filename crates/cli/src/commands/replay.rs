@@ -14,7 +14,9 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use super::one_exchange::OneExchangeArguments;
 
+// clap derives no group members for a struct that flattens another, and `cluster` would never see it as present.
 #[derive(clap::Args)]
+#[group(args = ["scenario"])]
 pub struct ReplayArguments {
     /// Scenario directory
     pub scenario: PathBuf,
