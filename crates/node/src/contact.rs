@@ -132,7 +132,11 @@ impl Contact {
                 self.accused.extend(node.send_evidence(&mut sender, &self.accused));
                 self.accused.sort_unstable();
                 sender.finish();
-                let summary = node.summarize(&self.salt, time);
+                let mut summary = node.summarize(&self.salt, time);
+                if summary.is_starved(self.link.get_window_bytes()) {
+                    // It has no bytes to spare for other chargers' interests.
+                    summary.statements.retain(|position| position.interest_age_hours == 0);
+                }
                 self.link.send(&Message::Summary(summary.encode(None)))?;
                 self.phase = Phase::Upload(summary.into());
             }

@@ -64,14 +64,17 @@ impl Relay {
         let (mut records, budget_bytes) = (summary.records.clone(), sender.count_remaining_bytes() / 3);
         sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
         sender.send_statements(&self.board, &urgent_positions, salt, statement_divisor);
-        // Most heads that a starved charger wants are merely ahead of its replica, and come cheaper as plain entries.
-        if !is_starved {
+        // Most heads that a lagging charger wants are merely ahead of its replica, and come cheaper as plain entries.
+        let defers_branches = summary.takes_stripped && summary.lag_entry_count > 0;
+        if !defers_branches {
             self.send_wanted_branches(&mut sender, summary);
         }
         let lengths = self.send_segments(&mut sender, charger, summary, salt);
         if is_starved {
             sender.send_evidence(spare_evidence);
             self.send_detached_blocks(&mut sender, summary, &lengths);
+        }
+        if defers_branches {
             self.send_wanted_branches(&mut sender, summary);
         }
         if !spare_positions.is_empty() {
