@@ -2,14 +2,14 @@
 
 use std::sync::{Arc, LazyLock};
 
-use cowbridge_harness::{Cooperative, Founding, derive_key};
+use cowbridge_harness::{Cooperative, Founding, ScriptedPhone, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_node::Node;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     DecodeError, RECORD_CHAIN_LENGTH, Record, RecordContent, RecordNumber, RecordRun, RunEnd, SharedCache, VerifyError,
 };
-use cowbridge_sync::{RecordSet, Summary, pack_records};
+use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES, Message, RecordSet, Summary, pack_records};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -109,6 +109,36 @@ fn forged_or_truncated_run_is_rejected() {
             assert!(invalid_count == 1 || !held.is_empty(), "forgery={index}");
         }
     }
+}
+
+#[test]
+fn ninth_forged_run_ends_the_contact() {
+    let mut cooperative = Cooperative::default();
+    let charger = &mut cooperative.machines[0].charger;
+    let mut phone = ScriptedPhone::connect(cooperative.founding, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
+    let mut runs = pack_signed(10..15, &RecordSet::new());
+    runs[0].bodies[0][0] ^= 1;
+    let messages = [Message::Records(runs)];
+    (0..8).for_each(|_| _ = phone.exchange(charger, &messages).unwrap());
+    let result = phone.exchange(charger, &messages);
+    assert!(matches!(result, Err(ContactError::Verify(VerifyError::Signature(_)))), "result={result:?}");
+    assert!(charger.get_node().get_replica().get_held_records().is_empty());
+}
+
+/// The cache's limit is 166 of these records, and they are evicted 64 at a time.
+#[test]
+fn phone_evicts_records_beyond_its_limit_between_contacts() {
+    let mut cooperative = Cooperative::default();
+    let (network, mut previous) = (cooperative.founding.get_network(), None);
+    for number in 0..200 {
+        let content = RecordContent { number, previous_hash: [0; _], is_sealed: true, body: vec![0x7f; 30_000] };
+        let record = Record::sign(content.link_to(previous.as_ref(), network), network, &derive_key("office", 0));
+        previous = Some(record.value.clone());
+        cooperative.machines[0].charger.get_node_mut().receive_record(record.into(), cooperative.time).unwrap();
+        cooperative.send_courier(0);
+    }
+    (0..20).for_each(|_| _ = cooperative.send_courier(1));
+    assert_eq!(cooperative.machines[1].get_node().get_replica().get_held_records(), &build_set(64..200));
 }
 
 #[test]

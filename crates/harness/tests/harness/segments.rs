@@ -130,6 +130,26 @@ fn list_without_start_hashes_continues_from_the_receivers_hash() {
     assert_eq!(read_ends(branch.get_claim(9).hash), []);
 }
 
+fn check_chain_queries(chain: &Chain, branch: &Branch, greatest_end: u32, seed: u64) {
+    let segments = chain.list_segments();
+    let held = BTreeSet::from_iter(segments.iter().flat_map(|segment| segment.get_start()..segment.get_end()));
+    assert!(segments.is_sorted_by(|left, right| left.get_block_index() < right.get_block_index()), "seed={seed}");
+    assert_eq!(chain.get_end(), greatest_end, "seed={seed}");
+    let run_start = (1..=greatest_end).rfind(|length| !held.contains(&(length - 1))).unwrap_or(0);
+    assert_eq!(chain.get_run_start(), run_start, "seed={seed}");
+    let last_gap = held.range(..run_start).last().map(|sequence| sequence + 1..run_start);
+    assert_eq!(chain.get_last_gap(), last_gap, "seed={seed}");
+    for length in 1..=LENGTH {
+        let hash = (held.contains(&length) || held.contains(&(length - 1))).then(|| branch.get_claim(length).hash);
+        assert_eq!(chain.get_hash(length).copied(), hash, "seed={seed}, length={length}");
+        let prefix = hash.as_ref().and_then(|hash| hash.first_chunk());
+        assert_eq!(chain.get_hash_prefix(length), prefix, "seed={seed}, length={length}");
+        assert_eq!(chain.find_segment(length).is_some(), held.contains(&length), "seed={seed}, length={length}");
+        let contiguous_end = chain.list_contiguous(length).last().map_or(length, Segment::get_end);
+        assert_eq!(Some(contiguous_end), (length..).find(|sequence| !held.contains(sequence)), "seed={seed}");
+    }
+}
+
 #[test]
 fn chain_answers_as_the_set_of_entries_that_it_holds() {
     let (branch, _) = generate_log(&mut ChaCha8Rng::seed_from_u64(5));
@@ -142,30 +162,13 @@ fn chain_answers_as_the_set_of_entries_that_it_holds() {
             chain.insert(view);
             greatest_end = greatest_end.max(end);
         }
-        match seed % 4 {
-            0 if greatest_end > 64 => drop(chain.drain_until(64)),
-            1 => {
-                drop(chain.drain_after(128));
-                greatest_end = chain.get_tip().map_or(0, Segment::get_end);
-            }
-            _ => {}
-        }
-        let segments = chain.list_segments();
-        let held = BTreeSet::from_iter(segments.iter().flat_map(|segment| segment.get_start()..segment.get_end()));
-        assert!(segments.is_sorted_by(|left, right| left.get_block_index() < right.get_block_index()), "seed={seed}");
-        assert_eq!(chain.get_end(), greatest_end, "seed={seed}");
-        let run_start = (1..=greatest_end).rfind(|length| !held.contains(&(length - 1))).unwrap_or(0);
-        assert_eq!(chain.get_run_start(), run_start, "seed={seed}");
-        let last_gap = held.range(..run_start).last().map(|sequence| sequence + 1..run_start);
-        assert_eq!(chain.get_last_gap(), last_gap, "seed={seed}");
-        for length in 1..=LENGTH {
-            let hash = (held.contains(&length) || held.contains(&(length - 1))).then(|| branch.get_claim(length).hash);
-            assert_eq!(chain.get_hash(length).copied(), hash, "seed={seed}, length={length}");
-            let prefix = hash.as_ref().and_then(|hash| hash.first_chunk());
-            assert_eq!(chain.get_hash_prefix(length), prefix, "seed={seed}, length={length}");
-            assert_eq!(chain.find_segment(length).is_some(), held.contains(&length), "seed={seed}, length={length}");
-            let contiguous_end = chain.list_contiguous(length).last().map_or(length, Segment::get_end);
-            assert_eq!(Some(contiguous_end), (length..).find(|sequence| !held.contains(sequence)), "seed={seed}");
+        check_chain_queries(&chain, &branch, greatest_end, seed);
+        let ends = Vec::from_iter(chain.list_segments().iter().map(Segment::get_end));
+        let (mut suffix, mut prefix) = (chain.clone(), chain);
+        drop((suffix.drain_until(64), prefix.drain_after(128)));
+        for (part, kept_ends) in [(suffix, 65..=LENGTH), (prefix, 0..=128)] {
+            let expected_end = ends.iter().copied().rfind(|end| kept_ends.contains(end)).unwrap_or(0);
+            check_chain_queries(&part, &branch, expected_end, seed);
         }
     }
 }

@@ -18,6 +18,8 @@ use crate::replay::Replay;
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 /// Seeds that have failed before. `journal/adversaries.md` has the cause of each.
 const REGRESSION_SEEDS: [u64; 5] = [1373, 4572, 6487, 7979, 9131];
+/// Like [`REGRESSION_SEEDS`], on the trace with delivery stops.
+const DELIVERY_REGRESSION_SEEDS: [u64; 2] = [2409, 5593];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
 /// Leaves 8 days of the drain: two each for dissemination and both quorum exchanges, and two to spare.
 const DELIVERY_DEADLINE_DAYS: i64 = 4;
@@ -125,7 +127,7 @@ fn promises_hold_for_every_seed() {
 
 #[test]
 fn regression_seeds_pass() {
-    check_seeds(&REGRESSION_SEEDS);
+    check_seeds(&[&REGRESSION_SEEDS[..], &DELIVERY_REGRESSION_SEEDS].concat());
 }
 
 fn build_every_fault_replay() -> Replay {
