@@ -38,6 +38,11 @@ class Server:
         path.write_text("\n".join([f"session_duration_s = {duration_s}", *lines]))
 
     def start_process(self) -> None:
+        exit_code, output = self.try_start_process()
+        assert exit_code is None, f"{self.name} does not start: {output}"
+
+    def try_start_process(self) -> tuple[int | None, str]:
+        """Return the exit code, or `None` once the process listens, and its output until then."""
         arguments = ["charger", f"--config={self.name}/charger.toml", "run"]
         if self.name == OFFICE:
             arguments = ["office", "serve", f"--listen={ANY_PORT}", f"--console-listen={ANY_PORT}"]
@@ -46,17 +51,21 @@ class Server:
             offset, command = log.tell(), [self.deployment.executable, *arguments, "--json"]
             self.process = subprocess.Popen(command, cwd=self.deployment.directory, stdout=log, stderr=log)
         deadline = time.monotonic() + TIMEOUT_S
-        while self.address is None:
+        while True:
             time.sleep(0.01)
+            exit_code = self.process.poll()
             with path.open("rb") as output:
                 output.seek(offset)
                 lines = output.read().decode().split("\n")[:-1]
-            assert self.process.poll() is None, f"{self.name} does not start: {lines}"
+            if exit_code is not None:
+                self.process = None
+                return exit_code, "\n".join(lines)
             assert time.monotonic() < deadline, f"{self.name} does not listen: {lines}"
             for line in lines:
                 if '"address"' in line:
                     host, port = json.loads(line)["address"].split(":")
                     self.address = host, int(port)
+                    return None, "\n".join(lines)
 
     def send_signal(self, number: signal.Signals) -> None:
         assert self.process is not None

@@ -77,6 +77,17 @@ class Export:
 
 
 @dataclass
+class DamagedOpen:
+    """One attempt to open a directory in which the current value of `register` is damaged."""
+
+    owner: str
+    register: str
+    # `None` if a server has started.
+    exit_code: int | None
+    output: str
+
+
+@dataclass
 class History:
     """Each list is in the order of observation for any one charger or phone."""
 
@@ -92,6 +103,7 @@ class History:
     vanished_receipts: list[Receipt] = field(default_factory=list)
     # Drivers whose wallet was cloned or restored.
     copied_drivers: set[int] = field(default_factory=set)
+    damaged_opens: list[DamagedOpen] = field(default_factory=list)
     faults: list[tuple[str, str]] = field(default_factory=list)
     # Panics, exits that no fault caused, and failures of commands that have no reason to fail.
     failures: list[str] = field(default_factory=list)

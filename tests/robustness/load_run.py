@@ -3,6 +3,7 @@
 The seed fixes each phone's choices and the order of the faults. The scheduler decides how they interleave.
 """
 
+import itertools
 import json
 import random
 import shutil
@@ -11,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from deployment import Deployment, Server
-from history import CHARGERS, FORKED_CHARGER, HONEST_CHARGERS, OFFICE, OPEN_SESSION_CHARGER, Ledger
+from history import CHARGERS, FORKED_CHARGER, HONEST_CHARGERS, OFFICE, OPEN_SESSION_CHARGER, UNDAMAGED_CHARGER, Ledger
 from phone_client import Phone
 from server_faults import (
     AWAIT_ARCHIVES,
@@ -21,6 +22,14 @@ from server_faults import (
     inject_fault,
     plan_archive_round,
     plan_general_round,
+)
+from storage_faults import (
+    INDEX_FAULTS,
+    inject_index_fault,
+    inject_register_fault,
+    interrupt_archiving,
+    list_index_pages,
+    plan_register_faults,
 )
 
 DRIVER_COUNT = 10
@@ -52,6 +61,9 @@ class LoadRun:
             self.deployment.start_servers()
             self.create_phones()
             self.inject_faults()
+            self.inject_register_faults()
+            if (AWAIT_ARCHIVES, OFFICE) in self.faults:
+                self.inject_index_faults()
             self.stop_load()
             self.close_open_sessions()
             self.drain_news()
@@ -144,6 +156,23 @@ class LoadRun:
         # An old copy from before the compaction would take the archive away again.
         for server in servers:
             shutil.rmtree(server.directory / "data.old")
+
+    def inject_register_faults(self) -> None:
+        for phone in self.phones:
+            phone.has_storage_faults = True
+        for fault, name in plan_register_faults(self.random):
+            self.wait_for_steps(self.random.randint(1, STEPS_PER_FAULT))
+            inject_register_fault(self.deployment.servers[name], fault, self.random)
+
+    def inject_index_faults(self) -> None:
+        """A log needs 4,096 final entries for its first index page, so most damaged pages are those of the records."""
+        servers = [self.deployment.servers[name] for name in [*HONEST_CHARGERS, OFFICE]]
+        for fault, server in itertools.product(INDEX_FAULTS, servers):
+            interrupt_archiving(servers)
+            if server.name != UNDAMAGED_CHARGER:
+                while not list_index_pages(server):
+                    self.wait_for_steps(STEPS_PER_FAULT)
+                inject_index_fault(server, fault, self.random)
 
     def fork_charger(self, original: Phone) -> Phone:
         """Run a copy of both directories, and spend the same credit at both. Return the phone that visited the copy."""

@@ -10,10 +10,12 @@ from datetime import date, timedelta
 from typing import Any
 
 from deployment import Deployment
-from history import CHARGERS, OFFICE, Purchase, TopUp, parse_receipt
+from history import CHARGERS, OFFICE, DamagedOpen, Purchase, TopUp, parse_receipt
 from link_proxy import proxy_contact
+from storage_faults import damage_register, damage_register_temporarily, is_register_intact, tear_spare_slot
 
 MAX_ATTEMPT_COUNT = 3
+STORAGE_FAULT_PROBABILITY = 0.1
 
 
 class Phone:
@@ -24,6 +26,7 @@ class Phone:
         self.driver = driver
         self.random = random.Random(f"{seed} {name}")
         self.has_link_faults = False
+        self.has_storage_faults = False
         self.restores_backups = False
         self.backups: list[str] = []
         self.pending_top_up: TopUp | None = None
@@ -139,8 +142,23 @@ class Phone:
         self.history.vanished_receipts += previous.keys() - current.keys()
         self.history.receipt_statuses[self.name] = current
 
+    def inject_storage_fault(self) -> None:
+        """A damaged wallet must be refused. A torn write and a damaged relay cache must not stop the phone."""
+        wallet, relay = (self.deployment.directory / self.name / name for name in ["wallet", "relay"])
+        fault = self.random.choice(["damage_pointer", "damage_current_slot"])
+        with damage_register_temporarily(wallet, fault, self.random):
+            result = self.deployment.run_command("phone", f"--directory={self.name}", "receipts")
+            self.history.damaged_opens.append(DamagedOpen(self.name, wallet.name, result.returncode, result.stderr))
+        tear_spare_slot(wallet, self.random)
+        self.deployment.record_fault("damage_wallet", self.name)
+        if is_register_intact(relay):
+            damage_register(relay, fault, self.random)
+            self.deployment.record_fault("damage_relay", self.name)
+
     def run_step(self, chargers: list[str]) -> None:
         """Do one random thing. `chargers` are the servers that can be visited, apart from the office."""
+        if self.has_storage_faults and self.random.random() < STORAGE_FAULT_PROBABILITY:
+            self.inject_storage_fault()
         draw = self.random.random()
         if draw < 0.68:
             self.buy_energy(self.random.choice(chargers))

@@ -201,6 +201,13 @@ def check_books_balance(history: History) -> Iterator[str]:
             yield f"the statement of driver={driver} differs from the ledger in {set(sessions) ^ set(expected)}"
 
 
+def check_damaged_registers_are_refused(history: History) -> Iterator[str]:
+    """A damaged guard or wallet gives an error that names it. Its earlier value, in the spare slot, is never used."""
+    for attempt in history.damaged_opens:
+        if attempt.exit_code != 1 or attempt.register not in attempt.output:
+            yield f"no error names the damaged register: {attempt}"
+
+
 def check_service_recovers(history: History) -> Iterator[str]:
     """Nothing crashes, no refusal gives a false cause, and after the faults every honest charger sells to everyone."""
     yield from history.failures
@@ -232,5 +239,6 @@ CHECKS: list[Check] = [
     check_payments_were_requested,
     check_top_ups_credit_once,
     check_books_balance,
+    check_damaged_registers_are_refused,
     check_service_recovers,
 ]

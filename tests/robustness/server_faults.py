@@ -8,6 +8,7 @@ from pathlib import Path
 
 from deployment import Server
 from history import CHARGERS, HONEST_CHARGERS, OFFICE, UNDAMAGED_CHARGER
+from storage_faults import DAMAGE_KINDS, damage_file
 
 PROCESS_FAULTS = ["kill", "pause"]
 # `restore_history` is `charger import` of a bundle into an empty directory, or `office restore` of an old backup.
@@ -39,16 +40,6 @@ def copy_directory(source: Path, destination: Path) -> None:
     shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.sock"))
 
 
-def damage_file(path: Path, kind: str, generator: random.Random) -> None:
-    content = bytearray(path.read_bytes())
-    offset = int(generator.random() * len(content))
-    content[offset] ^= 1 << generator.randrange(8)
-    if kind == "remove_file":
-        path.unlink()
-    else:
-        path.write_bytes(content if kind == "flip_bit" else content[:offset])
-
-
 def damage_data_directory(server: Server, fault: str, generator: random.Random) -> None:
     """Each call may also keep the directory as it was, as the old copy for a later `old_data` fault."""
     data, old_copy, new_copy = (server.directory / name for name in ["data", "data.old", "data.new"])
@@ -60,7 +51,7 @@ def damage_data_directory(server: Server, fault: str, generator: random.Random) 
         data.mkdir()
     elif kind == "old_data" and old_copy.exists():
         copy_directory(old_copy, data)
-    elif kind in ("flip_bit", "truncate_file", "remove_file") and files:
+    elif kind in DAMAGE_KINDS and files:
         path = generator.choice(files)
         damage_file(path, kind, generator)
         server.deployment.record_fault(f"damaged_{path.name}", server.name)

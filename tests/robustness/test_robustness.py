@@ -21,6 +21,7 @@ from deployment import Deployment
 from history import FORKED_CHARGER, OPEN_SESSION_CHARGER, UNDAMAGED_CHARGER, History, Row, digest_log
 from load_run import LoadRun
 from server_faults import AWAIT_ARCHIVES, DISK_FAULTS, PROCESS_FAULTS
+from storage_faults import INDEX_FAULTS, REGISTER_FAULTS
 
 pytest_plugins = ["office_fixtures"]
 
@@ -47,6 +48,8 @@ def test_run_covers_every_fault_and_operation(history: History) -> None:
     other_faults = ["cut_link", "kill_phone", "clone_wallet", "restore_wallet", "fork"]
     assert set(faults) >= {*PROCESS_FAULTS, *DISK_FAULTS, *other_faults, "damaged_journal"}
     assert AWAIT_ARCHIVES not in faults or {"damaged_archive", "damaged_snapshot"} & set(faults)
+    assert set(faults) >= {*REGISTER_FAULTS, "damage_wallet", "damage_relay"}
+    assert AWAIT_ARCHIVES not in faults or set(faults) >= {*INDEX_FAULTS, "interrupt_archiving"}
     assert set(operations) >= {"deposit", "payment", "close", "transfer_out", "transfer_in"}
     assert set(outcomes) >= {"receipt", "NoEscrow", "Untrusted"}
     assert any(len(top_up.answers) > 1 for top_up in history.top_ups)
@@ -115,6 +118,10 @@ def lose_one_watt_hour(history: History) -> None:
     history.reconciliations[-1][-1]["closing"]["escrow_wh"] -= 1
 
 
+def start_with_damaged_register(history: History) -> None:
+    history.damaged_opens[0].exit_code = None
+
+
 def refuse_after_drain(history: History) -> None:
     history.final_purchases[0].receipt = None
 
@@ -134,6 +141,7 @@ def refuse_after_drain(history: History) -> None:
         (charge_twice, checks.check_payments_were_requested),
         (credit_twice, checks.check_top_ups_credit_once),
         (lose_one_watt_hour, checks.check_books_balance),
+        (start_with_damaged_register, checks.check_damaged_registers_are_refused),
         (refuse_after_drain, checks.check_service_recovers),
     ],
 )
