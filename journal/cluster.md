@@ -7,6 +7,7 @@ by argument, and have no numbers.
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | Who keeps the order | The charger's host announces a turn; the phone's host runs the contact and releases it | A barrier per trace interval: every host would wait for the busiest charger in every interval. A blocking request per waiting driver: thousands of threads per host. |
+| When a turn ends | When the charger process reports the end of the contact; for the 256 sampled contacts, when the phone's release arrives with the sample | Always at the release, as at first: the busiest charger then idles while each phone verifies its download. |
 | Transport for turns | UDP datagrams that give state, repeated every 50 ms while a turn waits | A TCP mesh: 999 connections per host at full size, and retransmission backoff after a partition. Restarts need the state to be resent in any case. |
 | Bytes of a contact | Length-prefixed messages, one answer each | The byte stream of `charger run`: an adversary that falls silent would cost 30 s of wall time per contact, and tampered firmware rewrites whole messages. The cluster therefore uses the production accept loop, but not its `serve_contact`. |
 | Sampled receipts | On the datagrams that order events, as the difference from the peer's bit mask | Resolving them at the merge: it needs every charger's final frontier after every contact. |
@@ -30,5 +31,5 @@ finality was 1.05 (p50) and 1.02 (p99) of the limit. SIGKILL keeps the page cach
 
 ## Where the time goes
 
-`docs/cluster.md` has the table. On the shared disk a contact took 40 ms, and on tmpfs 5.9 ms, so the disk accounts for
+On `small`, with atomic replaces; `scale.md` has what replaced them. On the shared disk a contact took 40 ms, and on tmpfs 5.9 ms, so the disk accounts for
 most of it; the journal's own fsync is 2.9 ms of the 40. On tmpfs the run used 8 of its 10 cores.

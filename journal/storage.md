@@ -19,6 +19,17 @@ The two changes were measured together. The p50 of the time to finality moved fr
 
 An append-only guard would write less still. It was rejected because a flipped bit in its last frame looks like a torn write, that is, like a rollback, which is the one thing a guard must never do.
 
+**Registers instead of atomic replaces.** A sale rewrote about seven small files between phone, charger and meter, and each replace waits for the file system's journal twice. Milliseconds per write of 3 kB on ext4, range over four virtual machines with three alternating rounds each:
+
+| Option | Time | Verdict |
+| --- | --- | --- |
+| Write a new file, sync, rename, sync the directory | 1.9 to 6.3 | Kept for snapshots |
+| Two slots, and read the newest valid one | Not built | A flipped bit in the newer slot is a rollback |
+| Two mirrored copies | Not built | Twice the bytes, and a read must repair the second copy before anyone acts on the first |
+| Two slots and a pointer, each overwritten and synced | 0.55 to 1.8 | Chosen: 3 to 4 times faster on each machine, for 17 more bytes |
+
+Damage to the pointer or to the current slot is an error, as it was for a replaced file. There are two prices. The pointer's sector must survive a power loss as old or new; if a device tears it, the guard is unreadable, though never old. And every value stays on disk twice: with 5,400 chargers the secure directory took 240 kB for a guard of under 128 kB. The simulator's disk models a register as an atomic write, so the slots are tested only on real files and by the cluster's power losses.
+
 **Every start is a recovery.** There is no clean-shutdown flag. The data is always compared with the guard's fingerprints, so the path for old and empty disks runs at every restart and in every test.
 
 **One state per log, not two.** Accounts are kept only at the checked prefix. A branch switch replays that one log from the archive, and the office replays final entries for its books. A second state at the final prefix would double the largest structure in memory for an event that happens once per liar.
