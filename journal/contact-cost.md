@@ -26,9 +26,32 @@ With a year of history, one run each:
 | Receipt p99 | 547 ms | 279 ms | 295 ms |
 | Charger CPU, typical contact | 45 ms | 42 ms | 48 ms |
 
-The maximum receipt latency was about 2.2 s in all three. A snapshot under the lock is the likely cause; that was not confirmed.
+The maximum receipt latency was about 2.2 s in all three. A snapshot under the lock seemed the likely cause; see "The slowest receipt" below.
 
 The ledger digest and the bytes of every contact of `small` seed 1 are the same before and after. Only the service checks entries early: in the core, a transfer request would be executed one contact sooner, and the ledger would change. To the node it looks like another phone's commit in mid-upload.
+
+## Removing overheads
+
+The profile showed three kinds of work outside the roofline: archived blocks that were read and hashed only to be sent (17% of a busy voter's samples, beside 17% in `hash_entry`), cache misses in loops over all logs, and the tally.
+
+`cowbridge-benchmark --history-days 2 --days 3 --daily-contacts 48 --voter`, without LTO, at a load average of 65 to 125. Five variants ran side by side, three times. Charger CPU per typical contact in ms, in the order of the runs; the roofline was 19 to 22 ms.
+
+| Change | Without | With | Gain |
+| --- | --- | --- | --- |
+| Send whole archived blocks as stored; keep the archive open; cache index pages | 46.8, 54.8, 54.2 | 41.6, 48.6, 48.6 | 10–11% |
+| Look up a group's hashes in three passes, so that their cache misses overlap | 45.3, 52.8, 52.5 | 42.3, 49.8, 51.2 | 2–7% |
+| Seal link frames as they fill, into an output reserved once | 43.6, 50.8, 50.5 | 41.6, 48.6, 48.6 | 4–5% |
+| AVX2 for the tally's insertion network (x86-64 only) | 42.3, 49.8, 51.2 | 41.6, 48.6, 48.6 | 2–5% |
+
+The three parts of the first row were measured together. None of the four moved a pure download beyond its noise (13.6 to 19.0 ms in all variants).
+
+The benchmark itself no longer counts joining the output for its pipe as the charger's time. No term was added to the roofline. Its link byte, 1.2 ns in the first measurements, came out at 0.2 ns in every later run, before these changes too; the cause is unknown. That alone triples the ratio of a pure download.
+
+**Huge pages.** `charger run` now turns them off with `prctl`, and the unit sets no allocator variables. The allocator's `no_thp` feature would also have applied to the simulator, which is the same binary, and its option API needs `unsafe`. With `--days 1 --daily-contacts 24 --latency-rounds 8`, side by side, three times: the peak with eight phones fell from 198–206 to 157–159 MB, and a typical contact rose from 58–61 to 61–64 ms. The purge delay stays at its default.
+
+**The slowest receipt.** Traced with `strace`, the service wrote, synced and renamed a snapshot in 53 ms, after 22 MB of journal. So a snapshot takes 2.2 s only if the disk stalls, and the cause of that maximum stays unconfirmed. It has not recurred: three runs with a year of history, each with a snapshot under load, had maxima of 720, 453 and 310 ms. The snapshot therefore stays under the lock.
+
+On the loaded machine the p99 misses 300 ms with old and new code alike. With `--days 1 --daily-contacts 24`, side by side at a load average of 43 to 52, it was 355, 352 and 347 ms before all of this section (without LTO), and 374, 352 and 317 ms after (with LTO, and with the new encodings).
 
 ## The simulator
 
@@ -50,8 +73,8 @@ There is no gain, and the loss is inside the baseline's range. The simulator ver
 
 ## Open
 
-- A typical contact costs the charger 2 to 4 times its roofline, and a pure download 4 to 7 times. After hashes and signatures the profile is flat: copies 5%, page faults and zeroing 4%, the tally 4%.
+- A busy voter's contact costs 3.5 times its roofline, and a pure download 11 to 13 times. Of a download, planning and its cache misses take 40%, records 17%, the sale's and the close's writes 12%, copying and encrypting entries 9%, and coding statements 8%.
+- Multi-lane hashing of the drivers' links was not built. They are about a fifth of a typical contact, but `blake3` has its multi-input function only in a hidden, unstable module, and the ledger checks one entry at a time. It would lower the roofline by as much as the cost.
 - Writing the snapshot outside the lock needs a copy-on-write state or a thread in the core.
-- Final blocks stay in memory until the next snapshot. Archiving them sooner would change what a download plans.
 - A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race existed between snapshot and journal, but was shorter.
 - The memory of `charger import`, and the phone's rewrite of its whole cache, are unchanged.

@@ -6,7 +6,8 @@
 | --- | --- |
 | Rows in SQLite or redb | 81 to 177 times the size of the rows, measured before this project began |
 | One append-only file, replayed at start | Restart time grows with age |
-| Journal, plus a snapshot whenever the journal outgrows it, plus an archive of final blocks | Chosen: about 2.3 times for the data directory |
+| Journal, plus a snapshot whenever the journal outgrows it, plus an archive of final blocks | About 2.3 times for the data directory. Memory held 8 bytes per archived block and record, 13 MB a year |
+| The same with the index in the archive, a snapshot at twice its size, and archiving in between | Chosen: see below |
 
 **The guard was the surprise.** Bytes written over bytes learned (segments, records and statements), `medium` seed 1, all chargers:
 
@@ -29,6 +30,23 @@ An append-only guard would write less still. It was rejected because a flipped b
 | Two slots and a pointer, each overwritten and synced | 0.55 to 1.8 | Chosen: 3 to 4 times faster on each machine, for 17 more bytes |
 
 Damage to the pointer or to the current slot is an error, as it was for a replaced file. There are two prices. The pointer's sector must survive a power loss as old or new; if a device tears it, the guard is unreadable, though never old. And every value stays on disk twice: with 5,400 chargers the secure directory took 240 kB for a guard of under 128 kB. The simulator's disk models a register as an atomic write, so the slots are tested only on real files and by the cluster's power losses.
+
+**The index is a radix tree in the archive,** with 64 slots per page and only the last page of each level in memory. Back-pointers between blocks would cost a read per block to reach an old one, and do not fit records, which arrive out of order. Pages need no repair of their own: each item is checked when it is read, so a bad page is damage to the items below it.
+
+**Rarer snapshots needed earlier archiving,** because final blocks waited in memory for the next snapshot. The journal now records each archiving, so that a replay drops the same blocks. The own log is excepted: a replay needs its authorizations.
+
+Both changes together against their parent commit: `cowbridge-benchmark --days 20`, one run each, side by side at a load average of 60 to 120.
+
+| | Before | After |
+| --- | --- | --- |
+| Bytes written / learned; the same without statements | 1.70; 2.91 | 1.38; 2.36 |
+| Peak memory, one phone / eight | 160 / 210 MB | 140 / 203 MB |
+| Charger CPU, typical contact | 60.5 ms | 60.9 ms |
+| Restart, wall time | 0.8 s | 5.4 s |
+
+The restart was the price. The two runs ended at unknown points of their snapshot cycles, so the benchmark now fills the journal first. With the archive kept open and on a less loaded machine, that worst case takes 1.3 to 1.5 s. The journal was not allowed to grow further for this reason.
+
+The vote guard is rewritten as often as before: a longer interval would delay votes, and the ratio has room.
 
 **Every start is a recovery.** There is no clean-shutdown flag. The data is always compared with the guard's fingerprints, so the path for old and empty disks runs at every restart and in every test.
 
