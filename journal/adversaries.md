@@ -135,3 +135,19 @@ Seeds 0 to 10,001 at commit `6142611`, after the fixes above: 9,428 with progres
 The first fix for 5593 kept an authorized segment beside the chain once a charger had refused the stripped one. It failed: a refusal takes two visits. Now a phone drops a stripped segment that would displace authorizations, unless more than a third of its statements have accepted those entries, and after a refusal it goes back to a shorter authorized one. Tests: `stripped_head_does_not_displace_authorized_entries_on_a_phone` and `phone_replaces_a_refused_stripped_head_by_authorized_entries`; both fail without the fix. A charger that takes the stripped head still cannot vote for the rest of that block, which delays only the liar's log.
 
 Both seeds pass on their original traces. At commit `332c222`, seeds 30,000 to 31,499 pass, 1,428 of them with progress checked, at 0.9 core-seconds each.
+
+## Review of the tests that changed with the new encodings
+
+By a reader who wrote none of the changes, for commits `7af2110` to `630dad5`.
+
+| Change | Verdict |
+| --- | --- |
+| `late_transfers.rs` is deleted, with its use in `swarm.rs` and `replay.rs` | Stricter: it held no test, only the second drain, and no trace or deadline changed. 4572 is still a regression seed; 2409 and 5593 were not, and now are. |
+| `batch_of_records_is_kept_without_its_forgery` | The behaviour changed, and the held set is still compared exactly. But the old test showed that a forgery is an error, and nothing showed that forged runs end a contact. `ninth_forged_run_ends_the_contact` does. |
+| The byte literals in `validity.rs` | As strict. Decoded bit by bit, they are the same three cases: an unknown kind, a truncated close, and no operation. |
+| `evicted_records_stay_known` | As exact, for whole chains. Eviction moved from the insertion to the start of a contact, and no test covered that call. `phone_evicts_records_beyond_its_limit_between_contacts` does. |
+| `chain_answers_as_the_set_of_entries_that_it_holds` | Looser: up to half of the seeds drained the chain before the check, and a quarter took the expected end from the chain itself. Every seed now checks the whole chain and both drained ones. |
+| `failed_write_gives_no_receipt_and_ends_the_process` | As strict. Guards no longer use the staging file, so the fault moved to the pointer; the assertions are the same. |
+| The model checker and random runs with a `fast_margin` | As strict. The old cases use the full margin, for which `exceeds_margin` is always false, and have one more invariant. Only the new cases beyond their margin may diverge. |
+| The tampered flooder syncs once per contact; the garbler shifts a run instead of a record; the fuzzers send runs | The same attacks. The halved write budget makes a flood that stays within it half as large. |
+| `placement.rs`, `limit.rs`, `wire_vectors.rs` and the audit's fixtures | Only added cases and new arguments. |
