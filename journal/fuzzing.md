@@ -24,6 +24,11 @@ continued from the corpus of earlier ones.
 No run found a crash or a broken promise. No input took a second, and no process exceeded 61 MB. The bugs in `safeguard-removal.md`
 came from reading and from directed tests: most of them need a second honest party or a failing write, which these targets lack.
 
+After entries were bit-packed, statements coded against each other and records sent in runs, four targets ran again at commit `630dad5`,
+each for 10 minutes from an empty corpus: `entry` (8.8 million executions), `message` (62 million), `charger_contact` (50,000) and
+`phone_contact` (54,000). None found anything, no input took a second, and no process exceeded 72 MB. `segments` and `statement` were
+not part of that repetition.
+
 ## What went wrong
 
 - **Independent choices rarely reach the deep code.** After almost 20 minutes, replaying the 4,043 inputs of `charger_contact` gave 6
@@ -41,7 +46,7 @@ Its replacement was looser than necessary: one undelivered payment added up to 4
 channel at every charger for the rest of the run. The bound now tracks the authorized position per charger and channel. An undelivered
 payment raises it only on the two channels that it could have used, and never from a position that was not authorized. Without such a
 payment it equals the first bound. The 400 seeded inputs pass, and a wallet that ignores the offered channel's number fails seed 4 (as
-it does with the loose bound). The coverage-guided runs above predate this bound.
+it does with the loose bound). The coverage-guided runs in the table predate this bound.
 
 ## Limits
 

@@ -17,10 +17,15 @@ the documents. It runs only the commands that users have, records what they answ
 | Getting started, office | A reference credits once, also after an old treasury database is restored | `top_ups_credit_once` |
 | Office | The books balance and match the ledger; stranded credit is replaced | `books_balance` |
 | Installation, architecture | A damaged, old or empty data directory recovers from phones or a bundle; sales go on without the office | `service_recovers` |
+| Architecture | A damaged pointer or current slot of a guard, an identity or a wallet is an error that names it, never the earlier value | `damaged_registers_are_refused` |
+| Architecture, app guide | A write that is interrupted before its pointer changes nothing; a damaged relay cache does not stop a phone | All checks, after those faults |
+| Architecture | A damaged index page is repaired from phones; a crash while archiving loses nothing | All checks, after those faults |
+| Protocol | Records that travel in runs restore an office and a charger | `top_ups_credit_once`, `books_balance`, `service_recovers` |
 
 Promised and not checked here: power loss (SIGKILL keeps the page cache), full disks, OCPP and partial closes, the rescue
 allowance, `collect`, periods, payouts, phone replacement, retirement, privacy, tampered firmware other than a fork,
-quorum sets other than the default 5 of 6, and backlogs beyond one window.
+quorum sets other than the default 5 of 6, and backlogs beyond one window, so also detached blocks. Nor are expiring and
+deferred requests, `fast_margin`, or a phone's eviction of records. The Rust tests cover those.
 
 ## Method
 
@@ -30,17 +35,23 @@ phone in another tenth. A general round gives each server a kill, a pause, an ol
 bit, a truncation, and a bundle import or backup restore; one charger's disk is spared. Every second round waits for
 compaction and damages archives and snapshots. The seed fixes the choices, not the interleaving.
 
-`ROBUSTNESS_SEED=7 ROBUSTNESS_ROUNDS=4 scripts/test tests/robustness -s`. The default run took 60 s on 2 cores of a shared
-32-core AMD EPYC. One round has about 1,400 payments, two have about 5,700, and four about 9,500.
+After the rounds, each honest server has one register's pointer and one register's current slot damaged, by a flipped
+bit, a truncation or a removal. It must refuse to start, and the test then restores the file. It is also killed
+as soon as a spare slot changes, and that slot is filled with random bytes. Phones get the same damage to their wallets
+and relay caches. With two rounds or more, servers are then killed as their archives grow, and index pages are damaged.
+
+`ROBUSTNESS_SEED=7 ROBUSTNESS_ROUNDS=4 scripts/test tests/robustness -s`. The default run took 65 s on 2 cores of a shared
+32-core AMD EPYC. One round has about 1,800 payments, two have 6,200 to 9,300, and six about 13,000.
 
 ## The checks can fail
 
-Thirteen corruptions of the recorded history are part of the test. Two mutants of the product were also run:
+Fourteen corruptions of the recorded history are part of the test. Three mutants of the product were also run:
 
 | Mutant | Failing checks |
 | --- | --- |
 | One charger sells while it is behind its guard | 6 of 10, among them the conviction of an honest charger |
 | The office ignores known references | `top_ups_credit_once`; also `books_balance`, for the unrelated finding 3 |
+| A register falls back to its other slot | `damaged_registers_are_refused`, 35 times |
 
 ## Findings
 
@@ -73,5 +84,17 @@ else has reviewed that change.
 | With the test corrected | 2; 4 | 2, 8; 7 | Passed |
 | After all fixes | 1 | 1, 11-15, 21-27, 31-36, 102 | Passed |
 | Commit `7a4318e95e` | 2 | 201, 202, 203 | Passed, with 17,940 final payments in all |
+| Commit `6279a1d` | 2 | 301, 302, 303 | Passed |
+| Commit `5816df7`, with the register and index faults | 1 | 401 | Passed |
+| Commit `630dad5` | 1; 2; 6 | 1, 407; 402-405; 406 | Passed, with 45,894 final payments in all |
+
+Seeds 403 to 407 had 60 damaged registers of servers, 1,386 damaged wallets, 40 damaged index pages and 48 kills while
+archiving. Of their 30 kills during a register's write, 11 fell between the slot and the pointer. No log reached the
+4,096 entries that fill a page, so every damaged page indexed records; pages of blocks are damaged only in the harness
+test `damaged_block_or_index_page_is_repaired`.
+
+A reading of the changes from `7af2110` to `630dad5`, by someone who wrote none of them, found no fault. It noted that
+damage now costs more: one index page stands for 64 records or more, and the office gets them back only from its guard
+or from chargers.
 
 **Review of the test's correction**, by a reader who did not write it: the limit of 1,024 open sessions is a documented validity rule, so the old test demanded sales that a charger must refuse. The load, the faults and the other checks are unchanged, and only the one charger that keeps its sessions open may answer `OutOfService`.
