@@ -78,3 +78,18 @@ There is no gain, and the loss is inside the baseline's range. The simulator ver
 - Writing the snapshot outside the lock needs a copy-on-write state or a thread in the core.
 - A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race existed between snapshot and journal, but was shorter.
 - The memory of `charger import`, and the phone's rewrite of its whole cache, are unchanged.
+
+## All of the second round together
+
+Commit `7af2110` against `104b60d`, alternately on an idle 32-core AMD EPYC, three runs each of `cowbridge-benchmark --days 3`, with the average charger and the busy voter side by side. Neither had allocator variables set. Medians, with ranges. The encodings changed too, so a contact has fewer bytes and a lower roofline.
+
+| | Before | After |
+| --- | --- | --- |
+| Typical contact, average charger | 37.2 ms (35.4–39.0) | 26.4 ms (26.2–29.7) |
+| Typical contact, busy voter | 28.6 ms (27.6–30.0) | 13.0 ms (12.7–14.6) |
+| Peak memory with eight phones, average charger | 244 MB (227–275) | 175 MB (169–175) |
+| Written / learned, busy voter | 2.47 | 1.53 |
+| Receipt p99, average charger | 312 ms (252–333) | 253 ms (245–258) |
+| Receipt p99, busy voter | 261 ms (259–266) | 306 ms (288–307) |
+
+The busy voter's latency got worse. The later benchmark fills the journal so that a snapshot falls under load, which is the likely cause; that was not confirmed.

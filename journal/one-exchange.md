@@ -156,3 +156,5 @@ Whole runs still end 7 to 8 h above the unlimited p99, twice what the probe saw 
 and 49 of 63, whose unlimited p99 is 2.6 h lower but which converges with only 2 lying valleys.
 
 A third of the swarm's seeds run with the fast path on and the full margin, where their quorum sets allow it.
+
+With the whole drain and the later changes to the gossip, seeds 2, 3 and 4 gave a p99 of 83.3, 84.3 and 87.1 h, and every check passed.
