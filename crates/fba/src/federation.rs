@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{NodeIndex, QuorumSet};
 
+/// A declared set that names more nodes than this outside the own set is *wide*.
+const MAX_OUTSIDE_NODE_COUNT: usize = 64;
+
 /// One node's quorum set, and the quorum sets that it has learned from the statements of others.
 ///
 /// Every `get_*` argument below gives a node's lengths on *one branch* of each of `N` logs. A length on another branch
@@ -18,6 +21,8 @@ pub struct Federation {
     declared_sets: BTreeMap<NodeIndex, QuorumSet>,
     /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included.
     members: Vec<NodeIndex>,
+    /// See [`Federation::is_peripheral`].
+    peripheral_members: BTreeSet<NodeIndex>,
     /// Each distinct quorum set of `members`, with the indexes into `members` of the nodes that declared it.
     distinct_sets: Vec<(QuorumSet, Vec<usize>)>,
     /// Maps each member with a declared set to its index in `members`. Other members have no slot: a liar's quorum set
@@ -34,6 +39,7 @@ impl Federation {
             fast_set: None,
             declared_sets,
             members: Vec::new(),
+            peripheral_members: BTreeSet::new(),
             distinct_sets: Vec::new(),
             member_indexes: Vec::new(),
         };
@@ -63,6 +69,14 @@ impl Federation {
 
     pub fn is_member(&self, node: NodeIndex) -> bool {
         self.members.binary_search(&node).is_ok()
+    }
+
+    /// Returns whether `node` is a member only through a wide set, while the other members contain a quorum.
+    ///
+    /// One liar can name a thousand nodes, so a caller should spend few resources on these. They count in every rule
+    /// like any other member, because the quorum without them may have fallen silent.
+    pub fn is_peripheral(&self, node: NodeIndex) -> bool {
+        self.peripheral_members.contains(&node)
     }
 
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
@@ -143,7 +157,8 @@ impl Federation {
         self.member_indexes.get(node as usize).copied().flatten().map_or([0; N], |index| lengths[index as usize])
     }
 
-    fn rebuild_members(&mut self) {
+    /// Returns the nodes reachable from the own set through the declared sets for which `is_followed` holds.
+    fn collect_members(&self, is_followed: impl Fn(&QuorumSet) -> bool) -> BTreeSet<NodeIndex> {
         let mut members = BTreeSet::new();
         let mut expanded_sets = BTreeSet::new();
         let mut queue: Vec<NodeIndex> = self.own_set.collect_nodes().into_iter().chain(self.own_node).collect();
@@ -151,9 +166,34 @@ impl Federation {
             if members.insert(node)
                 && let Some(quorum_set) = self.declared_sets.get(&node)
                 && expanded_sets.insert(quorum_set)
+                && is_followed(quorum_set)
             {
                 queue.extend(quorum_set.collect_nodes());
             }
+        }
+        members
+    }
+
+    /// A node whose set is still unknown is assumed to have a slice within `nodes`.
+    fn may_contain_quorum(&self, mut nodes: BTreeSet<NodeIndex>) -> bool {
+        loop {
+            let contains = |node| nodes.contains(&node);
+            let lacks_slice =
+                |node: &_| self.declared_sets.get(node).is_some_and(|set| !set.is_satisfied_by(&contains));
+            let Some(node) = nodes.iter().copied().find(lacks_slice) else {
+                return self.own_set.is_satisfied_by(&contains);
+            };
+            nodes.remove(&node);
+        }
+    }
+
+    fn rebuild_members(&mut self) {
+        let (members, own_nodes) = (self.collect_members(|_| true), self.own_set.collect_nodes());
+        let core =
+            self.collect_members(|set| set.collect_nodes().difference(&own_nodes).count() <= MAX_OUTSIDE_NODE_COUNT);
+        self.peripheral_members = &members - &core;
+        if !self.peripheral_members.is_empty() && !self.may_contain_quorum(core) {
+            self.peripheral_members.clear();
         }
         self.members = members.into_iter().collect();
         self.member_indexes.clear();

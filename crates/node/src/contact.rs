@@ -188,12 +188,20 @@ impl Node {
 
     /// Notes that this node wants to hear from the members of its possible quorums.
     pub(crate) fn note_own_interest(&mut self, time: i64) {
-        for &member in self.federation.get_members() {
+        for member in self.federation.get_members().to_vec() {
             // A liar's quorum set can name chargers that do not exist.
             let is_enrolled = self.replica.directory.get_charger(member).is_some();
             if is_enrolled && (Some(member) != self.replica.own_log || self.is_self_named) {
-                self.board.note_interest(member, time);
+                self.note_interest_in_member(member, time);
             }
+        }
+    }
+
+    pub(crate) fn note_interest_in_member(&mut self, member: ChargerId, time: i64) {
+        if self.federation.is_peripheral(member) {
+            self.board.note_weak_interest(member, time);
+        } else {
+            self.board.note_interest(member, time);
         }
     }
 

@@ -20,11 +20,17 @@ impl Node {
             self.halt("a statement");
         }
         if self.federation.is_member(statement.signer) && Some(statement.signer) != self.replica.own_log {
-            self.board.note_interest(statement.signer, time);
+            self.note_interest_in_member(statement.signer, time);
         }
         match self.board.insert(&statement) {
             Insertion::Ignored => {}
             Insertion::Conflict(proof) => self.convict(statement.signer, Evidence::Proof(proof)),
+            // The board evicts the statements of peripheral members, so an older one can be new to it.
+            Insertion::New
+                if self
+                    .peers
+                    .get_latest(statement.signer)
+                    .is_some_and(|latest| latest.counter >= statement.counter) => {}
             Insertion::New => {
                 self.statistics.learned_statement_bytes += bytes.len() as u64;
                 if self.federation.declare_quorum_set(statement.signer, &statement.quorum_set) {

@@ -14,6 +14,8 @@ use crate::Replica;
 use crate::log::Log;
 
 const MAX_PENDING_COUNT: usize = 6;
+/// The oldest and the newest.
+const MAX_PERIPHERAL_PENDING_COUNT: usize = 2;
 
 /// A statement, and the parts of it that are not yet verified.
 struct Pending {
@@ -47,7 +49,11 @@ struct Backing {
     single_witnesses: BTreeMap<ChargerId, Arc<Statement>>,
 }
 
+#[derive(Default)]
 struct Member {
+    /// See [`Federation::is_peripheral`]. Such a member gets no witnesses for its groups, which could each pin a
+    /// statement.
+    is_peripheral: bool,
     latest: Option<Arc<Statement>>,
     /// Newest first.
     pending: Vec<Pending>,
@@ -106,8 +112,7 @@ impl Peers {
         for &id in &member_ids {
             let is_new = old_members.get(id as usize).is_none_or(Option::is_none);
             let member = old_members.get_mut(id as usize).and_then(Option::take);
-            let new_member = || Box::new(Member { latest: None, pending: Vec::new(), backing: Default::default() });
-            self.members[id as usize] = Some(member.unwrap_or_else(new_member));
+            self.members[id as usize].insert(member.unwrap_or_default()).is_peripheral = federation.is_peripheral(id);
             if let Some(statement) = board.get_statement(id).filter(|_| is_new) {
                 self.add_statement(statement);
             }
@@ -120,7 +125,8 @@ impl Peers {
         if member.latest.as_ref().is_some_and(|latest| Arc::ptr_eq(latest, statement)) {
             return;
         }
-        if member.pending.len() == MAX_PENDING_COUNT {
+        let max_count = if member.is_peripheral { MAX_PERIPHERAL_PENDING_COUNT } else { MAX_PENDING_COUNT };
+        while member.pending.len() >= max_count {
             // The oldest stays, because entries catch up with it first. Of the others, evict the one whose neighbours
             // are closest in time, so that verified lengths advance in even steps.
             let counters = Vec::from_iter(member.pending.iter().map(|pending| pending.statement.counter));
@@ -285,7 +291,7 @@ impl Member {
                     .is_some_and(|hashes| statement.matches_digest(group, side, &hashes))
                 {
                     backed.iter_mut().zip(lengths).for_each(|(backed, length)| *backed = length.max(*backed));
-                    backing.group_witnesses[group] = Some(statement.clone());
+                    backing.group_witnesses[group] = (!self.is_peripheral).then(|| statement.clone());
                     (superseded[group], dirty_groups[group]) = (true, true);
                 }
                 false

@@ -70,6 +70,11 @@ impl Board {
         slot.interest_time = slot.interest_time.max(time);
     }
 
+    /// Asks for the statements of `signer` with the low priority of an interest that is only relayed.
+    pub fn note_weak_interest(&mut self, signer: ChargerId, time: i64) {
+        self.note_interest(signer, time - HOUR_S);
+    }
+
     /// Adopts the interest in a peer's summary.
     pub fn merge_interest(&mut self, positions: &[StatementPosition], time: i64) {
         for position in positions.iter().filter(|position| (position.signer as usize) < MAX_CHARGER_COUNT) {

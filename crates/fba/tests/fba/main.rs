@@ -6,6 +6,7 @@ mod generators;
 mod lanes;
 mod model;
 mod one_exchange;
+mod peripheral;
 mod random_runs;
 mod two_exchanges;
 

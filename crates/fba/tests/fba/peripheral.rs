@@ -1,0 +1,33 @@
+//! Members that only a wide quorum set names.
+
+use cowbridge_fba::{Federation, QuorumSet};
+
+/// Node 0 needs three of nodes 0 to 3. The last `wide_count` of them need all of nodes 100 to 199, which need three of
+/// nodes 0 to 3 in turn.
+fn create_federation(wide_count: u32) -> Federation {
+    let (backbone, wide) = (QuorumSet::new_flat(3, 0..4), QuorumSet::new_flat(100, 100..200));
+    let mut federation = Federation::new(Some(0), backbone.clone());
+    for node in (1..4).chain(100..200) {
+        federation.declare_quorum_set(node, if (4 - wide_count..4).contains(&node) { &wide } else { &backbone });
+    }
+    federation
+}
+
+#[test]
+fn nodes_behind_a_dispensable_wide_set_are_peripheral() {
+    let federation = create_federation(1);
+    let peripheral = federation.get_members().iter().copied().filter(|&node| federation.is_peripheral(node));
+    assert!(peripheral.eq(100..200));
+}
+
+#[test]
+fn peripheral_members_complete_a_quorum_when_another_member_is_silent() {
+    assert_eq!(create_federation(1).find_quorum_lengths(|node| [if node == 1 { 0 } else { 7 }]), [7]);
+}
+
+#[test]
+fn no_member_is_peripheral_if_every_quorum_needs_a_wide_set() {
+    let federation = create_federation(2);
+    assert_eq!(federation.get_members().len(), 104);
+    assert!(!federation.get_members().iter().any(|&node| federation.is_peripheral(node)));
+}
