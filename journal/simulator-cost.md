@@ -2,7 +2,7 @@
 
 **Problem.** `sim` on `full` took 15 core-hours and 107 GB. The target is 30 minutes and 100 GB on 32 cores. The simulator may share immutable data and the results of pure functions between nodes, but nothing that changes a record.
 
-**Method.** All runs are release builds without LTO, with fixed `--slices`, on a 32-core AMD EPYC at a load of 70 to 240. Versions ran at the same time, once each. Two such runs of the same work can differ by 10% in CPU time, so differences under 5% mean little. `full` was not run again. The scenarios are cut from seed 1:
+**Method.** All runs are release builds without LTO, with fixed `--slices`, on a 32-core AMD EPYC at a load of 70 to 240. Versions ran at the same time, once each. Two such runs of the same work can differ by 10% in CPU time, so differences under 5% mean little. The scenarios are cut from seed 1:
 
 | Name | Source | Contacts |
 | --- | --- | --- |
@@ -74,3 +74,7 @@ All of `small-faults` 1 also gave equal records before and after. The first tabl
 - A wallet hashes up to 4,096 links per payment. BLAKE3 as a whole is a fifth of `week`, genesis included. Checkpoints in the wallet would save part of that, but only 0.3 ms per sale.
 - Memoizing decrypted entries: the keystream was 2% of the profile.
 - Snapshots are still encoded and then discarded. They did not show among the largest items.
+
+## The whole of `full`
+
+With these changes, the smaller encodings and the node's faster contacts, `full` 2 took 734 s, 20,991 s of CPU time and 50.0 GB on an almost idle 32-core AMD EPYC (commit `630dad5`, one run). The earlier run took 53,629 s and 107 GB, but it shared its cores, which inflates CPU time, so the gain in time is less than that ratio.
