@@ -151,3 +151,9 @@ By a reader who wrote none of the changes, for commits `7af2110` to `630dad5`.
 | The model checker and random runs with a `fast_margin` | As strict. The old cases use the full margin, for which `exceeds_margin` is always false, and have one more invariant. Only the new cases beyond their margin may diverge. |
 | The tampered flooder syncs once per contact; the garbler shifts a run instead of a record; the fuzzers send runs | The same attacks. The halved write budget makes a flood that stays within it half as large. |
 | `placement.rs`, `limit.rs`, `wire_vectors.rs` and the audit's fixtures | Only added cases and new arguments. |
+
+## The swarm after the second round
+
+Seeds 0 to 9,999 at commit `9569f1f`: no safety violation, progress checked on 9,427, and one failure. Seed 7238 ends with one charger holding the last two entries of log 7 as accepted but not final.
+
+Log 7 belongs to the charger that sends garbage. Sales end at hour 119, but its entries first reached a voter in usable form in steps: 17 of them at hour 262, and 19 at hour 327. The trace ends at hour 407. With 7 of 10 members needed and two of them lying, the step at hour 262 took 74 h to become final at that charger, and the last one had 80 h. So the ledgers were still converging on entries whose release a liar controls. No change to the product can bound that, and the test was left as it is: the seed still fails.
