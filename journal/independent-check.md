@@ -87,6 +87,7 @@ else has reviewed that change.
 | Commit `6279a1d` | 2 | 301, 302, 303 | Passed |
 | Commit `5816df7`, with the register and index faults | 1 | 401 | Passed |
 | Commit `630dad5` | 1; 2; 6 | 1, 407; 402-405; 406 | Passed, with 45,894 final payments in all |
+| Commit `2f23880`, whose last code change is `9569f1f` | 2 | 501, 502, 503 | Passed, one run each, with 19,227 final payments in all |
 
 Seeds 403 to 407 had 60 damaged registers of servers, 1,386 damaged wallets, 40 damaged index pages and 48 kills while
 archiving. Of their 30 kills during a register's write, 11 fell between the slot and the pointer. No log reached the
@@ -98,3 +99,30 @@ damage now costs more: one index page stands for 64 records or more, and the off
 or from chargers.
 
 **Review of the test's correction**, by a reader who did not write it: the limit of 1,024 open sessions is a documented validity rule, so the old test demanded sales that a charger must refuse. The load, the faults and the other checks are unchanged, and only the one charger that keeps its sessions open may answer `OutOfService`.
+
+## An open liveness fault with peripheral members
+
+A review of `9569f1f`, by someone who wrote none of it, found no safety fault and no crash, and one loss of liveness. It is
+not fixed. `tests/robustness` cannot detect it, because its six chargers have no wide quorum set.
+
+The statements of peripheral members count as relayed, and phones and chargers keep only the 128 newest of those
+(`MAX_RELAYED_COUNT`). A signer that names itself in its quorum set signs again only when its ballots change. So if a silent
+member makes more than 128 such signers necessary for a quorum, the oldest statements are evicted before they arrive.
+
+It was reproduced in the harness, with honest chargers only, one payment, and one phone that visits the chargers in a cycle.
+Chargers 0 to 2 need 3 of chargers 0 to 3, and charger 2 is silent. Charger 3 needs itself and all outer chargers. Each outer
+charger needs 4 of chargers 0 to 3 and itself.
+
+| Outer chargers | Variation | Result |
+| --- | --- | --- |
+| 100, 124, 128 | | Final everywhere after 4 cycles |
+| 129, 132, 140 | | Final nowhere after 16 cycles |
+| 140 | No set names charger 2, so no member is peripheral | Final everywhere after 4 cycles |
+| 140 | The outer chargers need 3 of chargers 0 to 3, and do not name themselves | Final everywhere after 6 cycles |
+
+Continued sales and several phones were not tried. Evicting relayed statements by the contact's salt instead of by age may
+fix it; that was not tried either, and it changes what every phone carries.
+
+Also from reading, and not reproduced: after the board has evicted a peripheral member's statement, a different statement
+with the same counter is ignored. The charger still holds the first as that member's latest, but makes no
+`ReusedCounter` proof.
