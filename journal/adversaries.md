@@ -157,3 +157,5 @@ By a reader who wrote none of the changes, for commits `7af2110` to `630dad5`.
 Seeds 0 to 9,999 at commit `9569f1f`: no safety violation, progress checked on 9,427, and one failure. Seed 7238 ends with one charger holding the last two entries of log 7 as accepted but not final.
 
 Log 7 belongs to the charger that sends garbage. Sales end at hour 119, but its entries first reached a voter in usable form in steps: 17 of them at hour 262, and 19 at hour 327. The trace ends at hour 407. With 7 of 10 members needed and two of them lying, the step at hour 262 took 74 h to become final at that charger, and the last one had 80 h. So the ledgers were still converging on entries whose release a liar controls. No change to the product can bound that, and the test was left as it is: the seed still fails.
+
+`failed_write_gives_no_receipt_and_ends_the_process` now blocks the guard's pointer file instead of the staging file, which guards no longer use. Reviewed by someone who did not write the change: its assertions are the same, and the fault still fails every write of the guard.

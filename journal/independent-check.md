@@ -126,3 +126,5 @@ fix it; that was not tried either, and it changes what every phone carries.
 Also from reading, and not reproduced: after the board has evicted a peripheral member's statement, a different statement
 with the same counter is ignored. The charger still holds the first as that member's latest, but makes no
 `ReusedCounter` proof.
+
+**Fixed afterwards.** A charger that lacks no entries and has finalized nothing for seven days now asks for its peripheral members with full priority (`stall.rs`). That changes nothing where no quorum set is wide, which is why it was chosen over a new eviction order. The price is a week's delay whenever such a quorum is needed. The case with 140 outer chargers is now a test, with a day per cycle; it fails if the timeout is a hundred times longer. The reused counter now yields its proof too; that has no test.

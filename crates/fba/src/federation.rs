@@ -79,6 +79,10 @@ impl Federation {
         self.peripheral_members.contains(&node)
     }
 
+    pub fn has_peripheral_members(&self) -> bool {
+        !self.peripheral_members.is_empty()
+    }
+
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
     pub fn declare_quorum_set(&mut self, node: NodeIndex, quorum_set: &QuorumSet) -> bool {
         if Some(node) == self.own_node || self.declared_sets.get(&node) == Some(quorum_set) {

@@ -198,7 +198,7 @@ impl Node {
     }
 
     pub(crate) fn note_interest_in_member(&mut self, member: ChargerId, time: i64) {
-        if self.federation.is_peripheral(member) {
+        if self.federation.is_peripheral(member) && !self.stall_detector.is_stalled(time) {
             self.board.note_weak_interest(member, time);
         } else {
             self.board.note_interest(member, time);
@@ -206,6 +206,7 @@ impl Node {
     }
 
     fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
+        self.update_stall_detector(time);
         self.note_own_interest(time);
         // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
         self.detached_blocks.list_runs().iter().for_each(|run| self.attach_blocks(run.log));

@@ -25,12 +25,15 @@ impl Node {
         match self.board.insert(&statement) {
             Insertion::Ignored => {}
             Insertion::Conflict(proof) => self.convict(statement.signer, Evidence::Proof(proof)),
-            // The board evicts the statements of peripheral members, so an older one can be new to it.
+            // The board evicts the statements of peripheral members, so one that is not newer can be new to it.
             Insertion::New
-                if self
-                    .peers
-                    .get_latest(statement.signer)
-                    .is_some_and(|latest| latest.counter >= statement.counter) => {}
+                if let Some(latest) = self.peers.get_latest(statement.signer)
+                    && latest.counter >= statement.counter =>
+            {
+                if let Some(proof) = Proof::from_statements(latest, &statement) {
+                    self.convict(statement.signer, Evidence::Proof(proof));
+                }
+            }
             Insertion::New => {
                 self.statistics.learned_statement_bytes += bytes.len() as u64;
                 if self.federation.declare_quorum_set(statement.signer, &statement.quorum_set) {

@@ -27,6 +27,7 @@ mod priority;
 mod records;
 mod replica;
 mod scrub;
+mod stall;
 mod status;
 mod store;
 #[cfg(feature = "tamper")]

@@ -15,6 +15,7 @@ use crate::fork::Fork;
 use crate::guard::{BlockGuard, GuardFile, GuardedBallot, MAX_GUARDED_VOTE_COUNT, OwnGuard, VoteGuard};
 use crate::log::Log;
 use crate::peers::{Peers, collect_lanes};
+use crate::stall::StallDetector;
 use crate::store::Store;
 use crate::unmatched_receipts::UnmatchedReceipts;
 use crate::{Identity, NodeError, Replica, Unavailable};
@@ -69,6 +70,7 @@ pub struct Node {
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
     pub(crate) unmatched_receipts: UnmatchedReceipts,
     pub(crate) detached_blocks: DetachedBlocks,
+    pub(crate) stall_detector: StallDetector,
     pub(crate) arrivals: Arrivals,
     pub(crate) store: Store,
     pub(crate) secure_disk: Box<dyn Disk>,
@@ -124,6 +126,7 @@ impl Node {
             evidence: BTreeMap::new(),
             unmatched_receipts: UnmatchedReceipts::default(),
             detached_blocks: DetachedBlocks::default(),
+            stall_detector: StallDetector::default(),
             arrivals: Arrivals::default(),
             store: Store::default(),
             own_guard: OwnGuard::load(&*disks.secure)?,

@@ -92,6 +92,12 @@ pub enum Proof {
 }
 
 impl Proof {
+    /// Returns the proof, if two statements of one signer differ although they have the same counter.
+    pub fn from_statements(first: &Statement, second: &Statement) -> Option<Self> {
+        let is_reused = first.counter == second.counter && first.get_body() != second.get_body();
+        is_reused.then(|| Self::ReusedCounter(first.as_bytes().to_vec(), second.as_bytes().to_vec()))
+    }
+
     /// Returns the proof that two segments of one log conflict, if they do.
     pub fn from_segments(first: &Segment, second: &Segment) -> Option<Self> {
         let (shorter, longer) = if first.get_end() <= second.get_end() { (first, second) } else { (second, first) };

@@ -102,10 +102,9 @@ impl Board {
     pub fn insert(&mut self, statement: &Arc<Statement>) -> Insertion {
         let Some(slot) = self.slots.get_mut(&statement.signer) else { return Insertion::Ignored };
         match &slot.statement {
-            Some(held) if held.counter == statement.counter && held.get_body() != statement.get_body() => {
-                Insertion::Conflict(Proof::ReusedCounter(held.as_bytes().to_vec(), statement.as_bytes().to_vec()))
+            Some(held) if held.counter >= statement.counter => {
+                Proof::from_statements(held, statement).map_or(Insertion::Ignored, Insertion::Conflict)
             }
-            Some(held) if held.counter >= statement.counter => Insertion::Ignored,
             _ => {
                 slot.statement = Some(statement.clone());
                 Insertion::New

@@ -16,3 +16,4 @@ mod statement_flights;
 mod statements;
 mod validity;
 mod wallet;
+mod wide_quorum_sets;
