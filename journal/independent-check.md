@@ -88,6 +88,7 @@ else has reviewed that change.
 | Commit `5816df7`, with the register and index faults | 1 | 401 | Passed |
 | Commit `630dad5` | 1; 2; 6 | 1, 407; 402-405; 406 | Passed, with 45,894 final payments in all |
 | Commit `2f23880`, whose last code change is `9569f1f` | 2 | 501, 502, 503 | Passed, one run each, with 19,227 final payments in all |
+| Commit `da81162` | 1 | 601, 602 | Passed, one run each, with 3,575 final payments in all |
 
 Seeds 403 to 407 had 60 damaged registers of servers, 1,386 damaged wallets, 40 damaged index pages and 48 kills while
 archiving. Of their 30 kills during a register's write, 11 fell between the slot and the pointer. No log reached the
@@ -128,3 +129,16 @@ with the same counter is ignored. The charger still holds the first as that memb
 `ReusedCounter` proof.
 
 **Fixed afterwards.** A charger that lacks no entries and has finalized nothing for seven days now asks for its peripheral members with full priority (`stall.rs`). That changes nothing where no quorum set is wide, which is why it was chosen over a new eviction order. The price is a week's delay whenever such a quorum is needed. The case with 140 outer chargers is now a test, with a day per cycle; it fails if the timeout is a hundred times longer. The reused counter now yields its proof too; that has no test.
+
+**Review of that fix** (`da81162`), by someone who wrote none of it: no safety fault and no crash. Seeds 601 and 602 do not
+reach the timeout, since they have no peripheral members. The fix is partial. The case with 140 outer chargers was run for 30
+days, with one cycle per day, once per variation:
+
+| Variation | Result |
+| --- | --- |
+| None | Final everywhere on day 11 |
+| One sale per day | Final everywhere in batches, on days 11, 19 and 27: each advance resets the timer |
+| Every charger restarts every six days | Final nowhere: the timer is only in memory |
+
+From reading, and not reproduced: the timer compares the sum of the final lengths of all logs. While any log advances at least
+weekly, it never expires for another log that needs the peripheral members.
