@@ -19,10 +19,12 @@ pub struct Federation {
     /// The fast set of `own_set`, if one-exchange finality is enabled and `own_set` has one.
     fast_set: Option<QuorumSet>,
     declared_sets: BTreeMap<NodeIndex, QuorumSet>,
-    /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included.
+    /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included. Peripheral ones are left out
+    /// unless `follows_wide_sets` is set.
     members: Vec<NodeIndex>,
     /// See [`Federation::is_peripheral`].
     peripheral_members: BTreeSet<NodeIndex>,
+    follows_wide_sets: bool,
     /// Each distinct quorum set of `members`, with the indexes into `members` of the nodes that declared it.
     distinct_sets: Vec<(QuorumSet, Vec<usize>)>,
     /// Maps each member with a declared set to its index in `members`. Other members have no slot: a liar's quorum set
@@ -40,6 +42,7 @@ impl Federation {
             declared_sets,
             members: Vec::new(),
             peripheral_members: BTreeSet::new(),
+            follows_wide_sets: true,
             distinct_sets: Vec::new(),
             member_indexes: Vec::new(),
         };
@@ -71,10 +74,17 @@ impl Federation {
         self.members.binary_search(&node).is_ok()
     }
 
-    /// Returns whether `node` is a member only through a wide set, while the other members contain a quorum.
+    /// Sets whether peripheral nodes are members, as they are at first. Returns whether that is a change.
     ///
-    /// One liar can name a thousand nodes, so a caller should spend few resources on these. They count in every rule
-    /// like any other member, because the quorum without them may have fallen silent.
+    /// One liar can name a thousand nodes. Leaving them out is safe, because it only hides quorums. A caller that does so
+    /// must follow them again when [`Self::find_provisional_lengths`] shows that the other quorums have fallen silent.
+    pub fn follow_wide_sets(&mut self, follows_wide_sets: bool) -> bool {
+        let is_change = std::mem::replace(&mut self.follows_wide_sets, follows_wide_sets) != follows_wide_sets;
+        self.rebuild_members();
+        is_change
+    }
+
+    /// Returns whether `node` is reachable only through a wide set, while the other members, the *core*, contain a quorum.
     pub fn is_peripheral(&self, node: NodeIndex) -> bool {
         self.peripheral_members.contains(&node)
     }
@@ -124,6 +134,21 @@ impl Federation {
     /// A quorum contains a slice of each of its members. So each member's length is lowered to what one of its slices
     /// reaches, until nothing changes: the greatest fixed point. A member with an unknown quorum set counts as 0.
     pub fn find_quorum_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+        self.find_fixed_point(get_lengths, |_| true)
+    }
+
+    /// Like [`Self::find_quorum_lengths`], but assumes that every wide set is satisfied. No quorum reaches more, whatever
+    /// the peripheral members have backed.
+    pub fn find_provisional_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+        let own_nodes = self.own_set.collect_nodes();
+        self.find_fixed_point(get_lengths, |set| !is_wide(set, &own_nodes))
+    }
+
+    fn find_fixed_point<const N: usize>(
+        &self,
+        get_lengths: impl Fn(NodeIndex) -> [u32; N],
+        is_required: impl Fn(&QuorumSet) -> bool,
+    ) -> [u32; N] {
         let mut lengths = vec![[0; N]; self.members.len()];
         for &index in self.distinct_sets.iter().flat_map(|(_, indexes)| indexes) {
             lengths[index] = get_lengths(self.members[index]);
@@ -131,7 +156,7 @@ impl Federation {
         let mut is_stable = false;
         while !is_stable {
             is_stable = true;
-            for (quorum_set, indexes) in &self.distinct_sets {
+            for (quorum_set, indexes) in self.distinct_sets.iter().filter(|(set, _)| is_required(set)) {
                 let satisfied = quorum_set.find_satisfied_lengths(&|node| self.look_up(&lengths, node));
                 for &index in indexes {
                     let lowered = combine_lanes(lengths[index], satisfied, u32::min);
@@ -193,13 +218,13 @@ impl Federation {
 
     fn rebuild_members(&mut self) {
         let (members, own_nodes) = (self.collect_members(|_| true), self.own_set.collect_nodes());
-        let core =
-            self.collect_members(|set| set.collect_nodes().difference(&own_nodes).count() <= MAX_OUTSIDE_NODE_COUNT);
+        let core = self.collect_members(|set| !is_wide(set, &own_nodes));
         self.peripheral_members = &members - &core;
         if !self.peripheral_members.is_empty() && !self.may_contain_quorum(core) {
             self.peripheral_members.clear();
         }
-        self.members = members.into_iter().collect();
+        self.members =
+            members.into_iter().filter(|&node| self.follows_wide_sets || !self.is_peripheral(node)).collect();
         self.member_indexes.clear();
         let mut distinct_sets: BTreeMap<&QuorumSet, Vec<usize>> = BTreeMap::new();
         for (index, &node) in self.members.iter().enumerate() {
@@ -211,6 +236,10 @@ impl Federation {
         }
         self.distinct_sets = distinct_sets.into_iter().map(|(set, indexes)| (set.clone(), indexes)).collect();
     }
+}
+
+fn is_wide(set: &QuorumSet, own_nodes: &BTreeSet<NodeIndex>) -> bool {
+    set.collect_nodes().difference(own_nodes).count() > MAX_OUTSIDE_NODE_COUNT
 }
 
 fn combine_lanes<const N: usize>(left: [u32; N], right: [u32; N], combine: impl Fn(u32, u32) -> u32) -> [u32; N] {

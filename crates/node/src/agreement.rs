@@ -123,7 +123,7 @@ impl Node {
     }
 
     #[inline]
-    fn get_backed_lengths(&self, id: ChargerId, side: Side, group: usize, own_lengths: &Lanes) -> Lanes {
+    pub(crate) fn get_backed_lengths(&self, id: ChargerId, side: Side, group: usize, own_lengths: &Lanes) -> Lanes {
         if Some(id) == self.replica.own_log { *own_lengths } else { self.peers.get_backed_lengths(id, side, group) }
     }
 

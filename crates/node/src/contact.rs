@@ -188,25 +188,23 @@ impl Node {
 
     /// Notes that this node wants to hear from the members of its possible quorums.
     pub(crate) fn note_own_interest(&mut self, time: i64) {
-        for member in self.federation.get_members().to_vec() {
+        // Entries are worth more to a node that lags than hundreds of statements.
+        let defers_peripheral = self.stall_checkpoint.is_stalled() && self.count_lag_entries() > 0;
+        for &member in self.federation.get_members() {
             // A liar's quorum set can name chargers that do not exist.
             let is_enrolled = self.replica.directory.get_charger(member).is_some();
-            if is_enrolled && (Some(member) != self.replica.own_log || self.is_self_named) {
-                self.note_interest_in_member(member, time);
+            if !is_enrolled || (Some(member) == self.replica.own_log && !self.is_self_named) {
+                continue;
+            }
+            if defers_peripheral && self.federation.is_peripheral(member) {
+                self.board.note_weak_interest(member, time);
+            } else {
+                self.board.note_interest(member, time);
             }
         }
     }
 
-    pub(crate) fn note_interest_in_member(&mut self, member: ChargerId, time: i64) {
-        if self.federation.is_peripheral(member) && !self.stall_detector.is_stalled(time) {
-            self.board.note_weak_interest(member, time);
-        } else {
-            self.board.note_interest(member, time);
-        }
-    }
-
     fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
-        self.update_stall_detector(time);
         self.note_own_interest(time);
         // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
         self.detached_blocks.list_runs().iter().for_each(|run| self.attach_blocks(run.log));

@@ -20,12 +20,12 @@ impl Node {
             self.halt("a statement");
         }
         if self.federation.is_member(statement.signer) && Some(statement.signer) != self.replica.own_log {
-            self.note_interest_in_member(statement.signer, time);
+            self.board.note_interest(statement.signer, time);
         }
         match self.board.insert(&statement) {
             Insertion::Ignored => {}
             Insertion::Conflict(proof) => self.convict(statement.signer, Evidence::Proof(proof)),
-            // The board evicts the statements of peripheral members, so one that is not newer can be new to it.
+            // The board evicts the statements of peripheral members while this node lags, so one that is not newer can be new to it.
             Insertion::New
                 if let Some(latest) = self.peers.get_latest(statement.signer)
                     && latest.counter >= statement.counter =>
@@ -37,13 +37,17 @@ impl Node {
             Insertion::New => {
                 self.statistics.learned_statement_bytes += bytes.len() as u64;
                 if self.federation.declare_quorum_set(statement.signer, &statement.quorum_set) {
-                    self.peers.update_members(&self.federation, &self.board, self.replica.own_log);
-                    self.replica.dirty_groups.fill(true);
+                    self.update_members();
                 }
                 self.peers.add_statement(&statement);
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn update_members(&mut self) {
+        self.peers.update_members(&self.federation, &self.board, self.replica.own_log);
+        self.replica.dirty_groups.fill(true);
     }
 
     /// Takes a list of segments. Returns the number of invalid signatures in it.

@@ -15,7 +15,7 @@ use crate::fork::Fork;
 use crate::guard::{BlockGuard, GuardFile, GuardedBallot, MAX_GUARDED_VOTE_COUNT, OwnGuard, VoteGuard};
 use crate::log::Log;
 use crate::peers::{Peers, collect_lanes};
-use crate::stall::StallDetector;
+use crate::stall::StallCheckpoint;
 use crate::store::Store;
 use crate::unmatched_receipts::UnmatchedReceipts;
 use crate::{Identity, NodeError, Replica, Unavailable};
@@ -70,7 +70,7 @@ pub struct Node {
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
     pub(crate) unmatched_receipts: UnmatchedReceipts,
     pub(crate) detached_blocks: DetachedBlocks,
-    pub(crate) stall_detector: StallDetector,
+    pub(crate) stall_checkpoint: StallCheckpoint,
     pub(crate) arrivals: Arrivals,
     pub(crate) store: Store,
     pub(crate) secure_disk: Box<dyn Disk>,
@@ -106,6 +106,7 @@ impl Node {
             Peer::Charger(charger) => Some(charger),
             Peer::Office => None,
         };
+        let stall_checkpoint = StallCheckpoint::load(&*disks.data)?;
         let mut node = Self {
             replica: Replica {
                 directory: network.directory,
@@ -126,7 +127,7 @@ impl Node {
             evidence: BTreeMap::new(),
             unmatched_receipts: UnmatchedReceipts::default(),
             detached_blocks: DetachedBlocks::default(),
-            stall_detector: StallDetector::default(),
+            stall_checkpoint,
             arrivals: Arrivals::default(),
             store: Store::default(),
             own_guard: OwnGuard::load(&*disks.secure)?,
@@ -149,7 +150,8 @@ impl Node {
         if let Some(enrolment) = node.identity.enrolment.clone() {
             node.replica.apply_public_record(&enrolment);
         }
-        node.peers.update_members(&node.federation, &node.board, own_log);
+        node.federation.follow_wide_sets(node.stall_checkpoint.is_stalled());
+        node.update_members();
         node.load_store()?;
         for (log, guarded) in node.replica.logs.iter_mut().zip(&node.vote_guard.ballots) {
             begin_recovery(log, guarded);
@@ -243,6 +245,7 @@ impl Node {
             if std::mem::take(&mut node.is_vote_guard_dirty) {
                 node.vote_guard.save(&mut *node.secure_disk)?;
             }
+            node.update_stall_checkpoint(time)?;
             node.compact_store(time)
         })?;
         if let Some(signer) = signer {

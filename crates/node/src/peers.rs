@@ -317,12 +317,20 @@ impl Member {
                     dirty_groups[group] |= is_fresh;
                     return is_latest || (claim.length > log.held && !log.ballot.is_stopped());
                 }
-                if backing.raise(id, claim.length) {
-                    dirty_groups[group] = true;
+                let is_raised = backing.raise(id, claim.length);
+                dirty_groups[group] |= is_raised;
+                // A stopped log repeats its last claims. Moving their witnesses on lets the older statements go.
+                if is_raised || (is_latest && backing.lengths.as_flattened()[id as usize] == claim.length) {
                     backing.single_witnesses.insert(id, statement.clone());
                 }
                 false
             });
+        }
+        // Every branch that can still matter contains the final prefix, so a claim within it conflicts with none.
+        for (side, backing) in Side::BOTH.into_iter().zip(&mut self.backing) {
+            let is_open =
+                |id, witness: &Statement| witness.get_length(id, side) > replica.logs[id as usize].get_floor();
+            backing.single_witnesses.retain(|&id, witness| is_open(id, witness));
         }
     }
 }

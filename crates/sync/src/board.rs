@@ -19,6 +19,10 @@ const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
 /// of the bytes for statements, and only this many of their statements are kept.
 const RELAYED_SHARE_DIVISOR: usize = 16;
 const MAX_RELAYED_COUNT: usize = 128;
+/// Newer statements could displace the same signers for good. So ranges of this many signers are exempt in rotation, each
+/// for long enough to cross the network.
+const EXEMPT_SIGNER_COUNT: ChargerId = 64;
+const EXEMPTION_PERIOD_S: i64 = 4 * 24 * HOUR_S;
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct StatementPosition {
@@ -85,11 +89,15 @@ impl Board {
     /// Forgets signers that nobody has wanted for long and the oldest relayed statements, and lists the signers.
     pub fn summarize(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
         self.slots.retain(|_, slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
+        let range_count = self.slots.last_key_value().map_or(0, |(signer, _)| signer / EXEMPT_SIGNER_COUNT) + 1;
+        let exempt_range = (time / EXEMPTION_PERIOD_S).rem_euclid(range_count.into()) as ChargerId;
         let mut relayed = Vec::from_iter(
-            self.slots.values_mut().filter(|slot| slot.interest_time < time && slot.statement.is_some()),
+            self.slots.iter_mut().filter(|(_, slot)| slot.interest_time < time && slot.statement.is_some()),
         );
-        relayed.sort_by_key(|slot| Reverse(slot.statement.as_ref().map(|statement| statement.counter)));
-        relayed.into_iter().skip(MAX_RELAYED_COUNT).for_each(|slot| slot.statement = None);
+        relayed.sort_by_key(|(_, slot)| Reverse(slot.statement.as_ref().map(|statement| statement.counter)));
+        for (signer, slot) in relayed.into_iter().skip(MAX_RELAYED_COUNT) {
+            slot.statement.take_if(|_| signer / EXEMPT_SIGNER_COUNT != exempt_range);
+        }
         let summarize_slot = |(&signer, slot): (&ChargerId, &Slot)| StatementPosition {
             signer,
             counter: slot.statement.as_ref().map_or(0, |statement| statement.counter),

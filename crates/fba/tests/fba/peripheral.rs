@@ -31,3 +31,14 @@ fn no_member_is_peripheral_if_every_quorum_needs_a_wide_set() {
     assert_eq!(federation.get_members().len(), 104);
     assert!(!federation.get_members().iter().any(|&node| federation.is_peripheral(node)));
 }
+
+#[test]
+fn unfollowed_peripheral_members_hide_a_quorum_that_the_provisional_lengths_show() {
+    let mut federation = create_federation(1);
+    assert!(federation.follow_wide_sets(false));
+    assert_eq!(federation.get_members(), [0, 1, 2, 3]);
+    let get_lengths =
+        |node| [if node == 1 { 0 } else { 7 }, if node < 3 { 5 } else { 0 }, 9 * u32::from(node % 3 == 0)];
+    assert_eq!(federation.find_quorum_lengths(get_lengths), [0, 5, 0]);
+    assert_eq!(federation.find_provisional_lengths(get_lengths), [7, 5, 0]);
+}

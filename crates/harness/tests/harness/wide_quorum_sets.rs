@@ -3,15 +3,18 @@
 use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Cooperative, Founding};
+use cowbridge_harness::{Cooperative, Founding, ScriptedPhone, derive_key};
+use cowbridge_protocol::{Claim, Statement, StatementDraft};
+use cowbridge_sync::Message;
 
 /// Four inner chargers, and more outer ones than a phone keeps relayed statements of.
 const CHARGER_COUNT: u32 = 4 + 140;
 const SILENT: u32 = 2;
 
-#[test]
-fn finality_resumes_through_peripheral_members_when_another_member_stays_silent() {
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(CHARGER_COUNT));
+static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(CHARGER_COUNT));
+
+/// Charger 3 has the wide set, so the outer chargers are peripheral to the others. One sale is pending at charger 0.
+fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for (id, machine) in (0..).zip(&mut cooperative.machines) {
         machine.quorum_set = match id {
@@ -22,11 +25,89 @@ fn finality_resumes_through_peripheral_members_when_another_member_stays_silent(
         machine.restart(0);
     }
     cooperative.buy_energy(0, 0, 1_000).unwrap();
-    let visited = Vec::from_iter((0..CHARGER_COUNT).filter(|&id| id != SILENT));
-    let mut is_final_after_cycle = |_| {
-        cooperative.time += 86_400;
-        visited.iter().for_each(|&id| assert!(cooperative.send_courier(id).outcome.is_synced));
-        visited.iter().all(|&id| !cooperative.machines[id as usize].list_final_payments(0).is_empty())
+    cooperative
+}
+
+/// Advances a day, visits every charger but `silent`, and returns how many sales are final at all of those.
+fn run_day(cooperative: &mut Cooperative, silent: Option<u32>) -> usize {
+    cooperative.time += 86_400;
+    let visited = (0..CHARGER_COUNT).filter(|&id| Some(id) != silent);
+    visited.clone().for_each(|id| assert!(cooperative.send_courier(id).outcome.is_synced));
+    visited.map(|id| cooperative.machines[id as usize].list_final_payments(0).len()).min().unwrap()
+}
+
+fn count_members(cooperative: &Cooperative) -> usize {
+    cooperative.machines[0].get_node().get_federation().get_members().len()
+}
+
+#[test]
+fn finality_resumes_through_peripheral_members_when_another_member_stays_silent() {
+    let mut cooperative = create_cooperative();
+    assert!((0..16).any(|_| run_day(&mut cooperative, Some(SILENT)) > 0));
+}
+
+#[test]
+fn charger_finalizes_although_it_needs_more_signers_than_others_relay() {
+    let mut cooperative = create_cooperative();
+    assert!((0..16).any(|_| run_day(&mut cooperative, None) > 0));
+    assert_eq!(count_members(&cooperative), 4);
+}
+
+#[test]
+fn restarts_do_not_postpone_a_stall() {
+    let mut cooperative = create_cooperative();
+    assert!((0..16).any(|day| {
+        if day % 4 == 0 {
+            cooperative.machines.iter_mut().for_each(|machine| machine.restart(day));
+        }
+        run_day(&mut cooperative, Some(SILENT)) > 0
+    }));
+}
+
+#[test]
+fn peripheral_members_are_followed_exactly_while_the_core_has_no_quorum() {
+    let mut cooperative = create_cooperative();
+    let mut sale_count = 1;
+    let mut count_pending_after_day = |cooperative: &mut Cooperative, silent| {
+        cooperative.buy_energy(0, 0, 100).unwrap();
+        sale_count += 1;
+        run_day(cooperative, silent);
+        sale_count - cooperative.machines[0].list_final_payments(0).len()
     };
-    assert!((0..16).any(&mut is_final_after_cycle));
+    for _ in 0..7 {
+        assert!(count_pending_after_day(&mut cooperative, None) <= 4);
+        assert_eq!(count_members(&cooperative), 4);
+    }
+    let pending_counts = Vec::from_iter((0..16).map(|_| count_pending_after_day(&mut cooperative, Some(SILENT))));
+    assert!(pending_counts[10..].iter().all(|&count| count <= 4), "pending_counts={pending_counts:?}");
+    assert_eq!(count_members(&cooperative), CHARGER_COUNT as usize);
+    (0..3).for_each(|_| _ = count_pending_after_day(&mut cooperative, None));
+    assert_eq!(count_members(&cooperative), 4);
+}
+
+/// Gives charger 0 a statement in which the silent member backs all of log 1, and nothing else.
+fn deliver_partial_statement(cooperative: &mut Cooperative, counter: u32) {
+    let replica = cooperative.machines[1].get_node().get_replica();
+    let length = replica.get_held_length(1);
+    let claims = [[None; 2], [None, replica.get_hash(1, length).map(|hash| Claim { length, hash })]];
+    let quorum_set = &QuorumSet::new_flat(3, 0..4);
+    let draft = StatementDraft { signer: SILENT, counter, quorum_set, claims: &claims, singles: &[] };
+    let statement = Statement::sign(FOUNDING.get_directory(), &derive_key("charger", SILENT), &draft);
+    let charger = &mut cooperative.machines[0].charger;
+    let mut phone = ScriptedPhone::connect(&FOUNDING, charger, 2_000_000, cooperative.time).unwrap();
+    let begin = Message::Begin { accused: Vec::new(), receipts: Vec::new() };
+    phone.exchange(charger, &[begin, Message::Statement(statement.as_bytes().to_vec())]).unwrap();
+    phone.disconnect(charger);
+}
+
+#[test]
+fn stall_of_one_log_is_noticed_while_another_advances() {
+    let mut cooperative = create_cooperative();
+    let final_day = (1..=16).find(|&day| {
+        assert!(day != 5 || !cooperative.machines[0].list_final_payments(1).is_empty());
+        cooperative.buy_energy(1, 1, 100).unwrap();
+        deliver_partial_statement(&mut cooperative, day);
+        run_day(&mut cooperative, Some(SILENT)) > 0
+    });
+    assert!(final_day.is_some_and(|day| day > 5), "final_day={final_day:?}");
 }
