@@ -1,11 +1,12 @@
 //! The simulator: every actor in one process, on all cores, deterministic from its seed.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics, RunRecord};
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, provision_identity};
+use cowbridge_protocol::SharedCache;
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::MemoryDisk;
 use parking_lot::Mutex;
@@ -58,9 +59,10 @@ pub fn simulate_with_firmware(
     open: &FirmwareOpener,
 ) -> anyhow::Result<RunRecord> {
     let histories = Histories::new(scenario);
+    let cache = Arc::new(SharedCache::default());
     let world = World {
         fast_margin: options.fast_margin,
-        ..World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed)?
+        ..World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed, Some(cache.clone()))?
     };
     let create_site = |charger: u32| {
         let has_fault = scenario.faults.iter().any(|fault| !fault.kind.targets_driver() && fault.target == charger);
@@ -97,7 +99,7 @@ pub fn simulate_with_firmware(
             (options.report_progress)();
         }
         if index % PURGE_INTERVAL == PURGE_INTERVAL - 1 {
-            world.cache.purge();
+            cache.purge();
         }
         Ok(())
     })?;

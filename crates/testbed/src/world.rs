@@ -22,7 +22,6 @@ pub struct World {
     pub network: Network,
     pub region: Region,
     pub office_identity: Identity,
-    pub cache: Arc<SharedCache>,
     /// Holds the frames of the simulated chargers' archives.
     pub archive_pool: FramePool,
 }
@@ -102,12 +101,12 @@ impl World {
         Ok(create_genesis(office_key, 0, chargers, habits, &Openings(members.collect::<anyhow::Result<_>>()?)).0)
     }
 
-    pub fn new(genesis: &Genesis, seed: u64) -> anyhow::Result<Self> {
+    /// A process with many parties passes a `cache`, and purges it.
+    pub fn new(genesis: &Genesis, seed: u64, cache: Option<Arc<SharedCache>>) -> anyhow::Result<Self> {
         let (_, mut office_identity) =
             create_genesis(derive_key(seed, "office", 0, 0), 0, Vec::new(), None, &Openings::default());
         office_identity.network = genesis.roster.compute_network_id();
-        let cache = Arc::new(SharedCache::default());
-        let directory = Directory::new(genesis.roster.clone()).with_cache(cache.clone());
+        let directory = cache.into_iter().fold(Directory::new(genesis.roster.clone()), Directory::with_cache);
         let openings = genesis.unseal_openings(&office_identity.ledger_key)?.into();
         Ok(Self {
             seed,
@@ -115,7 +114,6 @@ impl World {
             region: Region::new(directory.clone()),
             network: Network { directory, openings },
             office_identity,
-            cache,
             archive_pool: FramePool::default(),
         })
     }

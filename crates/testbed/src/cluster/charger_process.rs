@@ -24,8 +24,6 @@ use crate::{Firmware, Observer, Sample, World, open_firmware};
 pub(super) const DATA_DIRECTORY: &str = "data";
 pub(super) const SECURE_DIRECTORY: &str = "secure";
 const METER_DIRECTORY: &str = "meter";
-/// Contacts between two purges of the cache of verified values.
-const PURGE_INTERVAL: u64 = 64;
 
 /// The first frame on standard input. The second is the genesis file.
 #[derive(Clone, Deserialize, Serialize)]
@@ -91,10 +89,8 @@ impl ChargerOptions {
 
 struct ChargerProcess {
     options: ChargerOptions,
-    world: World,
     firmware: Box<dyn Firmware>,
     observer: Observer,
-    contact_count: u64,
     busy_duration: Duration,
 }
 
@@ -109,21 +105,15 @@ pub fn run_charger_process() -> anyhow::Result<()> {
         std::process::abort();
     }));
     let options: ChargerOptions = read_value(stdin()).context("cannot read the options from standard input")?;
-    let world = World { fast_margin: options.fast_margin, ..World::new(&read_value(stdin())?, options.seed)? };
+    let world = World { fast_margin: options.fast_margin, ..World::new(&read_value(stdin())?, options.seed, None)? };
     let firmware = options.open_firmware(&world)?;
     let address = options.listen_address;
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     write_value(stdout(), &ChargerReport::Listening { port: listener.local_addr()?.port() })?;
 
     let connector = Connector { run_id: options.run_id, timeout: options.contact_timeout };
-    let process = Mutex::new(ChargerProcess {
-        options,
-        world,
-        firmware,
-        observer: Observer::default(),
-        contact_count: 0,
-        busy_duration: Duration::ZERO,
-    });
+    let process =
+        Mutex::new(ChargerProcess { options, firmware, observer: Observer::default(), busy_duration: Duration::ZERO });
     // Phones take turns, so a new connection means that the previous phone's host has been given up on.
     std::thread::spawn(move || {
         accept_connections(&listener, 1, |stream| {
@@ -163,10 +153,6 @@ impl ChargerProcess {
             self.options.observe(&mut self.observer, &*self.firmware, &header.samples, header.preamble.time);
         if !observation.finality.is_empty() || !observation.convictions.is_empty() {
             write_value(stdout(), &ChargerReport::Observed(observation))?;
-        }
-        self.contact_count += 1;
-        if self.contact_count.is_multiple_of(PURGE_INTERVAL) {
-            self.world.cache.purge();
         }
         let mut metrics = Metrics::default();
         self.firmware.report_metrics(&mut metrics);

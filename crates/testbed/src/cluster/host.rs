@@ -212,7 +212,7 @@ fn maintain_journal(parties: &Parties, is_stopped: &AtomicBool) -> anyhow::Resul
         thread::sleep(TICK_INTERVAL);
         if sync_count.is_multiple_of(HOUSEKEEPING_INTERVAL) {
             parties.journal_metrics();
-            parties.world.cache.purge();
+            parties.cache.purge();
         }
         parties.journal.sync()?;
     }

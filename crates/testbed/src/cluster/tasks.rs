@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
+use cowbridge_protocol::SharedCache;
 use cowbridge_protocol::codec::encode;
 use cowbridge_scenario::Scenario;
 use parking_lot::Mutex;
@@ -45,6 +46,7 @@ pub(super) struct Parties<'a> {
     scenario: &'a Scenario,
     pub options: &'a HostOptions<'a>,
     pub world: World,
+    pub cache: Arc<SharedCache>,
     pub schedule: Schedule,
     pub steps: Vec<Step>,
     pub party_hosts: Vec<usize>,
@@ -80,10 +82,12 @@ impl<'a> Parties<'a> {
         let is_foreign = |entry: &Entry| matches!(*entry, Entry::Started { run_id: other, .. } if other != run_id);
         anyhow::ensure!(!entries.iter().any(is_foreign), "{} holds the data of another replay", directory.display());
         let schedule = Schedule::new(scenario);
+        let cache = Arc::new(SharedCache::default());
         let mut parties = Self {
             scenario,
             options,
-            world: World::new(&setup.genesis, setup.seed)?,
+            world: World::new(&setup.genesis, setup.seed, Some(cache.clone()))?,
+            cache,
             steps: schedule.events.iter().map(|event| Step::new(scenario, event)).collect(),
             schedule,
             party_hosts: assign_hosts(scenario, host_count),
