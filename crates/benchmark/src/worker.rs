@@ -1,16 +1,18 @@
 //! The measured charger, in a process of its own so that its memory can be read. It is opened like `charger run` opens
 //! it, but takes bytes and the simulated time from a pipe.
 
+use std::cell::{Cell, RefCell, RefMut};
 use std::io::{BufReader, Read, Write};
+use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cowbridge_charger::ChargerContact;
+use cowbridge_charger::{Charger, ChargerContact};
 use cowbridge_node::Node;
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_runtime::ChargerConfig;
+use cowbridge_runtime::{ChargerConfig, compact_in_steps, receive_in_steps};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
 use cpu_time::ProcessTime;
 use serde::de::DeserializeOwned;
@@ -28,12 +30,12 @@ pub enum Request {
     Inspect,
 }
 
-#[derive(Default, Deserialize, Serialize)]
+#[derive(Deserialize, Serialize)]
 pub struct Response {
     #[serde(with = "serde_bytes")]
     pub output: Vec<u8>,
     pub cpu_time: Duration,
-    /// The wall time of the longest call, for which a service would hold its lock.
+    /// The wall time of the longest step, for which a service would hold its lock.
     pub longest_step: Duration,
 }
 
@@ -63,17 +65,51 @@ fn read_value<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
     Ok(decode(&bytes)?)
 }
 
+/// Stands in for the service's lock, and records the longest time for which it is held.
+struct TimedGuard<'a> {
+    charger: RefMut<'a, Charger>,
+    start: Instant,
+    longest_step: &'a Cell<Duration>,
+}
+
+impl Deref for TimedGuard<'_> {
+    type Target = Charger;
+
+    fn deref(&self) -> &Charger {
+        &self.charger
+    }
+}
+
+impl DerefMut for TimedGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Charger {
+        &mut self.charger
+    }
+}
+
+impl Drop for TimedGuard<'_> {
+    fn drop(&mut self) {
+        self.longest_step.update(|longest| longest.max(self.start.elapsed()));
+    }
+}
+
 /// Answers requests on standard input until the process is killed.
 pub fn serve_requests(config_path: &Path) -> Result<()> {
     cowbridge_runtime::disable_huge_pages();
-    let mut charger = ChargerConfig::read(config_path)?.open_charger()?;
+    let (charger, longest_step) = (RefCell::new(ChargerConfig::read(config_path)?.open_charger()?), Cell::default());
+    let lock_charger =
+        || TimedGuard { charger: charger.borrow_mut(), start: Instant::now(), longest_step: &longest_step };
+    lock_charger().get_node_mut().defer_compaction();
     let mut contact = None;
     loop {
         let (time, request): (i64, Request) = read_value(&mut std::io::stdin())?;
-        let (cpu_start, mut response, mut outputs) = (ProcessTime::now(), Response::default(), Vec::new());
+        let (cpu_start, mut outputs) = (ProcessTime::now(), Vec::new());
         match request {
-            Request::Import(messages) => import_messages(charger.get_node_mut(), messages, time)?,
+            Request::Import(messages) => {
+                import_messages(lock_charger().get_node_mut(), messages, time)?;
+                compact_in_steps(lock_charger, time)?;
+            }
             Request::Connect => {
+                let mut charger = lock_charger();
                 for session in Vec::from_iter(charger.list_open_sessions().copied()) {
                     charger.close_session(session.sequence, session.paid_wh, time)?;
                 }
@@ -82,17 +118,18 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
             Request::Receive(bytes) => {
                 let contact = contact.as_mut().context("Receive precedes Connect")?;
                 for bytes in bytes.chunks(STEP_BYTES) {
-                    let start = Instant::now();
-                    outputs.push(contact.receive(&mut charger, bytes, &|_| true, time)?);
-                    charger.get_node_mut().check_received_entries();
-                    response.longest_step = response.longest_step.max(start.elapsed());
+                    outputs.push(receive_in_steps(contact, lock_charger, bytes, &|_| true, time)?);
+                }
+                if contact.is_done() {
+                    compact_in_steps(lock_charger, time)?;
                 }
             }
-            Request::Inspect => outputs.push(encode(&inspect_node(charger.get_node())?)),
+            Request::Inspect => outputs.push(encode(&inspect_node(lock_charger().get_node())?)),
         }
         // The service writes each output to its socket as it is, so joining them is not the charger's work.
-        response.cpu_time = cpu_start.elapsed();
-        write_value(&mut std::io::stdout(), &Response { output: outputs.concat(), ..response })?;
+        let cpu_time = cpu_start.elapsed();
+        let response = Response { output: outputs.concat(), cpu_time, longest_step: longest_step.take() };
+        write_value(&mut std::io::stdout(), &response)?;
     }
 }
 

@@ -21,6 +21,17 @@ enum Step {
     Done,
 }
 
+/// Where [`ChargerContact::run_step`] has stopped.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Progress {
+    /// All complete messages are handled, and the link's output may be sent.
+    NeedsInput,
+    /// The phone has delivered its news. The next step commits it.
+    Uploaded,
+    /// The next step sends the download.
+    Committed,
+}
+
 /// Holds no reference to the charger, so that many contacts can take turns with it.
 pub struct ChargerContact {
     contact: Contact,
@@ -29,6 +40,7 @@ pub struct ChargerContact {
     customer: Option<(DriverId, Option<u16>)>,
     /// The orders that repay the advance in the coming payment.
     repayment_orders: Vec<Signed<TransferOrder>>,
+    is_commit_next: bool,
 }
 
 impl ChargerContact {
@@ -38,6 +50,7 @@ impl ChargerContact {
             next_step: Step::EarlierRepayments,
             customer: None,
             repayment_orders: Vec::new(),
+            is_commit_next: false,
         })
     }
 
@@ -64,16 +77,32 @@ impl ChargerContact {
         time: i64,
     ) -> Result<Vec<u8>, ContactError> {
         self.contact.get_link().push(bytes)?;
+        while self.run_step(charger, is_connector_available, time)? != Progress::NeedsInput {}
+        Ok(self.contact.get_link().take_output())
+    }
+
+    /// Does one part of [`Self::receive`] for the bytes pushed into the link. Other contacts may use `charger` between
+    /// two steps: each step makes durable the own entries that it appends.
+    pub fn run_step(
+        &mut self,
+        charger: &mut Charger,
+        is_connector_available: &dyn Fn(u16) -> bool,
+        time: i64,
+    ) -> Result<Progress, ContactError> {
+        if std::mem::take(&mut self.is_commit_next) {
+            charger.write_deferred_operations(matches!(self.customer, Some((_, Some(_)))), time);
+        }
         while let Some(event) = self.contact.poll_event(&mut charger.node, time)? {
             match event {
                 Event::Sale(message) => self.handle_sale(charger, message, is_connector_available, time)?,
                 Event::NewsReceived => {
-                    let is_purchase = matches!(self.customer, Some((_, Some(_))));
-                    charger.write_deferred_operations(is_purchase, time)
+                    self.is_commit_next = true;
+                    return Ok(Progress::Uploaded);
                 }
+                Event::Committed => return Ok(Progress::Committed),
             }
         }
-        Ok(self.contact.get_link().take_output())
+        Ok(Progress::NeedsInput)
     }
 
     /// Keeps what an incomplete contact has delivered.

@@ -11,4 +11,4 @@ mod sale;
 mod transfer;
 
 pub use charger::{Charger, Session};
-pub use contact::ChargerContact;
+pub use contact::{ChargerContact, Progress};

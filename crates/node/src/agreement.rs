@@ -35,19 +35,6 @@ impl Node {
         }
     }
 
-    /// Checks the entries that have arrived, which the next commit would otherwise do all at once. A caller that shares
-    /// the node behind a lock calls this after each part of an upload. It casts no vote and writes nothing.
-    pub fn check_received_entries(&mut self) {
-        for id in 0..self.replica.count_logs() {
-            let log = &self.replica.logs[id as usize];
-            // For these the trusted length is known only after a comparison with the guard.
-            let needs_guard = !log.can_claim_vote() || Some(id) == self.replica.own_log;
-            if self.replica.dirty_groups[id as usize / GROUP_SIZE] && !needs_guard {
-                self.replica.check_entries(id, log.ballot.get_backed());
-            }
-        }
-    }
-
     /// Raises each log's settled length to what a blocking set claims, so that at least one honest member does.
     pub(crate) fn update_settled_lengths(&mut self) {
         if !std::mem::take(&mut self.peers.has_new_claims) {

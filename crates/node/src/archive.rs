@@ -47,6 +47,10 @@ pub(crate) struct ArchiveBatch {
 }
 
 impl ArchiveBatch {
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn push_frame(&mut self, payload: &[u8]) -> Location {
         let (offset, frame) = (self.offset + self.bytes.len() as u64, encode_frame(payload));
         assert!(frame.len() < 1 << Location::LENGTH_BITS, "blocks, records and pages are smaller than a message");

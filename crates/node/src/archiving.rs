@@ -1,7 +1,5 @@
 //! Moves final blocks and records from memory to the archive.
 
-use std::collections::HashSet;
-
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Hash};
 use cowbridge_storage::StorageError;
@@ -9,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::archive_index::ArchiveIndex;
-use crate::arrivals::HORIZON_S;
 use crate::store::encode_chain;
 
 /// The final blocks at the start of one log.
@@ -44,14 +41,21 @@ pub(crate) struct ArchiveUpdate {
 }
 
 impl Replica {
-    /// Archives the final blocks of all logs but `skipped_log`. The block that ends at or holds the final length stays
-    /// in memory, because agreement goes on from there.
+    /// Archives the final blocks of the logs from `first_log` on but `skipped_log`, until `max_bytes` are reached, and
+    /// returns the log to continue with. The block that ends at or holds the final length stays in memory, because
+    /// agreement goes on from there.
     pub(crate) fn archive_blocks(
         &mut self,
+        first_log: ChargerId,
         skipped_log: Option<ChargerId>,
-    ) -> Result<Vec<ArchiveUpdate>, StorageError> {
+        max_bytes: usize,
+    ) -> Result<(Vec<ArchiveUpdate>, Option<ChargerId>), StorageError> {
         let (mut batch, mut updates) = (self.archive.begin_batch()?, Vec::new());
-        for (id, log) in (0..).zip(&self.logs).filter(|&(id, _)| Some(id) != skipped_log) {
+        let mut ids = (first_log..self.count_logs()).filter(|&id| Some(id) != skipped_log);
+        while batch.count_bytes() < max_bytes
+            && let Some(id) = ids.next()
+        {
+            let log = &self.logs[id as usize];
             let segments = log.chain.list_segments();
             let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < log.get_finalized())];
             let Some(last) = blocks.last() else { continue };
@@ -67,7 +71,7 @@ impl Replica {
         }
         self.archive.append_batch(batch)?;
         updates.iter().for_each(|update| self.apply_archive_update(update));
-        Ok(updates)
+        Ok((updates, ids.next()))
     }
 
     /// Has no effect unless the chain continues the blocks of `update`. After damage to the snapshot it may not.
@@ -83,16 +87,16 @@ impl Replica {
         }
     }
 
-    /// Archives all records, and keeps only the recent arrivals in memory.
-    pub(crate) fn archive_records(&mut self, time: i64) -> Result<(), StorageError> {
-        let (records, mut batch) = (&mut self.records, self.archive.begin_batch()?);
-        let items = records.unarchived.iter().map(|number| (*number, encode(&records.in_memory[number])));
+    /// Archives the lowest unarchived records, until `max_bytes` are reached.
+    pub(crate) fn archive_records(&mut self, max_bytes: usize) -> Result<(), StorageError> {
+        let (records, mut batch, mut byte_count) = (&mut self.records, self.archive.begin_batch()?, 0);
+        let items = std::iter::from_fn(|| {
+            let number = (byte_count < max_bytes).then(|| records.unarchived.pop_first())??;
+            let payload = encode(&records.in_memory[&number]);
+            byte_count += payload.len();
+            Some((number, payload))
+        });
         records.index.archived.insert_items(&self.archive, &mut batch, items);
-        self.archive.append_batch(batch)?;
-        records.unarchived.clear();
-        records.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
-        let recent: HashSet<_> = records.arrivals.iter().map(|&(_, number)| number).collect();
-        records.in_memory.retain(|number, _| recent.contains(number));
-        Ok(())
+        self.archive.append_batch(batch)
     }
 }

@@ -17,12 +17,15 @@ pub enum Event {
     Sale(Message),
     /// The phone has delivered its news. Entries appended now still leave with it.
     NewsReceived,
+    /// The phone's news is durable. The next poll sends the download.
+    Committed,
 }
 
 enum Phase {
     Handshake,
     Sale,
     Upload(Box<Summary>),
+    Commit(Box<Summary>),
     Download(Box<Summary>),
     Done,
 }
@@ -84,12 +87,18 @@ impl Contact {
                 }))?;
                 self.phase = Phase::Sale;
             }
-            (Phase::Download(summary), _) => {
+            (Phase::Commit(_), _) => {
                 node.commit_if_due(time)?;
                 // The commit may have finalized a transfer that an accused log cites.
                 if node.check_accusations(&self.accusations) {
                     node.commit(time)?;
                 }
+                if let Phase::Commit(summary) = std::mem::replace(&mut self.phase, Phase::Done) {
+                    self.phase = Phase::Download(summary);
+                }
+                return Ok(Some(Event::Committed));
+            }
+            (Phase::Download(summary), _) => {
                 // Room for `End`.
                 node.send_news(Sender::new(&mut self.link, 4), summary, &self.accused, &self.salt);
                 self.link.send(&Message::End)?;
@@ -164,7 +173,7 @@ impl Contact {
                 node.board.merge_interest(&summary.statements, time);
                 node.note_taken_entries(&summary);
                 node.check_accusations(&self.accusations);
-                self.phase = Phase::Download(summary.into());
+                self.phase = Phase::Commit(summary.into());
                 return Ok(Some(Event::NewsReceived));
             }
             _ => return Err(ContactError::Protocol("a message is out of order or oversized")),

@@ -4,7 +4,7 @@
 //! the archive breaks this only until phones have filled the hole. Meanwhile the records before the hole stay usable
 //! here, and go only to peers that can verify them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::decode;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::allowances::AllowanceIndex;
 use crate::archive::Damage;
 use crate::archive_index::ArchiveIndex;
+use crate::arrivals::HORIZON_S;
 use crate::{Node, Replica};
 
 /// The part of [`Records`] that a snapshot stores.
@@ -40,6 +41,13 @@ pub(crate) struct Records {
 }
 
 impl Records {
+    /// Keeps only the recent arrivals in memory. All records must be archived.
+    pub fn evict_old_arrivals(&mut self, time: i64) {
+        self.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
+        let recent: HashSet<_> = self.arrivals.iter().map(|&(_, number)| number).collect();
+        self.in_memory.retain(|number, _| recent.contains(number));
+    }
+
     /// Drops the archived copy. One that is still in memory is archived again with the next snapshot.
     pub fn forget(&mut self, number: RecordNumber) {
         if self.in_memory.contains_key(&number) {

@@ -1,8 +1,4 @@
 //! The data directory: a snapshot, a journal of what has arrived since, and the archive.
-//!
-//! Flash wears by the byte, so everything is written in batches. A snapshot is taken when the journal has grown to a
-//! multiple of the last one, which bounds both the bytes written and the time to restart. Final blocks move to the
-//! archive more often, which bounds memory; the journal records each move.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -21,21 +17,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::ARCHIVE_FILE;
 use crate::archiving::{ArchiveUpdate, ArchivedBlocks};
-use crate::log::{Log, Notice};
+use crate::compaction::Compaction;
+use crate::log::Notice;
 use crate::records::RecordIndex;
 use crate::{Node, NodeError};
 
 const STORE_VERSION: u16 = 1;
 pub const SNAPSHOT_FILE: &str = "snapshot";
 pub const JOURNAL_FILE: &str = "journal";
-const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
-/// A snapshot is due when the journal is this many times the size of the last one.
-pub const JOURNAL_SNAPSHOT_RATIO: u64 = 2;
-/// Final blocks are archived this many times from one snapshot to the next.
-const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
+/// The next snapshot, until it is complete.
+pub(crate) const STAGED_SNAPSHOT_FILE: &str = "snapshot.new";
 
-/// The files of the data directory that only [`Node::open`] reads.
-pub const WRITE_ONLY_FILES: [&str; 2] = [SNAPSHOT_FILE, JOURNAL_FILE];
+/// The files of the data directory that a node with an undeferred compaction reads only in [`Node::open`].
+pub const WRITE_ONLY_FILES: [&str; 3] = [SNAPSHOT_FILE, JOURNAL_FILE, STAGED_SNAPSHOT_FILE];
 
 #[derive(Default)]
 pub(crate) struct Store {
@@ -43,15 +37,22 @@ pub(crate) struct Store {
     pub records: Vec<Arc<Record>>,
     pub segments: SegmentWriter,
     pub evidence: Vec<(ChargerId, Arc<Evidence>)>,
-    archive_updates: Vec<ArchiveUpdate>,
+    pub archive_updates: Vec<ArchiveUpdate>,
     /// The state has changed in a way that the journal cannot express: a branch switch or a repair.
     pub is_snapshot_due: bool,
-    journal_bytes: u64,
+    pub compaction: Option<Compaction>,
+    pub journal_bytes: u64,
     /// The value of `journal_bytes` when final blocks were last archived.
-    archiving_offset: u64,
-    snapshot_bytes: u64,
+    pub archiving_offset: u64,
+    pub snapshot_bytes: u64,
     /// The journal has a torn or damaged end, which the next write removes.
     has_invalid_suffix: bool,
+}
+
+impl Store {
+    pub fn new(snapshot_bytes: u64, journal_bytes: u64) -> Self {
+        Self { snapshot_bytes, journal_bytes, ..Self::default() }
+    }
 }
 
 #[derive(Deserialize, Serialize)]
@@ -109,7 +110,7 @@ fn decode_versioned<T: DeserializeOwned>(file: &str, payload: &[u8]) -> Result<T
     }
 }
 
-fn name_journal(error: std::io::Error) -> StorageError {
+pub(crate) fn name_journal(error: std::io::Error) -> StorageError {
     StorageError::from_io(JOURNAL_FILE, error)
 }
 
@@ -131,7 +132,7 @@ impl Node {
             tracing::warn!(offset = snapshot_bytes, "the snapshot is damaged; fetching the rest again from phones");
         }
         let has_invalid_suffix = journal_bytes < get_size(JOURNAL_FILE)?;
-        self.store = Store { journal_bytes, archiving_offset, snapshot_bytes, has_invalid_suffix, ..Store::default() };
+        self.store = Store { archiving_offset, has_invalid_suffix, ..Store::new(snapshot_bytes, journal_bytes) };
         self.statistics = Default::default();
         Ok(())
     }
@@ -167,7 +168,7 @@ impl Node {
         Ok(())
     }
 
-    /// Replaying is idempotent, so a crash between a snapshot and the truncation of the journal is harmless.
+    /// Replaying is idempotent, so a crash between a snapshot and the replacement of the journal is harmless.
     fn replay_batch(&mut self, batch: Batch) -> Result<(), NodeError> {
         if !self.identity.network.starts_with(&batch.network) {
             return Err(NodeError::ForeignNetwork("data directory"));
@@ -206,30 +207,16 @@ impl Node {
         Ok(())
     }
 
-    /// Writes a snapshot or archives final blocks, if either is due.
-    pub(crate) fn compact_store(&mut self, time: i64) -> Result<(), NodeError> {
-        let store = &mut self.store;
-        let max_journal_bytes = (JOURNAL_SNAPSHOT_RATIO * store.snapshot_bytes).max(MIN_JOURNAL_BYTES);
-        if store.is_snapshot_due || store.journal_bytes >= max_journal_bytes {
-            return self.write_snapshot(time);
-        }
-
-        if store.journal_bytes >= store.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT {
-            // A restart applies the entries since the snapshot again. It needs the own ones with their authorizations,
-            // because the charger extends a channel only from its current link.
-            store.archive_updates = self.replica.archive_blocks(self.replica.own_log)?;
-            self.write_journal()?;
-            self.store.archiving_offset = self.store.journal_bytes;
-        }
-        Ok(())
+    /// Calls [`Self::persist_own_log`] if about `min_bytes` or more wait for the journal.
+    pub fn persist_if_buffered(&mut self, min_bytes: usize) -> Result<(), NodeError> {
+        let record_bytes: usize = self.store.records.iter().map(|record| record.value.measure_stored_bytes()).sum();
+        if record_bytes + self.store.segments.count_bytes() >= min_bytes { self.persist_own_log() } else { Ok(()) }
     }
 
-    /// Moves final blocks and records to the archive, writes a snapshot, and empties the journal.
-    fn write_snapshot(&mut self, time: i64) -> Result<(), NodeError> {
-        let replica = &mut self.replica;
-        replica.archive_blocks(None)?;
-        replica.archive_records(time)?;
-        let header = SnapshotHeader {
+    /// Returns the first frame of a snapshot. All held records must be archived.
+    pub(crate) fn encode_snapshot_header(&self) -> Vec<u8> {
+        let replica = &self.replica;
+        encode_frame(&encode(&SnapshotHeader {
             version: STORE_VERSION,
             network: self.identity.network,
             owner: replica.own_log,
@@ -238,23 +225,17 @@ impl Node {
             record_index: Cow::Borrowed(&replica.records.index),
             evidence: Cow::Borrowed(&self.evidence),
             log_count: replica.logs.len(),
-        };
-        let encode_group = |logs: &[Log]| {
-            encode(&Vec::from_iter(logs.iter().map(|log| LogSnapshot {
-                archived: Cow::Borrowed(&log.archived),
-                state: Cow::Borrowed(&log.state),
-                notices: Cow::Borrowed(&log.notices),
-                chain: encode_chain(log.chain.list_segments(), log.get_finalized()),
-            })))
-        };
-        let payloads = std::iter::once(encode(&header)).chain(replica.logs.chunks(GROUP_SIZE).map(encode_group));
-        let (disk, name_snapshot) = (&mut *replica.archive.disk, |error| StorageError::from_io(SNAPSHOT_FILE, error));
-        disk.replace_with_chunks(SNAPSHOT_FILE, &mut payloads.map(|payload| encode_frame(&payload)))
-            .map_err(name_snapshot)?;
-        disk.truncate(JOURNAL_FILE, 0).map_err(name_journal)?;
-        let snapshot_bytes = disk.get_size(SNAPSHOT_FILE).map_err(name_snapshot)?;
-        self.store = Store { snapshot_bytes, ..Store::default() };
-        Ok(())
+        }))
+    }
+
+    /// Returns the frame of a snapshot that holds the logs `ids`.
+    pub(crate) fn encode_snapshot_group(&self, ids: Range<usize>) -> Vec<u8> {
+        encode_frame(&encode(&Vec::from_iter(self.replica.logs[ids].iter().map(|log| LogSnapshot {
+            archived: Cow::Borrowed(&log.archived),
+            state: Cow::Borrowed(&log.state),
+            notices: Cow::Borrowed(&log.notices),
+            chain: encode_chain(log.chain.list_segments(), log.get_finalized()),
+        }))))
     }
 
     /// Returns the size of the data directory's files.

@@ -23,6 +23,7 @@ impl OfficeContact {
             match event {
                 Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
                 Event::NewsReceived => office.catch_up_registry(),
+                Event::Committed => {}
             }
         }
         Ok(self.0.get_link().take_output())

@@ -17,6 +17,7 @@ mod service;
 mod shared;
 mod status;
 mod status_socket;
+mod steps;
 mod transport;
 
 pub use bundle::{ExportSummary, ImportSummary, export_bundle, import_bundle};
@@ -32,6 +33,7 @@ pub use quorum_change::record_quorum_set;
 pub use service::ChargerService;
 pub use status::{AwaitedCharger, ChargerStatus};
 pub use status_socket::{LiveState, query_live_state};
+pub use steps::{compact_in_steps, receive_in_steps};
 pub use transport::{
     CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, Responder, TransportError, run_contact, serve_contact,
 };

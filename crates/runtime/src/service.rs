@@ -21,7 +21,7 @@ use crate::shared::SharedCharger;
 use crate::status_socket::{bind_status_socket, serve_live_state};
 use crate::{
     ChargerConfig, ChargerStatus, Endpoint, Limits, LiveState, MAX_CONNECTION_COUNT, Meter, Responder, RuntimeError,
-    accept_connections, get_unix_time, serve_contact,
+    accept_connections, compact_in_steps, get_unix_time, receive_in_steps, serve_contact,
 };
 
 const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 86_400);
@@ -29,8 +29,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 86_400);
 #[derive(Clone)]
 pub struct ChargerService {
     charger: SharedCharger,
-    /// Taken before `charger` for each step of gossip. A step of a sale then waits for one of those, however many
-    /// phones are syncing.
+    /// Held across the steps of one part of an upload, or of one compaction. A step of a sale then waits for only one
+    /// of those steps, however many phones are syncing.
     gossip_turn: Arc<FairMutex<()>>,
     stations: Option<StatusHandle>,
     limits: Limits,
@@ -40,7 +40,8 @@ pub struct ChargerService {
 
 impl ChargerService {
     /// Serves phones and stations until a write fails or a thread panics. The caller must then exit the process.
-    pub fn run(config: &ChargerConfig, charger: Charger) -> Result<Infallible, RuntimeError> {
+    pub fn run(config: &ChargerConfig, mut charger: Charger) -> Result<Infallible, RuntimeError> {
+        charger.get_node_mut().defer_compaction();
         let name = charger.get_node().get_replica().get_directory().format_charger(charger.get_id());
         let report_listen_error = |source| RuntimeError::Listen { address: config.listen, source };
         let listener = TcpListener::bind(config.listen).map_err(report_listen_error)?;
@@ -109,6 +110,14 @@ impl ChargerService {
             Ok(()) => tracing::info!(sent_bytes, received_bytes, duration_ms, "contact complete"),
             Err(error) => tracing::warn!(sent_bytes, received_bytes, duration_ms, %error, "contact incomplete"),
         }
+        self.compact_store();
+    }
+
+    /// Gossip waits until the compaction is complete, so the journal's suffix that a snapshot copies holds only sales.
+    fn compact_store(&self) {
+        let _turn = self.gossip_turn.lock();
+        // The guard of the charger reports a failed write as fatal.
+        _ = compact_in_steps(|| self.charger.lock(), get_unix_time());
     }
 }
 
@@ -155,10 +164,7 @@ impl Endpoint for ChargerResponder<'_> {
         let stations = self.service.stations.as_ref();
         let is_available = |connector| stations.is_none_or(|stations| stations.is_connector_available(connector));
         let _turn = self.contact.is_gossiping().then(|| self.service.gossip_turn.lock());
-        let mut charger = self.service.charger.lock();
-        let output = self.contact.receive(&mut charger, bytes, &is_available, get_unix_time())?;
-        charger.get_node_mut().check_received_entries();
-        Ok(output)
+        receive_in_steps(&mut self.contact, || self.service.charger.lock(), bytes, &is_available, get_unix_time())
     }
 
     fn is_done(&self) -> bool {
@@ -168,6 +174,7 @@ impl Endpoint for ChargerResponder<'_> {
 
 impl Responder for ChargerResponder<'_> {
     fn abort(self) -> Result<(), ContactError> {
+        let _turn = self.service.gossip_turn.lock();
         self.contact.abort(&mut self.service.charger.lock(), get_unix_time())
     }
 }

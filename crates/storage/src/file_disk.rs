@@ -129,15 +129,19 @@ impl Disk for FileDisk {
         self.sync_handle(file, &handle)
     }
 
-    fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
         let mut staging = self.open_for_append(STAGING_FILE)?;
         staging.set_len(0)?;
-        for chunk in chunks {
-            staging.write_all(&chunk)?;
-            self.written_bytes += chunk.len() as u64;
-        }
+        staging.write_all(bytes)?;
+        self.written_bytes += bytes.len() as u64;
         staging.sync_data()?;
-        fs::rename(self.path.join(STAGING_FILE), self.path.join(file))?;
+        self.rename(STAGING_FILE, file)
+    }
+
+    fn rename(&mut self, source: &str, destination: &str) -> io::Result<()> {
+        self.get_writable_directory()?;
+        fs::rename(self.path.join(source), self.path.join(destination))?;
+        self.linked_files.remove(source);
         self.sync_directory()
     }
 

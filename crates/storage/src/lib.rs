@@ -50,12 +50,10 @@ pub trait Disk: Send {
     fn truncate(&mut self, file: &str, length: u64) -> io::Result<()>;
 
     /// Replaces the contents atomically and durably.
-    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
-        self.replace_with_chunks(file, &mut std::iter::once(bytes.to_vec()))
-    }
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()>;
 
-    /// Like [`Disk::replace`], for contents that are too large to hold in memory at once.
-    fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()>;
+    /// Moves the contents of `source`, which must exist and be synced, to `destination`, atomically and durably.
+    fn rename(&mut self, source: &str, destination: &str) -> io::Result<()>;
 
     /// Replaces the contents of a *register* atomically and durably. A register is cheaper to rewrite than a file, and
     /// only [`Disk::read_register`] can read it.

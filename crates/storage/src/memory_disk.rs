@@ -173,19 +173,31 @@ impl Disk for MemoryDisk {
         })
     }
 
-    fn replace_with_chunks(&mut self, file: &str, chunks: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
+    fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
         self.mutate_file(file, |stored, is_torn| {
             if is_torn {
                 return 0;
             }
             stored.truncate(0);
-            chunks.for_each(|chunk| stored.append(&chunk));
-            if let Contents::Owned(bytes) = &mut stored.contents {
-                bytes.shrink_to_fit();
-            }
+            stored.append(bytes);
+            stored.release_capacity();
             stored.synced_size = stored.size;
             stored.size
         })
+    }
+
+    fn rename(&mut self, source: &str, destination: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let (timing, error) = state.fault_plan.begin_operation().unzip();
+        if !matches!(timing, Some(FaultTiming::Before | FaultTiming::Torn)) {
+            let mut stored = state.files.remove(source).ok_or(io::ErrorKind::NotFound)?;
+            if matches!(stored.contents, Contents::Discarded) {
+                state.files.entry(source.to_owned()).or_default().contents = Contents::Discarded;
+            }
+            stored.release_capacity();
+            state.files.insert(destination.to_owned(), stored);
+        }
+        error.map_or(Ok(()), Err)
     }
 
     fn get_written_bytes(&self) -> u64 {
@@ -214,6 +226,12 @@ impl MemoryFile {
             }
             Contents::Pooled(pooled) => pooled.append(bytes),
             Contents::Discarded => {}
+        }
+    }
+
+    fn release_capacity(&mut self) {
+        if let Contents::Owned(bytes) = &mut self.contents {
+            bytes.shrink_to_fit();
         }
     }
 

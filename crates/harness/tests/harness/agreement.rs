@@ -71,7 +71,7 @@ fn checking_ahead_of_the_commit_casts_no_vote_and_still_convicts() {
     branch.append_payment(1, 1_000, 2);
     let node = cooperative.machines[0].charger.get_node_mut();
     node.receive_segments(&branch.encode()).unwrap();
-    node.check_received_entries();
+    assert!(!node.check_received_entries(&mut 0));
     assert_eq!(node.get_replica().get_checked_state(3).unwrap().get_length(), 1);
     assert_eq!(node.get_log_status(3).unwrap().voted, 0);
     node.commit(0).unwrap();

@@ -1,0 +1,33 @@
+//! Does in short steps what the next commit would otherwise do all at once, for a caller that shares the node behind a
+//! lock. Nothing here casts a vote or writes.
+
+use cowbridge_protocol::{ChargerId, GROUP_SIZE};
+
+use crate::Node;
+
+/// An entry with its authorizations takes about 45 hashes.
+const ENTRIES_PER_STEP: u32 = 256;
+
+impl Node {
+    /// Checks the entries that have arrived in some logs from `next_log` on, and advances it. Returns whether more logs
+    /// remain.
+    pub fn check_received_entries(&mut self, next_log: &mut ChargerId) -> bool {
+        let mut entry_count = 0;
+        while *next_log < self.replica.count_logs() && entry_count < ENTRIES_PER_STEP {
+            let id = *next_log;
+            if !self.replica.dirty_groups[id as usize / GROUP_SIZE] {
+                *next_log = (id + 1).next_multiple_of(GROUP_SIZE as u32);
+                continue;
+            }
+            *next_log += 1;
+            let log = &self.replica.logs[id as usize];
+            // For these the trusted length is known only after a comparison with the guard.
+            let needs_guard = !log.can_claim_vote() || Some(id) == self.replica.own_log;
+            let checked_length = log.get_checked();
+            if !needs_guard && self.replica.check_entries(id, log.ballot.get_backed()) {
+                entry_count += self.replica.logs[id as usize].get_checked() - checked_length;
+            }
+        }
+        *next_log < self.replica.count_logs()
+    }
+}
