@@ -26,6 +26,10 @@ fn check_disk_contract(disk: &mut dyn Disk) {
     assert_eq!(disk.append("log", b"y").unwrap(), 1);
     assert_eq!(disk.read("log").unwrap(), b"xy");
     assert_eq!(disk.get_written_bytes(), 8);
+    disk.replace("other", b"z").unwrap();
+    disk.rename("other", "log").unwrap();
+    assert_eq!([disk.read("log").unwrap(), disk.read("other").unwrap()], [&b"z"[..], b""]);
+    assert_eq!(disk.rename("other", "log").unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(disk.read_register("register").unwrap(), b"");
     for (byte, length) in (0..).zip([10, 5_000, 3, 0, 2_000_000, 7, 9]) {
         disk.write_register("register", &vec![byte; length]).unwrap();

@@ -21,7 +21,7 @@ pub fn sign_filler_records(founding: &Founding) -> Vec<RecordRun> {
     sign_filler_records_from(founding, 1_000)
 }
 
-fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<RecordRun> {
+pub fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<RecordRun> {
     let create_content =
         |number| RecordContent { number, previous_hash: [0; _], is_sealed: false, body: vec![0x7f; 30_000] };
     (first_number..first_number + 10)
@@ -55,7 +55,7 @@ static SETTLED: LazyLock<Vec<[MemoryDisk; 2]>> = LazyLock::new(|| {
     cooperative.machines.iter().map(|machine| [&machine.data, &machine.secure].map(MemoryDisk::copy_contents)).collect()
 });
 
-fn load_settled() -> Cooperative {
+pub fn load_settled() -> Cooperative {
     let mut cooperative = Cooperative { time: 86_400, ..Cooperative::default() };
     for (machine, disks) in cooperative.machines.iter_mut().zip(&*SETTLED) {
         [machine.data, machine.secure] = disks.each_ref().map(MemoryDisk::copy_contents);

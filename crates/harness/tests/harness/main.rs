@@ -1,5 +1,6 @@
 mod agreement;
 mod archive;
+mod compaction;
 mod credit;
 mod disks;
 mod entries;
