@@ -1,6 +1,6 @@
 //! The state that a prefix of one log leads to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{
     ChannelLink, ChargerId, Directory, DriverId, Entry, Hash, OPENED_ACCOUNT, Openings, Operation, PrivateRecord,
@@ -120,6 +120,9 @@ pub struct LogState {
     /// single-use without a set that grows with the ledger.
     pub(crate) transfer_ends: BTreeMap<ChargerId, u32>,
     pub(crate) advances: Advances,
+    /// `Some` only in a partial state: the drivers whose escrow depends on a missing citation.
+    #[serde(skip)]
+    pub(crate) unknown_escrows: Option<BTreeSet<DriverId>>,
 }
 
 impl LogState {
@@ -133,7 +136,15 @@ impl LogState {
             open_sessions: Vec::new(),
             transfer_ends: BTreeMap::new(),
             advances: Advances::default(),
+            unknown_escrows: None,
         }
+    }
+
+    /// Returns a state that continues past missing records and transfers. It treats the escrow that each affects as
+    /// unknown, and skips the rules that read an unknown escrow. So it reports no violation in a valid log, but may miss
+    /// one in an invalid log: use it only to check evidence, and discard it after an error.
+    pub fn into_partial(self) -> Self {
+        Self { unknown_escrows: Some(self.unknown_escrows.unwrap_or_default()), ..self }
     }
 
     /// Applies the entry at sequence number `self.get_length()` and appends its postings. On an error

@@ -1,12 +1,12 @@
 //! The validity rules: one entry applied to a log's state, entirely or not at all.
 
 mod advance;
+mod escrow;
 
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
-    AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, MAX_AMOUNT_WH,
-    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, TransferOrder,
-    count_steps,
+    AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, OPENED_ACCOUNT,
+    Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, TransferOrder, count_steps,
 };
 
 use crate::{
@@ -120,6 +120,8 @@ impl<'a, C: Citations> Transition<'a, C> {
             Operation::BindKey { account, record } => self.change_account(account, |this, account| {
                 match this.citations.get_record(record) {
                     Some(PrivateRecord::DriverKey { driver, .. }) if driver == account.driver => {}
+                    // The record's content matters only to `find_key`, which reads it again.
+                    None if this.state.unknown_escrows.is_some() => {}
                     _ => return Err(Dependency::Record(record).into()),
                 }
                 if record < account.key_record_end {
@@ -136,12 +138,13 @@ impl<'a, C: Citations> Transition<'a, C> {
                     }
                     _ => None,
                 };
-                let amount_wh = total_wh.ok_or(Dependency::Record(record))?.saturating_sub(account.deposited_wh);
-                if amount_wh == 0 {
+                let total_wh = this.resolve_citation(account.driver, total_wh, Dependency::Record(record))?;
+                let amount_wh = total_wh.unwrap_or(0).saturating_sub(account.deposited_wh);
+                if amount_wh == 0 && total_wh.is_some() {
                     return Err(Violation::StaleRecord(record).into());
                 }
                 account.deposited_wh += amount_wh;
-                credit_account(account, amount_wh)?;
+                this.credit_account(account, amount_wh)?;
                 this.earn_budget(SIGNED_OPERATION_COST);
                 Ok(PostingKind::Deposit { record, amount_wh })
             }),
@@ -235,7 +238,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             return Err(Violation::TooManyOpenSessions.into());
         }
         self.spend_budget(PAYMENT_COST)?;
-        debit_account(account, amount_wh)?;
+        self.debit_account(account, amount_wh)?;
         let position = u32::from(account.channel.position) + count_steps(amount_wh);
         if account.channel.number == 0 || position > CHANNEL_STEP_COUNT {
             return Err(Violation::ChannelExhausted(account.driver).into());
@@ -274,7 +277,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             return Err(Violation::OrderReused { nonce: order.nonce, previous_nonce: account.order_nonce }.into());
         }
         account.order_nonce = order.nonce;
-        debit_account(account, amount_wh)?;
+        self.debit_account(account, amount_wh)?;
         self.check_signature(account, &order)?;
         Ok(PostingKind::TransferOut { destination: order.destination, amount_wh })
     }
@@ -294,11 +297,13 @@ impl<'a, C: Citations> Transition<'a, C> {
         let transfer = self
             .citations
             .get_final_transfer(source, sequence)
-            .filter(|transfer| (transfer.driver, transfer.destination) == (account.driver, self.state.log))
-            .ok_or(Dependency::Transfer { log: source, sequence })?;
-        credit_account(account, transfer.amount_wh)?;
+            .filter(|transfer| (transfer.driver, transfer.destination) == (account.driver, self.state.log));
+        let transfer =
+            self.resolve_citation(account.driver, transfer, Dependency::Transfer { log: source, sequence })?;
+        let amount_wh = transfer.map_or(0, |transfer| transfer.amount_wh);
+        self.credit_account(account, amount_wh)?;
         self.undo_log.push(Undo::TakeTransfer(source, self.state.transfer_ends.insert(source, sequence + 1)));
-        Ok(PostingKind::TransferIn { source, sequence, amount_wh: transfer.amount_wh })
+        Ok(PostingKind::TransferIn { source, sequence, amount_wh })
     }
 
     fn get_channel_id(&self, account: &Account) -> ChannelId {
@@ -337,18 +342,4 @@ impl<'a, C: Citations> Transition<'a, C> {
     fn earn_budget(&mut self, amount: u32) {
         self.write_budget = (self.write_budget + amount).min(WRITE_BUDGET_CAPACITY);
     }
-}
-
-fn credit_account(account: &mut Account, amount_wh: u32) -> Result<(), Violation> {
-    let escrow_wh = account.escrow_wh.checked_add(amount_wh).filter(|&escrow_wh| escrow_wh <= MAX_AMOUNT_WH);
-    account.escrow_wh = escrow_wh.ok_or(Violation::Overflow(account.driver))?;
-    Ok(())
-}
-
-fn debit_account(account: &mut Account, amount_wh: u32) -> Result<(), Violation> {
-    if !(1..=account.escrow_wh).contains(&amount_wh) {
-        return Err(Violation::Overdraft { driver: account.driver, amount_wh, escrow_wh: account.escrow_wh });
-    }
-    account.escrow_wh -= amount_wh;
-    Ok(())
 }

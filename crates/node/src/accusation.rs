@@ -11,20 +11,31 @@ use crate::Node;
 
 impl Node {
     pub fn get_receipt_status(&self, terms: &ReceiptTerms) -> ReceiptStatus {
-        match self.compare_receipt(terms) {
+        match self.compare_receipt(terms, self.replica.get_checked_state(terms.charger)) {
             Some(false) => ReceiptStatus::Disputed,
             Some(true) if terms.sequence < self.replica.get_final_length(terms.charger) => ReceiptStatus::Final,
             _ => ReceiptStatus::Pending,
         }
     }
 
-    /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if it cannot tell yet.
-    fn compare_receipt(&self, terms: &ReceiptTerms) -> Option<bool> {
+    /// Returns whether the held entries contradict `terms`, be they checked or not.
+    pub fn is_receipt_false(&self, terms: &ReceiptTerms) -> bool {
+        let Some(log) = self.replica.logs.get(terms.charger as usize).filter(|log| terms.sequence < log.held) else {
+            return false;
+        };
+        let replayed = (log.get_checked() <= terms.sequence)
+            .then(|| self.replay_prefix(log.state.clone(), terms.sequence + 1))
+            .flatten();
+        self.compare_receipt(terms, Some(replayed.as_ref().unwrap_or(&log.state))) == Some(false)
+    }
+
+    /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if `state` has not
+    /// applied that entry.
+    fn compare_receipt(&self, terms: &ReceiptTerms, state: Option<&LogState>) -> Option<bool> {
         if self.replica.get_hash(terms.charger, terms.sequence.checked_add(1)?)? != terms.entry_hash {
             return Some(false);
         }
-        let state =
-            self.replica.get_checked_state(terms.charger).filter(|state| terms.sequence < state.get_length())?;
+        let state = state.filter(|state| terms.sequence < state.get_length())?;
         let entry = self.replica.read_entry(terms.charger, terms.sequence)?;
         Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
     }
@@ -41,7 +52,7 @@ impl Node {
             proof.into_iter().for_each(|proof| self.convict(charger, Evidence::Proof(proof)));
             return Ok(());
         }
-        if self.compare_receipt(&receipt.terms) != Some(false) {
+        if !self.is_receipt_false(&receipt.terms) {
             return Ok(());
         }
         receipt.verify(&self.replica.directory)?;
@@ -99,19 +110,26 @@ impl Node {
         let is_held = sequence < segment.get_end()
             && self.replica.holds_claim(id, &Claim { length: sequence, hash: *segment.get_hash(sequence)? });
         let log = self.replica.logs.get(id as usize).filter(|_| is_held)?;
-        let mut state = match log.get_checked() <= sequence {
+        let state = match log.get_checked() <= sequence {
             true => log.state.clone(),
             false => {
                 *replay_count = replay_count.checked_sub(1)?;
                 LogState::new(id)
             }
         };
-        self.replica.advance_state(&mut state, &log.chain, (sequence, sequence), |_| {}).ok()?;
-        (state.get_length() == sequence).then_some(())?;
+        let mut state = self.replay_prefix(state, sequence)?;
         let trusted_length = segment.get_authorized_start().min(sequence + 1);
         match self.replica.apply_segment(&mut state, segment, (trusted_length, sequence + 1), &mut |_| {}) {
             Err(Rejection::Invalid(violation)) => Some(violation),
             _ => None,
         }
+    }
+
+    /// Returns the partial state of the followed branch at `length`. It needs the held operations after `state`, but
+    /// neither their authorizations nor what they cite, all of which can arrive days after an accusation.
+    fn replay_prefix(&self, state: LogState, length: u32) -> Option<LogState> {
+        let (chain, mut state) = (&self.replica.logs[state.get_log() as usize].chain, state.into_partial());
+        self.replica.advance_state(&mut state, chain, (length, length), |_| {}).ok()?;
+        (state.get_length() == length).then_some(state)
     }
 }

@@ -89,7 +89,7 @@ impl Contact {
             }
             (Phase::Commit(_), _) => {
                 node.commit_if_due(time)?;
-                // The commit may have finalized a transfer that an accused log cites.
+                // After the commit, which may finalize a transfer that an overdraft depends on.
                 if node.check_accusations(&self.accusations) {
                     node.commit(time)?;
                 }
@@ -172,7 +172,6 @@ impl Contact {
                 let summary = Summary::decode(*wire, Some(own_summary))?.retain_known_signers(&node.replica.directory);
                 node.board.merge_interest(&summary.statements, time);
                 node.note_taken_entries(&summary);
-                node.check_accusations(&self.accusations);
                 self.phase = Phase::Commit(summary.into());
                 return Ok(Some(Event::NewsReceived));
             }

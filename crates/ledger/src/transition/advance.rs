@@ -7,7 +7,7 @@
 
 use cowbridge_protocol::{AllowanceTerms, DriverId, PrivateRecord, RecordNumber};
 
-use super::{Transition, Undo, credit_account};
+use super::{Transition, Undo};
 use crate::{Citations, Dependency, Posting, PostingKind, Rejection, Violation};
 
 impl<C: Citations> Transition<'_, C> {
@@ -21,6 +21,9 @@ impl<C: Citations> Transition<'_, C> {
         let terms = self.cite_allowance(record)?;
         self.change_account(index, |this, account| {
             let (driver, escrow_wh) = (account.driver, account.escrow_wh);
+            let Some(terms) = this.resolve_citation(driver, terms, Dependency::Record(record))? else {
+                return Ok(PostingKind::Advance { amount_wh: advanced_wh });
+            };
             // Lending more would let the driver transfer the cooperative's credit away.
             if advanced_wh == 0 || amount_wh.checked_sub(escrow_wh) != Some(advanced_wh) {
                 return Err(Violation::MalformedAdvance { advanced_wh, amount_wh, escrow_wh }.into());
@@ -29,7 +32,7 @@ impl<C: Citations> Transition<'_, C> {
             if advanced_wh > headroom_wh {
                 return Err(Violation::AllowanceExceeded { driver, advanced_wh, headroom_wh }.into());
             }
-            credit_account(account, advanced_wh)?;
+            this.credit_account(account, advanced_wh)?;
             this.set_debt(driver, this.state.advances.get_debt_wh(driver) + advanced_wh);
             Ok(PostingKind::Advance { amount_wh: advanced_wh })
         })
@@ -47,10 +50,11 @@ impl<C: Citations> Transition<'_, C> {
         Some(Posting { driver, kind: PostingKind::Repayment { amount_wh } })
     }
 
-    /// A log that has cited a record may not return to an older one, so a lowered cap stays lowered.
-    fn cite_allowance(&mut self, record: RecordNumber) -> Result<AllowanceTerms, Rejection> {
+    /// A log that has cited a record may not return to an older one, so a lowered cap stays lowered. Returns
+    /// `None` if the record is unknown or does not match.
+    fn cite_allowance(&mut self, record: RecordNumber) -> Result<Option<AllowanceTerms>, Rejection> {
         match self.state.advances.allowance {
-            Some((cited, terms)) if cited == record => return Ok(terms),
+            Some((cited, terms)) if cited == record => return Ok(Some(terms)),
             Some((cited, _)) if cited > record => return Err(Violation::StaleRecord(record).into()),
             _ => {}
         }
@@ -58,12 +62,13 @@ impl<C: Citations> Transition<'_, C> {
             Some(PrivateRecord::Allowance(allowance)) => allowance.find_terms(self.state.log),
             _ => None,
         };
-        let terms = terms.ok_or(Dependency::Record(record))?;
-        self.undo_log.push(Undo::CiteAllowance(self.state.advances.allowance.replace((record, terms))));
+        if let Some(terms) = terms {
+            self.undo_log.push(Undo::CiteAllowance(self.state.advances.allowance.replace((record, terms))));
+        }
         Ok(terms)
     }
 
-    fn set_debt(&mut self, driver: DriverId, debt_wh: u32) {
+    pub(super) fn set_debt(&mut self, driver: DriverId, debt_wh: u32) {
         self.undo_log.push(Undo::ChangeDebt(driver, self.state.advances.set_debt(driver, debt_wh)));
     }
 }

@@ -3,7 +3,6 @@
 use anyhow::{Context, ensure};
 use cowbridge_node::Node;
 use cowbridge_protocol::{Accusation, Attestation, ChargerId, Directory, Evidence, Proof, Role, SegmentReader, Side};
-use cowbridge_sync::ReceiptStatus;
 
 use crate::units::format_kwh;
 
@@ -68,8 +67,7 @@ fn judge_accusation(accusation: &Accusation, node: &Node) -> anyhow::Result<Verd
             let receipt = Accusation::unseal_receipt(nonce, sealed_receipt, replica.get_ledger_key())?;
             receipt.verify(directory)?;
             let terms = receipt.terms;
-            let is_disputed = node.get_receipt_status(&terms) == ReceiptStatus::Disputed;
-            ensure!(is_disputed, "the receipt matches its entry, or this charger lacks that entry");
+            ensure!(node.is_receipt_false(&terms), "the receipt matches its entry, or this charger lacks that entry");
             let explanation = format!(
                 "{} signed a receipt for {} from driver {}, but its entry {} holds no such payment.",
                 directory.format_charger(terms.charger),
