@@ -73,7 +73,7 @@ impl Contact {
     /// After an error, and when the link closes early, call [`Node::commit`] to keep what was complete.
     pub fn poll_event(&mut self, node: &mut Node, time: i64) -> Result<Option<Event>, ContactError> {
         node.require_storage().map_err(crate::NodeError::from)?;
-        match (&self.phase, self.link.get_handshake_hash()) {
+        match (&mut self.phase, self.link.get_handshake_hash()) {
             (Phase::Handshake, Some(&handshake_hash)) => {
                 let identity = &node.identity;
                 let binding =
@@ -100,7 +100,9 @@ impl Contact {
             }
             (Phase::Download(summary), _) => {
                 // Room for `End`.
-                node.send_news(Sender::new(&mut self.link, 4), summary, &self.accused, &self.salt);
+                let mut sender = Sender::new(&mut self.link, 4);
+                node.send_accused_prefixes(&mut sender, summary, &self.salt, time);
+                node.send_news(sender, summary, &self.accused, &self.salt);
                 self.link.send(&Message::End)?;
                 self.phase = Phase::Done;
             }

@@ -242,7 +242,7 @@ impl Node {
         Piece { entries, has_start_hash, byte_count }
     }
 
-    fn measure_entries(&self, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> usize {
+    pub(crate) fn measure_entries(&self, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> usize {
         if entries.is_empty() {
             return 0;
         }
@@ -255,7 +255,13 @@ impl Node {
 
     /// Sends `entries`, continued to the next signed head. Final entries go without their authorizations. Returns
     /// whether all of them fit.
-    fn send_entries(&self, sender: &mut Sender, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> bool {
+    pub(crate) fn send_entries(
+        &self,
+        sender: &mut Sender,
+        id: ChargerId,
+        entries: Range<u32>,
+        has_start_hash: bool,
+    ) -> bool {
         let final_length = self.replica.get_final_length(id);
         let (log, first_block) = (&self.replica.logs[id as usize], entries.start / BLOCK_LENGTH);
         let end = entries.end.min(log.held);

@@ -4,6 +4,7 @@
 //! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first. See `docs/architecture.md`.
 
 mod accusation;
+mod accused_prefixes;
 mod agreement;
 mod allowances;
 mod archive;

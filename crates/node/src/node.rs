@@ -68,6 +68,8 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) forks: BTreeMap<ChargerId, Fork>,
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
+    /// Per accused charger, the first download since the start of this node at which it held the accusation.
+    pub(crate) accusation_times: BTreeMap<ChargerId, i64>,
     pub(crate) unmatched_receipts: UnmatchedReceipts,
     pub(crate) detached_blocks: DetachedBlocks,
     pub(crate) stall_checkpoint: StallCheckpoint,
@@ -126,6 +128,7 @@ impl Node {
             peers: Peers::default(),
             forks: BTreeMap::new(),
             evidence: BTreeMap::new(),
+            accusation_times: BTreeMap::new(),
             unmatched_receipts: UnmatchedReceipts::default(),
             detached_blocks: DetachedBlocks::default(),
             stall_checkpoint,
