@@ -15,6 +15,7 @@ mod relay;
 mod relay_store;
 mod segment_upload;
 mod upload;
+mod upload_plan;
 mod visits;
 mod wallet;
 

@@ -10,6 +10,7 @@ use cowbridge_sync::{
 };
 
 use crate::relay::Relay;
+use crate::upload_plan::UploadPlan;
 use crate::visits::Visit;
 
 const FAR_BEHIND_STATEMENT_INTERVAL_MINUTES: u32 = 7 * 24 * 60;
@@ -39,47 +40,34 @@ impl Relay {
         self.merge_wanted_heads(&summary.wanted_heads);
         let own_summary = self.summarize((charger, summary, salt), link.get_window_bytes(), time);
         let full_summary = Message::Summary(own_summary.encode(Some(summary)));
-        // A quiet charger has little to pass on, and entries are worth more to it than fresh statements.
-        let is_starved = summary.is_starved(link.get_window_bytes());
-        let (reserve_divisor, statement_divisor) = match (summary.takes_stripped, is_starved) {
-            (false, _) => (16, 3),
-            (true, false) => (64, 6),
-            (true, true) => (256, 8),
-        };
-        let (urgent_positions, spare_positions) = self.split_statement_positions(summary, link.get_window_bytes());
+        let plan = UploadPlan::select(summary, link.get_window_bytes());
         // If a starved charger's upload fills the window, the phone asks for no more than that charger's own log.
-        let short_summary = is_starved.then(|| {
+        let short_summary = plan.is_starved.then(|| {
             let short = Summary { logs: own_summary.logs, records: summary.records.clone(), ..Summary::default() };
             Message::Summary(short.encode(Some(summary)))
         });
-        // The reserve lets even a charger that is far behind get its own news out.
         let reserved_bytes = cowbridge_protocol::codec::encode(short_summary.as_ref().unwrap_or(&full_summary)).len()
-            + link.get_window_bytes() / reserve_divisor;
+            + link.get_window_bytes() / plan.reserve_divisor;
         let mut sender = Sender::new(link, reserved_bytes);
-        let (urgent_evidence, spare_evidence) = self.split_evidence(summary, salt, is_starved);
+        let (urgent_evidence, spare_evidence) = self.split_evidence(summary, salt, plan);
+        let (urgent_positions, spare_positions) = self.split_statement_positions(summary, plan);
+        let (urgent_heads, spare_heads) =
+            summary.wanted_heads.split_at(if plan.defers_branches { 0 } else { summary.wanted_heads.len() });
         sender.send_evidence(urgent_evidence);
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         let lacking: RecordSet = summary.records.gaps(&(0..RecordNumber::MAX)).collect();
         let missing = self.records.get_numbers().intersection(&lacking).flatten();
         let (mut records, budget_bytes) = (summary.records.clone(), sender.count_remaining_bytes() / 3);
         sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
-        sender.send_statements(&self.board, &urgent_positions, salt, statement_divisor);
-        // Most heads that a lagging charger wants are merely ahead of its replica, and come cheaper as plain entries.
-        let defers_branches = summary.takes_stripped && summary.lag_entry_count > 0;
-        if !defers_branches {
-            self.send_wanted_branches(&mut sender, summary);
-        }
+        sender.send_statements(&self.board, &urgent_positions, salt, plan.statement_divisor);
+        self.send_wanted_branches(&mut sender, urgent_heads);
         let lengths = self.send_segments(&mut sender, charger, summary, salt);
-        if is_starved {
-            sender.send_evidence(spare_evidence);
+        sender.send_evidence(spare_evidence);
+        if plan.is_starved {
             self.send_detached_blocks(&mut sender, summary, &lengths);
         }
-        if defers_branches {
-            self.send_wanted_branches(&mut sender, summary);
-        }
-        if !spare_positions.is_empty() {
-            sender.send_statements(&self.board, &spare_positions, salt, 1);
-        }
+        self.send_wanted_branches(&mut sender, spare_heads);
+        sender.send_statements(&self.board, &spare_positions, salt, 1);
         sender.finish();
         let sent_count = lengths
             .iter()
@@ -97,12 +85,12 @@ impl Relay {
     }
 
     /// Splits the evidence that the peer lacks into what goes ahead of all news and what gets spare budget. An accusation
-    /// can be checked only after all that its log's prefix cites is final, so a starved charger is offered one at a time.
-    fn split_evidence(&self, summary: &Summary, salt: &Salt, is_starved: bool) -> (EvidenceList<'_>, EvidenceList<'_>) {
+    /// can be checked only with the entries before it, so a starved charger is offered one at a time.
+    fn split_evidence(&self, summary: &Summary, salt: &Salt, plan: UploadPlan) -> (EvidenceList<'_>, EvidenceList<'_>) {
         let missing = self.evidence.iter().filter(|(accused, _)| !summary.convicted.contains(accused));
         let (mut urgent, mut spare): (Vec<_>, Vec<_>) = missing
             .map(|(&accused, (evidence, _))| (accused, evidence))
-            .partition(|(_, evidence)| !is_starved || matches!(***evidence, Evidence::Proof(_)));
+            .partition(|(_, evidence)| !plan.is_starved || matches!(***evidence, Evidence::Proof(_)));
         if !spare.is_empty() {
             urgent.push(spare.swap_remove(salt.select_index(spare.len())));
         }
@@ -110,24 +98,21 @@ impl Relay {
     }
 
     /// Splits the peer's statements into those to replace ahead of the entries and those to replace with spare budget.
-    /// A charger that is far behind cannot yet use the ones that it holds, so it needs newer ones only rarely, to
-    /// finalize its priority groups.
     fn split_statement_positions(
         &self,
         summary: &Summary,
-        window_bytes: usize,
+        plan: UploadPlan,
     ) -> (Vec<StatementPosition>, Vec<StatementPosition>) {
-        let is_far_behind = summary.is_far_behind(window_bytes);
         summary.statements.iter().partition(|position| {
             let counter = self.board.get_statement(position.signer).map_or(0, |statement| statement.counter);
             let is_stale = counter.saturating_sub(position.counter) >= FAR_BEHIND_STATEMENT_INTERVAL_MINUTES;
-            !is_far_behind || (position.interest_age_hours == 0 && (position.counter == 0 || is_stale))
+            !plan.defers_statements || (position.interest_age_hours == 0 && (position.counter == 0 || is_stale))
         })
     }
 
-    fn send_wanted_branches(&self, sender: &mut Sender, summary: &Summary) {
+    fn send_wanted_branches(&self, sender: &mut Sender, wanted_heads: &[WantedHead]) {
         let floor_bytes = sender.count_remaining_bytes() / 2;
-        for wanted in &summary.wanted_heads {
+        for wanted in wanted_heads {
             sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
         }
     }
