@@ -1,3 +1,4 @@
+mod accusations;
 mod agreement;
 mod archive;
 mod compaction;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_harness::{Founding, OPENING_WH, derive_key};
 use cowbridge_ledger::{
-    Authorizations, Citations, Dependency, LogState, MAX_OPEN_SESSION_COUNT, Rejection, Transfer, Violation,
+    Account, Authorizations, Citations, Dependency, LogState, MAX_OPEN_SESSION_COUNT, Rejection, Transfer, Violation,
     WRITE_BUDGET_CAPACITY,
 };
 use cowbridge_protocol::Operation::{self, *};
@@ -12,10 +12,13 @@ use cowbridge_protocol::{
     Allowance, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DecodeError, Entry, Grant, GrantKind, Hash,
     MAX_AMOUNT_WH, Openings, PrivateRecord, RecordNumber, STEP_WH, SecretKey, TransferOrder,
 };
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 #[derive(Default)]
 struct Cited {
     records: Vec<PrivateRecord>,
+    missing_records: Vec<RecordNumber>,
     transfers: BTreeMap<(ChargerId, u32), Transfer>,
 }
 
@@ -29,7 +32,7 @@ impl Citations for Cited {
     }
 
     fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
-        self.records.get(number as usize).cloned()
+        self.records.get(number as usize).filter(|_| !self.missing_records.contains(&number)).cloned()
     }
 
     fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {
@@ -341,4 +344,69 @@ fn advance_covers_exactly_the_shortfall_within_the_newest_allowance() {
     log.assert_rejected(&[build_close(0, 350), OpenAccount { driver: 1 }], None, Violation::DuplicateAccount(1));
     log.apply(&[build_close(0, 350)], None).unwrap();
     assert_eq!((log.get_escrow_wh(), log.state.get_advances().get_debt_wh(0)), (50, 0));
+}
+
+/// Returns a valid log in which three drivers spend close to all their credit, from every source, with its entries.
+fn generate_log(rng: &mut impl Rng) -> (Cited, Vec<Entry>) {
+    let (mut log, mut entries) = (Log::new(), vec![vec![OpenAccount { driver: 0 }]]);
+    let allowance = Allowance { driver_limit_wh: 4_000, caps_wh: vec![(0, 6_000)] };
+    let mut allowance_record = log.add_record(PrivateRecord::Allowance(allowance.clone()));
+    let mut candidates = vec![vec![OpenAccount { driver: 1 }, OpenAccount { driver: 2 }]];
+    for sequence in 0..120 {
+        entries.extend(candidates.drain(..).filter(|operations| log.apply(operations, None).is_ok()));
+        let (account, amount_wh) = (rng.random_range(0..3), rng.random_range(1..4_000));
+        let Account { escrow_wh, deposited_wh, .. } = log.state.list_accounts()[account as usize];
+        let opening = OpenChannel { account, number: sequence + 2, root: [0; 16] };
+        candidates.push(match rng.random_range(0..7) {
+            0 => vec![Deposit { account, record: log.add_grant(account, 0, deposited_wh + amount_wh) }],
+            1 => {
+                log.cited.transfers.insert((1, sequence), Transfer { driver: account, destination: 0, amount_wh });
+                vec![TransferIn { account, source: 1, sequence }]
+            }
+            2 => vec![opening, Payment { account, amount_wh: escrow_wh }],
+            3 => vec![build_close(0, amount_wh)],
+            4 => vec![BindKey {
+                account,
+                record: log.add_record(PrivateRecord::DriverKey { driver: account, key: None }),
+            }],
+            _ => {
+                if rng.random_ratio(1, 4) {
+                    allowance_record = log.add_record(PrivateRecord::Allowance(allowance.clone()));
+                }
+                let (amount_wh, advanced_wh) = (escrow_wh + amount_wh, amount_wh);
+                vec![opening, AdvancedPayment { account, amount_wh, advanced_wh, record: allowance_record }]
+            }
+        });
+    }
+    (log.cited, entries.into_iter().map(|operations| Entry { elapsed_minutes: 1, operations }).collect())
+}
+
+#[test]
+fn partial_state_applies_every_valid_log_whichever_citations_are_missing() {
+    for seed in 0..500 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut cited, entries) = generate_log(&mut rng);
+        assert!(entries.len() > 50, "seed={seed} entry_count={}", entries.len());
+        let missing_share = rng.random_range(0.0..0.3);
+        cited.transfers.retain(|_, _| !rng.random_bool(missing_share));
+        cited.missing_records = (0..cited.records.len() as u32).filter(|_| rng.random_bool(missing_share)).collect();
+        let mut state = LogState::new(0).into_partial();
+        for entry in &entries {
+            let result = state.apply(entry, Authorizations::Absent, &cited, &mut Vec::new());
+            assert_eq!(result, Ok(()), "seed={seed} {entry:?}");
+        }
+    }
+}
+
+#[test]
+fn partial_state_skips_only_the_rules_that_read_an_unknown_escrow() {
+    let mut log = Log::new();
+    log.state = log.state.into_partial();
+    log.apply(&[TransferIn { account: 0, source: 1, sequence: 5 }, OpenAccount { driver: 1 }], None).unwrap();
+    log.apply(&[build_payment(OPENING_WH + 1)], None).unwrap();
+    log.assert_rejected(&[build_payment(100)], Some(&[0; 16]), Violation::Unauthorized(0));
+    let reused = Violation::TransferReused { log: 1, sequence: 5 };
+    log.assert_rejected(&[TransferIn { account: 0, source: 1, sequence: 5 }], None, reused);
+    let overdraft = Violation::Overdraft { driver: 1, amount_wh: OPENING_WH + 1, escrow_wh: OPENING_WH };
+    log.assert_rejected(&[Payment { account: 1, amount_wh: OPENING_WH + 1 }], None, overdraft);
 }

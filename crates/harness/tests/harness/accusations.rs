@@ -1,0 +1,109 @@
+//! What a charger needs before it can confirm an accusation, and how that reaches it.
+
+use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, derive_key, run_contact};
+use cowbridge_ledger::Citations;
+use cowbridge_node::Node;
+use cowbridge_phone::PlugIn;
+use cowbridge_protocol::{Accusation, ChargerId, Operation, Receipt, ReceiptTerms, SegmentWriter};
+
+const ACCUSED: ChargerId = 3;
+/// A download of this size takes only the last two blocks of a log as ordinary news.
+const SHORT_WINDOW_BYTES: u32 = 20_000;
+
+/// Returns a log in which driver 0 has taken in a transfer, and driver 1 a deposit, that no other charger knows of.
+fn build_pending_log() -> Branch {
+    let mut branch = Branch::new(Founding::get_default(), ACCUSED);
+    branch.append_operations(vec![Operation::OpenAccount { driver: 0 }, Operation::OpenAccount { driver: 1 }], &[]);
+    branch.append_operations(vec![Operation::TransferIn { account: 0, source: 2, sequence: 9 }], &[]);
+    branch.append_operations(vec![Operation::Deposit { account: 1, record: 9 }], &[]);
+    branch
+}
+
+fn accuse_last_entry(branch: &Branch) -> Accusation {
+    let segment = SegmentWriter::encode_all([branch.get_tip_at(branch.get_length())]);
+    Accusation::InvalidEntry { sequence: branch.get_length() - 1, segment }
+}
+
+/// Gives charger 0 the entries of `branch`.
+fn deliver_log<'a>(cooperative: &'a mut Cooperative, branch: &Branch) -> &'a mut Node {
+    let node = cooperative.machines[0].charger.get_node_mut();
+    node.receive_segments(&branch.encode()).unwrap();
+    node.commit(0).unwrap();
+    node
+}
+
+/// Returns whether `accusation` convicts at a charger that holds `branch`, but cannot check it beyond its first entry.
+fn is_confirmed(branch: &Branch, accusation: &Accusation) -> bool {
+    let mut cooperative = Cooperative::default();
+    let node = deliver_log(&mut cooperative, branch);
+    assert_eq!(node.get_replica().get_checked_state(ACCUSED).unwrap().get_length(), 1);
+    node.receive_accusation(accusation, &mut 0).unwrap();
+    node.get_evidence().contains_key(&ACCUSED)
+}
+
+#[test]
+fn invalid_entry_convicts_before_the_citations_of_its_prefix_arrive() {
+    for (driver, amount_wh, signer) in [(0, 1_000, 1), (2, OPENING_WH + 1, 2)] {
+        let mut branch = build_pending_log();
+        branch.append_payment(driver, amount_wh, signer);
+        assert!(is_confirmed(&branch, &accuse_last_entry(&branch)), "driver={driver}");
+    }
+}
+
+#[test]
+fn payment_from_credit_that_the_receiver_does_not_know_is_no_overdraft() {
+    for driver in [0, 1] {
+        let mut branch = build_pending_log();
+        branch.append_payment(driver, OPENING_WH + 1, driver);
+        assert!(!is_confirmed(&branch, &accuse_last_entry(&branch)), "driver={driver}");
+    }
+}
+
+#[test]
+fn receipt_is_compared_with_an_entry_that_is_still_pending() {
+    let (founding, mut branch) = (Founding::get_default(), build_pending_log());
+    branch.append_payment(2, 1_000, 2);
+    let entry_hash = branch.get_claim(4).hash;
+    for (driver, paid_wh, is_false) in [(2, 1_000, false), (1, 1_000, true), (2, 500, true)] {
+        let terms = ReceiptTerms { charger: ACCUSED, sequence: 3, entry_hash, driver, paid_wh, advanced_wh: 0 };
+        let receipt = Receipt::sign(founding.get_network(), &derive_key("charger", ACCUSED), terms);
+        let accusation = Accusation::seal_receipt(&receipt, &founding.office_identity.ledger_key);
+        assert_eq!(is_confirmed(&branch, &accusation), is_false, "{terms:?}");
+    }
+}
+
+/// Returns a cooperative in which only charger 0 holds ten blocks that end with a payment by driver 0, with the link of
+/// `signer`, and has been shown an accusation of that payment.
+fn create_accused_log(signer: u32) -> Cooperative {
+    let (mut cooperative, mut branch) = (Cooperative::default(), Branch::new(Founding::get_default(), ACCUSED));
+    branch.append_filler(639, 0);
+    branch.append_payment(0, 1_000, signer);
+    deliver_log(&mut cooperative, &branch).receive_accusation(&accuse_last_entry(&branch), &mut 1).unwrap();
+    cooperative
+}
+
+/// Sends a courier with an empty cache from charger 0 to `destination`. Returns the held length of the accused log
+/// there, and whether that charger has convicted it.
+fn carry_news(cooperative: &mut Cooperative, destination: usize) -> (u32, bool) {
+    cooperative.replace_courier();
+    for charger in [0, destination] {
+        let plug_in = PlugIn { window_bytes: SHORT_WINDOW_BYTES, ..cooperative.plan_plug_in(0) };
+        let charger = &mut cooperative.machines[charger].charger;
+        assert!(run_contact(&mut cooperative.courier, charger, plug_in, usize::MAX).outcome.is_synced);
+    }
+    let node = cooperative.machines[destination].get_node();
+    (node.get_replica().get_held_length(ACCUSED), node.get_evidence().contains_key(&ACCUSED))
+}
+
+#[test]
+fn prefix_travels_with_an_accusation_for_thirty_days() {
+    let mut cooperative = create_accused_log(1);
+    assert_eq!(carry_news(&mut cooperative, 1), (640, true));
+    cooperative.time += 30 * 86_400;
+    assert_eq!(carry_news(&mut cooperative, 2), (0, false));
+}
+
+#[test]
+fn false_accusation_causes_no_download_of_its_prefix() {
+    assert_eq!(carry_news(&mut create_accused_log(0), 1), (0, false));
+}
