@@ -4,6 +4,7 @@
 //! their entries, so a few older ones are kept until a newer one can be verified.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_fba::Federation;
@@ -213,13 +214,28 @@ impl Peers {
     /// Votes under digests matter only to a node whose own accept helps others, or that finalizes on fast quorums. Any
     /// other node can wait for the accepts that it needs for finality anyway, which halves its hashing.
     pub fn verify_pending(&mut self, replica: &mut Replica, is_voter: bool, is_one_exchange: bool) {
+        self.verify_members(0..self.count_members(), replica, is_voter, is_one_exchange);
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.member_ids.len()
+    }
+
+    /// Does the part of [`Self::verify_pending`] that concerns the members at `indexes`, in ascending order of id.
+    pub fn verify_members(
+        &mut self,
+        indexes: Range<usize>,
+        replica: &mut Replica,
+        is_voter: bool,
+        is_one_exchange: bool,
+    ) {
         let counts_votes = is_voter || is_one_exchange;
         if std::mem::replace(&mut self.counts_votes, counts_votes) != counts_votes {
             replica.dirty_groups.fill(true);
         }
         let mut bounds: Vec<Option<GroupBounds>> = Vec::from_iter(replica.dirty_groups.iter().map(|_| None));
         let mut dirty_groups = replica.dirty_groups.clone();
-        for &id in &self.member_ids {
+        for &id in &self.member_ids[indexes] {
             let member = self.members[id as usize].as_mut().expect("member_ids lists the members");
             for side in Side::BOTH.into_iter().filter(|&side| counts_votes || side == Side::Accepted) {
                 member.verify_groups(replica, side, is_one_exchange, &mut bounds, &mut dirty_groups);

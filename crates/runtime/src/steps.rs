@@ -28,8 +28,13 @@ pub fn receive_in_steps<Guard: DerefMut<Target = Charger>>(
             // Whatever is left would be written by the next sale, before its receipt.
             lock_charger().get_node_mut().persist_if_buffered(STEP_WRITE_BYTES)?;
         }
-        if progress == Progress::NeedsInput {
-            return Ok(contact.get_link().take_output());
+        match progress {
+            Progress::NeedsInput => return Ok(contact.get_link().take_output()),
+            Progress::Uploaded => {
+                let mut next_member = 0;
+                while lock_charger().get_node_mut().verify_received_statements(&mut next_member) {}
+            }
+            Progress::Committed => {}
         }
     }
 }
