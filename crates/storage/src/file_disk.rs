@@ -1,11 +1,13 @@
 //! A directory on a POSIX file system.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
+use crate::read_ahead::ReadAhead;
 use crate::register::{MAX_RETAINED_SLOT_BYTES, Pointer, SLOT_ALIGNMENT_BYTES};
 use crate::{Disk, FileReader, check_range};
 
@@ -95,15 +97,16 @@ impl Disk for FileDisk {
 
     fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         check_range(file, offset, length, self.get_size(file)?)?;
-        if length == 0 { Ok(Vec::new()) } else { self.open_reader(file)?(offset, length) }
+        let mut bytes = vec![0; length];
+        if length > 0 {
+            File::open(self.path.join(file))?.read_exact_at(&mut bytes, offset)?;
+        }
+        Ok(bytes)
     }
 
     fn open_reader(&self, file: &str) -> io::Result<FileReader> {
-        let handle = File::open(self.path.join(file))?;
-        Ok(Box::new(move |offset, length| {
-            let mut bytes = vec![0; length];
-            handle.read_exact_at(&mut bytes, offset).map(|()| bytes)
-        }))
+        let reader = RefCell::new(ReadAhead::new(File::open(self.path.join(file))?));
+        Ok(Box::new(move |offset, length| reader.borrow_mut().read_at(offset, length)))
     }
 
     fn get_size(&self, file: &str) -> io::Result<u64> {

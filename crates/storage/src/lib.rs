@@ -10,6 +10,7 @@ mod frame_pool;
 pub mod frames;
 pub mod header;
 mod memory_disk;
+mod read_ahead;
 mod register;
 
 use std::io;
@@ -34,8 +35,8 @@ pub trait Disk: Send {
     /// Returns exactly `length` bytes, or `UnexpectedEof` if the range ends beyond the file.
     fn read_at(&self, file: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Opens an existing file for many reads, whose lengths the caller must bound. After a [`Disk::replace`] the reader
-    /// may return either version.
+    /// Opens an existing file for many reads, whose lengths the caller must bound. The reader sees appends; after any
+    /// other change it may return either version.
     fn open_reader(&self, file: &str) -> io::Result<FileReader>;
 
     fn get_size(&self, file: &str) -> io::Result<u64>;

@@ -44,6 +44,33 @@ fn both_disks_meet_the_contract() {
 }
 
 #[test]
+fn reader_of_a_growing_file_returns_its_bytes_for_interleaved_streams() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let mut disk = FileDisk::open(directory.path()).unwrap();
+    disk.sync("log").unwrap();
+    let (read, mut expected, mut offsets) = (disk.open_reader("log").unwrap(), Vec::new(), [0; 20]);
+    for step in 0..20_000 {
+        if step % 100 == 0 {
+            let bytes = Vec::from_iter((0..2_000).map(|_| random.random::<u8>()));
+            disk.append("log", &bytes).unwrap();
+            expected.extend(bytes);
+        }
+        let offset = &mut offsets[random.random_range(0..20)];
+        let length = random.random_range(1..if step % 50 == 0 { 40_000 } else { 900 });
+        let result = read(*offset as u64, length).map_err(|error| error.kind());
+        assert!(
+            result.as_deref() == expected.get(*offset..*offset + length).ok_or(&ErrorKind::UnexpectedEof),
+            "step={step}"
+        );
+        *offset = if result.is_ok() {
+            *offset + length + random.random_range(0..2) * 3_000
+        } else {
+            random.random_range(0..expected.len())
+        };
+    }
+}
+
+#[test]
 fn pooled_file_behaves_like_an_owned_one() {
     let (mut random, mut disks) = (ChaCha8Rng::seed_from_u64(1), [MemoryDisk::new(), MemoryDisk::new()]);
     disks.iter_mut().for_each(|disk| _ = disk.append("log", b"earlier bytes").unwrap());
