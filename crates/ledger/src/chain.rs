@@ -10,6 +10,8 @@ pub struct Chain {
     segments: Vec<Segment>,
     /// A function of `segments`. Every contact reads it for every log, so it is stored inline.
     last_run: LastRun,
+    /// No entry at or beyond this length has ever been held without its authorizations.
+    stripped_end: u32,
 }
 
 /// As much of a hash as a fingerprint needs.
@@ -42,7 +44,8 @@ fn get_prefix(hash: &Hash) -> &HashPrefix {
 
 impl Chain {
     pub const fn new() -> Self {
-        Self { segments: Vec::new(), last_run: LastRun { previous_end: 0, start: 0, end: 0, end_hash_prefix: [0; _] } }
+        let last_run = LastRun { previous_end: 0, start: 0, end: 0, end_hash_prefix: [0; _] };
+        Self { segments: Vec::new(), last_run, stripped_end: 0 }
     }
 
     pub fn list_segments(&self) -> &[Segment] {
@@ -96,6 +99,14 @@ impl Chain {
         &segments[..segments.iter().take_while(is_contiguous).count()]
     }
 
+    /// Returns the first segment that lacks the authorizations of an entry at or beyond `length`. In the usual case
+    /// that there is none, it follows no pointer.
+    #[inline]
+    pub fn find_stripped_segment(&self, length: u32) -> Option<&Segment> {
+        let segments = if length < self.stripped_end { self.list_after(length) } else { &[] };
+        segments.iter().find(|segment| segment.get_authorized_start() > length.max(segment.get_start()))
+    }
+
     /// Returns the segment that holds the entry at `sequence`.
     #[inline]
     pub fn find_segment(&self, sequence: u32) -> Option<&Segment> {
@@ -139,6 +150,10 @@ impl Chain {
                 self.segments.insert(index, segment);
             }
         }
+        let inserted = &self.segments[index];
+        if inserted.get_authorized_start() > inserted.get_start() {
+            self.stripped_end = self.stripped_end.max(inserted.get_authorized_start());
+        }
         // Usually the last run has only grown at its end, which the last two segments show.
         let recent_run = LastRun::from_segments(&self.segments[self.segments.len().saturating_sub(2)..]);
         let LastRun { previous_end, start, end, .. } = self.last_run;
@@ -154,6 +169,7 @@ impl Chain {
         let count = self.segments.len() - self.list_after(length).len();
         let authorized = self.segments[..count].iter_mut().filter(|held| held.get_authorized_start() < held.get_end());
         authorized.for_each(|segment| *segment = segment.narrow(0, u32::MAX));
+        self.stripped_end = self.stripped_end.max(length);
     }
 
     /// Removes and returns the segments that end at or before `length`.

@@ -96,9 +96,7 @@ impl Log {
     /// Returns the length up to which entries are settled or held with their authorizations. Only those are passed on,
     /// so that a copy without authorizations cannot overtake the one that voters need.
     pub fn find_relayable_length(&self) -> u32 {
-        let settled = self.get_settled();
-        let is_stripped = |segment: &&Segment| segment.get_authorized_start() > settled.max(segment.get_start());
-        self.chain.list_after(settled).iter().find(is_stripped).map_or(self.held, Segment::get_start)
+        self.chain.find_stripped_segment(self.get_settled()).map_or(self.held, Segment::get_start)
     }
 
     pub fn count_missing_entries(&self) -> u32 {
