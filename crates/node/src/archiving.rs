@@ -92,7 +92,7 @@ impl Replica {
         let (records, mut batch, mut byte_count) = (&mut self.records, self.archive.begin_batch()?, 0);
         let items = std::iter::from_fn(|| {
             let number = (byte_count < max_bytes).then(|| records.unarchived.pop_first())??;
-            let payload = encode(&records.in_memory[&number]);
+            let payload = encode(records.in_memory.get(number).expect("an unarchived record is in memory"));
             byte_count += payload.len();
             Some((number, payload))
         });

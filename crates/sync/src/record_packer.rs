@@ -61,22 +61,24 @@ impl ChainMasks {
             + self.get_signed().count_ones() as usize * size_of::<Signature>()
     }
 
-    /// Selects the record `first_number`, and its successors up to one that the peer can verify. Returns `None` if the
-    /// sender has lost one of them.
+    /// Selects the record `first_number`, and its successors up to one that the peer can verify, and appends them to
+    /// `records`. Returns the bytes of their bodies, or `None` if the sender has lost one of them.
     fn select_records(
-        mut self,
+        &mut self,
         first_number: RecordNumber,
         read_record: impl Fn(RecordNumber) -> Option<Arc<Record>>,
-    ) -> Option<(Self, Vec<Arc<Record>>)> {
-        let mut records = Vec::new();
+        records: &mut Vec<(RecordNumber, Arc<Record>)>,
+    ) -> Option<usize> {
+        let mut body_bytes = 0;
         for number in first_number..=first_number | (RECORD_CHAIN_LENGTH - 1) {
             let (record, bit) = (read_record(number)?, get_bit(number));
             self.selected |= bit;
             self.linkable |= if record.value.is_linkable() { bit } else { 0 };
+            body_bytes += record.value.measure_body_bytes();
             let is_verifiable = record.signature.is_some() || self.get_signed() & bit == 0;
-            records.push(record);
+            records.push((number, record));
             if is_verifiable {
-                return Some((self, records));
+                return Some(body_bytes);
             }
         }
         None
@@ -95,34 +97,44 @@ pub fn pack_records(
     budget_bytes: usize,
 ) -> Vec<RecordRun> {
     let (mut chains, mut selected, mut byte_count) = (BTreeMap::new(), Vec::new(), 0);
-    for number in numbers {
-        let chain_index = number / RECORD_CHAIN_LENGTH;
+    let mut numbers = numbers.into_iter().peekable();
+    // Numbers come in stretches of one chain, and each stretch needs one lookup.
+    while let Some(chain_index) =
+        numbers.peek().map(|number| number / RECORD_CHAIN_LENGTH).filter(|_| byte_count <= budget_bytes)
+    {
         let masks = chains.entry(chain_index).or_insert_with(|| ChainMasks::new(chain_index, peer_records));
-        if masks.get_known() & get_bit(number) != 0 {
-            continue;
+        while byte_count <= budget_bytes
+            && let Some(number) = numbers.next_if(|number| number / RECORD_CHAIN_LENGTH == chain_index)
+        {
+            if masks.get_known() & get_bit(number) != 0 {
+                continue;
+            }
+            let (mut extended, selected_count) = (*masks, selected.len());
+            if let Some(body_bytes) = extended.select_records(number, &read_record, &mut selected) {
+                byte_count =
+                    byte_count + body_bytes + extended.measure_overhead_bytes() - masks.measure_overhead_bytes();
+                if byte_count <= budget_bytes {
+                    *masks = extended;
+                    continue;
+                }
+            }
+            selected.truncate(selected_count);
         }
-        let Some((extended, records)) = masks.select_records(number, &read_record) else { continue };
-        byte_count += records.iter().map(|record| record.value.measure_body_bytes()).sum::<usize>();
-        byte_count = byte_count + extended.measure_overhead_bytes() - masks.measure_overhead_bytes();
-        if byte_count > budget_bytes {
-            break;
-        }
-        *masks = extended;
-        selected.extend(records);
     }
-    selected.sort_unstable_by_key(|record| record.value.number);
+    // The stable sort merges the ascending and descending stretches instead of sorting them.
+    selected.sort_by_key(|&(number, _)| number);
     let mut runs = Vec::<RecordRun>::new();
-    for record in selected {
-        let number = record.value.number;
-        let (masks, bit) = (chains[&(number / RECORD_CHAIN_LENGTH)], get_bit(number));
-        if masks.get_starts() & bit != 0 {
-            let previous_hash = (masks.get_hashed() & bit != 0).then_some(record.value.previous_hash);
-            runs.push(RecordRun { first_number: number, previous_hash, bodies: Vec::new(), end: RunEnd::Linked });
-        }
-        let run = runs.last_mut().expect("the lowest selected record begins a run");
-        run.bodies.push(record.value.body.clone().into());
-        if masks.get_signed() & bit != 0 {
-            run.end = RunEnd::from_record(&record);
+    for records in selected.chunk_by(|left, right| left.0 / RECORD_CHAIN_LENGTH == right.0 / RECORD_CHAIN_LENGTH) {
+        let masks = chains[&(records[0].0 / RECORD_CHAIN_LENGTH)];
+        for run in records.chunk_by(|_, &(number, _)| masks.get_starts() & get_bit(number) == 0) {
+            let ((first_number, first), (last_number, last)) = (&run[0], &run[run.len() - 1]);
+            let is_signed = masks.get_signed() & get_bit(*last_number) != 0;
+            runs.push(RecordRun {
+                first_number: *first_number,
+                previous_hash: (masks.get_hashed() & get_bit(*first_number) != 0).then_some(first.value.previous_hash),
+                bodies: run.iter().map(|(_, record)| record.value.body.clone().into()).collect(),
+                end: if is_signed { RunEnd::from_record(last) } else { RunEnd::Linked },
+            });
         }
     }
     runs
