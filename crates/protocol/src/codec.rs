@@ -26,6 +26,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("protocol types have a known length")
 }
 
+/// Like [`encode`], into the end of `output`.
+pub fn append_encoding<T: Serialize + ?Sized>(output: &mut Vec<u8>, value: &T) {
+    *output = postcard::to_extend(value, std::mem::take(output)).expect("protocol types have a known length");
+}
+
 /// Decodes one value that fills `bytes`. `T` must not be recursive, or hostile input could exhaust the stack.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     let mut reader = Reader::new(bytes);

@@ -32,6 +32,10 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), previous_log: 0 }
+    }
+
     /// Returns an upper bound on the bytes that [`Self::write`] appends for the same arguments.
     #[inline]
     pub fn measure(segment: &Segment, start: u32, authorized_start: u32, has_start_hash: bool) -> usize {

@@ -6,7 +6,7 @@
 #[cfg(feature = "tamper")]
 mod tamper;
 
-use cowbridge_protocol::codec::{Reader, decode, encode};
+use cowbridge_protocol::codec::{Reader, append_encoding, decode, encode};
 use cowbridge_protocol::{DecodeError, Hash, StatementDecoder, VerifyError};
 
 use crate::{Item, Message, Traffic};
@@ -213,15 +213,20 @@ impl Link {
 
     /// Queues `message` if that leaves `reserved_bytes` of the window.
     pub fn try_send(&mut self, message: &Message, reserved_bytes: usize) -> bool {
-        let bytes = encode(message);
-        let byte_count = MESSAGE_HEADER_BYTES + bytes.len();
-        let fits = bytes.len() <= MAX_MESSAGE_BYTES && byte_count + reserved_bytes <= self.count_remaining_bytes();
+        let (remaining_bytes, offset) = (self.count_remaining_bytes(), self.unsealed_plaintext.len());
+        self.unsealed_plaintext.extend([0; MESSAGE_HEADER_BYTES]);
+        append_encoding(&mut self.unsealed_plaintext, message);
+        let byte_count = self.unsealed_plaintext.len() - offset;
+        let message_bytes = byte_count - MESSAGE_HEADER_BYTES;
+        let fits = message_bytes <= MAX_MESSAGE_BYTES && byte_count + reserved_bytes <= remaining_bytes;
         if fits {
-            self.unsealed_plaintext.extend_from_slice(&bytes.len().to_le_bytes()[..MESSAGE_HEADER_BYTES]);
-            self.unsealed_plaintext.extend_from_slice(&bytes);
+            let header = &mut self.unsealed_plaintext[offset..][..MESSAGE_HEADER_BYTES];
+            header.copy_from_slice(&message_bytes.to_le_bytes()[..MESSAGE_HEADER_BYTES]);
             self.sent.add(message.get_item(), byte_count);
             // Sealing whole frames now keeps the plaintext small and in the cache.
             self.seal_frames(self.unsealed_plaintext.len() / FRAME_PLAINTEXT_BYTES * FRAME_PLAINTEXT_BYTES);
+        } else {
+            self.unsealed_plaintext.truncate(offset);
         }
         fits
     }

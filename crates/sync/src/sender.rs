@@ -96,6 +96,8 @@ impl<'a> Sender<'a> {
         write(&mut self.segments);
         if self.segments.count_bytes() >= BATCH_BYTES {
             self.flush_segments();
+            // The next batch is probably full too, and growing into it would copy it twice.
+            self.segments = SegmentWriter::with_capacity(BATCH_BYTES + BATCH_BYTES / 4);
         }
         true
     }
