@@ -8,10 +8,13 @@ use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, GROUP_SIZE, Segment, Se
 use cowbridge_sync::{LogPosition, Message, Salt, Sender, Summary, WantedHead, trace_branch};
 
 use crate::Node;
+use crate::log::Log;
 
 /// One log gets at most this fraction of a download, so a flood cannot starve the others.
 const LOG_SHARE_DIVISOR: usize = 8;
 const TYPICAL_ENTRY_BYTES: usize = 28;
+const TYPICAL_FINAL_ENTRY_BYTES: usize = 8;
+const TYPICAL_SEGMENT_HEADER_BYTES: usize = 100;
 /// A phone takes the own log back at least this far: no other charger has it first.
 const OWN_LOG_AGE_S: i64 = 24 * 3_600;
 
@@ -174,30 +177,38 @@ impl Node {
             Vec::from_iter(positions.iter().zip(oldest).map(|((position, _), &length)| position.end.min(length)));
         snapshots.push((i64::MAX, &tips));
         let own_index = snapshots.partition_point(|&(age_s, _)| age_s < OWN_LOG_AGE_S).min(snapshots.len() - 2);
-        let plan_all = |index: usize| {
+        let select_entries = |index: usize| {
             let select = |id| snapshots[if Some(id) == self.replica.own_log { index.max(own_index) } else { index }].1;
-            let prefetched_ids = self.replica.prefetch_logs(ids.clone(), |id, log| ChainAccess::Size {
-                start: phone.get_log(id).end.max(select(id).get(id as usize).copied().unwrap_or(0)),
-                authorized_start: log.get_finalized(),
-            });
-            Vec::from_iter(prefetched_ids.map(|id| plan_log(id, select(id))))
+            Vec::from_iter(ids.clone().map(|id| plan_log(id, select(id))))
         };
+        let plan_all = |index: usize| self.measure_pieces(select_entries(index));
         let sum_bytes = |pieces: &[Piece]| pieces.iter().map(|piece| piece.byte_count).sum::<usize>();
-        // Bisect for the oldest snapshot that fits. In most contacts the very oldest does.
-        let (mut fitting, mut excessive) = (vec![Piece::default(); positions.len()], plan_all(snapshots.len() - 1));
-        if sum_bytes(&excessive) <= budget_bytes {
-            return excessive;
-        }
-        let mut untested =
-            snapshots.partition_point(|&(age_s, _)| age_s < MIN_DEPTH_S).min(snapshots.len() - 1)..snapshots.len() - 1;
-        while !untested.is_empty() {
-            let index = untested.start.midpoint(untested.end);
+        // Find the oldest snapshot that fits. Measuring one misses the cache at every segment, so the search starts from
+        // an estimate. In most contacts the very oldest fits.
+        let oldest_index = snapshots.len() - 1;
+        let newest_index = snapshots.partition_point(|&(age_s, _)| age_s < MIN_DEPTH_S).min(oldest_index);
+        let seems_to_fit = |&index: &usize| self.estimate_bytes(&select_entries(index)) <= budget_bytes;
+        let mut index = match seems_to_fit(&oldest_index) {
+            true => oldest_index,
+            false => newest_index + Vec::from_iter(newest_index..oldest_index).partition_point(seems_to_fit),
+        };
+        let (mut fitting, mut excessive) = (None, None);
+        let (mut fitting, excessive) = loop {
             let pieces = plan_all(index);
-            match sum_bytes(&pieces) <= budget_bytes {
-                true => (fitting, untested.start) = (pieces, index + 1),
-                false => (excessive, untested.end) = (pieces, index),
+            if sum_bytes(&pieces) <= budget_bytes {
+                match excessive {
+                    Some(excessive) => break (pieces, excessive),
+                    None if index == oldest_index => return pieces,
+                    None => (fitting, index) = (Some(pieces), index + 1),
+                }
+            } else {
+                match fitting {
+                    Some(fitting) => break (fitting, pieces),
+                    None if index == newest_index => break (vec![Piece::default(); pieces.len()], pieces),
+                    None => (excessive, index) = (Some(pieces), index - 1),
+                }
             }
-        }
+        };
         let mut total_bytes = sum_bytes(&fitting);
         for &id in order {
             let (piece, larger) = (&mut fitting[id as usize], &excessive[id as usize]);
@@ -207,6 +218,32 @@ impl Node {
             }
         }
         fitting
+    }
+
+    /// Guesses the bytes of one piece per log from its lengths alone.
+    fn estimate_bytes(&self, pieces: &[Piece]) -> usize {
+        let estimate_piece = |(Piece { entries, .. }, log): (&Piece, &Log)| {
+            let final_count = (entries.start..entries.end.min(log.get_finalized())).len();
+            let block_count = (entries.start / BLOCK_LENGTH..entries.end.div_ceil(BLOCK_LENGTH)).len();
+            final_count * TYPICAL_FINAL_ENTRY_BYTES
+                + (entries.len() - final_count) * TYPICAL_ENTRY_BYTES
+                + block_count * TYPICAL_SEGMENT_HEADER_BYTES
+        };
+        pieces.iter().zip(&self.replica.logs).filter(|(piece, _)| !piece.entries.is_empty()).map(estimate_piece).sum()
+    }
+
+    /// Sets the `byte_count` of one piece per log.
+    fn measure_pieces(&self, mut pieces: Vec<Piece>) -> Vec<Piece> {
+        let starts = Vec::from_iter(pieces.iter().map(|piece| piece.entries.start));
+        let ids = Vec::from_iter((0..self.replica.count_logs()).filter(|&id| !pieces[id as usize].entries.is_empty()));
+        for id in self.replica.prefetch_logs(ids.iter().copied(), |id, log| ChainAccess::Size {
+            start: starts[id as usize],
+            authorized_start: log.get_finalized(),
+        }) {
+            let piece = &mut pieces[id as usize];
+            piece.byte_count = self.measure_entries(id, piece.entries.clone(), piece.has_start_hash);
+        }
+        pieces
     }
 
     /// Returns the phone's position, and whether its tip is on the other side of a fork that nobody has proved yet.
@@ -219,7 +256,7 @@ impl Node {
         }
     }
 
-    /// Plans the entries from `start` on that a phone at `position` lacks.
+    /// Plans the entries from `start` on that a phone at `position` lacks, without measuring them.
     fn plan_piece(&self, id: ChargerId, start: u32, (position, is_forked): (LogPosition, bool)) -> Piece {
         let held = self.find_relay_end(id);
 
@@ -238,8 +275,7 @@ impl Node {
         } else {
             (start..held, start > 0)
         };
-        let byte_count = self.measure_entries(id, entries.clone(), has_start_hash);
-        Piece { entries, has_start_hash, byte_count }
+        Piece { entries, has_start_hash, byte_count: 0 }
     }
 
     pub(crate) fn measure_entries(&self, id: ChargerId, entries: Range<u32>, has_start_hash: bool) -> usize {
