@@ -159,7 +159,10 @@ impl Node {
         let max_entry_count =
             (budget_bytes / LOG_SHARE_DIVISOR / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
         let ids = 0..self.replica.count_logs();
-        let prefetched_ids = self.replica.prefetch_logs(ids.clone(), |id, _| ChainAccess::Hash(phone.get_log(id).end));
+        // A phone that holds nothing of a log has no fingerprint to compare.
+        let find_tip = |position: LogPosition| if position.end > position.start { position.end } else { u32::MAX };
+        let prefetched_ids =
+            self.replica.prefetch_logs(ids.clone(), |id, _| ChainAccess::Hash(find_tip(phone.get_log(id))));
         let positions = Vec::from_iter(prefetched_ids.map(|id| self.check_position(id, phone.get_log(id), salt)));
         let plan_log = |id: ChargerId, snapshot: &[u32]| {
             let held = self.find_useful_length(id);
@@ -249,7 +252,7 @@ impl Node {
     /// Returns the phone's position, and whether its tip is on the other side of a fork that nobody has proved yet.
     fn check_position(&self, id: ChargerId, position: LogPosition, salt: &Salt) -> (LogPosition, bool) {
         let log = &self.replica.logs[id as usize];
-        let hash = log.chain.get_hash_prefix(position.end).filter(|_| position.end > position.start);
+        let hash = (position.end > position.start).then(|| log.chain.get_hash_prefix(position.end)).flatten();
         match hash.is_some_and(|hash| salt.compute_fingerprint(hash) != position.fingerprint) {
             true if self.evidence.contains_key(&id) => (LogPosition::default(), false),
             is_forked => (position, is_forked),
