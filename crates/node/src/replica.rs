@@ -126,8 +126,9 @@ impl Replica {
     ) -> Option<T> {
         let location = self.logs[log as usize].archived.index.find_location(&self.archive, block_index);
         self.archive.read_item(location, Damage::Log(log), |bytes| {
-            let wire = SegmentReader::decode(bytes).ok()?.pop()?;
-            ((wire.log, wire.start) == (log, block_index * BLOCK_LENGTH)).then(|| read(bytes, wire))?
+            let wire = WireSegment::decode_stripped(bytes).ok()?;
+            let start = block_index * BLOCK_LENGTH;
+            ((wire.log, wire.start, wire.end) == (log, start, start + BLOCK_LENGTH)).then(|| read(bytes, wire))?
         })
     }
 

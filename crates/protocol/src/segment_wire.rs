@@ -123,7 +123,27 @@ impl<'a> WireSegment<'a> {
         self.operations.len() + self.authorizations.len() + measure_header(self.start_hash.is_some(), true)
     }
 
+    /// Decodes a list of one segment without authorizations, which this node stored under a checksum. Its operations are
+    /// all the bytes after the header, so it does not walk them.
+    pub fn decode_stripped(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let header = Self::read_header(&mut reader, 0)?;
+        require_range(header.authorized_start == header.end, "authorized_start", header.authorized_start)?;
+        Ok(Self { operations: reader.get_rest(), ..header })
+    }
+
     fn read(reader: &mut Reader<'a>, previous_log: ChargerId) -> Result<Self, DecodeError> {
+        let header = Self::read_header(reader, previous_log)?;
+        Ok(Self {
+            operations: read_items(reader, Stream::Operations, header.end - header.start)?,
+            authorizations: read_items(reader, Stream::Authorizations, header.end - header.authorized_start)?,
+            ..header
+        })
+    }
+
+    /// Returns the segment with empty streams.
+    #[inline]
+    fn read_header(reader: &mut Reader<'a>, previous_log: ChargerId) -> Result<Self, DecodeError> {
         let flags = reader.read_byte()?;
         let entry_count = u32::from(flags) % BLOCK_LENGTH + 1;
         let log = reader.read_difference(previous_log)?;
@@ -141,8 +161,8 @@ impl<'a> WireSegment<'a> {
             start_hash: if flags & HAS_START_HASH == 0 { None } else { Some(reader.read_array()?) },
             start_authorization_hash: if starts_block { [0; 16] } else { reader.read_array()? },
             signature: Signature::from_bytes(reader.read_array()?),
-            operations: read_items(reader, Stream::Operations, entry_count)?,
-            authorizations: read_items(reader, Stream::Authorizations, entry_count - stripped_count)?,
+            operations: &[],
+            authorizations: &[],
         })
     }
 
