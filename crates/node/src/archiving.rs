@@ -1,4 +1,7 @@
-//! Moves final blocks and records from memory to the archive.
+//! Moves old blocks and records from memory to the archive.
+//!
+//! A node that catches up on a long history can verify no statement before it holds all of it. So settled blocks move
+//! too, although they are not final and may lie on the losing branch of a fork.
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Hash};
@@ -9,10 +12,15 @@ use crate::Replica;
 use crate::archive_index::ArchiveIndex;
 use crate::store::encode_chain;
 
-/// The final blocks at the start of one log.
+/// Statements name lengths close to the settled one, so the hashes of this many entries before it stay in memory.
+const SETTLED_MEMORY_ENTRY_COUNT: u32 = 256;
+
+/// The blocks at the start of one log.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct ArchivedBlocks {
     pub block_count: u32,
+    /// The part of them that was final when the last one was archived.
+    pub final_length: u32,
     byte_count: u64,
     pub index: ArchiveIndex,
 }
@@ -20,6 +28,12 @@ pub(crate) struct ArchivedBlocks {
 impl ArchivedBlocks {
     pub fn get_length(&self) -> u32 {
         self.block_count * BLOCK_LENGTH
+    }
+
+    /// Forgets the blocks from `block_index` on. Their frames stay in the archive, unused.
+    pub fn truncate(&mut self, block_index: u32) {
+        self.byte_count -= self.estimate_bytes(&(block_index * BLOCK_LENGTH..self.get_length())) as u64;
+        self.block_count = self.block_count.min(block_index);
     }
 
     /// Estimates the bytes of the archived blocks that hold any of `entries`, without reading the index.
@@ -41,7 +55,7 @@ pub(crate) struct ArchiveUpdate {
 }
 
 impl Replica {
-    /// Archives the final blocks of the logs from `first_log` on but `skipped_log`, until `max_bytes` are reached, and
+    /// Archives the old blocks of the logs from `first_log` on but `skipped_log`, until `max_bytes` are reached, and
     /// returns the log to continue with. The block that ends at or holds the final length stays in memory, because
     /// agreement goes on from there.
     pub(crate) fn archive_blocks(
@@ -57,10 +71,14 @@ impl Replica {
         {
             let log = &self.logs[id as usize];
             let segments = log.chain.list_segments();
-            let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < log.get_finalized())];
+            // The charger needs its own entries with their authorizations until they are final.
+            let settled = if Some(id) == self.own_log { 0 } else { log.get_settled() };
+            let end = settled.saturating_sub(SETTLED_MEMORY_ENTRY_COUNT).min(log.held).max(log.get_finalized());
+            let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < end)];
             let Some(last) = blocks.last() else { continue };
             let mut archived = log.archived.clone();
             archived.block_count += blocks.len() as u32;
+            archived.final_length = log.get_floor().min(archived.get_length());
             let items = blocks.iter().map(|block| {
                 let payload = encode_chain(std::slice::from_ref(block), u32::MAX);
                 archived.byte_count += payload.len() as u64;

@@ -253,6 +253,7 @@ impl Node {
             }
             (None, _) => {}
         }
+        log.archived.truncate(chain.get_run_start() / BLOCK_LENGTH);
         (log.held, log.chain, log.state, log.notices, log.obstacle) = (chain.get_end(), chain, state, notices, None);
         fork.segments.extend(dropped);
         self.peers.truncate_backing(id, branch.common_length);

@@ -117,6 +117,6 @@ impl Log {
 
     /// Returns the length below which no other branch can matter.
     pub fn get_floor(&self) -> u32 {
-        self.get_finalized().max(self.get_archived_length())
+        self.get_finalized().max(self.archived.final_length)
     }
 }

@@ -280,32 +280,38 @@ impl Node {
     /// Copies changed ballots into the in-memory guard.
     fn update_vote_guard(&mut self) {
         self.vote_guard.ballots.resize(self.replica.logs.len(), GuardedBallot::default());
-        let (vote_hashes, log_count) = (&mut self.vote_guard.vote_hashes, self.replica.logs.len());
-        for ((id, log), guarded) in (0..).zip(&self.replica.logs).zip(&mut self.vote_guard.ballots) {
-            let (old, new) = (guarded.ballot, log.ballot);
-            if old == new {
-                continue;
+        for id in 0..self.replica.count_logs() {
+            let guarded = self.vote_guard.ballots[id as usize];
+            if guarded.ballot != self.replica.logs[id as usize].ballot && self.guard_ballot(id, guarded).is_none() {
+                // The next commit repairs the damage. Until then the node claims no more than the guard holds.
+                begin_recovery(&mut self.replica.logs[id as usize], &guarded);
             }
-            let compute_fingerprint = |length| {
-                self.identity.compute_fingerprint(log.chain.get_hash(length).expect("a new ballot is on the chain"))
-            };
-            if new.get_accepted() != old.get_accepted() {
-                guarded.accepted = compute_fingerprint(new.get_accepted());
-            }
-            if new.get_voted() <= new.get_accepted() {
-                guarded.voted = None;
-            } else if new.get_voted() != old.get_voted() {
-                guarded.voted = Some(compute_fingerprint(new.get_voted()));
-            }
-            if guarded.voted.is_none() || log.can_claim_vote() {
-                vote_hashes.remove(&id);
-                let is_eligible = new.is_stopped() || log_count <= MAX_GUARDED_VOTE_COUNT;
-                if guarded.voted.is_some() && is_eligible && vote_hashes.len() < MAX_GUARDED_VOTE_COUNT {
-                    vote_hashes.extend(log.chain.get_hash(new.get_voted()).map(|&hash| (id, hash)));
-                }
-            }
-            (guarded.ballot, self.is_vote_guard_dirty) = (new, true);
         }
+    }
+
+    /// Replaces `old` with the ballot of log `id`. Returns `None`, and changes nothing, if the archive has lost a hash.
+    fn guard_ballot(&mut self, id: ChargerId, old: GuardedBallot) -> Option<()> {
+        let (replica, log) = (&self.replica, &self.replica.logs[id as usize]);
+        let compute_fingerprint = |length| Some(self.identity.compute_fingerprint(&replica.get_hash(id, length)?));
+        let (ballot, mut guarded) = (log.ballot, GuardedBallot { ballot: log.ballot, ..old });
+        if ballot.get_accepted() != old.ballot.get_accepted() {
+            guarded.accepted = compute_fingerprint(ballot.get_accepted())?;
+        }
+        if ballot.get_voted() <= ballot.get_accepted() {
+            guarded.voted = None;
+        } else if ballot.get_voted() != old.ballot.get_voted() {
+            guarded.voted = Some(compute_fingerprint(ballot.get_voted())?);
+        }
+        if guarded.voted.is_none() || log.can_claim_vote() {
+            let vote_hashes = &mut self.vote_guard.vote_hashes;
+            vote_hashes.remove(&id);
+            let is_eligible = ballot.is_stopped() || replica.logs.len() <= MAX_GUARDED_VOTE_COUNT;
+            if guarded.voted.is_some() && is_eligible && vote_hashes.len() < MAX_GUARDED_VOTE_COUNT {
+                vote_hashes.extend(replica.get_hash(id, ballot.get_voted()).map(|hash| (id, hash)));
+            }
+        }
+        (self.vote_guard.ballots[id as usize], self.is_vote_guard_dirty) = (guarded, true);
+        Some(())
     }
 
     /// Returns the last vote on a stopped log, if only the guard still knows it.
@@ -333,6 +339,10 @@ impl Node {
                 // "Stopped" tells the office that the vote in this statement is the last one, so it needs that vote.
                 singles.push((id, log.ballot.is_stopped() && (log.can_claim_vote() || lost_vote.is_some())));
             }
+        }
+        // A hash that the archive has lost would make a last vote look shorter than it was.
+        if !self.replica.archive.damage.borrow().is_empty() {
+            return;
         }
         let (counter, quorum_set) = (self.vote_guard.statement_counter, self.federation.get_own_set());
         let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &singles };

@@ -326,7 +326,7 @@ impl Member {
                     return true;
                 }
                 let backing = &mut self.backing[side as usize];
-                if claim.length <= log.get_archived_length() {
+                if claim.length <= log.archived.final_length {
                     return false;
                 }
                 if !replica.holds_claim(id, &claim) {

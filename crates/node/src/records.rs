@@ -20,6 +20,9 @@ use crate::archive_index::ArchiveIndex;
 use crate::arrivals::HORIZON_S;
 use crate::{Node, Replica};
 
+/// Five times the usual arrivals within the horizon. A node that catches up receives a year's records within it.
+const MAX_ARRIVAL_COUNT: usize = 50_000;
+
 /// The part of [`Records`] that a snapshot stores.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct RecordIndex {
@@ -63,6 +66,7 @@ impl Records {
     /// Keeps only the recent arrivals in memory. All records must be archived.
     pub fn evict_old_arrivals(&mut self, time: i64) {
         self.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
+        self.arrivals.drain(..self.arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT));
         let previous = std::mem::take(&mut self.in_memory);
         let recent = self.arrivals.iter().filter_map(|&(_, number)| previous.get(number));
         recent.for_each(|record| self.in_memory.insert(record.clone()));

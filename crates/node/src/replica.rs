@@ -100,7 +100,7 @@ impl Replica {
         self.read_branch_segment(log, &self.logs.get(log as usize)?.chain, sequence)
     }
 
-    /// Like [`Self::read_segment`], for a branch that continues the archived blocks with `chain`.
+    /// Like [`Self::read_segment`], for a branch that has the archived blocks before the start of `chain`.
     #[inline]
     pub(crate) fn read_branch_segment<'a>(
         &self,
@@ -108,7 +108,7 @@ impl Replica {
         chain: &'a Chain,
         sequence: u32,
     ) -> Option<Cow<'a, Segment>> {
-        if sequence >= self.logs[log as usize].get_archived_length() {
+        if sequence >= chain.get_run_start() {
             return chain.find_segment(sequence).map(Cow::Borrowed);
         }
         let build_segment = |bytes: &[u8], _: WireSegment| {

@@ -8,6 +8,8 @@ use crate::{Node, Statistics, Unavailable};
 #[derive(Clone, Debug, Serialize)]
 pub struct LogStatus {
     pub held: u32,
+    /// The held entries that are only on disk.
+    pub archived: u32,
     pub voted: u32,
     pub accepted: u32,
     pub finalized: u32,
@@ -59,6 +61,7 @@ impl Node {
         let log = self.replica.logs.get(id as usize)?;
         Some(LogStatus {
             held: log.held,
+            archived: log.get_archived_length(),
             voted: log.get_voted(),
             accepted: log.get_accepted(),
             finalized: log.get_finalized(),

@@ -1,6 +1,7 @@
 mod accusations;
 mod agreement;
 mod archive;
+mod catch_up;
 mod compaction;
 mod credit;
 mod disks;
