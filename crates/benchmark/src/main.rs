@@ -3,6 +3,7 @@
 
 mod contact;
 mod origin;
+mod recovery;
 mod roofline;
 mod service;
 mod worker;
@@ -60,6 +61,9 @@ struct Arguments {
     /// Rounds of eight concurrent phones against the service.
     #[arg(long, default_value_t = 25)]
     latency_rounds: u32,
+    /// At the end, delete the data directory and import a bundle. Needs at least one latency round.
+    #[arg(long)]
+    recovery: bool,
     /// The program that runs the service.
     #[arg(long, default_value = "target/release/cowbridge")]
     cowbridge: PathBuf,
@@ -102,7 +106,11 @@ fn main() -> Result<()> {
     let mut worker = benchmark.spawn_worker()?;
     benchmark.measure_typical_contacts(&mut worker)?;
     benchmark.measure_full_contacts(worker)?;
-    benchmark.measure_service()
+    let service = benchmark.measure_service()?;
+    match benchmark.arguments.recovery {
+        true => recovery::measure_recovery(&benchmark.arguments.cowbridge, &benchmark.config_path, service),
+        false => Ok(()),
+    }
 }
 
 fn compute_mean(samples: &[Sample], get_value: impl Fn(&Sample) -> f64) -> f64 {
@@ -212,7 +220,7 @@ impl Benchmark {
     }
 
     /// In each round half of the phones bring a window of news, and the others take one.
-    fn measure_service(&mut self) -> Result<()> {
+    fn measure_service(&mut self) -> Result<Service> {
         let service = Service::start(&self.arguments.cowbridge, &self.config_path)?;
         let (start_s, start_mb) = (service.start_duration.as_secs_f64(), service.process.read_peak_memory_mb()?);
         println!("restart: duration_s={start_s:.2} peak_memory_mb={start_mb:.0}");
@@ -242,7 +250,7 @@ impl Benchmark {
             self.world.note_delivery(&held_lengths, record_count);
         }
         if visits.is_empty() {
-            return Ok(());
+            return Ok(service);
         }
         visits.sort_by_key(|visit| visit.receipt_latency);
         let [p50, p99, max] = [50, 99, 100].map(|rank| visits[(visits.len() * rank).div_ceil(100) - 1].receipt_latency);
@@ -256,6 +264,6 @@ impl Benchmark {
             visits.iter().map(|visit| visit.round_trip_count).max().unwrap_or(0),
             service.process.read_peak_memory_mb()?,
         );
-        Ok(())
+        Ok(service)
     }
 }

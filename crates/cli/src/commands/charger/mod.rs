@@ -33,6 +33,7 @@ enum Command {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = ChargerConfig::read(&arguments.config)?;
+    cowbridge_runtime::disable_huge_pages();
     match arguments.command {
         Command::Run(arguments) => run::run_command(&config, arguments),
         Command::Status(arguments) => status::run_command(&config, arguments),

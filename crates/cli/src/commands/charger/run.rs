@@ -34,6 +34,5 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
     if arguments.force_quorum_set {
         config.force_quorum_set()?;
     }
-    cowbridge_runtime::disable_huge_pages();
     match ChargerService::run(config, config.open_charger()?)? {}
 }
