@@ -9,6 +9,8 @@ use crate::relay::Relay;
 
 /// One log gets at most this fraction of an upload until every other log has had its turn.
 const LOG_SHARE_DIVISOR: usize = 8;
+/// Accused logs go ahead of that rule, but together leave this fraction to it, because their accusations may be false.
+const ACCUSED_RESERVE_DIVISOR: usize = 4;
 
 /// The segments of one log that are still to be sent.
 struct Backlog<'a> {
@@ -17,13 +19,13 @@ struct Backlog<'a> {
 }
 
 impl Relay {
-    /// Sends each log oldest first, and returns the lengths that the charger then has.
+    /// Sends each log oldest first, and returns the lengths that the charger then has. `accused` are the logs against
+    /// which it has just been sent an accusation.
     pub(crate) fn send_segments(
         &self,
         sender: &mut Sender,
-        charger: Option<ChargerId>,
-        summary: &Summary,
-        salt: &Salt,
+        (charger, summary, salt): (Option<ChargerId>, &Summary, &Salt),
+        accused: &[ChargerId],
     ) -> Box<[u32]> {
         let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
         let logs = prefetch_chains(0..lengths.len() as ChargerId, |log| {
@@ -36,16 +38,26 @@ impl Relay {
                 .segments
                 .iter()
                 .map(|segment| {
-                    SegmentWriter::measure(segment, lengths[backlog.log as usize], get_settled(backlog.log), false)
+                    SegmentWriter::measure(
+                        segment,
+                        summary.logs[backlog.log as usize].end,
+                        get_settled(backlog.log),
+                        false,
+                    )
                 })
                 .sum()
         };
         let is_short = summary.is_starved(sender.get_window_bytes())
             || backlogs.iter().map(measure).sum::<usize>() > sender.count_remaining_bytes();
 
-        let get_authorized_start = |log| if is_short && summary.takes_stripped { u32::MAX } else { get_settled(log) };
+        // A charger passes on only authorized or settled entries, and the next one needs those of an accused log.
+        let is_stripped = |log| is_short && summary.takes_stripped && !accused.contains(&log);
+        let get_authorized_start = |log| if is_stripped(log) { u32::MAX } else { get_settled(log) };
         let share_bytes = sender.count_remaining_bytes() / LOG_SHARE_DIVISOR;
-        let mut send_pass = |backlogs: &mut [Backlog], get_end: &dyn Fn(ChargerId) -> u32, share_bytes: usize| {
+        let mut send_pass = |sender: &mut Sender,
+                             backlogs: &mut [Backlog],
+                             get_end: &dyn Fn(ChargerId) -> u32,
+                             share_bytes: usize| {
             for Backlog { log, segments } in backlogs {
                 let (length, end) = (&mut lengths[*log as usize], get_end(*log));
                 let floor_bytes = sender.count_remaining_bytes().saturating_sub(share_bytes);
@@ -77,16 +89,24 @@ impl Relay {
             backlogs.sort_by_cached_key(|backlog| {
                 let group = backlog.log as usize / GROUP_SIZE;
                 let rank = summary.priority_groups.iter().position(|&priority| usize::from(priority) == group);
-                (!is_urgent(backlog.log), rank.unwrap_or(usize::MAX), std::cmp::Reverse(leads[group]))
+                // The smallest first, so that a false accusation against a flood cannot delay a true one.
+                let accused_bytes = if accused.contains(&backlog.log) { measure(backlog) } else { usize::MAX };
+                (accused_bytes, !is_urgent(backlog.log), rank.unwrap_or(usize::MAX), std::cmp::Reverse(leads[group]))
             });
+            let floor_bytes = sender.count_remaining_bytes() / ACCUSED_RESERVE_DIVISOR;
+            for backlog in backlogs.iter_mut().filter(|backlog| accused.contains(&backlog.log)) {
+                let Some(budget_bytes) = sender.count_remaining_bytes().checked_sub(floor_bytes) else { break };
+                send_pass(sender, std::slice::from_mut(backlog), &|_| u32::MAX, budget_bytes);
+            }
+            self.send_authorizations(sender, summary, accused.iter().copied(), floor_bytes);
             // What can become final at once goes first.
             let find_end = |log| self.list_accepted_lengths(log).max().filter(|_| !is_urgent(log)).unwrap_or(u32::MAX);
-            send_pass(&mut backlogs, &find_end, share_bytes);
-            send_pass(&mut backlogs, &|_| u32::MAX, share_bytes);
+            send_pass(sender, &mut backlogs, &find_end, share_bytes);
+            send_pass(sender, &mut backlogs, &|_| u32::MAX, share_bytes);
         }
-        send_pass(&mut backlogs, &|_| u32::MAX, usize::MAX);
+        send_pass(sender, &mut backlogs, &|_| u32::MAX, usize::MAX);
         if !is_short {
-            self.send_authorizations(sender, summary);
+            self.send_authorizations(sender, summary, 0..summary.logs.len() as ChargerId, 0);
         }
         lengths
     }
@@ -130,14 +150,23 @@ impl Relay {
             .filter(|backlog| !backlog.segments.is_empty())
     }
 
-    /// Sends again, with authorizations, what the charger took without. It passes on only authorized or settled
-    /// entries.
-    fn send_authorizations(&self, sender: &mut Sender, summary: &Summary) {
-        for (log, position) in (0..).zip(&summary.logs).filter(|(_, position)| position.unauthorized_count > 0) {
+    /// Sends again, with authorizations, what the charger took of `logs` without, while `floor_bytes` remain. It passes
+    /// on only authorized or settled entries.
+    fn send_authorizations(
+        &self,
+        sender: &mut Sender,
+        summary: &Summary,
+        logs: impl Iterator<Item = ChargerId>,
+        floor_bytes: usize,
+    ) {
+        let positions = logs.map(|log| (log, summary.get_log(log)));
+        for (log, position) in positions.filter(|(_, position)| position.unauthorized_count > 0) {
             let start = position.end - position.unauthorized_count;
             let segments = self.get_chain(log).list_contiguous(start).iter();
             for segment in segments.take_while(|segment| segment.get_start() < position.end) {
-                if segment.get_authorized_start() <= start.max(segment.get_start()) {
+                if segment.get_authorized_start() <= start.max(segment.get_start())
+                    && sender.count_remaining_bytes() >= floor_bytes
+                {
                     sender.send_segment(segment, start, 0, true);
                 }
             }

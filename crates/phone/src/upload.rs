@@ -53,6 +53,8 @@ impl Relay {
         let (urgent_positions, spare_positions) = self.split_statement_positions(summary, plan);
         let (urgent_heads, spare_heads) =
             summary.wanted_heads.split_at(if plan.defers_branches { 0 } else { summary.wanted_heads.len() });
+        let accusations = urgent_evidence.iter().filter(|(_, evidence)| matches!(***evidence, Evidence::Accusation(_)));
+        let accused = Vec::from_iter(accusations.map(|&(accused, _)| accused));
         sender.send_evidence(urgent_evidence);
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         let lacking: RecordSet = summary.records.gaps(&(0..RecordNumber::MAX)).collect();
@@ -61,7 +63,7 @@ impl Relay {
         sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
         sender.send_statements(&self.board, &urgent_positions, salt, plan.statement_divisor);
         self.send_wanted_branches(&mut sender, urgent_heads);
-        let lengths = self.send_segments(&mut sender, charger, summary, salt);
+        let lengths = self.send_segments(&mut sender, (charger, summary, salt), &accused);
         sender.send_evidence(spare_evidence);
         if plan.is_starved {
             self.send_detached_blocks(&mut sender, summary, &lengths);

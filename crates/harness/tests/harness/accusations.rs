@@ -1,18 +1,22 @@
 //! What a charger needs before it can confirm an accusation, and how that reaches it.
 
+use std::sync::LazyLock;
+
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, derive_key, run_contact};
 use cowbridge_ledger::Citations;
 use cowbridge_node::Node;
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{Accusation, ChargerId, Operation, Receipt, ReceiptTerms, SegmentWriter};
 
+/// Chargers 4 and 5 are outside the backbone.
+static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
 const ACCUSED: ChargerId = 3;
 /// A download of this size takes only the last two blocks of a log as ordinary news.
 const SHORT_WINDOW_BYTES: u32 = 20_000;
 
 /// Returns a log in which driver 0 has taken in a transfer, and driver 1 a deposit, that no other charger knows of.
 fn build_pending_log() -> Branch {
-    let mut branch = Branch::new(Founding::get_default(), ACCUSED);
+    let mut branch = Branch::new(&FOUNDING, ACCUSED);
     branch.append_operations(vec![Operation::OpenAccount { driver: 0 }, Operation::OpenAccount { driver: 1 }], &[]);
     branch.append_operations(vec![Operation::TransferIn { account: 0, source: 2, sequence: 9 }], &[]);
     branch.append_operations(vec![Operation::Deposit { account: 1, record: 9 }], &[]);
@@ -34,7 +38,7 @@ fn deliver_log<'a>(cooperative: &'a mut Cooperative, branch: &Branch) -> &'a mut
 
 /// Returns whether `accusation` convicts at a charger that holds `branch`, but cannot check it beyond its first entry.
 fn is_confirmed(branch: &Branch, accusation: &Accusation) -> bool {
-    let mut cooperative = Cooperative::default();
+    let mut cooperative = Cooperative::new(&FOUNDING);
     let node = deliver_log(&mut cooperative, branch);
     assert_eq!(node.get_replica().get_checked_state(ACCUSED).unwrap().get_length(), 1);
     node.receive_accusation(accusation, &mut 0).unwrap();
@@ -61,7 +65,7 @@ fn payment_from_credit_that_the_receiver_does_not_know_is_no_overdraft() {
 
 #[test]
 fn receipt_is_compared_with_an_entry_that_is_still_pending() {
-    let (founding, mut branch) = (Founding::get_default(), build_pending_log());
+    let (founding, mut branch) = (&*FOUNDING, build_pending_log());
     branch.append_payment(2, 1_000, 2);
     let entry_hash = branch.get_claim(4).hash;
     for (driver, paid_wh, is_false) in [(2, 1_000, false), (1, 1_000, true), (2, 500, true)] {
@@ -75,22 +79,25 @@ fn receipt_is_compared_with_an_entry_that_is_still_pending() {
 /// Returns a cooperative in which only charger 0 holds ten blocks that end with a payment by driver 0, with the link of
 /// `signer`, and has been shown an accusation of that payment.
 fn create_accused_log(signer: u32) -> Cooperative {
-    let (mut cooperative, mut branch) = (Cooperative::default(), Branch::new(Founding::get_default(), ACCUSED));
+    let (mut cooperative, mut branch) = (Cooperative::new(&FOUNDING), Branch::new(&FOUNDING, ACCUSED));
     branch.append_filler(639, 0);
     branch.append_payment(0, 1_000, signer);
     deliver_log(&mut cooperative, &branch).receive_accusation(&accuse_last_entry(&branch), &mut 1).unwrap();
     cooperative
 }
 
-/// Sends a courier with an empty cache from charger 0 to `destination`. Returns the held length of the accused log
+fn run_short_contact(cooperative: &mut Cooperative, charger: usize) {
+    let plug_in = PlugIn { window_bytes: SHORT_WINDOW_BYTES, ..cooperative.plan_plug_in(0) };
+    let charger = &mut cooperative.machines[charger].charger;
+    assert!(run_contact(&mut cooperative.courier, charger, plug_in, usize::MAX).outcome.is_synced);
+}
+
+/// Sends a courier with an empty cache from `source` to `destination`. Returns the held length of the accused log
 /// there, and whether that charger has convicted it.
-fn carry_news(cooperative: &mut Cooperative, destination: usize) -> (u32, bool) {
+fn carry_news(cooperative: &mut Cooperative, [source, destination]: [usize; 2]) -> (u32, bool) {
     cooperative.replace_courier();
-    for charger in [0, destination] {
-        let plug_in = PlugIn { window_bytes: SHORT_WINDOW_BYTES, ..cooperative.plan_plug_in(0) };
-        let charger = &mut cooperative.machines[charger].charger;
-        assert!(run_contact(&mut cooperative.courier, charger, plug_in, usize::MAX).outcome.is_synced);
-    }
+    run_short_contact(cooperative, source);
+    run_short_contact(cooperative, destination);
     let node = cooperative.machines[destination].get_node();
     (node.get_replica().get_held_length(ACCUSED), node.get_evidence().contains_key(&ACCUSED))
 }
@@ -98,12 +105,39 @@ fn carry_news(cooperative: &mut Cooperative, destination: usize) -> (u32, bool) 
 #[test]
 fn prefix_travels_with_an_accusation_for_thirty_days() {
     let mut cooperative = create_accused_log(1);
-    assert_eq!(carry_news(&mut cooperative, 1), (640, true));
+    assert_eq!(carry_news(&mut cooperative, [0, 1]), (640, true));
     cooperative.time += 30 * 86_400;
-    assert_eq!(carry_news(&mut cooperative, 2), (0, false));
+    assert_eq!(carry_news(&mut cooperative, [0, 2]), (0, false));
 }
 
 #[test]
 fn false_accusation_causes_no_download_of_its_prefix() {
-    assert_eq!(carry_news(&mut create_accused_log(0), 1), (0, false));
+    assert_eq!(carry_news(&mut create_accused_log(0), [0, 1]), (0, false));
+}
+
+/// Appends `payment_count` payments that are all authorized, and then one by driver 0 with the link of `signer`.
+fn build_sales(log: ChargerId, payment_count: u32, signer: u32) -> Branch {
+    let mut branch = Branch::new(&FOUNDING, log);
+    (0..payment_count).for_each(|index| branch.append_payment(index % 3, 100, index % 3));
+    branch.append_payment(0, 100, signer);
+    branch
+}
+
+#[test]
+fn quiet_charger_passes_on_a_prefix_from_an_upload_that_other_logs_would_fill() {
+    // With `signer` 1 the longer log is accused too.
+    for signer in [0, 1] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        deliver_log(&mut cooperative, &build_sales(2, 1_200, signer));
+        deliver_log(&mut cooperative, &build_sales(ACCUSED, 199, 1));
+        // With a day between visitors, charger 4 prefers stripped entries.
+        for _ in 0..2 {
+            cooperative.time += 86_400;
+            cooperative.send_courier(4);
+        }
+        cooperative.send_courier(0);
+        run_short_contact(&mut cooperative, 4);
+        assert!((1..1_200).contains(&cooperative.machines[4].get_node().get_replica().get_held_length(2)));
+        assert_eq!(carry_news(&mut cooperative, [4, 5]), (200, true), "signer={signer}");
+    }
 }
