@@ -128,7 +128,9 @@ impl<'a, C: Citations> Transition<'a, C> {
                     return Err(Violation::StaleRecord(record).into());
                 }
                 // The office never enrols a key twice, so nothing signed under an earlier key can be replayed.
-                (account.key_record_end, account.order_nonce, account.channel) = (record + 1, 0, Channel::default());
+                (account.order_nonce, account.channel) = (0, Channel::default());
+                // A partial state takes any `record` and any transfer's `sequence`, also `u32::MAX`.
+                account.key_record_end = record.saturating_add(1);
                 Ok(PostingKind::BindKey { record })
             }),
             Operation::Deposit { account, record } => self.change_account(account, |this, account| {
@@ -302,7 +304,8 @@ impl<'a, C: Citations> Transition<'a, C> {
             self.resolve_citation(account.driver, transfer, Dependency::Transfer { log: source, sequence })?;
         let amount_wh = transfer.map_or(0, |transfer| transfer.amount_wh);
         self.credit_account(account, amount_wh)?;
-        self.undo_log.push(Undo::TakeTransfer(source, self.state.transfer_ends.insert(source, sequence + 1)));
+        let previous_end = self.state.transfer_ends.insert(source, sequence.saturating_add(1));
+        self.undo_log.push(Undo::TakeTransfer(source, previous_end));
         Ok(PostingKind::TransferIn { source, sequence, amount_wh })
     }
 

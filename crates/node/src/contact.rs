@@ -38,6 +38,8 @@ pub struct Contact {
     accused: Vec<ChargerId>,
     /// Checked after the entries that come with them.
     accusations: Vec<Accusation>,
+    /// Each receipt can cost a replay of its log, so the limit is per contact.
+    receipt_count: usize,
     invalid_signature_count: usize,
 }
 
@@ -51,6 +53,7 @@ impl Contact {
             salt: Salt(node.identity.secret_key.derive("contact salt", &(time, node.statistics.contact_count))),
             accused: Vec::new(),
             accusations: Vec::new(),
+            receipt_count: 0,
             invalid_signature_count: 0,
         })
     }
@@ -158,7 +161,10 @@ impl Contact {
                 }
                 Evidence::Accusation(_) => {}
             },
-            (Phase::Upload(_), Message::Receipts(receipts)) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
+            (Phase::Upload(_), Message::Receipts(receipts))
+                if self.receipt_count + receipts.len() <= MAX_RECEIPT_QUERY_COUNT =>
+            {
+                self.receipt_count += receipts.len();
                 receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
             }
             (Phase::Upload(_), Message::Statement(bytes)) => {

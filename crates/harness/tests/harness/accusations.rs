@@ -2,11 +2,12 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, derive_key, run_contact};
+use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone, derive_key, run_contact};
 use cowbridge_ledger::Citations;
 use cowbridge_node::Node;
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{Accusation, ChargerId, Operation, Receipt, ReceiptTerms, SegmentWriter};
+use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES, MAX_RECEIPT_QUERY_COUNT, Message};
 
 /// Chargers 4 and 5 are outside the backbone.
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
@@ -52,6 +53,32 @@ fn invalid_entry_convicts_before_the_citations_of_its_prefix_arrive() {
         branch.append_payment(driver, amount_wh, signer);
         assert!(is_confirmed(&branch, &accuse_last_entry(&branch)), "driver={driver}");
     }
+}
+
+#[test]
+fn citation_of_the_greatest_number_does_not_overflow() {
+    let transfer = Operation::TransferIn { account: 0, source: 2, sequence: u32::MAX };
+    for citation in [Operation::BindKey { account: 0, record: u32::MAX }, transfer] {
+        let mut branch = build_pending_log();
+        branch.append_operations(vec![citation], &[]);
+        branch.append_payment(2, OPENING_WH + 1, 2);
+        assert!(is_confirmed(&branch, &accuse_last_entry(&branch)));
+    }
+}
+
+#[test]
+fn receipts_that_each_cost_a_replay_are_limited_per_contact() {
+    let (mut cooperative, branch) = (Cooperative::new(&FOUNDING), build_pending_log());
+    deliver_log(&mut cooperative, &branch);
+    let entry_hash = branch.get_claim(3).hash;
+    let terms = ReceiptTerms { charger: ACCUSED, sequence: 2, entry_hash, driver: 1, paid_wh: 1, advanced_wh: 0 };
+    let receipt = Receipt::sign(FOUNDING.get_network(), &derive_key("charger", ACCUSED), terms);
+    let charger = &mut cooperative.machines[0].charger;
+    let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
+    let begin = Message::Begin { accused: Vec::new(), receipts: Vec::new() };
+    phone.exchange(charger, &[begin, Message::Receipts(vec![receipt.clone(); MAX_RECEIPT_QUERY_COUNT])]).unwrap();
+    let result = phone.exchange(charger, &[Message::Receipts(vec![receipt])]);
+    assert!(matches!(result, Err(ContactError::Protocol(_))), "{result:?}");
 }
 
 #[test]
