@@ -60,12 +60,16 @@ impl Node {
             return None;
         }
         let (chain, _) = self.splice_branch(id, longer.1);
-        let mut path = Path { start_hash: *chain.get_hash(shorter.1.length)?, operations: Vec::new() };
-        for segment in
-            chain.list_after(shorter.1.length).iter().take_while(|segment| segment.get_start() < longer.1.length)
-        {
-            let (start, end) = (segment.get_start().max(shorter.1.length), segment.get_end().min(longer.1.length));
+        // Blocks that are not final may be in the archive.
+        let read_segment = |sequence| self.replica.read_branch_segment(id, &chain, sequence);
+        let mut start = shorter.1.length;
+        let mut path = Path { start_hash: *read_segment(start - 1)?.get_hash(start)?, operations: Vec::new() };
+        while start < longer.1.length {
+            let segment = read_segment(start)?;
+            let end = segment.get_end().min(longer.1.length);
             path.operations.extend(segment.get_operations(start, end));
+            (path.operations.len() <= MAX_PATH_BYTES).then_some(())?;
+            start = end;
         }
         let attest = |statement: &Statement| {
             let group = id as usize / GROUP_SIZE;
@@ -75,7 +79,6 @@ impl Node {
             };
             Some(Box::new(Attestation::Statement { statement: statement.as_bytes().to_vec(), log: id, side, opening }))
         };
-        (path.operations.len() <= MAX_PATH_BYTES).then_some(())?;
         Some(Proof::Conflict { shorter: attest(shorter.0)?, longer: attest(longer.0)?, path })
     }
 }

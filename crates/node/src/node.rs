@@ -359,7 +359,8 @@ impl Node {
                 Damage::Record(number) => self.replica.records.forget(number),
                 Damage::Log(id) => {
                     self.update_vote_guard();
-                    let mut log = Log::new(id);
+                    // Phones bring final entries stripped, and the node takes those only while they are settled.
+                    let mut log = Log { settled: self.replica.logs[id as usize].settled, ..Log::new(id) };
                     begin_recovery(&mut log, &self.vote_guard.ballots[id as usize]);
                     self.replica.logs[id as usize] = log;
                     self.peers.truncate_backing(id, 0);

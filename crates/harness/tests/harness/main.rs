@@ -8,6 +8,7 @@ mod disks;
 mod entries;
 mod hostile_bytes;
 mod interrupted_sales;
+mod losing_branch;
 mod membership;
 mod privacy;
 mod proofs;

@@ -1,0 +1,327 @@
+//! A charger that may archive the losing branch of a fork, under seeded sequences of deliveries and disk faults.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
+use cowbridge_node::{ARCHIVE_FILE, JOURNAL_FILE, Node, SNAPSHOT_FILE, ScrubCursor};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Hash, SegmentWriter, Side, Statement, StatementDraft};
+use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::Step::*;
+use crate::disks::sign_filler_records_from;
+
+const LATE: ChargerId = 3;
+const LIAR: ChargerId = 4;
+const FINAL_LENGTH: u32 = 14 * BLOCK_LENGTH + 5;
+
+static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(LIAR + 1));
+
+/// The branch that chargers 0 to 2 have finalized in three parts, their statements after each part, and their disks.
+struct History {
+    branch: Branch,
+    statements: Vec<Vec<Arc<Statement>>>,
+    disks: Vec<[MemoryDisk; 2]>,
+}
+
+static HISTORY: LazyLock<History> = LazyLock::new(|| {
+    let (mut cooperative, mut branch) = (Cooperative::new(&FOUNDING), Branch::new(&FOUNDING, LIAR));
+    let statements = Vec::from_iter([70, 8 * BLOCK_LENGTH, FINAL_LENGTH].map(|length| {
+        branch.append_filler(length - branch.get_length(), 0);
+        cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+        cooperative.gossip_among(&[0, 1, 2]);
+        cooperative.machines[0].get_node().get_board().list_statements().cloned().collect()
+    }));
+    let copy_disks = |machine: &Machine| [&machine.data, &machine.secure].map(MemoryDisk::copy_contents);
+    History { branch, statements, disks: cooperative.machines.iter().map(copy_disks).collect() }
+});
+
+fn load_history() -> Cooperative {
+    let mut cooperative = Cooperative { time: 86_400, ..Cooperative::new(&FOUNDING) };
+    for (machine, disks) in cooperative.machines.iter_mut().zip(&HISTORY.disks) {
+        [machine.data, machine.secure] = disks.each_ref().map(MemoryDisk::copy_contents);
+        machine.restart(0);
+    }
+    cooperative
+}
+
+fn encode_stripped(branch: &Branch) -> Vec<u8> {
+    SegmentWriter::encode_all(&Vec::from_iter(branch.list_blocks().map(|block| block.narrow(0, u32::MAX))))
+}
+
+fn scrub_archive(node: &Node) {
+    let mut cursor = ScrubCursor::default();
+    while node.scrub_archive(&mut cursor) {}
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    DeliverEntries,
+    DeliverStatements,
+    FillJournal,
+    Commit,
+    DeferCompaction,
+    Compact,
+    Precheck,
+    Scrub,
+    Restart,
+    CopyDisk,
+    RestoreDisk,
+    DamageFile,
+    FailWrite,
+    Sell,
+    VisitOther,
+    VisitLate,
+}
+
+#[rustfmt::skip]
+const STEP_WEIGHTS: [(Step, u32); 16] = [
+    (DeliverEntries, 4), (DeliverStatements, 3), (FillJournal, 3), (Commit, 3), (DeferCompaction, 1), (Compact, 2),
+    (Precheck, 1), (Scrub, 1), (Restart, 1), (CopyDisk, 1), (RestoreDisk, 1), (DamageFile, 1), (FailWrite, 1),
+    (Sell, 1), (VisitOther, 1), (VisitLate, 3),
+];
+
+struct Run {
+    cooperative: Cooperative,
+    random: ChaCha8Rng,
+    /// The winning branch, then the losing one.
+    branches: [Branch; 2],
+    fork_length: u32,
+    old_disk: MemoryDisk,
+    next_record: u32,
+    /// The indexes of the branches for which [`LATE`] has voted beyond the fork.
+    voted_branches: BTreeSet<usize>,
+    has_archived_losing_branch: bool,
+    /// The hash after each entry of each honest log. They share their digests with the log of [`LIAR`].
+    honest_hashes: [Vec<Hash>; LIAR as usize],
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let fork_length = random.random_range(0..10) * BLOCK_LENGTH + random.random_range(0..3) * 20;
+        let mut losing = HISTORY.branch.fork_at(fork_length);
+        losing.append_filler(random.random_range(1..FINAL_LENGTH + 100 - fork_length), 1);
+        Self {
+            cooperative: load_history(),
+            random,
+            branches: [HISTORY.branch.clone(), losing],
+            fork_length,
+            old_disk: MemoryDisk::new(),
+            next_record: 1_000,
+            voted_branches: BTreeSet::new(),
+            has_archived_losing_branch: false,
+            honest_hashes: Default::default(),
+        }
+    }
+
+    /// Errors are ignored, because an injected fault may cause any of them.
+    fn run_step(&mut self, step: Step) {
+        let (random, time) = (&mut self.random, self.cooperative.time);
+        let machine = &mut self.cooperative.machines[LATE as usize];
+        let node = machine.charger.get_node_mut();
+        match step {
+            DeliverEntries => {
+                let branch = &self.branches[usize::from(random.random_ratio(3, 4))];
+                let prefix = branch.fork_at(random.random_range(1..30) * BLOCK_LENGTH);
+                node.receive_segments(&if random.random() { prefix.encode() } else { encode_stripped(&prefix) })
+                    .unwrap();
+            }
+            DeliverStatements => {
+                for statement in HISTORY.statements.choose(random).unwrap() {
+                    node.receive_statement(statement.as_bytes(), time).unwrap();
+                }
+            }
+            FillJournal => {
+                // Three records make an archiving due, and ten a snapshot.
+                let mut records = sign_filler_records_from(&FOUNDING, self.next_record);
+                records.truncate(if random.random() { 3 } else { 10 });
+                self.next_record += 10;
+                node.receive_records(records, time).unwrap();
+                _ = node.commit(time);
+            }
+            Commit => _ = node.commit(time),
+            DeferCompaction => node.defer_compaction(),
+            Compact => (0..random.random_range(1..30)).for_each(|_| _ = node.run_compaction_step(20_000, time)),
+            Precheck => {
+                node.check_received_entries(&mut 0);
+                node.verify_received_statements(&mut 0);
+            }
+            Scrub => scrub_archive(node),
+            Restart => machine.restart(random.random()),
+            CopyDisk => self.old_disk = machine.data.copy_contents(),
+            RestoreDisk => machine.replace_data_disk(self.old_disk.copy_contents()),
+            DamageFile => {
+                let file = *[ARCHIVE_FILE, ARCHIVE_FILE, SNAPSHOT_FILE, JOURNAL_FILE].choose(random).unwrap();
+                // The blocks of each archiving precede its records, which are far larger.
+                let byte_count = machine.data.get_size(file).unwrap().min(10_000 << random.random_range(0..8));
+                if byte_count > 0 && random.random_ratio(3, 4) {
+                    machine.data.flip_bit(file, random.random_range(0..8 * byte_count));
+                } else if byte_count > 0 && file == ARCHIVE_FILE {
+                    _ = machine.data.truncate(file, random.random_range(0..byte_count));
+                }
+            }
+            FailWrite => {
+                let timing = *FaultTiming::ALL.choose(random).unwrap();
+                machine.fault_plan.fail_after(random.random_range(0..15), timing, FaultKind::DiskFull);
+            }
+            Sell => {
+                self.cooperative.plug_in(0, LATE, 10, usize::MAX);
+                let charger = &mut self.cooperative.machines[LATE as usize].charger;
+                for session in Vec::from_iter(charger.list_open_sessions().copied()) {
+                    _ = charger.close_session(session.sequence, session.paid_wh, time);
+                }
+            }
+            VisitOther => _ = self.cooperative.send_courier(random.random_range(0..LATE)),
+            VisitLate => _ = self.cooperative.send_courier(LATE),
+        }
+        let machine = &mut self.cooperative.machines[LATE as usize];
+        if machine.fault_plan.has_fired() {
+            machine.restart(self.random.random());
+        }
+        self.assert_safety();
+    }
+
+    /// Asserts that [`LATE`] votes on one branch, and accepts and finalizes only the winning one.
+    fn assert_safety(&mut self) {
+        let node = self.cooperative.machines[LATE as usize].get_node();
+        assert!(node.get_evidence().keys().all(|&charger| charger == LIAR));
+        let replica = node.get_replica();
+        let archived = node.get_log_status(LIAR).unwrap().archived;
+        self.has_archived_losing_branch |= archived > self.fork_length
+            && replica.get_held_length(LIAR) <= self.branches[1].get_length()
+            && replica.get_hash(LIAR, archived) == Some(self.branches[1].get_claim(archived).hash);
+        if let Some(claim) = replica.get_final_claim(LIAR).filter(|claim| claim.length > 0) {
+            assert_eq!(claim, HISTORY.branch.get_claim(claim.length));
+        }
+        for ((log, hashes), machine) in (0..).zip(&mut self.honest_hashes).zip(&self.cooperative.machines) {
+            let origin = machine.get_node().get_replica();
+            hashes.extend((hashes.len() as u32 + 1..).map_while(|length| origin.get_hash(log, length)));
+        }
+        let Some(statement) = node.get_board().get_statement(LATE) else { return };
+        for side in Side::BOTH {
+            let length = statement.get_length(LIAR, side);
+            if length <= self.fork_length {
+                continue;
+            }
+            let is_backed = |branch: &Branch| {
+                let get_hash = |(log, hashes): (ChargerId, &Vec<Hash>)| {
+                    Some(hashes[statement.get_length(log, side).checked_sub(1)? as usize])
+                };
+                let honest_hashes = (0..).zip(&self.honest_hashes).filter_map(get_hash);
+                let claim = (length <= branch.get_length()).then(|| branch.get_claim(length));
+                let opening = Vec::from_iter(honest_hashes.chain(claim.map(|claim| claim.hash)));
+                claim.is_some() && statement.open_claim(LIAR, side, &opening) == claim
+            };
+            let index = self.branches.iter().position(is_backed).expect("a statement names one of the two branches");
+            match side {
+                Side::Voted => _ = self.voted_branches.insert(index),
+                Side::Accepted => assert_eq!(index, 0, "accepted the losing branch at length={length}"),
+            }
+        }
+        assert!(self.voted_branches.len() < 2, "voted for both branches");
+    }
+
+    fn assert_convergence(&mut self) {
+        let machine = &mut self.cooperative.machines[LATE as usize];
+        machine.fault_plan.clear();
+        scrub_archive(machine.get_node());
+        for _ in 0..2 {
+            // A contact may fail: one in 256 has equal fingerprints for the two branches.
+            for charger in (0..=LATE).cycle().take(24) {
+                self.cooperative.send_courier(charger);
+                self.assert_safety();
+            }
+            let [expected, .., machine, _] = &mut self.cooperative.machines[..] else { unreachable!() };
+            let status = machine.get_node().get_log_status(LIAR);
+            assert_eq!(machine.list_final_claims(), expected.list_final_claims(), "{status:?}");
+            assert_eq!(machine.list_final_claims()[LIAR as usize], HISTORY.branch.get_claim(FINAL_LENGTH));
+            let [state, expected_state] =
+                [&*machine, &*expected].map(|machine| machine.get_node().get_replica().get_checked_state(LIAR));
+            assert!(state == expected_state);
+            assert_eq!(machine.list_final_payments(LIAR), []);
+            assert_eq!(machine.charger.find_outage(), None);
+            assert!(expected.get_node().get_evidence().keys().all(|&charger| charger == LIAR));
+            machine.restart(0);
+        }
+    }
+}
+
+#[test]
+fn any_order_of_deliveries_and_disk_faults_ends_on_the_winning_branch() {
+    let run_seed = |seed| {
+        let mut run = Run::new(seed);
+        // Without this start, the winning branch would usually arrive first.
+        [DeliverEntries, DeliverStatements, FillJournal]
+            .into_iter()
+            .take(seed as usize % 6)
+            .for_each(|step| run.run_step(step));
+        for _ in 0..run.random.random_range(10..60) {
+            let (step, _) = *STEP_WEIGHTS.choose_weighted(&mut run.random, |&(_, weight)| weight).unwrap();
+            run.run_step(step);
+        }
+        run.assert_convergence();
+        run.has_archived_losing_branch
+    };
+    let is_covering =
+        |&seed: &u64| std::panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|_| panic!("seed={seed}"));
+    assert!((0..60).filter(is_covering).count() >= 10);
+}
+
+fn sign_vote(signer: ChargerId, counter: u32, claim: Claim) -> Arc<Statement> {
+    let mut claims = [[None; 2]; LIAR as usize + 1];
+    claims[LIAR as usize] = [Some(claim), None];
+    let quorum_set = &QuorumSet::new_flat(3, 0..4);
+    let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &[(LIAR, false)] };
+    Statement::sign(FOUNDING.get_directory(), &derive_key("charger", signer), &draft)
+}
+
+#[test]
+fn double_vote_is_proved_from_archived_blocks() {
+    const DOUBLE_VOTER: ChargerId = 2;
+    let mut other = HISTORY.branch.fork_at(100);
+    other.append_filler(50, 1);
+    for is_archived in [false, true] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        let node = cooperative.machines[LATE as usize].charger.get_node_mut();
+        // These accepts settle the log, and cannot be verified without its last blocks.
+        for statement in HISTORY.statements[2].iter().filter(|statement| statement.signer != DOUBLE_VOTER) {
+            node.receive_statement(statement.as_bytes(), 0).unwrap();
+        }
+        node.receive_segments(&HISTORY.branch.fork_at(640).encode()).unwrap();
+        node.receive_statement(sign_vote(DOUBLE_VOTER, 1, HISTORY.branch.get_claim(300)).as_bytes(), 0).unwrap();
+        if is_archived {
+            node.receive_records(sign_filler_records_from(&FOUNDING, 1_000), 0).unwrap();
+        }
+        node.commit(0).unwrap();
+        assert_eq!(node.get_log_status(LIAR).unwrap().archived > 300, is_archived);
+        node.receive_statement(sign_vote(DOUBLE_VOTER, 2, other.get_claim(150)).as_bytes(), 0).unwrap();
+        node.commit(0).unwrap();
+        node.receive_branches(&other.encode()).unwrap();
+        node.commit(0).unwrap();
+        assert_eq!(node.get_status().convicted, [DOUBLE_VOTER, LIAR], "is_archived={is_archived}");
+    }
+}
+
+#[test]
+fn settled_log_is_fetched_again_after_damage_without_a_new_statement() {
+    let mut cooperative = load_history();
+    let machine = &mut cooperative.machines[LATE as usize];
+    let node = machine.charger.get_node_mut();
+    HISTORY.statements[2].iter().for_each(|statement| node.receive_statement(statement.as_bytes(), 0).unwrap());
+    node.receive_segments(&encode_stripped(&HISTORY.branch.fork_at(640))).unwrap();
+    node.receive_records(sign_filler_records_from(&FOUNDING, 1_000), 0).unwrap();
+    node.commit(0).unwrap();
+    machine.data.flip_bit(ARCHIVE_FILE, 8 * 1_000);
+    scrub_archive(node);
+    node.commit(0).unwrap();
+    let status = node.get_log_status(LIAR).unwrap();
+    assert_eq!((status.held, status.missing_count), (0, FINAL_LENGTH));
+    node.receive_segments(&encode_stripped(&HISTORY.branch)).unwrap();
+    node.commit(0).unwrap();
+    assert_eq!(node.get_replica().get_final_claim(LIAR), Some(HISTORY.branch.get_claim(FINAL_LENGTH)));
+}
