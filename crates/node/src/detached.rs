@@ -1,4 +1,4 @@
-//! Settled blocks that a charger holds beyond a gap in their log.
+//! Blocks that a charger holds beyond a gap in their log.
 //!
 //! A visitor seldom has all that a charger has missed for weeks, but it does have some of it. Keeping those blocks lets
 //! such a charger use every window in full. They are in memory only, and count for nothing until the gap closes.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Hash, Segment};
-use cowbridge_sync::{BlockRun, MAX_DETACHED_BLOCK_COUNT};
+use cowbridge_sync::{BlockRun, MAX_DETACHED_BLOCK_COUNT, MAX_DETACHED_LEAD};
 
 use crate::Node;
 
@@ -36,11 +36,12 @@ impl DetachedBlocks {
 }
 
 impl Node {
-    /// Keeps `segment` if it is a whole settled block beyond the tip. A convicted log is left out, because its blocks
-    /// may lie on any branch.
+    /// Keeps `segment` if it is a whole block beyond the tip, within [`MAX_DETACHED_LEAD`]. A convicted log is left out,
+    /// because its blocks may lie on any branch.
     pub(crate) fn keep_detached_block(&mut self, segment: &Segment) {
         let (id, log) = (segment.get_log(), &self.replica.logs[segment.get_log() as usize]);
-        let is_missing = log.held < segment.get_start() && segment.get_end() <= log.get_settled();
+        let is_missing = log.held < segment.get_start()
+            && segment.get_end() <= log.get_settled().max(log.held).saturating_add(MAX_DETACHED_LEAD);
         let fits = || {
             self.detached_blocks.0.len() < MAX_DETACHED_BLOCK_COUNT && segment.measure_streams(0, 0) <= MAX_BLOCK_BYTES
         };

@@ -3,7 +3,7 @@
 
 use cowbridge_ledger::{ChainAccess, prefetch_chains};
 use cowbridge_protocol::{ChargerId, GROUP_SIZE, Segment, SegmentWriter};
-use cowbridge_sync::{Salt, Sender, Summary};
+use cowbridge_sync::{MAX_DETACHED_LEAD, Salt, Sender, Summary};
 
 use crate::relay::Relay;
 
@@ -111,13 +111,13 @@ impl Relay {
         lengths
     }
 
-    /// Sends the settled blocks beyond a gap after `lengths`, which the charger keeps until other phones close it.
+    /// Sends the whole blocks beyond a gap after `lengths`, which the charger keeps until other phones close it.
     pub(crate) fn send_detached_blocks(&self, sender: &mut Sender, summary: &Summary, lengths: &[u32]) {
         for ((log, position), &length) in (0..).zip(&summary.logs).zip(lengths) {
             let is_missing = |segment: &&Segment| {
                 segment.is_whole_block()
                     && length < segment.get_start()
-                    && segment.get_end() <= position.end + position.missing_count
+                    && segment.get_end() <= position.end + position.missing_count + MAX_DETACHED_LEAD
                     && !summary.has_detached_block(log, segment.get_block_index())
                     && !summary.convicted.contains(&log)
             };

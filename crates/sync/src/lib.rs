@@ -33,8 +33,8 @@ pub use record_packer::pack_records;
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
 pub use sender::Sender;
 pub use summary::{
-    BlockRun, LogPosition, MAX_DETACHED_BLOCK_COUNT, MAX_PRIORITY_GROUP_COUNT, Need, RecordSet, Salt, Summary,
-    WireSummary,
+    BlockRun, LogPosition, MAX_DETACHED_BLOCK_COUNT, MAX_DETACHED_LEAD, MAX_PRIORITY_GROUP_COUNT, Need, RecordSet,
+    Salt, Summary, WireSummary,
 };
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger};
 pub use traffic::{Item, Traffic};

@@ -15,6 +15,9 @@ const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
 /// A full window of entries without authorizations, and about 17 MB of memory.
 pub const MAX_DETACHED_BLOCK_COUNT: usize = 4_096;
+/// How far a detached block may end beyond the settled length. A starved charger's statements are up to a week old, and
+/// a liar can fill only 16 slots with its own log.
+pub const MAX_DETACHED_LEAD: u32 = 1_024;
 pub const MAX_PRIORITY_GROUP_COUNT: usize = 8;
 
 /// The typical size of an entry without authorizations.

@@ -2,11 +2,11 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_harness::{Cooperative, Founding, ScriptedCharger, ScriptedPhone, run_contact};
+use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedCharger, ScriptedPhone, run_contact};
 use cowbridge_node::Replica;
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, SegmentWriter};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, MAX_DETACHED_LEAD, Message, Payment, Summary};
 
 /// Four groups of logs. The last one holds `LAGGING` and `NEIGHBOR`.
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(100));
@@ -55,7 +55,11 @@ fn get_lagging_replica(cooperative: &Cooperative) -> &Replica {
 fn load_courier(cooperative: &mut Cooperative, block_index: u32) {
     let replica = cooperative.machines[0].get_node().get_replica();
     let read_block = |log| replica.read_segment(log, block_index * BLOCK_LENGTH).unwrap().narrow(0, u32::MAX);
-    let bytes = SegmentWriter::encode_all(&DISTANT.map(read_block));
+    load_segments(cooperative, SegmentWriter::encode_all(&DISTANT.map(read_block)));
+}
+
+/// Replaces the courier by one that carries only the segments in `bytes`.
+fn load_segments(cooperative: &mut Cooperative, bytes: Vec<u8>) {
     cooperative.replace_courier();
     let (plug_in, courier) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
     let (mut charger, _) = ScriptedCharger::connect(&FOUNDING, 0, courier, plug_in).unwrap();
@@ -88,4 +92,22 @@ fn starved_charger_keeps_blocks_that_arrive_before_their_predecessors() {
     visit_lagging(&mut cooperative, 7_000);
     let lengths = list_lengths(&cooperative);
     assert!(lengths.iter().all(|&length| length >= 2 * BLOCK_LENGTH), "{lengths:?}");
+}
+
+#[test]
+fn starved_charger_keeps_unsettled_blocks_up_to_the_lead() {
+    let mut cooperative = create_backlog();
+    (0..2).for_each(|_| visit_lagging(&mut cooperative, 2_500));
+    let mut branch = Branch::new(&FOUNDING, 20);
+    branch.append_filler(MAX_DETACHED_LEAD + BLOCK_LENGTH, 0);
+    let blocks = Vec::from_iter(branch.list_blocks());
+    let last_index = blocks.len() - 1;
+    load_segments(&mut cooperative, SegmentWriter::encode_all(blocks[last_index - 1..].iter().copied()));
+    visit_lagging(&mut cooperative, 7_000);
+    // The phone has withheld the block beyond the lead, and the charger drops it too.
+    let node = cooperative.machines[LAGGING as usize].charger.get_node_mut();
+    for delivered in [&blocks[last_index..], &blocks[..last_index - 1]] {
+        node.receive_segments(&SegmentWriter::encode_all(delivered.iter().copied())).unwrap();
+    }
+    assert_eq!(node.get_replica().get_held_length(20), MAX_DETACHED_LEAD);
 }
