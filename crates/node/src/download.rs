@@ -1,6 +1,7 @@
 //! What a phone takes away. Its download is the bottleneck of the whole system; `journal/carry-policy.md` has the
 //! measurements behind this order.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use cowbridge_ledger::ChainAccess;
@@ -9,9 +10,12 @@ use cowbridge_sync::{LogPosition, Message, Salt, Sender, Summary, WantedHead, tr
 
 use crate::Node;
 use crate::log::Log;
+use crate::urgent_entries::UrgentSuffix;
 
 /// One log gets at most this fraction of a download, so a flood cannot starve the others.
 const LOG_SHARE_DIVISOR: usize = 8;
+/// The logs of the node's own valley are urgent up to this fraction of a download.
+const LOCAL_SHARE_DIVISOR: usize = 2;
 const TYPICAL_ENTRY_BYTES: usize = 28;
 const TYPICAL_FINAL_ENTRY_BYTES: usize = 8;
 const TYPICAL_SEGMENT_HEADER_BYTES: usize = 100;
@@ -55,6 +59,13 @@ struct Piece {
     /// The phone does not hold the hash at `entries.start`.
     has_start_hash: bool,
     byte_count: usize,
+}
+
+/// What a download includes whatever its depth. Both fields are indexed by log.
+struct UrgentPlan {
+    /// `u32::MAX` for a log without urgent entries.
+    starts: Vec<u32>,
+    pieces: Vec<Piece>,
 }
 
 impl Node {
@@ -164,10 +175,9 @@ impl Node {
         let prefetched_ids =
             self.replica.prefetch_logs(ids.clone(), |id, _| ChainAccess::Hash(find_tip(phone.get_log(id))));
         let positions = Vec::from_iter(prefetched_ids.map(|id| self.check_position(id, phone.get_log(id), salt)));
-        let plan_log = |id: ChargerId, snapshot: &[u32]| {
+        let plan_log = |id: ChargerId, start: u32| {
             let held = self.find_useful_length(id);
-            let start =
-                snapshot.get(id as usize).copied().unwrap_or(0).clamp(held.saturating_sub(max_entry_count), held);
+            let start = start.clamp(held.saturating_sub(max_entry_count), held);
             // Own entries that are not settled may exist nowhere else, whatever their age.
             let unsettled_start = self.replica.logs[id as usize].get_settled().max(held.saturating_sub(BLOCK_LENGTH));
             let start = if Some(id) == self.replica.own_log { start.min(unsettled_start) } else { start };
@@ -180,15 +190,24 @@ impl Node {
             Vec::from_iter(positions.iter().zip(oldest).map(|((position, _), &length)| position.end.min(length)));
         snapshots.push((i64::MAX, &tips));
         let own_index = snapshots.partition_point(|&(age_s, _)| age_s < OWN_LOG_AGE_S).min(snapshots.len() - 2);
+        let get_start = |index: usize, id: ChargerId| {
+            let index = if Some(id) == self.replica.own_log { index.max(own_index) } else { index };
+            snapshots[index].1.get(id as usize).copied().unwrap_or(0)
+        };
+        // Only a download that cannot hold all arrivals needs the urgent entries.
+        let oldest_index = snapshots.len() - 1;
+        let urgent = LazyCell::new(|| {
+            let own_suffix = self.replica.own_log.map(|id| (id, get_start(own_index, id)));
+            self.plan_urgent_pieces(phone, order, own_suffix, plan_log, budget_bytes)
+        });
         let select_entries = |index: usize| {
-            let select = |id| snapshots[if Some(id) == self.replica.own_log { index.max(own_index) } else { index }].1;
-            Vec::from_iter(ids.clone().map(|id| plan_log(id, select(id))))
+            let get_urgent_start = |id| if index == oldest_index { u32::MAX } else { urgent.starts[id as usize] };
+            Vec::from_iter(ids.clone().map(|id| plan_log(id, get_start(index, id).min(get_urgent_start(id)))))
         };
         let plan_all = |index: usize| self.measure_pieces(select_entries(index));
         let sum_bytes = |pieces: &[Piece]| pieces.iter().map(|piece| piece.byte_count).sum::<usize>();
         // Find the oldest snapshot that fits. Measuring one misses the cache at every segment, so the search starts from
         // an estimate. In most contacts the very oldest fits.
-        let oldest_index = snapshots.len() - 1;
         let newest_index = snapshots.partition_point(|&(age_s, _)| age_s < MIN_DEPTH_S).min(oldest_index);
         let seems_to_fit = |&index: &usize| self.estimate_bytes(&select_entries(index)) <= budget_bytes;
         let mut index = match seems_to_fit(&oldest_index) {
@@ -207,7 +226,7 @@ impl Node {
             } else {
                 match fitting {
                     Some(fitting) => break (fitting, pieces),
-                    None if index == newest_index => break (vec![Piece::default(); pieces.len()], pieces),
+                    None if index == newest_index => break (urgent.pieces.clone(), pieces),
                     None => (excessive, index) = (Some(pieces), index - 1),
                 }
             }
@@ -221,6 +240,36 @@ impl Node {
             }
         }
         fitting
+    }
+
+    /// Plans `own_suffix`, then the suffixes that the phone's next valley is likeliest to lack, while they fit.
+    fn plan_urgent_pieces(
+        &self,
+        phone: &Summary,
+        order: &[ChargerId],
+        own_suffix: Option<UrgentSuffix>,
+        plan_log: impl Fn(ChargerId, u32) -> Piece,
+        budget_bytes: usize,
+    ) -> UrgentPlan {
+        let mut plan = UrgentPlan { starts: vec![u32::MAX; order.len()], pieces: vec![Piece::default(); order.len()] };
+        let unclaimed = phone.other_valley.as_ref().map(|valley| self.list_unclaimed_suffixes(valley, order));
+        let mut total_bytes = 0;
+        for (suffixes, max_bytes) in [
+            (Vec::from_iter(own_suffix), budget_bytes),
+            (self.list_local_suffixes(order), budget_bytes / LOCAL_SHARE_DIVISOR),
+            (unclaimed.unwrap_or_default(), budget_bytes),
+        ] {
+            for (id, start) in suffixes {
+                let start = start.min(plan.starts[id as usize]);
+                let mut piece = plan_log(id, start);
+                piece.byte_count = self.measure_entries(id, piece.entries.clone(), piece.has_start_hash);
+                let new_total_bytes = total_bytes - plan.pieces[id as usize].byte_count + piece.byte_count;
+                if new_total_bytes <= max_bytes {
+                    (plan.starts[id as usize], plan.pieces[id as usize], total_bytes) = (start, piece, new_total_bytes);
+                }
+            }
+        }
+        plan
     }
 
     /// Guesses the bytes of one piece per log from its lengths alone.

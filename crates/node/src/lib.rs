@@ -36,6 +36,7 @@ mod store;
 #[cfg(feature = "tamper")]
 mod tamper;
 mod unmatched_receipts;
+mod urgent_entries;
 mod validation;
 
 pub use archive::ARCHIVE_FILE;

@@ -164,7 +164,7 @@ impl PhoneContact {
                 let receipts = (!receipts.is_empty()).then_some(Message::Receipts(receipts));
                 phone.relay.evict_segments(self.link.get_window_bytes());
                 let peer = (self.get_charger(), &summary, &self.salt);
-                phone.relay.upload(&mut self.link, peer, receipts.as_slice(), time)?;
+                phone.relay.upload(&mut self.link, &phone.region.directory, peer, receipts.as_slice(), time)?;
                 self.phase = Phase::Download;
             }
             (Phase::Summary | Phase::Download, Message::Evidence(accused, evidence)) => {

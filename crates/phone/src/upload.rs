@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Claim, Evidence, GROUP_SIZE, RecordNumber};
+use cowbridge_protocol::{ChargerId, Claim, Directory, Evidence, GROUP_SIZE, RecordNumber};
 use cowbridge_sync::{
     ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, RecordSet, Salt, Sender, StatementPosition,
     Summary, WantedHead, trace_branch,
@@ -32,13 +32,14 @@ impl Relay {
     pub(crate) fn upload(
         &mut self,
         link: &mut Link,
+        directory: &Directory,
         (charger, summary, salt): (Option<ChargerId>, &Summary, &Salt),
         opening_messages: &[Message],
         time: i64,
     ) -> Result<(), ContactError> {
         self.board.merge_interest(&summary.statements, time);
         self.merge_wanted_heads(&summary.wanted_heads);
-        let own_summary = self.summarize((charger, summary, salt), link.get_window_bytes(), time);
+        let own_summary = self.summarize(directory, (charger, summary, salt), link.get_window_bytes(), time);
         let full_summary = Message::Summary(own_summary.encode(Some(summary)));
         let plan = UploadPlan::select(summary, link.get_window_bytes());
         // If a starved charger's upload fills the window, the phone asks for no more than that charger's own log.
@@ -134,6 +135,7 @@ impl Relay {
 
     fn summarize(
         &mut self,
+        directory: &Directory,
         (charger, summary, salt): (Option<ChargerId>, &Summary, &Salt),
         window_bytes: usize,
         time: i64,
@@ -165,6 +167,7 @@ impl Relay {
             detached_blocks: Vec::new(),
             takes_stripped: false,
             stripe: self.stripe,
+            other_valley: self.visits.find_other_valley(charger, directory),
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
             needs,
             needed_records: self.list_needed_records(&served, lagging.is_some(), summary),

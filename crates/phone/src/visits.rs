@@ -1,6 +1,6 @@
 //! What the phone's usual chargers lacked when it last left them. This is all that it knows about its next stop.
 
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_sync::{RecordSet, Salt};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,14 @@ impl Visits {
 
     pub fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {
         self.0.iter().filter(move |visit| visit.charger != current)
+    }
+
+    /// Returns the valley of the most visited charger outside the valley of `current`.
+    pub fn find_other_valley(&self, current: Option<ChargerId>, directory: &Directory) -> Option<String> {
+        let get_valley = |charger: Option<ChargerId>| Some(&directory.get_charger(charger?)?.valley);
+        let valleys = self.0.iter().filter_map(|visit| Some((visit.weight, get_valley(visit.charger)?)));
+        let (_, valley) = valleys.filter(|&(_, valley)| Some(valley) != get_valley(current)).max()?;
+        Some(valley.clone())
     }
 
     /// Draws one of the lagging chargers, the more often visited the likelier.

@@ -95,6 +95,8 @@ pub struct Summary {
     /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with
     /// all.
     pub stripe: u8,
+    /// From a phone: the valley, other than the charger's, that its driver visits most.
+    pub other_valley: Option<String>,
     /// From a phone, most urgent first.
     pub needs: Vec<Need>,
     /// From a phone.
@@ -115,6 +117,7 @@ pub struct WireSummary {
     pub detached_blocks: Vec<BlockRun>,
     pub takes_stripped: bool,
     pub stripe: u8,
+    pub other_valley: Option<String>,
     pub needs: Vec<Need>,
     pub needed_records: Vec<(u32, u32)>,
 }
@@ -206,6 +209,7 @@ impl Summary {
             detached_blocks: self.detached_blocks.clone(),
             takes_stripped: self.takes_stripped,
             stripe: self.stripe,
+            other_valley: self.other_valley.clone(),
             needs: self.needs.clone(),
             needed_records: encode_runs(&self.needed_records),
         })
@@ -256,6 +260,7 @@ impl Summary {
             detached_blocks: wire.detached_blocks,
             takes_stripped: wire.takes_stripped,
             stripe: wire.stripe,
+            other_valley: wire.other_valley,
             needs: wire.needs,
             needed_records: decode_runs(&wire.needed_records)?,
         })

@@ -300,6 +300,7 @@ impl Adversary {
             set.extend(runs.into_iter().filter(|run| !run.is_empty()));
         }
         (summary.takes_stripped, summary.stripe) = input.arbitrary()?;
+        summary.other_valley = input.choose(&[None, Some("valley"), Some("unknown")])?.map(String::from);
         Ok(Message::Summary(summary.encode(reference)))
     }
 }

@@ -18,6 +18,7 @@ mod segments;
 mod short_windows;
 mod statement_flights;
 mod statements;
+mod urgent_entries;
 mod validity;
 mod wallet;
 mod wide_quorum_sets;
