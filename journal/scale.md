@@ -24,7 +24,7 @@ The memory growth was seen first, and misread. A charger that ran at 331 MB took
 | Follow it only after finality has stalled | On paper: it needs a timer, and a forked log always looks stalled |
 | Follow it with the priority of relayed interest, two pending statements and no group witnesses | Chosen. Statements fell to 113 kB per download, and finality and `check` as in the table |
 
-What remains:
+What remained then, and is taken up in `wide-quorum-sets.md`:
 
 - A liar that names 64 outside chargers still gets full priority for them. No adversary tries it, and 64 was not tuned: it is above the size of any planned set.
 - A starved charger drops relayed interest, so it does not hear from peripheral members. That matters only if its other quorums have fallen silent.

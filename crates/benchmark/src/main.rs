@@ -61,7 +61,8 @@ struct Arguments {
     /// Rounds of eight concurrent phones against the service.
     #[arg(long, default_value_t = 25)]
     latency_rounds: u32,
-    /// At the end, delete the data directory and import a bundle. Needs at least one latency round.
+    /// Add transfers to the history. At the end, delete the data directory and import a bundle. Needs 30 days of history
+    /// and a latency round.
     #[arg(long)]
     recovery: bool,
     /// The program that runs the service.
@@ -98,7 +99,10 @@ fn main() -> Result<()> {
         costs.link_byte_s * 1e9,
         costs.fsync_s * 1e6,
     );
-    let world = World::new(start_time, arguments.history_days * DAY_S, arguments.voter);
+    let mut world = World::new(start_time, arguments.history_days * DAY_S, arguments.voter);
+    if arguments.recovery {
+        world.add_transfers();
+    }
     let phone_disks = (0..VISITOR_COUNT).map(|visitor| world.create_phone_disk(visitor)).collect();
     let config_path = world.install_charger(directory.path())?;
     let mut benchmark = Benchmark { arguments, config_path, costs, world, phone_disks };

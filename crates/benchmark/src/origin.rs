@@ -49,6 +49,23 @@ pub struct Origin {
     segments: Vec<Segment>,
     /// What the measured charger holds.
     pub delivered_length: u32,
+    /// Operations without authorizations, each added to the entry at its sequence number.
+    extra_operations: Vec<(u32, Operation)>,
+}
+
+/// Makes `destination` cite a transfer of `source`, once both have opened their accounts. The history must be long
+/// enough for that, because the transfer has no authorization.
+pub fn add_transfer(source: &mut Origin, destination: &mut Origin) {
+    let (driver, sequence) = (source.accounts[0].channel.driver, source.accounts.len() as u32);
+    let transfer_out =
+        Operation::TransferOut { account: 0, destination: destination.log, amount_wh: 100, limit_wh: 100, nonce: 1 };
+    source.extra_operations.push((sequence, transfer_out));
+    let account_count = destination.accounts.len() as u32;
+    let account = destination.accounts.iter().position(|account| account.channel.driver == driver);
+    let open_account = account.is_none().then_some(Operation::OpenAccount { driver });
+    let account = account.map_or(account_count, |index| index as u32);
+    let operations = open_account.into_iter().chain([Operation::TransferIn { account, source: source.log, sequence }]);
+    destination.extra_operations.extend(operations.map(|operation| (account_count + 1, operation)));
 }
 
 impl Origin {
@@ -67,6 +84,7 @@ impl Origin {
             history_length: 0,
             segments: Vec::new(),
             delivered_length: 0,
+            extra_operations: Vec::new(),
         };
         origin.history_length = origin.count_sessions(history_s);
         origin
@@ -141,6 +159,8 @@ impl Origin {
             let signed = derive_key("driver", channel.driver).sign(directory.get_network(), opening);
             authorizations.extend(signed.signature.as_bytes());
         }
+        let extra_operations = self.extra_operations.extract_if(.., |(extra_sequence, _)| *extra_sequence == sequence);
+        operations.extend(extra_operations.map(|(_, operation)| operation));
         (Entry { elapsed_minutes: (1_440.0 / self.daily_sessions) as i32, operations }, authorizations)
     }
 }

@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::origin::{DAY_S, DRIVER_COUNT, Origin, compute_total_wh, count_grants};
+use crate::origin::{DAY_S, DRIVER_COUNT, Origin, add_transfer, compute_total_wh, count_grants};
 
 pub const HOUR_S: i64 = 3_600;
 pub const MEASURED_CHARGER: ChargerId = 0;
@@ -99,6 +99,13 @@ impl World {
             own_claim: None,
             delivered_grant_count: 0,
         }
+    }
+
+    /// Makes each log in the first half of the roster wait for a transfer from the second half, as most real logs wait
+    /// for some later one. Call it before the time advances.
+    pub fn add_transfers(&mut self) {
+        let (destinations, sources) = self.origins.split_at_mut(LOG_COUNT as usize / 2);
+        sources.iter_mut().zip(destinations).for_each(|(source, destination)| add_transfer(source, destination));
     }
 
     pub fn get_founding(&self) -> &Founding {
