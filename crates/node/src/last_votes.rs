@@ -34,7 +34,8 @@ impl Node {
         {
             Trace::Complete(branch) => branch,
             Trace::Incomplete(_) => return false,
-            Trace::Dead => return true,
+            // A hash that the archive has lost makes a branch look dead too.
+            Trace::Dead => return self.replica.archive.damage.borrow().is_empty(),
         };
         let ((chain, _), mut state) = (self.splice_branch(id, &branch), final_state.clone());
         match self.replica.advance_state(&mut state, &chain, (claim.length, claim.length), visit) {

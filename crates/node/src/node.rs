@@ -304,10 +304,12 @@ impl Node {
         }
         if guarded.voted.is_none() || log.can_claim_vote() {
             let vote_hashes = &mut self.vote_guard.vote_hashes;
-            vote_hashes.remove(&id);
+            // The archive may have lost the block of an unchanged vote.
+            let old_hash = vote_hashes.remove(&id).filter(|_| ballot.get_voted() == old.ballot.get_voted());
             let is_eligible = ballot.is_stopped() || replica.logs.len() <= MAX_GUARDED_VOTE_COUNT;
             if guarded.voted.is_some() && is_eligible && vote_hashes.len() < MAX_GUARDED_VOTE_COUNT {
-                vote_hashes.extend(replica.get_hash(id, ballot.get_voted()).map(|hash| (id, hash)));
+                vote_hashes
+                    .extend(old_hash.or_else(|| replica.get_hash(id, ballot.get_voted())).map(|hash| (id, hash)));
             }
         }
         (self.vote_guard.ballots[id as usize], self.is_vote_guard_dirty) = (guarded, true);

@@ -4,10 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
-use cowbridge_node::{ARCHIVE_FILE, JOURNAL_FILE, Node, SNAPSHOT_FILE, ScrubCursor};
+use cowbridge_harness::{Branch, Cooperative, Founding, Machine, ScriptedPhone, derive_key};
+use cowbridge_ledger::LogState;
+use cowbridge_node::{ARCHIVE_FILE, Disks, JOURNAL_FILE, Node, SNAPSHOT_FILE, ScrubCursor, provision_identity};
+use cowbridge_office::Office;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Hash, SegmentWriter, Side, Statement, StatementDraft};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,6 +54,17 @@ fn load_history() -> Cooperative {
 
 fn encode_stripped(branch: &Branch) -> Vec<u8> {
     SegmentWriter::encode_all(&Vec::from_iter(branch.list_blocks().map(|block| block.narrow(0, u32::MAX))))
+}
+
+/// Commits enough records, numbered from `first_record`, to make a snapshot due.
+fn write_snapshot(node: &mut Node, first_record: u32) {
+    node.receive_records(sign_filler_records_from(&FOUNDING, first_record), 0).unwrap();
+    node.commit(0).unwrap();
+}
+
+/// Flips a bit in each of the first ten blocks of an archive that holds only the log of [`LIAR`].
+fn damage_blocks(disk: &MemoryDisk) {
+    (0..5_000).step_by(100).for_each(|offset| disk.flip_bit(ARCHIVE_FILE, 8 * offset));
 }
 
 fn scrub_archive(node: &Node) {
@@ -248,6 +262,9 @@ impl Run {
             assert!(expected.get_node().get_evidence().keys().all(|&charger| charger == LIAR));
             machine.restart(0);
         }
+        let node = self.cooperative.machines[LATE as usize].charger.get_node_mut();
+        write_snapshot(node, self.next_record);
+        assert_eq!(node.get_log_status(LIAR).unwrap().archived, FINAL_LENGTH / BLOCK_LENGTH * BLOCK_LENGTH);
     }
 }
 
@@ -272,9 +289,9 @@ fn any_order_of_deliveries_and_disk_faults_ends_on_the_winning_branch() {
     assert!((0..60).filter(is_covering).count() >= 10);
 }
 
-fn sign_vote(signer: ChargerId, counter: u32, claim: Claim) -> Arc<Statement> {
+fn sign_claim(signer: ChargerId, counter: u32, side: Side, claim: Claim) -> Arc<Statement> {
     let mut claims = [[None; 2]; LIAR as usize + 1];
-    claims[LIAR as usize] = [Some(claim), None];
+    claims[LIAR as usize][side as usize] = Some(claim);
     let quorum_set = &QuorumSet::new_flat(3, 0..4);
     let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &[(LIAR, false)] };
     Statement::sign(FOUNDING.get_directory(), &derive_key("charger", signer), &draft)
@@ -293,13 +310,14 @@ fn double_vote_is_proved_from_archived_blocks() {
             node.receive_statement(statement.as_bytes(), 0).unwrap();
         }
         node.receive_segments(&HISTORY.branch.fork_at(640).encode()).unwrap();
-        node.receive_statement(sign_vote(DOUBLE_VOTER, 1, HISTORY.branch.get_claim(300)).as_bytes(), 0).unwrap();
+        node.receive_statement(sign_claim(DOUBLE_VOTER, 1, Side::Voted, HISTORY.branch.get_claim(300)).as_bytes(), 0)
+            .unwrap();
         if is_archived {
             node.receive_records(sign_filler_records_from(&FOUNDING, 1_000), 0).unwrap();
         }
         node.commit(0).unwrap();
         assert_eq!(node.get_log_status(LIAR).unwrap().archived > 300, is_archived);
-        node.receive_statement(sign_vote(DOUBLE_VOTER, 2, other.get_claim(150)).as_bytes(), 0).unwrap();
+        node.receive_statement(sign_claim(DOUBLE_VOTER, 2, Side::Voted, other.get_claim(150)).as_bytes(), 0).unwrap();
         node.commit(0).unwrap();
         node.receive_branches(&other.encode()).unwrap();
         node.commit(0).unwrap();
@@ -307,16 +325,25 @@ fn double_vote_is_proved_from_archived_blocks() {
     }
 }
 
-#[test]
-fn settled_log_is_fetched_again_after_damage_without_a_new_statement() {
-    let mut cooperative = load_history();
-    let machine = &mut cooperative.machines[LATE as usize];
+/// Returns charger [`LATE`] with 640 settled entries, of which it has archived 576, voted for `voted_length` and
+/// accepted none.
+fn archive_unaccepted_blocks(voted_length: u32) -> Machine {
+    let mut machine = load_history().machines.swap_remove(LATE as usize);
     let node = machine.charger.get_node_mut();
     HISTORY.statements[2].iter().for_each(|statement| node.receive_statement(statement.as_bytes(), 0).unwrap());
+    node.receive_segments(&HISTORY.branch.fork_at(voted_length).encode()).unwrap();
     node.receive_segments(&encode_stripped(&HISTORY.branch.fork_at(640))).unwrap();
-    node.receive_records(sign_filler_records_from(&FOUNDING, 1_000), 0).unwrap();
-    node.commit(0).unwrap();
-    machine.data.flip_bit(ARCHIVE_FILE, 8 * 1_000);
+    write_snapshot(node, 1_000);
+    let status = node.get_log_status(LIAR).unwrap();
+    assert_eq!((status.archived, status.voted, status.accepted), (576, voted_length, 0));
+    machine
+}
+
+#[test]
+fn settled_log_is_fetched_again_after_damage_without_a_new_statement() {
+    let mut machine = archive_unaccepted_blocks(0);
+    damage_blocks(&machine.data);
+    let node = machine.charger.get_node_mut();
     scrub_archive(node);
     node.commit(0).unwrap();
     let status = node.get_log_status(LIAR).unwrap();
@@ -324,4 +351,99 @@ fn settled_log_is_fetched_again_after_damage_without_a_new_statement() {
     node.receive_segments(&encode_stripped(&HISTORY.branch)).unwrap();
     node.commit(0).unwrap();
     assert_eq!(node.get_replica().get_final_claim(LIAR), Some(HISTORY.branch.get_claim(FINAL_LENGTH)));
+}
+
+#[test]
+fn last_vote_is_not_understated_when_its_block_is_damaged() {
+    let mut machine = archive_unaccepted_blocks(320);
+    // A contact makes the charger a voter.
+    ScriptedPhone::connect(&FOUNDING, &mut machine.charger, DEFAULT_WINDOW_BYTES, 0)
+        .unwrap()
+        .exchange(&mut machine.charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }])
+        .unwrap();
+    let node = machine.charger.get_node_mut();
+    let mut other = HISTORY.branch.fork_at(630);
+    other.append_filler(10, 1);
+    node.receive_segments(&other.encode()).unwrap();
+    damage_blocks(&machine.data);
+    let mut commit_last_vote = || {
+        node.commit(0).unwrap();
+        let single = node.get_board().get_statement(LATE).and_then(|statement| statement.find_single(LIAR));
+        single.filter(|single| single.is_stopped).map(|single| single.claims[Side::Voted as usize])
+    };
+    let last_votes = Vec::from_iter((0..2).filter_map(|_| commit_last_vote()));
+    assert_eq!(last_votes, [Some(HISTORY.branch.get_claim(320))]);
+}
+
+#[test]
+fn finality_is_not_reported_when_the_guard_cannot_record_it() {
+    for is_damaged in [false, true] {
+        let mut machine = archive_unaccepted_blocks(640);
+        let node = machine.charger.get_node_mut();
+        for signer in 0..LATE {
+            let statement = sign_claim(signer, 10_000, Side::Accepted, HISTORY.branch.get_claim(300));
+            node.receive_statement(statement.as_bytes(), 0).unwrap();
+        }
+        // Only a large upload has its statements verified before the commit.
+        node.receive_records(sign_filler_records_from(&FOUNDING, 2_000), 0).unwrap();
+        node.verify_received_statements(&mut 0);
+        if is_damaged {
+            damage_blocks(&machine.data);
+        }
+        node.commit(0).unwrap();
+        assert_eq!(node.get_replica().get_final_length(LIAR), if is_damaged { 0 } else { 300 });
+    }
+}
+
+#[test]
+fn office_replaces_the_archived_blocks_of_the_losing_branch_after_a_restart() {
+    let (mut cooperative, data, mut secure) = (load_history(), MemoryDisk::new(), MemoryDisk::new());
+    provision_identity(&mut secure, &FOUNDING.office_identity).unwrap();
+    let open_office = || {
+        let disks = Disks { data: Box::new(data.clone()), secure: Box::new(secure.clone()) };
+        Office::open(FOUNDING.network.clone(), QuorumSet::new_flat(3, 0..4), disks, 0).unwrap()
+    };
+    let (mut office, mut losing) = (open_office(), HISTORY.branch.fork_at(100));
+    losing.append_filler(540, 1);
+    let node = office.get_node_mut();
+    HISTORY.statements[2].iter().for_each(|statement| node.receive_statement(statement.as_bytes(), 0).unwrap());
+    node.receive_segments(&encode_stripped(&losing)).unwrap();
+    write_snapshot(node, 1_000);
+    cooperative.office = open_office();
+    assert_eq!(cooperative.office.get_node().get_log_status(LIAR).unwrap().archived, 576);
+    for _ in 0..4 {
+        cooperative.gossip_among(&[0, 1, 2]);
+        cooperative.send_courier_to_office();
+    }
+    let office = open_office();
+    let replica = office.get_node().get_replica();
+    assert_eq!(replica.get_final_claim(LIAR), Some(HISTORY.branch.get_claim(FINAL_LENGTH)));
+    let mut state = LogState::new(LIAR);
+    assert!(replica.replay_final_entries(&mut state, |_| {}));
+    assert!(Some(&state) == cooperative.machines[0].get_node().get_replica().get_checked_state(LIAR));
+}
+
+/// The office replaces the credit that no complete replay has spent.
+#[test]
+fn damaged_archive_does_not_make_a_backed_branch_look_dead() {
+    let mut machine = archive_unaccepted_blocks(640);
+    let (node, mut other) = (machine.charger.get_node_mut(), HISTORY.branch.fork_at(305));
+    other.append_filler(10, 1);
+    let (accepted, voted) = (HISTORY.branch.get_claim(300), other.get_claim(315));
+    for (signer, side, claim) in [(0, Side::Accepted, accepted), (1, Side::Accepted, accepted), (2, Side::Voted, voted)]
+    {
+        node.receive_statement(sign_claim(signer, 10_000, side, claim).as_bytes(), 0).unwrap();
+    }
+    node.commit(0).unwrap();
+    node.receive_branches(&other.encode()).unwrap();
+    node.commit(0).unwrap();
+    let mut final_state = LogState::new(LIAR);
+    assert!(node.get_replica().replay_final_entries(&mut final_state, |_| {}));
+    let count_replayed_entries = || {
+        let mut entry_count = 0;
+        node.replay_claim(&final_state, voted, |_| entry_count += 1).then_some(entry_count)
+    };
+    assert_eq!(count_replayed_entries(), Some(15));
+    damage_blocks(&machine.data);
+    assert_eq!(count_replayed_entries(), None);
 }
