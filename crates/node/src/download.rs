@@ -16,6 +16,8 @@ use crate::urgent_entries::UrgentSuffix;
 const LOG_SHARE_DIVISOR: usize = 8;
 /// The logs of the node's own valley are urgent up to this fraction of a download.
 const LOCAL_SHARE_DIVISOR: usize = 2;
+/// With more windows of arrivals a day, only the own log is urgent: other urgent entries would break up the stripes.
+const MAX_DAILY_WINDOW_COUNT: usize = 3;
 const TYPICAL_ENTRY_BYTES: usize = 28;
 const TYPICAL_FINAL_ENTRY_BYTES: usize = 8;
 const TYPICAL_SEGMENT_HEADER_BYTES: usize = 100;
@@ -91,7 +93,7 @@ impl Node {
 
         let budget_bytes = sender.count_remaining_bytes() / shares.latest_entries;
         let mut order = self.order_logs(phone.stripe);
-        let pieces = self.plan_latest_arrivals(phone, salt, &order, budget_bytes);
+        let pieces = self.plan_latest_arrivals(phone, salt, &order, budget_bytes, sender.get_window_bytes());
         let need_bytes = sender.count_remaining_bytes()
             - pieces.iter().map(|piece| piece.byte_count).sum::<usize>().min(budget_bytes);
         order.retain(|&id| !pieces[id as usize].entries.is_empty());
@@ -166,6 +168,7 @@ impl Node {
         salt: &Salt,
         order: &[ChargerId],
         budget_bytes: usize,
+        window_bytes: usize,
     ) -> Vec<Piece> {
         let max_entry_count =
             (budget_bytes / LOG_SHARE_DIVISOR / TYPICAL_ENTRY_BYTES).max(BLOCK_LENGTH as usize) as u32;
@@ -198,7 +201,13 @@ impl Node {
         let oldest_index = snapshots.len() - 1;
         let urgent = LazyCell::new(|| {
             let own_suffix = self.replica.own_log.map(|id| (id, get_start(own_index, id)));
-            self.plan_urgent_pieces(phone, order, own_suffix, plan_log, budget_bytes)
+            let mut tiers = vec![(Vec::from_iter(own_suffix), budget_bytes)];
+            if !self.is_congested(window_bytes) {
+                let unclaimed = phone.other_valley.as_ref().map(|valley| self.list_unclaimed_suffixes(valley, order));
+                tiers.push((self.list_local_suffixes(order), budget_bytes / LOCAL_SHARE_DIVISOR));
+                tiers.extend(unclaimed.map(|suffixes| (suffixes, budget_bytes)));
+            }
+            self.plan_urgent_pieces(tiers, plan_log)
         });
         let select_entries = |index: usize| {
             let get_urgent_start = |id| if index == oldest_index { u32::MAX } else { urgent.starts[id as usize] };
@@ -242,23 +251,24 @@ impl Node {
         fitting
     }
 
-    /// Plans `own_suffix`, then the suffixes that the phone's next valley is likeliest to lack, while they fit.
+    /// Returns whether the last day's arrivals exceed [`MAX_DAILY_WINDOW_COUNT`] windows.
+    fn is_congested(&self, window_bytes: usize) -> bool {
+        let snapshots = self.arrivals.list_snapshots().take_while(|&(age_s, _)| age_s <= MIN_DEPTH_S);
+        let lengths = snapshots.last().map_or(&[][..], |(_, lengths)| lengths);
+        let counts = self.replica.logs.iter().zip(lengths).map(|(log, &length)| (length..log.held).len());
+        counts.sum::<usize>() * TYPICAL_ENTRY_BYTES > window_bytes * MAX_DAILY_WINDOW_COUNT
+    }
+
+    /// Plans the suffixes of each tier in turn, as long as the total stays within that tier's byte limit.
     fn plan_urgent_pieces(
         &self,
-        phone: &Summary,
-        order: &[ChargerId],
-        own_suffix: Option<UrgentSuffix>,
+        tiers: Vec<(Vec<UrgentSuffix>, usize)>,
         plan_log: impl Fn(ChargerId, u32) -> Piece,
-        budget_bytes: usize,
     ) -> UrgentPlan {
-        let mut plan = UrgentPlan { starts: vec![u32::MAX; order.len()], pieces: vec![Piece::default(); order.len()] };
-        let unclaimed = phone.other_valley.as_ref().map(|valley| self.list_unclaimed_suffixes(valley, order));
+        let log_count = self.replica.logs.len();
+        let mut plan = UrgentPlan { starts: vec![u32::MAX; log_count], pieces: vec![Piece::default(); log_count] };
         let mut total_bytes = 0;
-        for (suffixes, max_bytes) in [
-            (Vec::from_iter(own_suffix), budget_bytes),
-            (self.list_local_suffixes(order), budget_bytes / LOCAL_SHARE_DIVISOR),
-            (unclaimed.unwrap_or_default(), budget_bytes),
-        ] {
+        for (suffixes, max_bytes) in tiers {
             for (id, start) in suffixes {
                 let start = start.min(plan.starts[id as usize]);
                 let mut piece = plan_log(id, start);

@@ -17,8 +17,8 @@ const BEYOND_DESTINATION: Range<ChargerId> = 4..20;
 const BEHIND_SOURCE: Range<ChargerId> = 20..22;
 const LOCAL: Range<ChargerId> = 22..24;
 const ENTRY_COUNT: u32 = 60;
-/// Holds the entries of about a third of the logs.
-const SHORT_WINDOW_BYTES: u32 = 5_000;
+/// Holds the entries of less than half of the logs.
+const SHORT_WINDOW_BYTES: u32 = 14_000;
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| create_founding(true));
 static FOUNDING_WITHOUT_POSITIONS: LazyLock<Founding> = LazyLock::new(|| create_founding(false));
@@ -43,7 +43,7 @@ fn deliver_logs(cooperative: &mut Cooperative, charger: ChargerId, logs: Range<C
     let (founding, charger) = (cooperative.founding, &mut cooperative.machines[charger as usize].charger);
     let encode_log = |log| {
         let mut branch = Branch::new(founding, log);
-        branch.append_filler(ENTRY_COUNT, 0);
+        (0..ENTRY_COUNT).for_each(|_| branch.append_payment(0, 100, 0));
         Message::Segments(branch.encode())
     };
     let mut phone = ScriptedPhone::connect(founding, charger, DEFAULT_WINDOW_BYTES, cooperative.time).unwrap();
@@ -62,7 +62,7 @@ fn visit_charger(cooperative: &mut Cooperative, phone: &mut Phone, charger: Char
 /// phone has visited `DESTINATION` before.
 fn list_carried_logs(
     founding: &'static Founding,
-    is_commuter: bool,
+    (is_commuter, window_bytes): (bool, u32),
     deliver_entries: impl FnOnce(&mut Cooperative),
 ) -> Vec<ChargerId> {
     let (mut cooperative, mut phone) = (Cooperative::new(founding), founding.create_phone(0, &MemoryDisk::new()));
@@ -71,12 +71,12 @@ fn list_carried_logs(
         visit_charger(&mut cooperative, &mut phone, DESTINATION, DEFAULT_WINDOW_BYTES);
     }
     deliver_entries(&mut cooperative);
-    visit_charger(&mut cooperative, &mut phone, SOURCE, SHORT_WINDOW_BYTES);
+    visit_charger(&mut cooperative, &mut phone, SOURCE, window_bytes);
     let empty_charger = DESTINATION + 1;
     visit_charger(&mut cooperative, &mut phone, empty_charger, DEFAULT_WINDOW_BYTES);
     let replica = cooperative.machines[empty_charger as usize].get_node().get_replica();
     let logs = Vec::from_iter((0..LOCAL.end).filter(|&log| replica.get_held_length(log) == ENTRY_COUNT));
-    assert!(logs.len() < BEYOND_DESTINATION.len(), "SHORT_WINDOW_BYTES holds too many logs: {logs:?}");
+    assert!(logs.len() < BEYOND_DESTINATION.len(), "window_bytes={window_bytes} holds too many logs: {logs:?}");
     logs
 }
 
@@ -86,10 +86,18 @@ fn contains_all(carried_logs: &[ChargerId], mut expected_logs: Range<ChargerId>)
 
 #[test]
 fn any_phone_takes_the_logs_of_the_chargers_valley_first() {
-    let logs = list_carried_logs(&FOUNDING, false, |cooperative| {
+    let logs = list_carried_logs(&FOUNDING, (false, SHORT_WINDOW_BYTES), |cooperative| {
         deliver_logs(cooperative, SOURCE, BEYOND_DESTINATION.start..LOCAL.end);
     });
     assert!(contains_all(&logs, LOCAL) && !logs.contains(&BEHIND_SOURCE.start), "{logs:?}");
+}
+
+#[test]
+fn congested_charger_fills_the_phones_stripe_instead() {
+    let logs = list_carried_logs(&FOUNDING, (true, SHORT_WINDOW_BYTES / 2), |cooperative| {
+        deliver_logs(cooperative, SOURCE, BEYOND_DESTINATION.start..LOCAL.end);
+    });
+    assert!(!logs.is_empty() && logs.iter().all(|log| BEYOND_DESTINATION.contains(log)), "{logs:?}");
 }
 
 #[test]
@@ -100,15 +108,15 @@ fn commuter_takes_first_what_its_other_valley_has_not_claimed() {
         cooperative.send_courier(DESTINATION);
         cooperative.send_courier(SOURCE);
     };
-    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, true, deliver_entries);
+    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, (true, SHORT_WINDOW_BYTES), deliver_entries);
     assert!(contains_all(&logs, BEHIND_SOURCE), "{logs:?}");
-    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, false, deliver_entries);
+    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, (false, SHORT_WINDOW_BYTES), deliver_entries);
     assert!(!logs.contains(&BEHIND_SOURCE.start), "{logs:?}");
 }
 
 #[test]
 fn commuter_prefers_the_logs_on_which_the_charger_has_led_for_longest() {
-    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, true, |cooperative| {
+    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, (true, SHORT_WINDOW_BYTES), |cooperative| {
         deliver_logs(cooperative, SOURCE, BEHIND_SOURCE);
         deliver_logs(cooperative, SOURCE, BEYOND_DESTINATION);
     });
@@ -120,8 +128,8 @@ fn commuter_prefers_the_logs_that_originate_behind_the_charger() {
     let deliver_entries = |cooperative: &mut Cooperative| {
         deliver_logs(cooperative, SOURCE, BEYOND_DESTINATION.start..BEHIND_SOURCE.end);
     };
-    let logs = list_carried_logs(&FOUNDING, true, deliver_entries);
+    let logs = list_carried_logs(&FOUNDING, (true, SHORT_WINDOW_BYTES), deliver_entries);
     assert!(contains_all(&logs, BEHIND_SOURCE), "{logs:?}");
-    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, true, deliver_entries);
+    let logs = list_carried_logs(&FOUNDING_WITHOUT_POSITIONS, (true, SHORT_WINDOW_BYTES), deliver_entries);
     assert!(!logs.contains(&BEHIND_SOURCE.start), "{logs:?}");
 }
