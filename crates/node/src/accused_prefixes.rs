@@ -13,8 +13,8 @@ use crate::Node;
 const MAX_PREFIX_ENTRY_COUNT: u32 = 4_096;
 /// Outlasts a road closure. Without an end, phones would fetch every prefix again after each eviction.
 const PREFIX_RELAY_DURATION_S: u64 = 30 * 86_400;
-/// Prefixes leave at least this fraction of the window to other news.
-const RESERVE_DIVISOR: usize = 4;
+/// Prefixes leave at least this fraction of the window to the entries that exist nowhere else.
+const RESERVE_DIVISOR: usize = 32;
 
 impl Node {
     /// Sends the entries of recently accused logs that the phone lacks, newest first, and moves its tips in `phone`.
@@ -54,7 +54,7 @@ impl Node {
     /// Sends as many of the last blocks of `entries` as fit, and returns the sequence number at which they start.
     fn send_suffix(&self, sender: &mut Sender, id: ChargerId, entries: Range<u32>) -> u32 {
         let reserved_bytes = sender.get_window_bytes() / RESERVE_DIVISOR;
-        let mut budget_bytes = sender.count_remaining_bytes().saturating_sub(reserved_bytes);
+        let mut budget_bytes = sender.count_remaining_bytes().saturating_sub(reserved_bytes) * 3 / 4;
         let mut start = entries.end.max(entries.start);
         while start > entries.start {
             let block = ((start - 1) / BLOCK_LENGTH * BLOCK_LENGTH).max(entries.start)..start;

@@ -32,6 +32,8 @@ pub(crate) struct Relay {
     pub board: Board,
     /// With the time of arrival.
     pub evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
+    /// The chargers whose accusations expired when the current contact began. The peer usually renews them.
+    pub expired_accused: Vec<ChargerId>,
     pub visits: Visits,
     /// See [`Summary::stripe`](cowbridge_sync::Summary::stripe).
     pub stripe: u8,
@@ -63,9 +65,11 @@ impl Relay {
     }
 
     pub fn expire_accusations(&mut self, time: i64) {
-        self.evidence.retain(|_, (evidence, arrival_time)| {
-            matches!(**evidence, Evidence::Proof(_)) || time.abs_diff(*arrival_time) < ACCUSATION_LIFETIME_S as u64
+        let expired = self.evidence.extract_if(.., |_, (evidence, arrival_time)| {
+            matches!(**evidence, Evidence::Accusation(_))
+                && time.abs_diff(*arrival_time) >= ACCUSATION_LIFETIME_S as u64
         });
+        self.expired_accused = expired.map(|(accused, _)| accused).collect();
     }
 
     /// Lists how much of `log` each cached statement has accepted.

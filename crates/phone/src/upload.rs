@@ -41,7 +41,7 @@ impl Relay {
         self.merge_wanted_heads(&summary.wanted_heads);
         let own_summary = self.summarize(directory, (charger, summary, salt), link.get_window_bytes(), time);
         let full_summary = Message::Summary(own_summary.encode(Some(summary)));
-        let plan = UploadPlan::select(summary, link.get_window_bytes());
+        let plan = UploadPlan::select(summary, link.get_window_bytes(), self.needs_prefix(summary, time));
         // If a starved charger's upload fills the window, the phone asks for no more than that charger's own log.
         let short_summary = plan.is_starved.then(|| {
             let short = Summary { logs: own_summary.logs, records: summary.records.clone(), ..Summary::default() };
@@ -85,6 +85,18 @@ impl Relay {
             Some(_) if link.try_send(&full_summary, link.get_window_bytes() / 16) => Ok(()),
             short_summary => link.send(&short_summary.unwrap_or(full_summary)),
         }
+    }
+
+    /// Returns whether the peer has sent a new accusation in the contact at `time`, and holds entries of that log that
+    /// the cache lacks.
+    fn needs_prefix(&self, summary: &Summary, time: i64) -> bool {
+        self.evidence.iter().any(|(&log, (evidence, arrival_time))| {
+            let chain = self.get_chain(log);
+            matches!(**evidence, Evidence::Accusation(_))
+                && *arrival_time == time
+                && !self.expired_accused.contains(&log)
+                && (chain.get_run_start() > 0 || chain.get_end() < summary.get_log(log).end)
+        })
     }
 
     /// Splits the evidence that the peer lacks into what goes ahead of all news and what gets spare budget. An accusation

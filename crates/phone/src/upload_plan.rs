@@ -38,11 +38,14 @@ impl UploadPlan {
         is_starved: true,
     };
 
-    pub fn select(charger: &Summary, window_bytes: usize) -> Self {
-        match (charger.takes_stripped, charger.is_far_behind(window_bytes)) {
+    /// `needs_prefix`: the download has to bring the entries before an accused one. The phones that bridge two valleys
+    /// are those whose uploads would fill a short window.
+    pub fn select(charger: &Summary, window_bytes: usize, needs_prefix: bool) -> Self {
+        let plan = match (charger.takes_stripped, charger.is_far_behind(window_bytes)) {
             (false, is_far_behind) => Self { defers_statements: is_far_behind, ..Self::BUSY },
             (true, false) => Self { defers_branches: charger.lag_entry_count > 0, ..Self::QUIET },
             (true, true) => Self::STARVED,
-        }
+        };
+        if needs_prefix && !plan.is_starved { Self { reserve_divisor: 3, ..plan } } else { plan }
     }
 }

@@ -168,3 +168,16 @@ fn quiet_charger_passes_on_a_prefix_from_an_upload_that_other_logs_would_fill() 
         assert_eq!(carry_news(&mut cooperative, [4, 5]), (200, true), "signer={signer}");
     }
 }
+
+#[test]
+fn upload_leaves_room_for_the_prefix_of_a_new_accusation() {
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    deliver_log(&mut cooperative, &build_sales(ACCUSED, 149, 1));
+    let other_node = cooperative.machines[1].charger.get_node_mut();
+    other_node.receive_segments(&build_sales(5, 1_200, 0).encode()).unwrap();
+    cooperative.send_courier(1);
+    run_short_contact(&mut cooperative, 0);
+    assert!((1..1_200).contains(&cooperative.machines[0].get_node().get_replica().get_held_length(5)));
+    run_short_contact(&mut cooperative, 2);
+    assert!(cooperative.machines[2].get_node().get_evidence().contains_key(&ACCUSED));
+}
