@@ -152,9 +152,86 @@ The guess that digests of 32 logs cost 5 h was wrong, at least in those days: th
 
 Their gains on `medium` were not measured apart from each other, or from the smaller encodings. On `small` 1 with a 50 kB window, neither moves p50 or p99: 45.9 / 69.8 with a margin of 2, and 60.5 / 75.7 with two exchanges.
 
-Whole runs still end 7 to 8 h above the unlimited p99, twice what the probe saw in the first days, and that difference is unexplained. The next things to try are the probe on a whole run,
-and 49 of 63, whose unlimited p99 is 2.6 h lower but which converges with only 2 lying valleys.
-
 A third of the swarm's seeds run with the fast path on and the full margin, where their quorum sets allow it.
 
 With the whole drain and the later changes to the gossip, seeds 2, 3 and 4 gave a p99 of 83.3, 84.3 and 87.1 h, and every check passed.
+
+## Where the other hours went
+
+Whole runs ended 7 to 8 h above the unlimited p99, twice what the first probe saw. A second temporary probe recorded every charger's lengths and statement counters after every contact of
+`medium` 1, with the drain cut to 4.5 days. The table has about 1,500 sessions from all ten days, at all 300 observers. Each row replaces one more ideal step by the real one.
+
+| Stage | p50 / p99 |
+| --- | --- |
+| Unlimited bandwidth | 55.6 / 77.9 |
+| Entries reach the members when they really did | 58.1 / 83.3 |
+| Members vote when they really did: records, cited transfers, delayed commits | 58.1 / 83.3 |
+| Statements travel as they really did | 58.1 / 83.3 |
+| The observer holds the entry and has checked it | 58.1 / 83.6 |
+| One digest per log; per 8; per 16, with no statement evicted | 58.3 / 83.7; 58.6 / 84.3; 59.0 / 84.7 |
+| One digest per 32 logs, with no statement evicted | 59.6 / 85.5 |
+| Measured | 59.5 / 85.4 |
+
+**Wrong guesses.** Eviction of pending statements, delayed commits, votes that wait for transfers and the statements' transport cost nothing measurable. Entries reach the *members* late: only 3 h at p99 for one member,
+but a fast quorum waits for the 39th. The digests' 1.9 h have the same cause, since a statement then overtakes its entries.
+
+During sales, 40% of the contacts fill the window, and the phone then takes only its stripe. One contact in twenty follows a crossing between valleys. Of what those phones had downloaded, the next charger lacked 85% of the source valley's
+entries under 6 h old, about 30% of other entries aged 18 to 30 h, and 4% of those over 42 h.
+
+### Policies in a byte model
+
+A throwaway model counted bytes on the real traces, with group digests, in seconds per run. With the old policy it gave 59.7 / 85.6 on seed 1, close to the probe. Means over seeds 1, 11, 12 and 13:
+
+| Ahead of the latest arrivals, a full download takes | p50 / p99 |
+| --- | --- |
+| Only the charger's own log (the old policy) | 59.1 / 84.2 |
+| The same with unlimited uploads | 59.0 / 84.2 |
+| The same with unlimited downloads | 55.3 / 76.4 |
+| Only: the logs of the charger's valley, up to half of the budget | 58.2 / 83.3 |
+| Only: what no member in the phone's other valley has claimed, in stripe order | 57.8 / 82.6 |
+| That, ordered by how long the charger has been ahead on each log | 57.3 / 81.4 |
+| That, also by whether the origin lies behind the charger as seen from that valley | 57.1 / 80.3 |
+| **Both steps** (`node/src/urgent_entries.rs`) | **56.9 / 80.0** |
+| Both, then what a member of the charger's own valley has not claimed | 56.5 / 79.6; not built |
+
+The order matters because the other valley's statements are 9 h old on average, so the unclaimed entries alone can fill a window. The last step of the order uses straight lines between the roster's positions.
+The generator's roads follow those; where real roads do not, expect less than its 1 h. Without positions it drops out.
+
+| Failed in the model | Result |
+| --- | --- |
+| Entries by creation time, youngest first (seeds 1, 11, 12) | p99 85.2 against 84.4 |
+| Entries that few members have claimed, without knowing the destination | 82.7 against 84.4, but 138 against 113 at half the window |
+| A backbone of 41, 43 or 45 instead of 47 (seeds 1 and 11 to 16, with a new policy) | 81.4, 80.4 and 79.6 against 78.7 |
+| The search with tenth powers; with 2,048 sessions and 12 candidates per valley | 79.1; 78.7 against 78.7 |
+
+### In the simulator
+
+With the cut drain, over about 4,800 sessions. The 256 sessions of a report are noisier: on seed 1 they gave 84.5, 83.8 and 83.6 for the first three rows.
+
+| Change | Seed 1 | Seed 11 |
+| --- | --- | --- |
+| None | 59.8 / 86.3 | 60.5 / 84.3 |
+| Both steps, ordered by lead | 57.5 / 83.5 | Not run |
+| And by position (chosen) | 57.4 / 83.1 | 58.0 / 79.5 |
+| And a least depth of 8 h instead of 24 h, where that fits (dropped) | 57.4 / 83.2 | Not run |
+
+The policy applies with two exchanges too. Seed 1 with the whole drain; a second figure is the same trace with `sim --seed 2`.
+
+| Window | Before | Always | Only below three windows of arrivals a day (chosen) |
+| --- | --- | --- | --- |
+| Whole | 74.1 / 95.2 | 73.6 / 95.0 | 73.6 / 95.0 |
+| Half | 89.4 / 118 | 89.1 / 116 | Not run |
+| A quarter | 168 / 298; 168 / 293 | 203 / 314 | 167 / 317; 167 / 296 |
+
+At a quarter, urgent entries broke up the stripes, hence the condition. Both runs with it still have a higher p99, by 19 and 3 h. A condition on pending entries (eight windows) gave 169 / 304 and was not kept.
+
+Held-out seeds with `--one-exchange` and the whole drain, measured once after the last change. No check failed.
+
+| Seed | Unlimited | Before | After |
+| --- | --- | --- | --- |
+| 2 | 56.5 / 75.5 | 60.4 / 83.3 | 58.4 / 77.8 |
+| 3 | 57.0 / 77.2 | 61.0 / 84.3 | 59.4 / 81.1 |
+| 4 | 58.8 / 79.4 | 63.6 / 87.1 | 61.8 / 84.6 |
+| 5 | 58.1 / 82.9 | 62.3 / 86.8 | 61.1 / 86.6 |
+
+Seeds 2, 3 and 4 meet the aim of 85 h. Seed 5 misses it: its p99 hardly moved, and its unlimited figure leaves only 2.1 h. In the model the remaining gap is still the download's, and 30 kB more per window is worth 1.4 h.
