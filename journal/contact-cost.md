@@ -45,11 +45,11 @@ The profile showed three kinds of work outside the roofline: archived blocks tha
 
 The three parts of the first row were measured together. None of the four moved a pure download beyond its noise (13.6 to 19.0 ms in all variants).
 
-The benchmark itself no longer counts joining the output for its pipe as the charger's time. No term was added to the roofline. Its link byte, 1.2 ns in the first measurements, came out at 0.2 ns in every later run, before these changes too; the cause is unknown. That alone triples the ratio of a pure download.
+The benchmark itself no longer counts joining the output for its pipe as the charger's time. No term was added to the roofline. Its link byte, 1.2 ns in the first measurements, came out at 0.2 ns in every later run, before these changes too; "The link byte" below has the cause. That alone triples the ratio of a pure download.
 
 **Huge pages.** `charger run` now turns them off with `prctl`, and the unit sets no allocator variables. The allocator's `no_thp` feature would also have applied to the simulator, which is the same binary, and its option API needs `unsafe`. With `--days 1 --daily-contacts 24 --latency-rounds 8`, side by side, three times: the peak with eight phones fell from 198–206 to 157–159 MB, and a typical contact rose from 58–61 to 61–64 ms. The purge delay stays at its default.
 
-**The slowest receipt.** Traced with `strace`, the service wrote, synced and renamed a snapshot in 53 ms, after 22 MB of journal. So a snapshot takes 2.2 s only if the disk stalls, and the cause of that maximum stays unconfirmed. It has not recurred: three runs with a year of history, each with a snapshot under load, had maxima of 720, 453 and 310 ms. The snapshot therefore stays under the lock.
+**The slowest receipt.** Traced with `strace`, the service wrote, synced and renamed a snapshot in 53 ms, after 22 MB of journal. So a snapshot takes 2.2 s only if the disk stalls, and the cause of that maximum stays unconfirmed. It has not recurred: three runs with a year of history, each with a snapshot under load, had maxima of 720, 453 and 310 ms. The snapshot therefore stayed under the lock, until the third round.
 
 On the loaded machine the p99 misses 300 ms with old and new code alike. With `--days 1 --daily-contacts 24`, side by side at a load average of 43 to 52, it was 355, 352 and 347 ms before all of this section (without LTO), and 374, 352 and 317 ms after (with LTO, and with the new encodings).
 
@@ -71,14 +71,6 @@ There is no gain, and the loss is inside the baseline's range. The simulator ver
 - **A cheaper BLAKE3 block.** Its compression function is 23 to 37% of a charger's profile, nearly all in serial chains. One block took 115 ns with AVX-512, 150 ns with SSE4.1 and 104 to 138 ns in portable code, on a loaded machine.
 - **`select_lengths` and the undo log** were suspects. The first is 3 to 4% of the profile, and applying an entry is below 1%. Neither was changed.
 
-## Open
-
-- A busy voter's contact costs 3.5 times its roofline, and a pure download 11 to 13 times. Of a download, planning and its cache misses take 40%, records 17%, the sale's and the close's writes 12%, copying and encrypting entries 9%, and coding statements 8%.
-- Multi-lane hashing of the drivers' links was not built. They are about a fifth of a typical contact, but `blake3` has its multi-input function only in a hidden, unstable module, and the ledger checks one entry at a time. It would lower the roofline by as much as the cost.
-- Writing the snapshot outside the lock needs a copy-on-write state or a thread in the core.
-- A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race existed between snapshot and journal, but was shorter.
-- The memory of `charger import`, and the phone's rewrite of its whole cache, are unchanged.
-
 ## All of the second round together
 
 Commit `7af2110` against `104b60d`, alternately on an idle 32-core AMD EPYC, three runs each of `cowbridge-benchmark --days 3`, with the average charger and the busy voter side by side. Neither had allocator variables set. Medians, with ranges. The encodings changed too, so a contact has fewer bytes and a lower roofline.
@@ -93,3 +85,78 @@ Commit `7af2110` against `104b60d`, alternately on an idle 32-core AMD EPYC, thr
 | Receipt p99, busy voter | 261 ms (259–266) | 306 ms (288–307) |
 
 The busy voter's latency got worse. The later benchmark fills the journal so that a snapshot falls under load, which is the likely cause; that was not confirmed.
+
+## Third round: what a sale waits for
+
+Each hold of the service's lock was timed, with `--days 1 --daily-contacts 100 --voter` at a load average of about 25. A sale takes the lock four times, and each time waits for the rest of one hold. The snapshot was the longest hold, but only one of several causes.
+
+| Hold | Before, longest | After the first change, longest |
+| --- | --- | --- |
+| Snapshot; archiving (both with their commit and download) | 123 ms; 74 ms | 8 ms a step, and once 18 ms |
+| Commit and download | 57 ms | Commit 49 ms, download 19 ms |
+| Signatures and entries of 32 kB | 43 ms | Signatures 10 ms; entries 8 ms, and once 21 ms |
+
+A sale also wrote every other phone's buffered upload to the journal before its receipt, up to a window each.
+
+The first change made all of these steps. The second verifies statements in steps before a commit that follows 64 kB of news. Receipt p99 in ms:
+
+| | Before | First change | Both, and the changes below |
+| --- | --- | --- | --- |
+| The traced run | 287 | 240 | |
+| Idle, `--days 10`, average charger, alternately | 254, 247, 260 | | 228, 227, 229 |
+| The same, busy voter | 255, 251, 253 | | 222, 231, 224 |
+| Simulated slow flash, side by side | 449, 441, 387 | 328, 366, 317 | 321, 361, 328 |
+
+The slow flash was a preloaded library that made each sync take 2 ms plus its bytes at 10 MB/s. Those runs (`--days 1 --daily-contacts 24 --voter`) had a load average of 48 to 80, which alone costs tens of ms. They show no gain from the second change; it was not measured alone on an idle machine. The old code's 306 ms did not recur with `--days 10`. The runs with a year of history were made with the new code only.
+
+| Option for the snapshot | Verdict |
+| --- | --- |
+| A copy-on-write state, written by a thread | Not built. It needs memory for the copies, and a sale's sync still queues behind the snapshot's bytes on the same flash |
+| Fuzzy snapshot, and two journal files | Not built. A fourth file, and one more race for a read-only inspection |
+| Fuzzy snapshot, and the journal replaced by its suffix | Chosen. Replay was already idempotent, and the formats stay. Gossip waits meanwhile, so the suffix holds only sales |
+
+The simulator runs the same steps without a byte limit, inside the commit. The ledger and the bytes of every contact of `small` seed 1 are unchanged by this round.
+
+## Third round: CPU time
+
+Cumulative builds, side by side, three times, at a load average of about 50: `--days 2 --daily-contacts 400 --voter`, with 100 downloads instead of five. Charger CPU in ms, in the order of the runs.
+
+| Change | Typical contact | Full download |
+| --- | --- | --- |
+| The first change above | 14.8, 15.2, 15.9 | 11.7, 12.4, 15.1 |
+| Verify statements in steps | 14.8, 15.3, 16.0 | 11.9, 12.4, 14.9 |
+| Read the archive ahead | 14.4, 14.9, 15.4 | 12.2, 12.5, 14.4 |
+| Find the relayable length without a pointer | 14.0, 14.8, 15.0 | 10.6, 12.6, 14.5 |
+| Look up and pack records by chain | 14.4, 14.6, 15.1 | 10.4, 10.7, 13.2 |
+| Encode into the link's buffer | 13.6, 14.3, 14.8 | 9.7, 10.9, 12.9 |
+| Start the search for the depth from an estimate, instead of bisecting | 13.6, 14.3, 14.7 | 7.4, 8.1, 9.0 |
+| No hash lookup for a log that the phone lacks | 13.7, 14.2, 14.7 | 6.8, 7.2, 8.5 |
+| Do not walk an archived block's entries | 13.6, 14.0, 14.6 | 6.6, 7.6, 8.4 |
+
+The search finds the depth that bisection found if a deeper plan never has fewer bytes. A saved start hash can break that by a few bytes per log.
+
+Together, `efc0bc9` against `b588fa6`, alternately on the idle machine with `--days 10`. Medians, with ranges; no term was added to the roofline.
+
+| | Before | Its roofline | After | Its roofline |
+| --- | --- | --- | --- | --- |
+| Typical, average charger | 27.0 (26.5–29.0) | 19.8 (18.2–20.0) | 26.6 (24.6–26.9) | 15.0 (14.4–17.6) |
+| Typical, busy voter | 13.8 (13.4–15.4) | 7.7 (6.3–9.0) | 12.2 (11.4–12.3) | 5.2 (5.0–5.3) |
+| Full download, busy voter | 9.2 (9.0–9.7) | 4.1 (2.8–4.4) | 6.6 (6.4–6.8) | 1.8 (1.7–1.8) |
+
+The average charger's gain is within the noise. The ratios got worse although the times fell, because the roofline fell further: the busy voter is at 2.35 times the new roofline and 1.58 times the old one, and the download at 3.7 and 1.6.
+
+**The link byte.** It never fell over time: it differs between machines. The commit that first measured 1.2 ns gives 0.19 to 0.24 ns on the shared machine, and the old code gives 1.2 to 2.2 ns on the idle one, a Zen 3. There `memcpy` takes 0.33 to 0.45 ns per byte if the destination is 2 to 20 bytes past the source modulo 4,096, and 0.01 to 0.03 ns otherwise. The link's length prefixes of 2 and 3 bytes probably produce such offsets. With one copy less the byte takes 0.58 ns there. So the old roofline was too high on that machine, and the new one still holds about one slow copy.
+
+**Failures and wrong guesses.**
+
+- The allocator's purge delay was the first suspect for the link byte. Setting it to 0 changed nothing.
+- Prefetching a chain's records before packing them left `pack_records` at 11.9% of the samples. It was removed.
+- Reading ahead only halved the time in `pread`, from 6.6 to 3.5% of a busy voter's samples.
+
+## Open
+
+- The busy voter's typical contact and every full download miss twice the roofline. Of a download, cache misses in segments take about 19%, records 18%, five syncs with their files 16%, copying and encrypting entries 15%, and coding statements 8%. Of a typical contact, archived blocks take about 11%, the commit 13%, syncs and files outside it 8%, planning 8%, coding statements 4% and the settled lengths 3%.
+- The average charger with a year of history has a receipt p99 of 288 to 293 ms, against about 230 ms elsewhere.
+- Multi-lane hashing of the drivers' links was not built. They are about a fifth of a typical contact, but `blake3` has its multi-input function only in a hidden, unstable module, and the ledger checks one entry at a time. It would lower the roofline by as much as the cost.
+- A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race exists between snapshot and journal, but is shorter.
+- The phone's rewrite of its whole cache is unchanged.
