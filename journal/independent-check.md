@@ -89,6 +89,7 @@ else has reviewed that change.
 | Commit `630dad5` | 1; 2; 6 | 1, 407; 402-405; 406 | Passed, with 45,894 final payments in all |
 | Commit `2f23880`, whose last code change is `9569f1f` | 2 | 501, 502, 503 | Passed, one run each, with 19,227 final payments in all |
 | Commit `da81162` | 1 | 601, 602 | Passed, one run each, with 3,575 final payments in all |
+| Commit `ac6ef3c` | 2 | 701, 702 | Passed, one run each, with 13,499 final payments in all |
 
 Seeds 403 to 407 had 60 damaged registers of servers, 1,386 damaged wallets, 40 damaged index pages and 48 kills while
 archiving. Of their 30 kills during a register's write, 11 fell between the slot and the pointer. No log reached the
@@ -101,10 +102,10 @@ or from chargers.
 
 **Review of the test's correction**, by a reader who did not write it: the limit of 1,024 open sessions is a documented validity rule, so the old test demanded sales that a charger must refuse. The load, the faults and the other checks are unchanged, and only the one charger that keeps its sessions open may answer `OutOfService`.
 
-## An open liveness fault with peripheral members
+## A liveness fault with peripheral members
 
-A review of `9569f1f`, by someone who wrote none of it, found no safety fault and no crash, and one loss of liveness. It is
-not fixed. `tests/robustness` cannot detect it, because its six chargers have no wide quorum set.
+A review of `9569f1f`, by someone who wrote none of it, found no safety fault and no crash, and one loss of liveness. It was
+fixed later. `tests/robustness` cannot detect it, because its six chargers have no wide quorum set.
 
 The statements of peripheral members count as relayed, and phones and chargers keep only the 128 newest of those
 (`MAX_RELAYED_COUNT`). A signer that names itself in its quorum set signs again only when its ballots change. So if a silent
@@ -142,3 +143,41 @@ days, with one cycle per day, once per variation:
 
 From reading, and not reproduced: the timer compares the sum of the final lengths of all logs. While any log advances at least
 weekly, it never expires for another log that needs the peripheral members.
+
+`f133c36` replaced that timer by a stored checkpoint per log. All three variations are now tests in `wide_quorum_sets.rs`.
+
+## Review of early archiving, stepped compaction and partial states
+
+The changes from `c01420d` to `ac6ef3c` were read by someone who wrote none of them. Six faults were reproduced in the
+harness and fixed. Each has a test that fails without its fix, and `tests/robustness` was not what found any of them.
+
+| | Fault | Fix |
+| --- | --- | --- |
+| 1 | If the block at a fork was archived, not wholly final and damaged, `replay_claim` took a backed branch for dead. The office could then replace credit that it had spent, against promise 4. The test shows the wrong replay, not an overspend | No branch is dead while damage awaits repair |
+| 2 | A double vote was not proved if the shorter claim lay in an archived block that was not final | The path reads the archive |
+| 3 | A repair forgot the settled length. The charger refused the stripped entries of that log until a member's next statement | The repair keeps it |
+| 4 | Stopping a vote dropped its guarded hash if the block was damaged, so the charger could not name its last vote | An unchanged vote keeps its hash |
+| 5 | Each uploaded receipt, signed or not, replayed the unchecked part of its log under the lock: 4.5 ms for 4,000 entries in the test profile. A phone could fill its window with them | 32 receipts per contact |
+| 6 | In a partial state, citing record or transfer `u32::MAX` overflowed. That panics only with overflow checks, which a release build lacks | Saturating additions |
+
+The seeded test in `losing_branch.rs` found 3; the others came from reading. It gives one charger both branches of a fork in
+random order, between restarts, old and damaged disks, failed writes, compaction steps and sales. Fault 3 stalled 3 of 4,000
+seeds. After its fix 10,000 seeds passed, of which 3,602 archived the losing branch. So did 2,000 with a quiet charger outside
+its own quorum set, and 2,000 with a `fast_margin`. The suite runs 60. The office has one directed test.
+
+No way was found to convict an honest charger with a partial state, or to lose data with a fuzzy snapshot. Concurrent
+contacts were only read, and run in `tests/robustness`.
+
+Of 14 mutants, `wide_quorum_sets.rs` killed all 6 of the stall and the board, and `catch_up.rs` 4 of the 8 of early archiving.
+`losing_branch.rs` kills the other 4: no truncation of the archive at a switch, single claims dropped below the archived
+length, and either check for a hash that the archive has lost. Every test of the first two files fails for some mutant.
+
+No older test was weakened. `8eb3a89` changed the window and the entries of the new tests in `urgent_entries.rs`, because
+their old workload now counts as congested; their assertions are the same.
+
+Not fixed:
+
+- From reading: a daily check counts towards a stall only if the charger lacks no settled entry. One that lags at every
+  check never follows its peripheral members.
+- In 6 of 2,500 seeds one contact at a fork ended with more than eight invalid signatures. That rate fits a collision of the
+  one-byte fingerprints, which was not confirmed. The seeded test tolerates such a contact, and demands convergence after it.
