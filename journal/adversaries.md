@@ -62,7 +62,7 @@ ledgers differ only from such an entry on, every check must pass after a second 
   statements get. In `medium-faults` seed 1, statements were 23 of 72 GB downloaded.
 - An accusation convicts only where the entries before it have arrived. A flooder's took 245 hours to reach a charger with four contacts a
   day, against 45 to 77 hours for the other convictions of that run. In `closure` seed 1, accusations reached the last chargers up to 214
-  hours after the proofs.
+  hours after the proofs. [`accusations.md`](accusations.md) has the later fix.
 - A lying backbone member can make others fetch and keep up to 1,024 blocks per side of each accomplice's log. No adversary tries this.
 
 ## Runs
