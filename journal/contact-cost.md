@@ -117,6 +117,8 @@ The slow flash was a preloaded library that made each sync take 2 ms plus its by
 
 The simulator runs the same steps without a byte limit, inside the commit. The ledger and the bytes of every contact of `small` seed 1 are unchanged by this round.
 
+**One long commit.** On the idle machine the average charger with a year of history had a p99 of 288 to 293 ms in all three runs. A trace on the loaded machine (p99 388 ms) showed one commit of 217 ms soon after the restart; the next longest took 16 ms. The likely cause is that records unblocked the entries of an earlier contact, and only the commit woke those logs. The steps now wake them. In one more trace, of 6 rounds at a load average of about 35, the longest commit took 27 ms, but the slowest of 48 receipts still took 351 ms.
+
 ## Third round: CPU time
 
 Cumulative builds, side by side, three times, at a load average of about 50: `--days 2 --daily-contacts 400 --voter`, with 100 downloads instead of five. Charger CPU in ms, in the order of the runs.
@@ -156,7 +158,7 @@ The average charger's gain is within the noise. The ratios got worse although th
 ## Open
 
 - The busy voter's typical contact and every full download miss twice the roofline. Of a download, cache misses in segments take about 19%, records 18%, five syncs with their files 16%, copying and encrypting entries 15%, and coding statements 8%. Of a typical contact, archived blocks take about 11%, the commit 13%, syncs and files outside it 8%, planning 8%, coding statements 4% and the settled lengths 3%.
-- The average charger with a year of history has a receipt p99 of 288 to 293 ms, against about 230 ms elsewhere.
+- The receipt latency with a year of history has not been measured on an idle machine since the change under "One long commit". Installing a snapshot frees the old files under the lock, which took 18 to 56 ms on the loaded machine.
 - Multi-lane hashing of the drivers' links was not built. They are about a fifth of a typical contact, but `blake3` has its multi-input function only in a hidden, unstable module, and the ledger checks one entry at a time. It would lower the roofline by as much as the cost.
 - A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race exists between snapshot and journal, but is shorter.
 - The phone's rewrite of its whole cache is unchanged.

@@ -49,7 +49,7 @@ impl Node {
         }
     }
 
-    fn wake_blocked_logs(&mut self) {
+    pub(crate) fn wake_blocked_logs(&mut self) {
         for id in 0..self.replica.count_logs() {
             let is_unblocked = match self.replica.logs[id as usize].obstacle {
                 Some(Rejection::Pending(Dependency::Record(number))) => self.replica.records.held.contains(&number),

@@ -31,6 +31,10 @@ impl Node {
     /// Checks the entries that have arrived in some logs from `next_log` on, and advances it. Returns whether more logs
     /// remain.
     pub fn check_received_entries(&mut self, next_log: &mut ChargerId) -> bool {
+        if *next_log == 0 {
+            // A record can unblock entries that came with an earlier contact, in groups that are no longer dirty.
+            self.wake_blocked_logs();
+        }
         let mut entry_count = 0;
         while *next_log < self.replica.count_logs() && entry_count < ENTRIES_PER_STEP {
             let id = *next_log;
