@@ -48,9 +48,22 @@ pub fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> 
 }
 
 impl Cooperative {
+    fn create_empty() -> Self {
+        Self { processes: BTreeMap::new(), directory: TempDir::new().unwrap(), reference_count: 0 }
+    }
+
+    /// Takes all files from a `.tar.gz` archive. No charger is running.
+    pub fn extract(archive: &str) -> Self {
+        let cooperative = Self::create_empty();
+        assert!(
+            Command::new("tar").args(["-xzf", archive]).current_dir(&cooperative.directory).status().unwrap().success()
+        );
+        cooperative
+    }
+
     /// Founds the cooperative, issues its chargers and creates the default phone. No charger is running.
     pub fn create() -> Self {
-        let cooperative = Self { processes: BTreeMap::new(), directory: TempDir::new().unwrap(), reference_count: 0 };
+        let cooperative = Self::create_empty();
         fs::write(cooperative.get_path("chargers.csv"), ROSTER).unwrap();
         cooperative.run_command("office init chargers.csv");
         CHARGERS.iter().for_each(|name| cooperative.issue_charger(name, ""));

@@ -6,5 +6,6 @@ mod cooperative;
 mod getting_started;
 mod membership;
 mod recovery;
+mod releases;
 mod sales;
 mod stations;

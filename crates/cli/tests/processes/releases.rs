@@ -1,0 +1,44 @@
+//! What each release stored still opens. `scripts/record-release` writes the archives in `tests/releases`.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::cooperative::{CHARGERS, Cooperative};
+
+fn count_final_payments(cooperative: &Cooperative, name: &str) -> usize {
+    cooperative.export_ledger(name).matches(",payment,").count()
+}
+
+fn assert_release_opens(version: &str) {
+    let mut cooperative =
+        Cooperative::extract(&format!("{}/tests/releases/{version}.tar.gz", env!("CARGO_MANIFEST_DIR")));
+    let read_expected = |file| fs::read_to_string(cooperative.get_path(file)).unwrap();
+    let expected_ledger = read_expected("expected-ledger.csv");
+    for name in CHARGERS {
+        assert!(cooperative.export_ledger(name) == expected_ledger, "charger={name}");
+    }
+    for (command, file) in
+        [("phone receipts", "expected-receipts.json"), ("office statement M1", "expected-statement.json")]
+    {
+        let expected: Value = serde_json::from_str(&read_expected(file)).unwrap();
+        assert!(cooperative.run_json(command) == expected, "command={command}");
+    }
+    let payment_count = count_final_payments(&cooperative, "a");
+    assert!(payment_count > 64, "payment_count={payment_count}");
+
+    fs::remove_dir_all(cooperative.get_path("d/data")).unwrap();
+    cooperative.run_command("charger import --config d/charger.toml bundle");
+    assert!(cooperative.export_ledger("d") == expected_ledger);
+    fs::remove_dir_all(cooperative.get_path("phone")).unwrap();
+    cooperative.run_command("phone restore wallet-backup");
+    CHARGERS.iter().for_each(|name| cooperative.start_charger(name));
+    cooperative.pay("a", 1);
+    cooperative.carry_news();
+    assert_eq!(CHARGERS.map(|name| count_final_payments(&cooperative, name)), [payment_count + 1; 4]);
+}
+
+#[test]
+fn stores_of_0_1_0_open_and_go_on() {
+    assert_release_opens("0.1.0");
+}
