@@ -44,3 +44,9 @@ Change 3 first gave its whole budget to the first accused log. A test with two a
 - An overdraft of an account with a missing citation, and a signature under a missing key record, still wait for that citation.
 - At an eighth of the window no flooder was convicted within the 24 days of these traces, so the spread of a prefix that exceeds a window was not measured.
 - An earlier figure of 1.87 at an eighth was not reproduced: seed 2 gave 1.10 before these changes.
+
+## At full size, and on new seeds
+
+`full-faults` as processes on 28 machines, one run each. Before these changes, on seed 2, seven of 47 convictions took more than 1.1 times the delivery time: 1.2 to 1.6 times for six, and 3.8 times for one `forge_debit`. After them, on seed 3, six of 49 did: four accusations at 1.22 to 1.25, a `double_transfer` at 1.13 and an `equivocate` at 1.14. The seeds differ, and the slow cases were not traced. In `sim`, the new seeds 6 and 7 of `medium-faults` stayed within 1.02, and seed 6 of `closure` had two accusations at 1.11 and 1.15. So the target of 1.1 is missed at full size.
+
+On traces cut off before the ledgers converge, the check of conserved credit fails, because it compares the office's ledger with the chargers'. In the examples that were read, only that comparison failed.
