@@ -159,3 +159,11 @@ Seeds 0 to 9,999 at commit `9569f1f`: no safety violation, progress checked on 9
 Log 7 belongs to the charger that sends garbage. Sales end at hour 119, but its entries first reached a voter in usable form in steps: 17 of them at hour 262, and 19 at hour 327. The trace ends at hour 407. With 7 of 10 members needed and two of them lying, the step at hour 262 took 74 h to become final at that charger, and the last one had 80 h. So the ledgers were still converging on entries whose release a liar controls. No change to the product can bound that, and the test was left as it is: the seed still fails.
 
 `failed_write_gives_no_receipt_and_ends_the_process` now blocks the guard's pointer file instead of the staging file, which guards no longer use. Reviewed by someone who did not write the change: its assertions are the same, and the fault still fails every write of the guard.
+
+## The swarm after the third round
+
+Seeds 0 to 9,999 at commit `d9c3b79`: no safety violation, progress checked on 9,426, and two failures. Seed 7238 fails as before. Seed 9969 is new: at the end, entry 17 of log 9 is accepted at every honest charger, and final at only one.
+
+Log 9 belongs to a charger that sends garbage. With two liars and one destroyed member, a quorum of 10 of 13 needs every honest member. Member 15 had taken entries up to 20 at hour 99, and the last three never came with authorizations. The others voted for entry 17 from hour 150 on, from a shorter segment. Member 15 could not, probably because a segment keeps authorizations only for a suffix. So the entry waited, with equal ledgers everywhere, until hour 288, when a charger first accepted it, which takes a liar's statement. The trace ends 71 h later, while the accepts are still spreading.
+
+As in seed 7238, a liar chose when its own entry could become final. An honest origin's longer segment exists with its authorizations, and phones bring those. The test is unchanged, and both seeds still fail. Keeping a second, shorter segment of the tip's block would let such a member vote; that was not built.
