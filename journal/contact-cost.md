@@ -155,10 +155,25 @@ The average charger's gain is within the noise. The ratios got worse although th
 - Prefetching a chain's records before packing them left `pack_records` at 11.9% of the samples. It was removed.
 - Reading ahead only halved the time in `pread`, from 6.6 to 3.5% of a busy voter's samples.
 
+## After the changes to downloads and archiving
+
+Commit `fe68088`, `--days 10`, medians of three runs. The machine ran nothing else, but its host was contended, so the rooflines are noisy. The worst run had a p99 of 278 ms and a maximum of 305 ms.
+
+| | Average, 14 days | Average, 375 days | Busy voter, 14 days | Busy voter, 375 days |
+| --- | --- | --- | --- | --- |
+| Typical contact, ms (roofline) | 28.1 (16.0) | 25.8 (15.5) | 12.2 (5.7) | 14.1 (6.0) |
+| Range of that ratio | 1.70 to 1.84 | 1.60 to 1.84 | 1.75 to 2.81 | 2.13 to 2.76 |
+| Full upload | 393 (281) | 340 (282) | 329 (265) | 381 (283) |
+| Full download | 8.8 (2.4) | 7.5 (1.8) | 6.8 (2.3) | 10.0 (1.8) |
+| Peak memory with eight phones | 178 MB | 186 MB | 176 MB | 182 MB |
+| Receipt p99 | 227 ms | 240 ms | 232 ms | 231 ms |
+
+The p99 with a year of history fell from 292 to 240 ms, as expected under "One long commit". Full downloads are slower than at `b588fa6` in all four columns. They now plan urgent entries, but that was not separated from the noise.
+
 ## Open
 
 - The busy voter's typical contact and every full download miss twice the roofline. Of a download, cache misses in segments take about 19%, records 18%, five syncs with their files 16%, copying and encrypting entries 15%, and coding statements 8%. Of a typical contact, archived blocks take about 11%, the commit 13%, syncs and files outside it 8%, planning 8%, coding statements 4% and the settled lengths 3%.
-- The receipt latency with a year of history has not been measured on an idle machine since the change under "One long commit". Installing a snapshot frees the old files under the lock, which took 18 to 56 ms on the loaded machine.
+- Installing a snapshot frees the old files under the lock, which took 18 to 56 ms on the loaded machine.
 - Multi-lane hashing of the drivers' links was not built. They are about a fifth of a typical contact, but `blake3` has its multi-input function only in a hidden, unstable module, and the ledger checks one entry at a time. It would lower the roofline by as much as the cost.
 - A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race exists between snapshot and journal, but is shorter.
 - The phone's rewrite of its whole cache is unchanged.
