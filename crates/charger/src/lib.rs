@@ -8,6 +8,7 @@ mod contact;
 mod deferred;
 mod draft;
 mod sale;
+mod sale_exchange;
 mod transfer;
 
 pub use charger::{Charger, Session};

@@ -1,0 +1,151 @@
+//! The phone's end of the gossip: receipt queries, evidence, summaries, the upload and the download.
+
+use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms};
+use cowbridge_sync::{
+    ContactError, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt, Summary,
+    check_invalid_signature_count, tolerate_unknown_charger,
+};
+
+use crate::Phone;
+
+/// Per contact. These receipts go ahead of the entries, and most are merely waiting for a lagging charger.
+const MAX_UNMATCHED_RECEIPT_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Phase {
+    Idle,
+    Summary,
+    Download,
+    Done,
+}
+
+pub(crate) struct PhoneGossip {
+    time: i64,
+    phase: Phase,
+    /// `None` at the office.
+    charger: Option<ChargerId>,
+    salt: Salt,
+    queries: Vec<ReceiptTerms>,
+    disputed_receipts: Vec<Receipt>,
+    invalid_signature_count: usize,
+}
+
+impl PhoneGossip {
+    pub fn new(phone: &mut Phone, time: i64) -> Self {
+        phone.relay.stripe = u8::from_le_bytes(phone.wallet.key.derive("stripe", &()));
+        phone.relay.expire_accusations(time);
+        phone.relay.records.evict_records();
+        Self {
+            time,
+            phase: Phase::Idle,
+            charger: None,
+            salt: Salt::default(),
+            queries: Vec::new(),
+            disputed_receipts: Vec::new(),
+            invalid_signature_count: 0,
+        }
+    }
+
+    pub fn set_peer(&mut self, peer: Peer, salt: Salt) {
+        self.salt = salt;
+        self.charger = match peer {
+            Peer::Charger(charger) => Some(charger),
+            Peer::Office => None,
+        };
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.phase == Phase::Done
+    }
+
+    pub fn send_begin(&mut self, phone: &Phone, link: &mut Link) -> Result<(), ContactError> {
+        self.phase = Phase::Summary;
+        // The newest receipts, and a rotating share of any older ones that are stuck.
+        let mut terms = Vec::from_iter(phone.wallet.watched_receipts.iter().rev().map(|watched| watched.receipt.terms));
+        if let Some(older) = terms.get_mut(MAX_RECEIPT_QUERY_COUNT / 2..) {
+            older.rotate_left(self.salt.select_index(older.len()));
+        }
+        terms.truncate(MAX_RECEIPT_QUERY_COUNT);
+        self.queries = terms;
+        link.send(&Message::Begin {
+            accused: phone.relay.evidence.keys().copied().collect(),
+            receipts: self.queries.clone(),
+        })
+    }
+
+    pub fn receive_segments(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<(), ContactError> {
+        self.invalid_signature_count += phone.receive_segments(bytes, self.time)?;
+        Ok(check_invalid_signature_count(self.invalid_signature_count)?)
+    }
+
+    pub fn handle_message(&mut self, phone: &mut Phone, link: &mut Link, message: Message) -> Result<(), ContactError> {
+        let time = self.time;
+        match (self.phase, message) {
+            (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
+            (Phase::Summary, Message::Summary(wire)) => {
+                let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
+                let mut receipts = std::mem::take(&mut self.disputed_receipts);
+                receipts.extend(self.select_unmatched_receipts(phone, &summary));
+                receipts.truncate(MAX_RECEIPT_QUERY_COUNT);
+                let receipts = (!receipts.is_empty()).then_some(Message::Receipts(receipts));
+                phone.relay.evict_segments(link.get_window_bytes());
+                let peer = (self.charger, &summary, &self.salt);
+                phone.relay.upload(link, &phone.region.directory, peer, receipts.as_slice(), time)?;
+                self.phase = Phase::Download;
+            }
+            (Phase::Summary | Phase::Download, Message::Evidence(accused, evidence)) => {
+                tolerate_unknown_charger(phone.receive_evidence(accused, evidence, time))?;
+            }
+            (Phase::Download, Message::Segments(bytes)) => self.receive_segments(phone, &bytes)?,
+            (Phase::Download, Message::Branches(bytes)) => {
+                self.invalid_signature_count += phone.receive_branches(&bytes)?
+            }
+            (Phase::Download, Message::Statement(bytes)) => {
+                tolerate_unknown_charger(phone.receive_statement(&bytes, time))?
+            }
+            (Phase::Download, Message::Records(runs)) => {
+                self.invalid_signature_count += phone.receive_record_runs(runs)?
+            }
+            (Phase::Download, Message::End) => self.phase = Phase::Done,
+            _ => return Err(ContactError::Protocol("a message is out of order")),
+        }
+        Ok(check_invalid_signature_count(self.invalid_signature_count)?)
+    }
+
+    /// Selects receipts whose entries the peer lacks and this phone cannot supply. If the issuer withholds the entries,
+    /// the peer can still compare the receipts with those of other phones.
+    fn select_unmatched_receipts(&self, phone: &Phone, summary: &Summary) -> Vec<Receipt> {
+        let is_unmatched = |receipt: &&Receipt| {
+            let ReceiptTerms { charger, sequence, .. } = receipt.terms;
+            let peer_length = summary.get_log(charger).end;
+            let segments = phone.relay.get_chain(charger).list_contiguous(peer_length);
+            sequence >= segments.last().map_or(peer_length, |segment| segment.get_end())
+                && !summary.convicted.contains(&charger)
+        };
+        let receipts = phone.wallet.watched_receipts.iter().map(|watched| &watched.receipt);
+        let mut receipts = Vec::from_iter(receipts.filter(is_unmatched));
+        let rotation = self.salt.select_index(receipts.len());
+        receipts.rotate_left(rotation);
+        receipts.into_iter().take(MAX_UNMATCHED_RECEIPT_COUNT).cloned().collect()
+    }
+
+    fn handle_statuses(&mut self, phone: &mut Phone, statuses: &[ReceiptStatus]) -> Result<(), ContactError> {
+        let charger = self.charger;
+        let answers = Vec::from_iter(std::mem::take(&mut self.queries).into_iter().zip(statuses));
+        phone.wallet.watched_receipts.retain_mut(|watched| {
+            let terms = watched.receipt.terms;
+            match answers.iter().find(|(asked, _)| *asked == terms).map(|(_, status)| **status) {
+                Some(ReceiptStatus::Final) => (watched.is_final, watched.is_disputed) = (true, false),
+                Some(ReceiptStatus::Disputed) => {
+                    watched.is_disputed = true;
+                    self.disputed_receipts.push(watched.receipt.clone());
+                    return true;
+                }
+                _ => return true,
+            }
+            // The issuer's own word is not enough to stop asking.
+            charger == Some(terms.charger)
+        });
+        Ok(phone.save_wallet()?)
+    }
+}
