@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use cowbridge_tables::{Cell, TableError};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::Charger;
 
@@ -49,5 +50,21 @@ impl<'a> FromIterator<&'a str> for Identifiers {
             identifiers.intern(id);
         }
         identifiers
+    }
+}
+
+/// Removes differences in case, Unicode form, white space and a final period.
+pub(crate) fn normalize_spelling(name: &str) -> String {
+    let words = Vec::from_iter(name.trim_end_matches('.').split_whitespace());
+    words.join(" ").nfkc().flat_map(char::to_lowercase).collect()
+}
+
+/// Maps all spellings of a valley to the first. Two spellings would count as two independent failure domains.
+#[derive(Default)]
+pub(crate) struct ValleyNames(HashMap<String, String>);
+
+impl ValleyNames {
+    pub fn get_canonical_name(&mut self, name: &str) -> &str {
+        self.0.entry(normalize_spelling(name)).or_insert_with(|| name.to_owned())
     }
 }

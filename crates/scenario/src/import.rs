@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use cowbridge_tables::{Cell, Row, Table, TableError};
-use unicode_normalization::UnicodeNormalization;
 
+use crate::identifiers::{ValleyNames, normalize_spelling};
 use crate::{Charger, Contact, DAY_S, DEFAULT_WINDOW_BYTES, Identifiers, Scenario, Visit, load_roster};
 
 /// Above the largest truck battery; a larger value suggests a column in Wh.
@@ -125,10 +125,10 @@ pub fn import_session_log(path: &Path, options: &ImportOptions) -> Result<Scenar
 /// probably one driver or charger, but in one that a machine writes they may be two.
 fn check_spellings(table: &Table, column: &str) -> Result<(), TableError> {
     let mut first_uses: HashMap<String, (String, usize)> = HashMap::new();
-    table.visit_rows(|row| {
+    table.visit_all_rows(|row| {
         let cell = row.get_cell(column);
         let id = cell.require_text()?;
-        let key = id.trim_end_matches('.').nfkc().flat_map(char::to_lowercase).collect();
+        let key = normalize_spelling(id);
         let (first_id, first_row) = first_uses.entry(key).or_insert_with(|| (id.to_owned(), row.get_number()));
         if first_id != id {
             return Err(
@@ -136,7 +136,8 @@ fn check_spellings(table: &Table, column: &str) -> Result<(), TableError> {
             );
         }
         Ok(())
-    })
+    })?;
+    Ok(())
 }
 
 fn parse_energy(cell: Cell) -> Result<u32, TableError> {
@@ -146,11 +147,12 @@ fn parse_energy(cell: Cell) -> Result<u32, TableError> {
 }
 
 fn derive_roster(table: &Table, charger_column: &str) -> Result<Vec<Charger>, TableError> {
-    let mut ids = Identifiers::default();
+    let (mut ids, mut valleys) = (Identifiers::default(), ValleyNames::default());
     let mut chargers: Vec<(Charger, usize)> = Vec::new();
-    table.visit_rows(|row: &Row| {
+    table.visit_all_rows(|row: &Row| {
         let (id, cell) = (row.get_cell(charger_column).require_text()?, row.get_cell("valley"));
-        let valley = if table.has_column("valley") { cell.require_text()? } else { DEFAULT_VALLEY };
+        let valley =
+            if table.has_column("valley") { valleys.get_canonical_name(cell.require_text()?) } else { DEFAULT_VALLEY };
         match chargers.get_mut(ids.intern(id) as usize) {
             None => {
                 chargers.push((Charger { id: id.into(), valley: valley.into(), latitude: None, longitude: None }, 1))

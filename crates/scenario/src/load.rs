@@ -4,6 +4,7 @@ use std::path::Path;
 
 use cowbridge_tables::{Cell, Row, Table, TableError};
 
+use crate::identifiers::ValleyNames;
 use crate::{Charger, Contact, DEFAULT_WINDOW_BYTES, Fault, FaultKind, Identifiers, Plan, Scenario, Topup, Visit};
 
 const ROSTER: &str = "the charger roster";
@@ -19,7 +20,7 @@ pub struct Traffic {
 
 /// Reads a file in the form of `chargers.csv`. The coordinate columns are optional.
 pub fn load_roster(path: &Path) -> Result<Vec<Charger>, TableError> {
-    let mut seen = Identifiers::default();
+    let (mut seen, mut valleys) = (Identifiers::default(), ValleyNames::default());
     let chargers = Table::open(path, &["charger_id", "valley"])?.map_rows(|row| {
         let cell = row.get_cell("charger_id");
         let id = cell.require_text()?;
@@ -29,7 +30,7 @@ pub fn load_roster(path: &Path) -> Result<Vec<Charger>, TableError> {
         seen.intern(id);
         Ok(Charger {
             id: id.to_owned(),
-            valley: row.get_cell("valley").require_text()?.to_owned(),
+            valley: valleys.get_canonical_name(row.get_cell("valley").require_text()?).to_owned(),
             latitude: row.get_cell("latitude").parse_optional(|cell| parse_degrees(cell, 90.0))?,
             longitude: row.get_cell("longitude").parse_optional(|cell| parse_degrees(cell, 180.0))?,
         })
@@ -40,11 +41,18 @@ pub fn load_roster(path: &Path) -> Result<Vec<Charger>, TableError> {
     Ok(chargers)
 }
 
-/// Reads a file in the form of `history.csv` or `contacts.csv`, in any row order. `delivered_wh` is optional.
+/// Reads a file in the form of `history.csv` or `contacts.csv`, in any row order. `delivered_wh` is optional. The
+/// times are either all seconds or all dates.
 pub fn load_traffic(path: &Path, chargers: &[Charger]) -> Result<Traffic, TableError> {
     let mut loader = Loader::new(chargers);
     let table = Table::open(path, &["time", "driver_id", "charger_id"])?;
-    let mut visits = table.map_rows(|row| loader.parse_visit(row, parse_seconds(row.get_cell("time"))?))?;
+    let mut has_dates = None;
+    let mut visits = table.map_rows(|row| {
+        let cell = row.get_cell("time");
+        let is_date =
+            *has_dates.get_or_insert_with(|| cell.parse_rounded::<i64>(0).is_err() && cell.parse_float().is_err());
+        loader.parse_visit(row, if is_date { cell.parse_date_time()? } else { parse_seconds(cell)? })
+    })?;
     visits.sort_by_key(|visit| visit.time);
     Ok(Traffic { driver_ids: loader.drivers.into_ids(), visits })
 }

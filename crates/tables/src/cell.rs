@@ -4,7 +4,7 @@ use std::any::type_name;
 
 use crate::number::{self, NumberError};
 use crate::reader::Column;
-use crate::{Row, TableError, date};
+use crate::{Row, TableError, amount, date};
 
 const MAX_QUOTED_CHARACTERS: usize = 80;
 
@@ -52,15 +52,34 @@ impl<'a> Cell<'a> {
     /// Parses a decimal number exactly and multiplies it by 10^`decimal_places`: `12,5` with 3 places is 12500.
     /// Further non-zero decimal places are an error.
     pub fn parse_fixed_point<T: TryFrom<i128>>(self, decimal_places: u32) -> Result<T, TableError> {
-        self.parse_scaled(decimal_places, false)
+        self.parse_scaled(self.require_text()?, decimal_places, false)
     }
 
     /// Like `parse_fixed_point`, but rounds further decimal places half away from zero.
     pub fn parse_rounded<T: TryFrom<i128>>(self, decimal_places: u32) -> Result<T, TableError> {
-        self.parse_scaled(decimal_places, true)
+        self.parse_scaled(self.require_text()?, decimal_places, true)
     }
 
-    fn parse_scaled<T: TryFrom<i128>>(self, decimal_places: u32, rounds: bool) -> Result<T, TableError> {
+    /// Parses money into minor units. It may name the currency, which must be `currency_code`: `CHF 50.00`, `Fr. 50.-`.
+    /// `-50.00`, `50.00-` and `(50.00)` are negative.
+    pub fn parse_amount(self, decimal_places: u32, currency_code: &str) -> Result<i64, TableError> {
+        let parts =
+            amount::split_amount(self.require_text()?).ok_or_else(|| self.reject("is not an amount such as 50.00"))?;
+        if !parts.matches_currency(currency_code) {
+            return Err(self.reject(format!("has the unit {:?}, but the currency is {currency_code}", parts.currency)));
+        }
+        let magnitude: i64 = self.parse_scaled(parts.magnitude, decimal_places, false)?;
+        Ok(if parts.is_negative { -magnitude } else { magnitude })
+    }
+
+    fn parse_scaled<T: TryFrom<i128>>(self, text: &str, decimal_places: u32, rounds: bool) -> Result<T, TableError> {
+        if let Some(suffix) =
+            self.column.and_then(|column| self.row.find_number_suffix(column, text, decimal_places > 0))
+        {
+            return Err(self.reject(format!(
+                "and the next field {suffix:?} may be one number that the separator has split; put the number in quotes"
+            )));
+        }
         let table = self.row.table;
         let get_decimal_mark = || {
             let column = self.column?;
@@ -69,7 +88,7 @@ impl<'a> Cell<'a> {
             // Locales with a decimal comma do not separate fields by commas.
             inferred.or((table.separator == b',' && decimal_places >= 3 && self.text.contains('.')).then_some('.'))
         };
-        let value = number::parse_decimal(self.require_text()?, get_decimal_mark)
+        let value = number::parse_decimal(text, get_decimal_mark)
             .and_then(|decimal| decimal.scale(decimal_places, rounds))
             .map_err(|error| self.reject(error))?;
         T::try_from(value).map_err(|_| self.reject(format!("is out of range for {}", type_name::<T>())))

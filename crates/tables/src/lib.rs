@@ -2,7 +2,8 @@
 //!
 //! The reader accepts comma, semicolon and tab separators, a byte order mark, UTF-16, any case and spacing in the
 //! header, title rows above it, empty rows and unknown columns. A value with two readings is an error unless another
-//! cell of its column decides between them.
+//! cell of its column decides between them. So are a stray quote and a number that an unquoted separator may have split.
+//! An error lists every invalid row.
 //!
 //! ```no_run
 //! let table = cowbridge_tables::Table::open("topups.csv".as_ref(), &["driver_id", "amount_wh"])?;
@@ -12,14 +13,16 @@
 //! # Ok::<(), cowbridge_tables::TableError>(())
 //! ```
 
+mod amount;
 mod cell;
 mod date;
 mod error;
 mod number;
+mod quoting;
 mod reader;
 mod writer;
 
 pub use cell::Cell;
-pub use error::TableError;
-pub use reader::{MAX_FILE_BYTES, Row, Table};
+pub use error::{MAX_LISTED_ERRORS, TableError, VisitError};
+pub use reader::{MAX_FILE_BYTES, Row, RowReport, Table};
 pub use writer::{OrEmpty, TableWriter, write_table};

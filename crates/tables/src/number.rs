@@ -67,11 +67,23 @@ fn parse_scientific(mantissa: &str, exponent: &str) -> Result<Decimal, NumberErr
 
 /// Returns the decimal mark if `text` is a number under exactly one of the two.
 pub fn find_decimal_mark(text: &str) -> Option<char> {
+    let text = crate::amount::split_amount(text)?.magnitude;
     match (parse_with_mark(text, '.'), parse_with_mark(text, ',')) {
         (Some(_), None) => Some('.'),
         (None, Some(_)) => Some(','),
         _ => None,
     }
+}
+
+/// Returns whether `prefix`, a comma and `suffix` form one number: `1,200.50`, or with `has_decimals` also `12,50`.
+pub fn is_split_number(prefix: &str, suffix: &str, has_decimals: bool) -> bool {
+    let decimal_mark = match suffix.bytes().take_while(u8::is_ascii_digit).count() {
+        3 => '.',
+        1 | 2 if has_decimals => ',',
+        _ => return false,
+    };
+    let suffix = suffix.trim_end_matches(|character: char| !character.is_ascii_digit());
+    parse_with_mark(&format!("{prefix},{suffix}"), decimal_mark).is_some()
 }
 
 fn parse_with_mark(text: &str, decimal_mark: char) -> Option<Decimal> {

@@ -7,7 +7,8 @@ use std::{fs, io};
 use csv::StringRecord;
 
 use crate::date::DateOrder;
-use crate::{Cell, TableError, writer};
+use crate::error::RowErrors;
+use crate::{Cell, TableError, VisitError, number, quoting, writer};
 
 /// A file is read into memory whole. The largest reference scenario has a file of 0.1 GB.
 pub const MAX_FILE_BYTES: u64 = 4 << 30;
@@ -21,12 +22,27 @@ pub struct Table {
     header_index: usize,
     columns: Vec<Column>,
     lookups: RefCell<Vec<(String, Vec<usize>)>>,
+    /// The smallest and largest number of fields in a row.
+    field_count_range: OnceCell<(usize, usize)>,
 }
 
+/// The result of visiting all rows of a table.
+#[derive(Debug, Default, Eq, PartialEq)]
+pub struct RowReport {
+    pub row_count: usize,
+    /// The named columns that the visitor never read, as the header spells them.
+    pub ignored_columns: Vec<String>,
+}
+
+#[derive(Default)]
 pub(crate) struct Column {
+    title: String,
     /// Result of `normalize_name`.
     name: String,
     pub index: usize,
+    is_required: bool,
+    /// Result of `has_independent_numbers`.
+    has_independent_numbers: OnceCell<bool>,
     /// Inferred from the whole column when the first ambiguous cell is parsed.
     pub decimal_mark: OnceCell<Option<char>>,
     pub date_order: OnceCell<Option<DateOrder>>,
@@ -36,6 +52,8 @@ pub(crate) struct Column {
 pub struct Row<'a> {
     pub(crate) table: &'a Table,
     record: &'a StringRecord,
+    /// The record's text in the file, with quotes.
+    source: &'a str,
     number: usize,
 }
 
@@ -62,8 +80,11 @@ impl Table {
     pub fn decode(path: &Path, bytes: &[u8], required_columns: &[&str]) -> Result<Self, TableError> {
         let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
         if is_malformed {
-            let row = text.lines().position(|line| line.contains(char::REPLACEMENT_CHARACTER)).unwrap_or(0) + 1;
-            return Err(TableError::Encoding { path: path.into(), row });
+            let mut errors = RowErrors::default();
+            for (row, _) in (1..).zip(text.lines()).filter(|(_, line)| line.contains(char::REPLACEMENT_CHARACTER)) {
+                errors.push(TableError::Encoding { path: path.into(), row });
+            }
+            errors.into_result()?;
         }
         let mut missing = required_columns.to_vec();
         let mut headers = Vec::new();
@@ -74,7 +95,7 @@ impl Table {
                 let absent: Vec<&str> =
                     required_columns.iter().copied().filter(|name| !names.contains(&normalize_name(name))).collect();
                 if absent.is_empty() {
-                    headers.push((separator, index, names));
+                    headers.push((separator, index, record));
                     break;
                 }
                 if absent.len() < missing.len() {
@@ -82,17 +103,18 @@ impl Table {
                 }
             }
         }
-        let Some((separator, header_index, names)) = headers.into_iter().rev().max_by_key(|header| header.2.len())
+        let Some((separator, header_index, header)) = headers.into_iter().rev().max_by_key(|header| header.2.len())
         else {
             let to_owned = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
             let (required, missing) = (to_owned(required_columns), to_owned(&missing));
             return Err(TableError::MissingColumns { path: path.into(), required, missing });
         };
-        let columns = names
-            .into_iter()
-            .enumerate()
-            .map(|(index, name)| Column { name, index, decimal_mark: OnceCell::new(), date_order: OnceCell::new() })
-            .collect();
+        let create_column = |(index, title): (usize, &str)| {
+            let name = normalize_name(title);
+            let is_required = required_columns.iter().any(|required| normalize_name(required) == name);
+            Column { title: title.trim().to_owned(), name, index, is_required, ..Column::default() }
+        };
+        let columns = header.iter().enumerate().map(create_column).collect();
         Ok(Self {
             path: path.into(),
             text: text.into_owned(),
@@ -100,6 +122,7 @@ impl Table {
             header_index,
             columns,
             lookups: RefCell::default(),
+            field_count_range: OnceCell::new(),
         })
     }
 
@@ -108,46 +131,86 @@ impl Table {
         !self.find_columns(name).is_empty()
     }
 
-    /// Converts every row with `convert`, stopping at the first error.
+    /// Converts every row with `convert`. The error lists every invalid row.
     pub fn map_rows<T>(&self, mut convert: impl FnMut(&Row) -> Result<T, TableError>) -> Result<Vec<T>, TableError> {
         let mut values = Vec::new();
-        self.visit_rows(|row| convert(row).map(|value| values.push(value)))?;
+        self.visit_all_rows(|row| convert(row).map(|value| values.push(value)))?;
         Ok(values)
     }
 
-    /// Calls `visit` on every row in file order, stopping at the first error.
-    pub fn visit_rows<E: From<TableError>>(&self, mut visit: impl FnMut(&Row) -> Result<(), E>) -> Result<(), E> {
+    /// Calls `visit` on every well-formed row in file order. The error lists every invalid row, unless it is fatal.
+    pub fn visit_all_rows<E: VisitError>(&self, mut visit: impl FnMut(&Row) -> Result<(), E>) -> Result<RowReport, E> {
         let mut reader = parse_records(&self.text, self.separator);
         let mut record = StringRecord::new();
         let mut lines = LineCounter { bytes: self.text.as_bytes(), offset: 0, number: 1 };
+        let (mut errors, mut row_count) = (RowErrors::default(), 0);
         for record_index in 0.. {
             let number = lines.advance_to_record(reader.position().byte() as usize);
             let has_record = reader.read_record(&mut record);
-            let row = Row { table: self, record: &record, number };
+            let source = self.text.get(lines.offset..reader.position().byte() as usize).unwrap_or("");
+            let row = Row { table: self, record: &record, source: source.trim_end_matches(['\r', '\n']), number };
             if !has_record.map_err(|error| row.reject(error))? {
                 break;
             }
-            if record_index <= self.header_index || record.iter().all(|field| field.trim().is_empty()) {
+            if record_index < self.header_index {
                 continue;
             }
-            if let Some(extra) = record.iter().skip(self.columns.len()).find(|field| !field.trim().is_empty()) {
-                let column_count = self.columns.len();
-                let reason = format!(
-                    "value {extra:?} lies beyond the header's {column_count} columns; quote values that contain the \
-                     separator"
-                );
-                return Err(row.reject(reason).into());
+            if let Err(error) = quoting::check_quotes(row.source, self.separator, self.columns.len().min(record.len()))
+            {
+                errors.push(row.reject(error));
+            } else if self.is_data_record(&record) {
+                row_count += 1;
+                if let Err(error) = row.check_field_count().map_err(E::from).and_then(|()| visit(&row)) {
+                    errors.push(error.into_row_error()?);
+                }
             }
-            visit(&row)?;
         }
-        Ok(())
+        errors.into_result()?;
+        Ok(RowReport { row_count, ignored_columns: self.list_ignored_columns() })
+    }
+
+    fn list_ignored_columns(&self) -> Vec<String> {
+        let lookups = self.lookups.borrow();
+        let is_read = |column: &Column| lookups.iter().any(|(_, indexes)| indexes.contains(&column.index));
+        let ignored =
+            self.columns.iter().filter(|column| !column.title.is_empty() && !column.is_required && !is_read(column));
+        ignored.map(|column| column.title.clone()).collect()
+    }
+
+    /// Excludes empty rows and the header, which concatenated files repeat.
+    fn is_data_record(&self, record: &StringRecord) -> bool {
+        let fields = || record.iter().map(str::trim);
+        !fields().all(str::is_empty) && !fields().eq(self.columns.iter().map(|column| &column.title))
+    }
+
+    fn read_data_records(&self) -> impl Iterator<Item = StringRecord> {
+        let records = parse_records(&self.text, self.separator).into_records().flatten();
+        records.skip(self.header_index).filter(|record| self.is_data_record(record))
+    }
+
+    fn get_field_count_range(&self) -> (usize, usize) {
+        let extend = |(min, max): (usize, usize), record: StringRecord| (min.min(record.len()), max.max(record.len()));
+        *self.field_count_range.get_or_init(|| self.read_data_records().fold((usize::MAX, 0), extend))
+    }
+
+    /// Returns whether the numbers in `column` are values, as opposed to the ends of numbers in the previous column.
+    fn has_independent_numbers(&self, column: &Column, has_decimals: bool) -> bool {
+        let has_independent_number = |record: StringRecord| {
+            record.get(column.index).is_some_and(|text| {
+                let previous = record[column.index - 1].trim();
+                let previous = crate::amount::split_amount(previous).map_or(previous, |parts| parts.magnitude);
+                text.trim().parse::<f64>().is_ok() && !number::is_split_number(previous, text, has_decimals)
+            })
+        };
+        *column.has_independent_numbers.get_or_init(|| {
+            column.is_required && self.get_field_count_range() == (self.columns.len(), self.columns.len())
+                || self.read_data_records().any(has_independent_number)
+        })
     }
 
     /// Returns the one value that `classify` finds in `column`, or `None` if it finds none or several.
     pub(crate) fn infer_convention<T: PartialEq>(&self, column: &Column, classify: fn(&str) -> Option<T>) -> Option<T> {
-        let mut reader = parse_records(&self.text, self.separator);
-        let records = reader.records().flatten().skip(self.header_index + 1);
-        let mut conventions = records.filter_map(|record| classify(record.get(column.index)?.trim()));
+        let mut conventions = self.read_data_records().filter_map(|record| classify(record.get(column.index)?.trim()));
         let first = conventions.next()?;
         conventions.all(|other| other == first).then_some(first)
     }
@@ -180,6 +243,29 @@ impl<'a> Row<'a> {
         let text = column.map_or("", |column| get_text(column.index));
         let is_contradicted = indexes.iter().skip(1).any(|&duplicate| get_text(duplicate) != text);
         Cell { row: self, column, name, text, is_contradicted }
+    }
+
+    /// Returns the next field if it and the number `text` in `column` may be one unquoted number, such as `1,200.50`.
+    pub(crate) fn find_number_suffix(&self, column: &Column, text: &str, has_decimals: bool) -> Option<&str> {
+        let (field, suffix) = (self.record.get(column.index)?, self.record.get(column.index + 1)?);
+        let is_split = self.table.separator == b','
+            && number::is_split_number(text, suffix, has_decimals)
+            && self.source.contains(&format!("{field},{suffix}"))
+            && !self.table.has_independent_numbers(self.table.columns.get(column.index + 1)?, has_decimals);
+        is_split.then_some(suffix)
+    }
+
+    fn check_field_count(&self) -> Result<(), TableError> {
+        let (field_count, column_count) = (self.record.len(), self.table.columns.len());
+        let problem = match self.record.iter().skip(column_count).find(|field| !field.trim().is_empty()) {
+            Some(extra) => format!("value {extra:?} lies beyond the header's {column_count} columns"),
+            // Unless every row ends with a separator, the extra field has shifted a value into the last column.
+            None if field_count > column_count && field_count > self.table.get_field_count_range().0 => {
+                format!("has {field_count} fields, but the header has {column_count} columns")
+            }
+            None => return Ok(()),
+        };
+        Err(self.reject(format!("{problem}; quote values that contain the separator")))
     }
 
     /// Returns an error that names the file and this row.

@@ -124,3 +124,74 @@ fn writes_formulas_as_text_and_reads_them_back() {
     );
     assert_eq!(read_pairs(text.as_bytes()).unwrap(), values.map(|value| (value.to_owned(), -1)));
 }
+
+fn read_amounts(text: &str) -> Result<Vec<i64>, TableError> {
+    Table::decode("input.csv".as_ref(), text.as_bytes(), &["id", "amount"])?
+        .map_rows(|row| row.get_cell("amount").parse_amount(2, "CHF"))
+}
+
+#[test]
+fn rejects_stray_quotes_in_ignored_columns() {
+    for (text, expected) in [
+        ("id,amount,note\na,1.00,x\nb,2.00,\"y\nc,3.00,z\n", "row 3: has an unclosed quote"),
+        ("id,amount,note\na,1.00,\"x\nb,2.00,y\nc,3.00,\"z\"\n", "row 2: has text after a closing quote"),
+        ("id,amount,note\r\na,1.00,\"x\r\nb,2.00,y\r\nc,3.00,z\"\r\n", "row 2: has a quoted value that spans 3"),
+        ("id,amount,\"note\na,1.00,x\n", "row 1: has an unclosed quote"),
+    ] {
+        assert_rejected(read_amounts(text), expected);
+    }
+    let text = "id,amount,note\na,1.00,5\" pipe\nb,2.00,\"a \"\"b\"\",\nc\"\n";
+    assert_eq!(read_amounts(text).unwrap(), [100, 200]);
+}
+
+#[test]
+fn rejects_numbers_that_the_separator_has_split() {
+    for text in [
+        "id,amount,note\na,1,200.50\n",
+        "id,amount,note\na,1,200.50,\n",
+        "id,amount,\na,CHF 1,200.50\n",
+        "id,amount,note\na,5.00,x\nb,12,50\n",
+        "amount,id,note\n5.00,a\n1,200.50,b\n",
+    ] {
+        assert_rejected(read_amounts(text), "may be one number that the separator has split");
+    }
+    assert_rejected(read_amounts("amount,id,note\n5.00,a,\n6.00,Muller, Hans,\n"), "row 3: has 4 fields");
+    for text in [
+        "id,amount,balance\na,50,950.50\nb,60,1010.50\n",
+        "amount,id\n50,101\n60,102\n",
+        "id,amount,x\na,\"50\",100\nb,\"60\",12\n",
+    ] {
+        assert_eq!(read_amounts(text).unwrap(), [5_000, 6_000], "{text:?}");
+    }
+}
+
+#[test]
+fn parses_amounts_with_currency_and_sign_notations() {
+    let parse: fn(Cell) -> _ = |cell| cell.parse_amount(2, "CHF");
+    for text in ["CHF 50.00", "50,00 chf", "50.-", "Fr. 50.–", "Fr.50.--", "+50", "50,- CHF"] {
+        assert_eq!(parse_column(&[text], parse).unwrap(), [5_000], "{text}");
+    }
+    for text in ["-0.50", "0.50-", "(CHF 0.50)", "CHF -.50", "-CHF 0,50"] {
+        assert_eq!(parse_column(&[text], parse).unwrap(), [-50], "{text}");
+    }
+    assert_eq!(parse_column(&["CHF 1,200", "CHF 0.50"], parse).unwrap(), [120_000, 50]);
+    assert_rejected(parse_column(&["€ 50"], parse), "has the unit \"€\", but the currency is CHF");
+    assert_rejected(parse_column(&["50.00 DR"], parse), "has the unit \"DR\"");
+    assert_rejected(parse_column(&["-50-"], parse), "is not an amount");
+}
+
+#[test]
+fn lists_every_invalid_row() {
+    let message = read_amounts("id,amount\na,x\nb,1.00\nc,EUR 2.00\nd,1.00,extra\n").unwrap_err().to_string();
+    let rows = Vec::from_iter(message.lines().skip(1).map(|line| &line[..16]));
+    assert_eq!(rows, ["input.csv: row 2", "input.csv: row 4", "input.csv: row 5"], "{message}");
+    assert_rejected(read_pairs(b"driver_id,amount_wh\nZo\xeb,1\na,1\nM\xfcller,1"), "row 4 is not valid UTF-8");
+}
+
+#[test]
+fn reports_row_count_and_ignored_columns() {
+    let text = b"id,Booking Text,note,\na,x,y,\n\nid,Booking Text,note,\nb,x,y,\n";
+    let table = Table::decode("input.csv".as_ref(), text, &["id"]).unwrap();
+    let report = table.visit_all_rows(|row| row.get_cell("note").get_text().map(drop)).unwrap();
+    assert_eq!((report.row_count, report.ignored_columns), (2, vec!["Booking Text".to_owned()]));
+}

@@ -55,3 +55,12 @@ pub enum TreasuryError {
     #[error("charger={charger:?} has no {field}, which a charge detail record requires")]
     IncompleteSite { charger: String, field: &'static str },
 }
+
+impl cowbridge_tables::VisitError for TreasuryError {
+    fn into_row_error(self) -> std::result::Result<TableError, Self> {
+        match self {
+            Self::Table(error) => Ok(error),
+            error => Err(error),
+        }
+    }
+}

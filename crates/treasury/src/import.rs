@@ -58,7 +58,7 @@ impl Treasury {
     ) -> Result<ImportSummary> {
         let (mut summary, mut row_numbers) = (ImportSummary::default(), HashMap::new());
         self.write_atomically(|| {
-            table.visit_rows(|row| -> Result<()> {
+            table.visit_all_rows(|row| -> Result<()> {
                 let (key, is_changed) = import_row(row)?;
                 if let Some(first) = row_numbers.insert(key.clone(), row.get_number()) {
                     return Err(row.reject(format!("{key:?} is in row {first} too; it must be unique")).into());

@@ -47,5 +47,5 @@ fn rejects_a_record_of_another_scenario() {
     record.write(directory.path(), &scenario).unwrap();
     scenario.chargers[1].id = "other".into();
     let message = RunRecord::load(directory.path(), &scenario).unwrap_err().to_string();
-    assert!(message.ends_with("row 3, column charger_id: value \"C1\" is not in the scenario's chargers"), "{message}");
+    assert!(message.contains("row 3, column charger_id: value \"C1\" is not in the scenario's chargers"), "{message}");
 }

@@ -79,3 +79,15 @@ fn sorts_a_traffic_file() {
     let visits: Vec<_> = traffic.visits.iter().map(|visit| (visit.time, visit.driver, visit.charger)).collect();
     assert_eq!(visits, [(-2, 1, 0), (3, 0, 1)]);
 }
+
+#[test]
+fn merges_valley_spellings_and_reads_dates_in_a_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let [roster_path, history_path] = ["chargers.csv", "history.csv"].map(|name| directory.path().join(name));
+    std::fs::write(&roster_path, "charger_id,valley\nC1,North\nC2,north\nC3,South\n").unwrap();
+    std::fs::write(&history_path, "time,driver_id,charger_id\n02.01.1970 00:01,a,C2\n1970-01-01,a,C1\n").unwrap();
+    let chargers = cowbridge_scenario::load_roster(&roster_path).unwrap();
+    assert_eq!(Vec::from_iter(chargers.iter().map(|charger| &charger.valley)), ["North", "North", "South"]);
+    let visits = cowbridge_scenario::load_traffic(&history_path, &chargers).unwrap().visits;
+    assert_eq!(Vec::from_iter(visits.iter().map(|visit| visit.time)), [0, 86_460]);
+}
