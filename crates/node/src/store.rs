@@ -6,13 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
-use cowbridge_protocol::codec::{Reader, decode, encode};
+use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{
     ChargerId, Evidence, GROUP_SIZE, Hash, Record, RecordNumber, Segment, SegmentReader, SegmentWriter,
 };
-use cowbridge_storage::StorageError;
 use cowbridge_storage::frames::{encode_frame, read_next_frame};
-use serde::de::DeserializeOwned;
+use cowbridge_storage::{StorageError, decode_migrated};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ARCHIVE_FILE;
@@ -22,7 +21,7 @@ use crate::log::Notice;
 use crate::records::RecordIndex;
 use crate::{Node, NodeError};
 
-const STORE_VERSION: u16 = 1;
+const STORE_VERSION: u16 = 2;
 pub const SNAPSHOT_FILE: &str = "snapshot";
 pub const JOURNAL_FILE: &str = "journal";
 /// The next snapshot, until it is complete.
@@ -82,6 +81,10 @@ struct SnapshotHeader<'a> {
     log_count: usize,
 }
 
+/// A later frame of a snapshot. It has the version of the first.
+#[derive(Deserialize)]
+struct LogGroup<'a>(Vec<LogSnapshot<'a>>);
+
 #[derive(Deserialize, Serialize)]
 struct LogSnapshot<'a> {
     archived: Cow<'a, ArchivedBlocks>,
@@ -100,14 +103,9 @@ pub(crate) fn encode_chain(segments: &[Segment], final_length: u32) -> Vec<u8> {
     writer.take_bytes()
 }
 
-/// Decodes a payload that starts with its version.
-fn decode_versioned<T: DeserializeOwned>(file: &str, payload: &[u8]) -> Result<T, StorageError> {
-    match Reader::new(payload).read_value() {
-        Ok(found) if found != STORE_VERSION => {
-            Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: STORE_VERSION })
-        }
-        _ => decode(payload).map_err(|_| StorageError::Corrupt { file: file.into() }),
-    }
+/// Returns the version that `payload` starts with.
+fn read_version(file: &str, payload: &[u8]) -> Result<u16, StorageError> {
+    Reader::new(payload).read_value().map_err(|_| StorageError::Corrupt { file: file.into() })
 }
 
 pub(crate) fn name_journal(error: std::io::Error) -> StorageError {
@@ -120,7 +118,7 @@ impl Node {
         let (mut snapshot_bytes, mut journal_bytes, mut archiving_offset) = (0, 0, 0);
         self.restore_snapshot(&mut snapshot_bytes)?;
         while let Some(payload) = read_next_frame(&*self.replica.archive.disk, JOURNAL_FILE, &mut journal_bytes)? {
-            let batch: Batch = decode_versioned(JOURNAL_FILE, &payload)?;
+            let batch = decode_migrated::<Batch, Batch>(JOURNAL_FILE, read_version(JOURNAL_FILE, &payload)?, &payload)?;
             if !batch.archive_updates.is_empty() {
                 archiving_offset = journal_bytes;
             }
@@ -140,7 +138,8 @@ impl Node {
     /// Restores the frames before the first damaged one, and advances `offset` past them.
     fn restore_snapshot(&mut self, offset: &mut u64) -> Result<(), NodeError> {
         let Some(payload) = read_next_frame(&*self.replica.archive.disk, SNAPSHOT_FILE, offset)? else { return Ok(()) };
-        let snapshot: SnapshotHeader = decode_versioned(SNAPSHOT_FILE, &payload)?;
+        let version = read_version(SNAPSHOT_FILE, &payload)?;
+        let snapshot = decode_migrated::<SnapshotHeader, SnapshotHeader>(SNAPSHOT_FILE, version, &payload)?;
         if snapshot.network != self.identity.network {
             return Err(NodeError::ForeignNetwork("data directory"));
         }
@@ -156,7 +155,7 @@ impl Node {
         let report_corruption = |_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() };
         for first_id in (0..snapshot.log_count).step_by(GROUP_SIZE) {
             let Some(payload) = read_next_frame(&*replica.archive.disk, SNAPSHOT_FILE, offset)? else { break };
-            let group: Vec<LogSnapshot> = decode(&payload).map_err(report_corruption)?;
+            let LogGroup(group) = decode_migrated::<LogGroup, LogGroup>(SNAPSHOT_FILE, version, &payload)?;
             for (id, stored) in (first_id..snapshot.log_count).zip(group) {
                 let segments = SegmentReader::new(&replica.directory).read_stored(&stored.chain, |_, _| None);
                 let log = &mut replica.logs[id];

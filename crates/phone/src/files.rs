@@ -35,8 +35,13 @@ pub trait PortableFile: Serialize + DeserializeOwned {
     fn decode_file(bytes: &[u8]) -> Result<Self, FileError> {
         let header_end = bytes.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\n').map_or(0, |end| end + 1);
         let (header, frame) = bytes.split_at(header_end);
-        check_header(header, Self::KIND, Self::VERSION)?;
-        Ok(decode(decode_frame(frame)?.0)?)
+        let version = check_header(header, Self::KIND, Self::VERSION)?;
+        Ok(Self::decode_payload(version, decode_frame(frame)?.0)?)
+    }
+
+    /// A type whose encoding has changed overrides this, and migrates each earlier version from a frozen type.
+    fn decode_payload(_version: u16, payload: &[u8]) -> Result<Self, DecodeError> {
+        decode(payload)
     }
 }
 

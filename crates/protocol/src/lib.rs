@@ -9,6 +9,7 @@ pub mod codec;
 mod crypto;
 mod directory;
 mod entry_wire;
+mod extensions;
 mod genesis;
 mod operation;
 mod packed_totals;
@@ -30,6 +31,7 @@ pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, ST
 pub use codec::DecodeError;
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError};
+pub use extensions::{Extensions, MAX_EXTENSION_BYTES};
 pub use genesis::{ChargerInfo, DriverHabits, Genesis, Opening, OpeningMember, Openings, Roster};
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
 pub use prefetch::PrefetchDepth;

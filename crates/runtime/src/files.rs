@@ -11,7 +11,7 @@ use std::sync::Arc;
 use cowbridge_node::{Identity, Network, NodeError};
 use cowbridge_phone::{PortableFile, RosterFile};
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{Genesis, Record, VerifyError};
+use cowbridge_protocol::{DecodeError, Genesis, Record, VerifyError};
 use cowbridge_storage::frames::{FRAME_OVERHEAD, decode_frame, encode_frame};
 use cowbridge_storage::header::{MAX_HEADER_BYTES, check_header, format_header};
 use serde::de::DeserializeOwned;
@@ -25,7 +25,7 @@ const MAX_FRAME_BYTES: u32 = 256 << 20;
 /// Reads and writes a [`PortableFile`] on disk.
 pub trait FileFormat: PortableFile {
     fn read(path: &Path) -> Result<Self, RuntimeError> {
-        FrameReader::open(path, Self::KIND, Self::VERSION)?.read_value()
+        FrameReader::open(path, Self::KIND, Self::VERSION)?.read_versioned(Self::decode_payload)
     }
 
     /// Replaces `path` atomically and durably. Only the owner may read the file.
@@ -95,12 +95,13 @@ pub(crate) fn write_value(output: &mut dyn Write, value: &impl Serialize) -> io:
 pub(crate) struct FrameReader<'a> {
     path: &'a Path,
     input: BufReader<File>,
+    version: u16,
     /// Bytes consumed so far.
     pub offset: u64,
 }
 
 impl<'a> FrameReader<'a> {
-    pub fn open(path: &'a Path, kind: &'static str, version: u16) -> Result<Self, RuntimeError> {
+    pub fn open(path: &'a Path, kind: &'static str, newest_version: u16) -> Result<Self, RuntimeError> {
         let mut input = BufReader::new(File::open(path).map_err(RuntimeError::from_io(path))?);
         let mut header = Vec::new();
         input
@@ -108,11 +109,20 @@ impl<'a> FrameReader<'a> {
             .take(MAX_HEADER_BYTES as u64)
             .read_until(b'\n', &mut header)
             .map_err(RuntimeError::from_io(path))?;
-        check_header(&header, kind, version).map_err(|error| RuntimeError::reject_file(path, error.to_string()))?;
-        Ok(Self { path, input, offset: header.len() as u64 })
+        let version = check_header(&header, kind, newest_version)
+            .map_err(|error| RuntimeError::reject_file(path, error.to_string()))?;
+        Ok(Self { path, input, version, offset: header.len() as u64 })
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> Result<T, RuntimeError> {
+        self.read_versioned(|_, payload| decode(payload))
+    }
+
+    /// Calls `decode` with the file's version and the payload of the next frame.
+    pub fn read_versioned<T>(
+        &mut self,
+        decode: impl FnOnce(u16, &[u8]) -> Result<T, DecodeError>,
+    ) -> Result<T, RuntimeError> {
         let (path, offset, mut frame) = (self.path, self.offset, Vec::new());
         let mut read_bytes = |frame: &mut Vec<u8>, byte_count| {
             self.input.by_ref().take(byte_count).read_to_end(frame).map_err(RuntimeError::from_io(path))
@@ -125,7 +135,7 @@ impl<'a> FrameReader<'a> {
             RuntimeError::reject_file(path, format!("the file is truncated or corrupt at offset={offset}: {error}"))
         };
         let (payload, _) = decode_frame(&frame).map_err(|error| reject(&error))?;
-        decode(payload).map_err(|error| reject(&error))
+        decode(self.version, payload).map_err(|error| reject(&error))
     }
 }
 

@@ -6,7 +6,9 @@ pub enum StorageError {
     Io { file: String, source: io::Error },
     #[error("file {file} is corrupt")]
     Corrupt { file: String },
-    #[error("file {file} has format version {found}, but this program supports version {supported}")]
+    #[error(
+        "file {file} has format version {found}, but this release reads up to version {supported}; upgrade cowbridge"
+    )]
     UnsupportedVersion { file: String, found: u16, supported: u16 },
 }
 

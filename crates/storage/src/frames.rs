@@ -1,12 +1,9 @@
-//! Checksummed frames, and versioned values stored in one frame.
+//! Checksummed frames.
 //!
 //! Layout: payload length (`u32`), CRC-32 of the length and the payload (`u32`), payload; integers are little-endian.
 //! The checksum covers the length so that a zero-filled tail, which a power loss can leave, is not a valid frame.
 
 use std::io;
-
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::{Disk, StorageError};
 
@@ -85,36 +82,6 @@ pub fn salvage_frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
         bytes = rest;
         Some(payload)
     })
-}
-
-/// Writes one frame to the register `file`: `version` (`u16`), then `value` in postcard encoding.
-pub fn save_value<T: Serialize>(disk: &mut dyn Disk, file: &str, version: u16, value: &T) -> Result<(), StorageError> {
-    postcard::to_extend(value, version.to_le_bytes().to_vec())
-        .map_err(io::Error::other)
-        .and_then(|payload| disk.write_register(file, &encode_frame(&payload)))
-        .map_err(|error| StorageError::from_io(file, error))
-}
-
-/// Reads a register written by [`save_value`]. Returns `None` if it is missing or empty.
-pub fn load_value<T: DeserializeOwned>(disk: &dyn Disk, file: &str, version: u16) -> Result<Option<T>, StorageError> {
-    let report_corruption = || StorageError::Corrupt { file: file.to_owned() };
-    let bytes = disk.read_register(file).map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => report_corruption(),
-        _ => StorageError::from_io(file, error),
-    })?;
-    if bytes.is_empty() {
-        return Ok(None);
-    }
-    let Ok((payload, [])) = decode_frame(&bytes) else { return Err(report_corruption()) };
-    let (found, encoded) = payload.split_first_chunk().ok_or_else(report_corruption)?;
-    let found = u16::from_le_bytes(*found);
-    if found != version {
-        return Err(StorageError::UnsupportedVersion { file: file.to_owned(), found, supported: version });
-    }
-    match postcard::take_from_bytes(encoded) {
-        Ok((value, [])) => Ok(Some(value)),
-        _ => Err(report_corruption()),
-    }
 }
 
 fn split_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {

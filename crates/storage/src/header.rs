@@ -8,7 +8,7 @@ pub enum HeaderError {
     Missing { expected: &'static str },
     #[error("expected a file of kind {expected}, found kind {found}")]
     Kind { expected: &'static str, found: String },
-    #[error("the file has format version {found}, but this release supports version {supported}")]
+    #[error("the file has format version {found}, but this release reads up to version {supported}; upgrade cowbridge")]
     Version { supported: u16, found: String },
 }
 
@@ -16,13 +16,12 @@ pub fn format_header(kind: &str, version: u16) -> String {
     format!("cowbridge {kind} {version}\n")
 }
 
-pub fn check_header(header: &[u8], kind: &'static str, version: u16) -> Result<(), HeaderError> {
+/// Returns the file's version, which is between 1 and `newest_version`.
+pub fn check_header(header: &[u8], kind: &'static str, newest_version: u16) -> Result<u16, HeaderError> {
     match String::from_utf8_lossy(header).split_whitespace().collect::<Vec<_>>()[..] {
         ["cowbridge", found, _] if found != kind => Err(HeaderError::Kind { expected: kind, found: found.into() }),
-        ["cowbridge", _, found] if found != version.to_string() => {
-            Err(HeaderError::Version { supported: version, found: found.into() })
-        }
-        ["cowbridge", _, _] => Ok(()),
+        ["cowbridge", _, found] => (found.parse().ok().filter(|version| (1..=newest_version).contains(version)))
+            .ok_or_else(|| HeaderError::Version { supported: newest_version, found: found.into() }),
         _ => Err(HeaderError::Missing { expected: kind }),
     }
 }

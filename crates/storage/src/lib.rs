@@ -12,6 +12,7 @@ pub mod header;
 mod memory_disk;
 mod read_ahead;
 mod register;
+mod versioned;
 
 use std::io;
 
@@ -19,8 +20,8 @@ pub use error::StorageError;
 pub use fault_plan::{FaultKind, FaultPlan, FaultTiming};
 pub use file_disk::FileDisk;
 pub use frame_pool::FramePool;
-pub use frames::{load_value, save_value};
 pub use memory_disk::MemoryDisk;
+pub use versioned::{decode_migrated, load_migrated, load_value, save_value};
 
 /// Takes an offset and a length, and returns exactly that many bytes of one file.
 pub type FileReader = Box<dyn Fn(u64, usize) -> io::Result<Vec<u8>> + Send>;

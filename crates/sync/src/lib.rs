@@ -23,11 +23,12 @@ mod sender;
 mod summary;
 mod tolerance;
 mod traffic;
+mod wire_version;
 
 pub use advance::{AdvanceOffer, MAX_REPAYMENT_ORDER_COUNT};
 pub use board::{Board, Insertion, StatementPosition};
 pub use branch::{MAX_WANTED_HEAD_COUNT, WantedHead, trace_branch};
-pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link, WIRE_VERSION};
+pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link};
 pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};
 pub use record_packer::pack_records;
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
@@ -38,3 +39,4 @@ pub use summary::{
 };
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger};
 pub use traffic::{Item, Traffic};
+pub use wire_version::{VersionMismatch, WireVersions};

@@ -6,13 +6,11 @@
 #[cfg(feature = "tamper")]
 mod tamper;
 
-use cowbridge_protocol::codec::{Reader, append_encoding, decode, encode};
+use cowbridge_protocol::codec::{Reader, append_encoding, encode};
 use cowbridge_protocol::{DecodeError, Hash, StatementDecoder, VerifyError};
 
-use crate::{Item, Message, Traffic};
+use crate::{Item, Message, Traffic, VersionMismatch, WireVersions};
 
-/// The newest and, so far, the only version of the messages.
-pub const WIRE_VERSION: u32 = 1;
 pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
 
 const NOISE_PROTOCOL: &str = "Noise_NN_25519_AESGCM_SHA256";
@@ -30,8 +28,8 @@ const MAX_MESSAGE_BYTES: usize = 256 * 1_024;
 pub enum ContactError {
     #[error("the peer failed the handshake or sent a corrupt frame; it may belong to another cooperative: {0}")]
     Noise(#[from] snow::Error),
-    #[error("the peer speaks wire versions {0}..={1}, and this release speaks {WIRE_VERSION}")]
-    Version(u32, u32),
+    #[error(transparent)]
+    Version(VersionMismatch),
     #[error("the contact needs more than window_bytes={0}")]
     WindowExhausted(usize),
     #[error("the peer sent a malformed message: {0}")]
@@ -44,6 +42,16 @@ pub enum ContactError {
     Storage(String),
 }
 
+impl ContactError {
+    /// Returns the bytes to send to the peer before closing the connection, so that it can report the cause too.
+    pub fn get_reply(&self) -> &[u8] {
+        match self {
+            Self::Version(mismatch) => &mismatch.reply,
+            _ => &[],
+        }
+    }
+}
+
 enum Cipher {
     Handshake(Box<snow::HandshakeState>),
     Transport(Box<snow::TransportState>),
@@ -53,6 +61,8 @@ enum Cipher {
 pub struct Link {
     cipher: Cipher,
     handshake_hash: Hash,
+    own_versions: WireVersions,
+    wire_version: Option<u32>,
     /// Both directions together, framing included.
     window_bytes: usize,
     /// Bytes pushed, and bytes of sealed frames.
@@ -94,24 +104,38 @@ impl Buffer {
 impl Link {
     /// The phone's end. Its output starts with the first handshake message.
     pub fn initiate(network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
-        let mut link = Self::new(Self::configure_noise(network)?.build_initiator()?, window_bytes);
-        link.write_handshake()?;
+        Self::initiate_with(WireVersions::SUPPORTED, network, window_bytes)
+    }
+
+    /// Like [`Self::initiate`], for a release that speaks `own_versions`.
+    pub fn initiate_with(own_versions: WireVersions, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
+        let mut link = Self::new(Self::configure_noise(network)?.build_initiator()?, own_versions, window_bytes);
+        // Release 0.1.0 closes the connection without a reply unless the offer includes version 1. Its reply names its
+        // version, which this end then refuses with a precise error.
+        link.write_handshake(WireVersions { oldest: 1, ..own_versions })?;
         Ok(link)
     }
 
     /// The charger's end.
     pub fn respond(network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
-        Ok(Self::new(Self::configure_noise(network)?.build_responder()?, window_bytes))
+        Self::respond_with(WireVersions::SUPPORTED, network, window_bytes)
+    }
+
+    /// Like [`Self::respond`], for a release that speaks `own_versions`.
+    pub fn respond_with(own_versions: WireVersions, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
+        Ok(Self::new(Self::configure_noise(network)?.build_responder()?, own_versions, window_bytes))
     }
 
     fn configure_noise(network: &Hash) -> Result<snow::Builder<'_>, snow::Error> {
         snow::Builder::new(NOISE_PROTOCOL.parse()?).prologue(network)
     }
 
-    fn new(handshake: snow::HandshakeState, window_bytes: u32) -> Self {
+    fn new(handshake: snow::HandshakeState, own_versions: WireVersions, window_bytes: u32) -> Self {
         Self {
             cipher: Cipher::Handshake(handshake.into()),
             handshake_hash: [0; 32],
+            own_versions,
+            wire_version: None,
             window_bytes: window_bytes as usize,
             used_bytes: 0,
             received_frames: Buffer::default(),
@@ -129,6 +153,11 @@ impl Link {
     /// Returns the hash that identifies this contact, once the handshake is complete.
     pub fn get_handshake_hash(&self) -> Option<&Hash> {
         matches!(self.cipher, Cipher::Transport(_)).then_some(&self.handshake_hash)
+    }
+
+    /// Returns the newest version that both ends speak, once the handshake is complete.
+    pub fn get_wire_version(&self) -> Option<u32> {
+        self.wire_version
     }
 
     /// Returns the smaller of the two ends' windows.
@@ -156,14 +185,17 @@ impl Link {
         let mut payload = [0; 256];
         let payload_length = handshake.read_message(frame, &mut payload)?;
         // A later release may append fields.
-        let (oldest, newest, window_bytes): (u32, u32, [u8; 4]) =
+        let (peer_versions, window_bytes): (WireVersions, [u8; 4]) =
             Reader::new(&payload[..payload_length]).read_value()?;
         self.window_bytes = self.window_bytes.min(u32::from_le_bytes(window_bytes) as usize);
         if !handshake.is_handshake_finished() {
-            self.write_handshake()?;
+            self.write_handshake(self.own_versions)?;
         }
-        if !(oldest..=newest).contains(&WIRE_VERSION) {
-            return Err(ContactError::Version(oldest, newest));
+        self.wire_version = self.own_versions.find_common(peer_versions);
+        if self.wire_version.is_none() {
+            self.cipher = Cipher::Failed;
+            let reply = std::mem::take(&mut self.output);
+            return Err(ContactError::Version(VersionMismatch { own: self.own_versions, peer: peer_versions, reply }));
         }
         if let Cipher::Handshake(handshake) = std::mem::replace(&mut self.cipher, Cipher::Failed) {
             self.handshake_hash.copy_from_slice(handshake.get_handshake_hash());
@@ -172,9 +204,9 @@ impl Link {
         Ok(())
     }
 
-    fn write_handshake(&mut self) -> Result<(), ContactError> {
+    fn write_handshake(&mut self, offered_versions: WireVersions) -> Result<(), ContactError> {
         let Cipher::Handshake(handshake) = &mut self.cipher else { unreachable!("called during the handshake") };
-        let payload = encode(&(WIRE_VERSION, WIRE_VERSION, (self.window_bytes as u32).to_le_bytes()));
+        let payload = encode(&(offered_versions, (self.window_bytes as u32).to_le_bytes()));
         let mut frame = [0; 128];
         let length = handshake.write_message(&payload, &mut frame)?;
         if self.used_bytes + 2 + length > self.window_bytes {
@@ -186,13 +218,17 @@ impl Link {
         Ok(())
     }
 
-    /// Returns the next complete message.
+    /// Returns the next complete message. It skips what a later release has added: messages of an unknown kind, and
+    /// bytes after the last known field.
     pub fn receive(&mut self) -> Result<Option<Message>, ContactError> {
         let Cipher::Transport(transport) = &mut self.cipher else { return Ok(None) };
         loop {
             if let Some(bytes) = self.received_plaintext.take_item::<MESSAGE_HEADER_BYTES>()? {
-                let message: Message = decode(bytes)?;
+                let message: Message = Reader::new(bytes).read_value()?;
                 self.received.add(message.get_item(), MESSAGE_HEADER_BYTES + bytes.len());
+                if matches!(message, Message::Unknown) {
+                    continue;
+                }
                 return Ok(Some(message.expand_statement(&mut self.statement_decoder)?));
             }
             let Some(frame) = self.received_frames.take_item::<2>()? else { return Ok(None) };
@@ -258,5 +294,44 @@ impl Link {
             self.sent.add(Item::Link, FRAME_OVERHEAD);
         }
         self.unsealed_plaintext.drain(..byte_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NETWORK: Hash = [7; 32];
+
+    /// Returns the results of the handshake at the initiator and at the responder.
+    fn negotiate_version(initiator: [u32; 2], responder: [u32; 2]) -> [Result<u32, String>; 2] {
+        let [initiator, responder] = [initiator, responder].map(|[oldest, newest]| WireVersions { oldest, newest });
+        let mut initiator = Link::initiate_with(initiator, &NETWORK, DEFAULT_WINDOW_BYTES).unwrap();
+        let mut responder = Link::respond_with(responder, &NETWORK, DEFAULT_WINDOW_BYTES).unwrap();
+        let response = responder.push(&initiator.take_output());
+        let reply = response.as_ref().map_or_else(|error| error.get_reply().to_vec(), |()| responder.take_output());
+        [(initiator.push(&reply), initiator), (response, responder)]
+            .map(|(result, link)| result.map(|()| link.get_wire_version().unwrap()).map_err(|error| error.to_string()))
+    }
+
+    #[test]
+    fn both_ends_select_the_newest_common_version() {
+        assert_eq!(negotiate_version([2, 3], [2, 2]), [Ok(2), Ok(2)]);
+        assert_eq!(negotiate_version([2, 3], [3, 4]), [Ok(3), Ok(3)]);
+    }
+
+    #[test]
+    fn both_ends_name_both_versions_and_the_end_to_upgrade() {
+        let [old, new] = negotiate_version([1, 1], [2, 2]).map(Result::unwrap_err);
+        assert!(old.starts_with("the peer speaks wire version 2") && old.contains("on this device"), "{old}");
+        assert!(new.starts_with("the peer speaks wire version 1"), "{new}");
+        assert!(new.contains("speaks wire version 2; install the current release on the peer"), "{new}");
+    }
+
+    #[test]
+    fn version_1_responder_replies_and_is_refused() {
+        let [new, old] = negotiate_version([2, 2], [1, 1]);
+        assert_eq!(old, Ok(1));
+        assert!(new.unwrap_err().starts_with("the peer speaks wire version 1"));
     }
 }

@@ -80,6 +80,9 @@ pub enum Message {
     RepaymentOrders(Vec<Signed<TransferOrder>>),
     /// A statement coded against the earlier ones of its flight. The link delivers it as a `Statement`.
     CodedStatement(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
+    #[serde(other)]
+    Unknown,
 }
 
 impl Message {
@@ -93,7 +96,7 @@ impl Message {
 
     pub fn get_item(&self) -> Item {
         match self {
-            Self::Hello(_) | Self::End => Item::Link,
+            Self::Hello(_) | Self::End | Self::Unknown => Item::Link,
             Self::Customer(_)
             | Self::Offer(_)
             | Self::Payment(_)

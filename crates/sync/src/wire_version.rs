@@ -1,0 +1,52 @@
+//! Negotiation of the version of the messages.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// An inclusive range of wire versions.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct WireVersions {
+    pub oldest: u32,
+    pub newest: u32,
+}
+
+impl WireVersions {
+    /// What this release speaks.
+    pub const SUPPORTED: Self = Self { oldest: 2, newest: 2 };
+
+    /// Returns the newest version in both ranges.
+    pub fn find_common(self, other: Self) -> Option<u32> {
+        Some(self.newest.min(other.newest)).filter(|&version| version >= self.oldest.max(other.oldest))
+    }
+}
+
+impl fmt::Display for WireVersions {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self { oldest, newest } if oldest == newest => write!(formatter, "wire version {newest}"),
+            Self { oldest, newest } => write!(formatter, "wire versions {oldest} to {newest}"),
+        }
+    }
+}
+
+/// The two ends of a link have no wire version in common.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the peer speaks {peer}, and cowbridge {release} speaks {own}; install the current release on {outdated_end}, \
+     which keeps its data",
+    release = env!("CARGO_PKG_VERSION"),
+    outdated_end = if self.is_peer_newer() { "this device" } else { "the peer" },
+)]
+pub struct VersionMismatch {
+    pub own: WireVersions,
+    pub peer: WireVersions,
+    /// The responder's handshake message, from which the initiator learns of the mismatch. Empty at the initiator.
+    pub(crate) reply: Vec<u8>,
+}
+
+impl VersionMismatch {
+    pub fn is_peer_newer(&self) -> bool {
+        self.peer.newest > self.own.newest
+    }
+}
