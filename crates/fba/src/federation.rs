@@ -1,13 +1,15 @@
 //! Quorum and blocking-set rules, as seen by one node.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crate::{NodeIndex, QuorumSet};
 
 /// A declared set that names more nodes than this outside the own set is *wide*.
 const MAX_OUTSIDE_NODE_COUNT: usize = 64;
 
-/// One node's quorum set, and the quorum sets that it has learned from the statements of others.
+/// One node's quorum set, and the quorum sets that it has learned from the statements of others. A node has one
+/// instance for each group of logs that it judges alike, such as a valley's. Equal sets are stored once.
 ///
 /// Every `get_*` argument below gives a node's lengths on *one branch* of each of `N` logs. A length on another branch
 /// counts only up to the fork. All quorum sets must have passed [`QuorumSet::validate`].
@@ -15,10 +17,11 @@ const MAX_OUTSIDE_NODE_COUNT: usize = 64;
 pub struct Federation {
     /// `None` for an observer, which is in no slice and never votes.
     own_node: Option<NodeIndex>,
-    own_set: QuorumSet,
+    own_set: Arc<QuorumSet>,
     /// The fast set of `own_set`, if one-exchange finality is enabled and `own_set` has one.
     fast_set: Option<QuorumSet>,
-    declared_sets: BTreeMap<NodeIndex, QuorumSet>,
+    /// Sorted by node. Equal sets are the same allocation, `own_set` included.
+    declared_sets: Vec<(NodeIndex, Arc<QuorumSet>)>,
     /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included. Peripheral ones are left out
     /// unless `follows_wide_sets` is set.
     members: Vec<NodeIndex>,
@@ -26,14 +29,12 @@ pub struct Federation {
     peripheral_members: BTreeSet<NodeIndex>,
     follows_wide_sets: bool,
     /// Each distinct quorum set of `members`, with the indexes into `members` of the nodes that declared it.
-    distinct_sets: Vec<(QuorumSet, Vec<usize>)>,
-    /// Maps each member with a declared set to its index in `members`. Other members have no slot: a liar's quorum set
-    /// can name any `NodeIndex`, which must not size an allocation.
-    member_indexes: Vec<Option<u32>>,
+    distinct_sets: Vec<(Arc<QuorumSet>, Vec<usize>)>,
 }
 
 impl Federation {
-    pub fn new(own_node: Option<NodeIndex>, own_set: QuorumSet) -> Self {
+    pub fn new(own_node: Option<NodeIndex>, own_set: impl Into<Arc<QuorumSet>>) -> Self {
+        let own_set = own_set.into();
         let declared_sets = own_node.map(|node| (node, own_set.clone())).into_iter().collect();
         let mut federation = Self {
             own_node,
@@ -44,19 +45,18 @@ impl Federation {
             peripheral_members: BTreeSet::new(),
             follows_wide_sets: true,
             distinct_sets: Vec::new(),
-            member_indexes: Vec::new(),
         };
         federation.rebuild_members();
         federation
     }
 
-    /// Also accepts and finalizes what a fast quorum has voted for: `fast_margin` members more than a quorum. The
-    /// quorum sets of all nodes must have passed [`check_one_exchange`](crate::check_one_exchange); their margins may
-    /// differ. Has no effect on a node that also requires a local set.
+    /// Also accepts and finalizes what a fast quorum has voted for: `fast_margin` members more than a quorum, each of
+    /// which declared the own set. Has no effect if the own set has no fast set.
     ///
-    /// This changes no statement, and lowers the limit's p99 by up to 20 h. It is off by default because it restricts
-    /// every owner's quorum set, and because more than `fast_margin` faulty members can keep honest ledgers different.
-    /// Turn it on where all follow one wide, flat backbone (`journal/one-exchange.md`).
+    /// [`FULL_FAST_MARGIN`](crate::FULL_FAST_MARGIN), the default of a [`QuorumRule`](crate::QuorumRule), keeps every
+    /// guarantee under all faults that the own set tolerates, whatever sets other nodes choose. A smaller margin saves
+    /// up to 8 h more at p99. It is not the default, because more than `fast_margin` faulty members can then keep honest
+    /// ledgers different. Use one only where that many are implausible (`journal/one-exchange.md`).
     pub fn enable_one_exchange(&mut self, fast_margin: u32) {
         self.fast_set = self.own_set.derive_fast_set(fast_margin).ok();
     }
@@ -95,14 +95,50 @@ impl Federation {
 
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
     pub fn declare_quorum_set(&mut self, node: NodeIndex, quorum_set: &QuorumSet) -> bool {
-        if Some(node) == self.own_node || self.declared_sets.get(&node) == Some(quorum_set) {
+        let previous_set = self.get_declared_set(node);
+        if Some(node) == self.own_node || previous_set.is_some_and(|set| **set == *quorum_set) {
             return false;
         }
-        self.declared_sets.insert(node, quorum_set.clone());
-        if self.is_member(node) {
-            self.rebuild_members();
+        let is_first_declaration = previous_set.is_none();
+        let mut known_sets = std::iter::once(&self.own_set).chain(self.declared_sets.iter().map(|(_, set)| set));
+        let shared_set = known_sets.find(|set| ***set == *quorum_set).cloned();
+        let shared_set = shared_set.unwrap_or_else(|| Arc::new(quorum_set.clone()));
+        let set_index = self.distinct_sets.iter().position(|(set, _)| Arc::ptr_eq(set, &shared_set));
+        match self.declared_sets.binary_search_by_key(&node, |&(declarer, _)| declarer) {
+            Ok(index) => self.declared_sets[index].1 = shared_set,
+            Err(index) => self.declared_sets.insert(index, (node, shared_set)),
+        }
+        match (self.members.binary_search(&node), set_index) {
+            (Err(_), _) => {}
+            // The common case names no new node, so the members stay the same.
+            (Ok(member_index), Some(set_index)) if is_first_declaration && self.is_uniform() => {
+                let indexes = &mut self.distinct_sets[set_index].1;
+                indexes.insert(indexes.partition_point(|&index| index < member_index), member_index);
+            }
+            _ => self.rebuild_members(),
         }
         true
+    }
+
+    /// Returns the quorum set that `node` last declared.
+    pub fn get_declared_set(&self, node: NodeIndex) -> Option<&Arc<QuorumSet>> {
+        let index = self.declared_sets.binary_search_by_key(&node, |&(declarer, _)| declarer).ok()?;
+        Some(&self.declared_sets[index].1)
+    }
+
+    /// Returns whether no member has declared a set other than the own set.
+    fn is_uniform(&self) -> bool {
+        self.distinct_sets.iter().all(|(set, _)| Arc::ptr_eq(set, &self.own_set))
+    }
+
+    /// Returns `get_lengths(node)` if `node` declared the own set, and 0 otherwise.
+    fn filter_by_own_set<const N: usize>(
+        &self,
+        node: NodeIndex,
+        get_lengths: impl Fn(NodeIndex) -> [u32; N],
+    ) -> [u32; N] {
+        let has_own_set = self.get_declared_set(node).is_some_and(|set| Arc::ptr_eq(set, &self.own_set));
+        if has_own_set { get_lengths(node) } else { [0; N] }
     }
 
     /// The accept rule: a quorum has voted for or accepted the length, or a blocking set has accepted it. A fast
@@ -134,7 +170,11 @@ impl Federation {
     /// A quorum contains a slice of each of its members. So each member's length is lowered to what one of its slices
     /// reaches, until nothing changes: the greatest fixed point. A member with an unknown quorum set counts as 0.
     pub fn find_quorum_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
-        self.find_fixed_point(get_lengths, |_| true)
+        if !self.is_uniform() {
+            return self.find_fixed_point(get_lengths, |_| true);
+        }
+        let satisfied = self.own_set.find_satisfied_lengths(&|node| self.filter_by_own_set(node, &get_lengths));
+        self.own_node.map_or(satisfied, |node| combine_lanes(satisfied, get_lengths(node), u32::min))
     }
 
     /// Like [`Self::find_quorum_lengths`], but assumes that every wide set is satisfied. No quorum reaches more, whatever
@@ -174,16 +214,15 @@ impl Federation {
 
     /// Returns the greatest lengths that a fast quorum backs, or 0 if one-exchange finality is not enabled.
     ///
-    /// Counts only nodes that declared `own_set`: with any other set, the honest voters need not be a quorum.
+    /// Counts only nodes that declared `own_set`. This is the whole precondition of the fast path: the honest ones among
+    /// them are then a quorum by themselves, which no other node can block.
     pub fn find_fast_lengths<const N: usize>(&self, get_backed: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         let Some(fast_set) = &self.fast_set else { return [0; N] };
-        fast_set.find_satisfied_lengths(&|node| {
-            if self.declared_sets.get(&node) == Some(&self.own_set) { get_backed(node) } else { [0; N] }
-        })
+        fast_set.find_satisfied_lengths(&|node| self.filter_by_own_set(node, &get_backed))
     }
 
     fn look_up<const N: usize>(&self, lengths: &[[u32; N]], node: NodeIndex) -> [u32; N] {
-        self.member_indexes.get(node as usize).copied().flatten().map_or([0; N], |index| lengths[index as usize])
+        self.members.binary_search(&node).map_or([0; N], |index| lengths[index])
     }
 
     /// Returns the nodes reachable from the own set through the declared sets for which `is_followed` holds.
@@ -193,7 +232,7 @@ impl Federation {
         let mut queue: Vec<NodeIndex> = self.own_set.collect_nodes().into_iter().chain(self.own_node).collect();
         while let Some(node) = queue.pop() {
             if members.insert(node)
-                && let Some(quorum_set) = self.declared_sets.get(&node)
+                && let Some(quorum_set) = self.get_declared_set(node)
                 && expanded_sets.insert(quorum_set)
                 && is_followed(quorum_set)
             {
@@ -208,7 +247,7 @@ impl Federation {
         loop {
             let contains = |node| nodes.contains(&node);
             let lacks_slice =
-                |node: &_| self.declared_sets.get(node).is_some_and(|set| !set.is_satisfied_by(&contains));
+                |&node: &_| self.get_declared_set(node).is_some_and(|set| !set.is_satisfied_by(&contains));
             let Some(node) = nodes.iter().copied().find(lacks_slice) else {
                 return self.own_set.is_satisfied_by(&contains);
             };
@@ -225,12 +264,9 @@ impl Federation {
         }
         self.members =
             members.into_iter().filter(|&node| self.follows_wide_sets || !self.is_peripheral(node)).collect();
-        self.member_indexes.clear();
-        let mut distinct_sets: BTreeMap<&QuorumSet, Vec<usize>> = BTreeMap::new();
+        let mut distinct_sets: BTreeMap<&Arc<QuorumSet>, Vec<usize>> = BTreeMap::new();
         for (index, &node) in self.members.iter().enumerate() {
-            if let Some(quorum_set) = self.declared_sets.get(&node) {
-                self.member_indexes.resize(node as usize, None);
-                self.member_indexes.push(Some(index as u32));
+            if let Some(quorum_set) = self.get_declared_set(node) {
                 distinct_sets.entry(quorum_set).or_default().push(index);
             }
         }

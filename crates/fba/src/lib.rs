@@ -3,7 +3,7 @@
 //! There is one voting instance per (log, sequence number). Backing an entry backs its prefix, so a node's position on
 //! one branch of a log is a length, and each rule of federated voting becomes a maximum over lengths:
 //!
-//! - [`QuorumSet`] is one node's choice of slices.
+//! - [`QuorumSet`] is one node's choice of slices, and [`QuorumPolicy`] has one for the logs of each origin valley.
 //! - [`Federation`] computes the lengths that a quorum, or a blocking set, backs.
 //! - [`Ballot`] is the durable state of one node for one log, and enforces the transitions that are legal.
 //! - [`check_one_exchange`] tells whether a configuration may finalize after one exchange instead of two.
@@ -11,9 +11,11 @@
 mod ballot;
 mod federation;
 mod one_exchange;
+mod policy;
 mod quorum_set;
 
 pub use ballot::Ballot;
 pub use federation::Federation;
 pub use one_exchange::{FULL_FAST_MARGIN, OneExchangeError, check_one_exchange};
+pub use policy::{QuorumPolicy, QuorumRule};
 pub use quorum_set::{MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError};

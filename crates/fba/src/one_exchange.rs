@@ -8,6 +8,9 @@
 //! - Convergence does. With at most `fast_margin` faulty members, or any tolerated ones if it is `f` or more, the honest
 //!   voters of a fast quorum are a quorum, whose durable votes make every intact node finalize. With more, on a log that
 //!   is forked or for which voting has stopped, an entry can stay final at some nodes and never become so at others.
+//!
+//! A node checks the precondition itself: it counts only members that declared its own set. The honest ones among them
+//! are then one of its quorums and accept nothing else, so every node that is intertwined with it agrees.
 
 use std::collections::BTreeSet;
 

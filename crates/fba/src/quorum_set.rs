@@ -87,14 +87,17 @@ impl QuorumSet {
         get_lengths: &impl Fn(NodeIndex) -> [u32; N],
         get_rank: fn(&Self) -> usize,
     ) -> [u32; N] {
-        let rank = get_rank(self);
+        // The work is proportional to the rank. Complementing reverses the order, so a rank near the end, such as a fast
+        // quorum's 52nd of 55, becomes one near the start.
+        let (forward_rank, reverse_rank) = (get_rank(self), self.count_members() + 1 - get_rank(self));
+        let (rank, mask) = if forward_rank <= reverse_rank { (forward_rank, 0) } else { (reverse_rank, u32::MAX) };
         let mut greatest = vec![[0; N]; rank];
         let validators = self.validators.iter().map(|&node| get_lengths(node));
         let inner_sets = self.inner_sets.iter().map(|inner| inner.select_lengths(get_lengths, get_rank));
         for (member_index, lengths) in validators.chain(inner_sets).enumerate() {
-            insert_lengths(&mut greatest[..rank.min(member_index + 1)], lengths);
+            insert_lengths(&mut greatest[..rank.min(member_index + 1)], lengths.map(|length| length ^ mask));
         }
-        greatest[rank - 1]
+        greatest[rank - 1].map(|length| length ^ mask)
     }
 }
 

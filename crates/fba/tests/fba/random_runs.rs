@@ -39,6 +39,14 @@ fn generate_backbone_sets(random: &mut ChaCha8Rng, node_count: NodeIndex) -> Vec
     sets
 }
 
+/// About a third of the owners, members of the common set included, pick an arbitrary set.
+fn generate_owner_sets(random: &mut ChaCha8Rng, node_count: NodeIndex) -> Vec<QuorumSet> {
+    let common_set = generate_backbone_set(random, node_count);
+    let pick_set =
+        |_| if random.random_ratio(1, 3) { generate_quorum_set(random, node_count, 2) } else { common_set.clone() };
+    (0..node_count).map(pick_set).collect()
+}
+
 /// Gives all nodes the flat set of all nodes with the highest threshold that has a fast set.
 fn generate_wide_backbone_sets(_: &mut ChaCha8Rng, node_count: NodeIndex) -> Vec<QuorumSet> {
     vec![QuorumSet::new_flat((2 * node_count + 1) / 3, 0..node_count); node_count as usize]
@@ -60,11 +68,19 @@ fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> Run {
     let sets = generate_sets(&mut random, node_count as NodeIndex);
     let mut system = System::new(rule, &sets[..honest_count], liar_count, HEADS);
     let mut exceeds_margin = false;
-    if let Rule::OneExchange { fast_margin } = rule {
-        let backbone_set = check_one_exchange(&sets).unwrap();
+    if let Rule::OneExchange { fast_margin } = rule
+        && let Ok(backbone_set) = check_one_exchange(&sets)
+    {
         system.office_set = Some(backbone_set.clone()).filter(|set| !is_split_by_liars(set, honest_count));
         exceeds_margin = backbone_set.collect_nodes().range(honest_count as NodeIndex..).count() > fast_margin as usize
             && backbone_set.derive_fast_set(fast_margin) != backbone_set.derive_fast_set(FULL_FAST_MARGIN);
+    } else if rule == FULL_MARGIN_RULE {
+        // Beside arbitrary sets, a node with a fast set is owed the guarantees while that set tolerates the liars.
+        let is_covered = |&node: &usize| {
+            sets[node].derive_fast_set(FULL_FAST_MARGIN).is_err() || !is_split_by_liars(&sets[node], honest_count)
+        };
+        system.intertwined_pairs.retain(|(left, right)| is_covered(left) && is_covered(right));
+        system.intact_sets.retain(|nodes| nodes.iter().all(is_covered));
     }
     let majority_head = *system.heads.choose(&mut random).unwrap();
     let mut nodes = system.create_nodes();
@@ -143,6 +159,11 @@ fn two_exchanges_hold_with_unequal_slices() {
 #[test]
 fn one_exchange_holds_with_a_backbone() {
     check_random_runs(FULL_MARGIN_RULE, generate_backbone_sets);
+}
+
+#[test]
+fn one_exchange_holds_with_owners_who_pick_their_own_sets() {
+    check_random_runs(FULL_MARGIN_RULE, generate_owner_sets);
 }
 
 /// 5 of 7 is the smallest backbone that tolerates more liars than a margin of 1.

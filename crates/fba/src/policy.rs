@@ -1,0 +1,67 @@
+//! One node's choice of validators for every log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FULL_FAST_MARGIN, Federation, NodeIndex, QuorumSet};
+
+/// How one node judges the logs of one origin valley. Clones share the quorum set.
+#[derive(Clone, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct QuorumRule {
+    pub quorum_set: Arc<QuorumSet>,
+    /// See [`Federation::enable_one_exchange`]. With `None`, finality always takes two exchanges.
+    pub fast_margin: Option<u32>,
+}
+
+impl QuorumRule {
+    /// Returns a rule with the default margin, [`FULL_FAST_MARGIN`].
+    pub fn new(quorum_set: impl Into<Arc<QuorumSet>>) -> Self {
+        Self { quorum_set: quorum_set.into(), fast_margin: Some(FULL_FAST_MARGIN) }
+    }
+
+    /// `own_node` is `None` for a node that casts no vote on these logs.
+    pub fn build_federation(&self, own_node: Option<NodeIndex>) -> Federation {
+        let mut federation = Federation::new(own_node, self.quorum_set.clone());
+        if let Some(fast_margin) = self.fast_margin {
+            federation.enable_one_exchange(fast_margin);
+        }
+        federation
+    }
+}
+
+/// One node's rules. Each log is its own instance of federated voting, so the rules of two valleys need not intersect.
+#[derive(Clone, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct QuorumPolicy {
+    /// Applies to the logs of every valley that is not in `valley_rules`.
+    pub default_rule: QuorumRule,
+    /// By the name of the valley of the log's origin.
+    pub valley_rules: BTreeMap<String, QuorumRule>,
+}
+
+impl QuorumPolicy {
+    /// Returns the rule for the logs whose origin is in `valley`.
+    pub fn get_rule(&self, valley: &str) -> &QuorumRule {
+        self.valley_rules.get(valley).unwrap_or(&self.default_rule)
+    }
+
+    /// Returns the default rule, then the rules of the valleys.
+    pub fn list_rules(&self) -> impl Iterator<Item = &QuorumRule> {
+        [&self.default_rule].into_iter().chain(self.valley_rules.values())
+    }
+
+    /// Sets `fast_margin` in every rule.
+    pub fn with_fast_margin(mut self, fast_margin: Option<u32>) -> Self {
+        self.default_rule.fast_margin = fast_margin;
+        self.valley_rules.values_mut().for_each(|rule| rule.fast_margin = fast_margin);
+        self
+    }
+}
+
+/// One quorum set for all logs.
+impl From<QuorumSet> for QuorumPolicy {
+    fn from(quorum_set: QuorumSet) -> Self {
+        Self { default_rule: QuorumRule::new(quorum_set), valley_rules: BTreeMap::new() }
+    }
+}
