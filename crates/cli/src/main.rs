@@ -1,7 +1,7 @@
 //! The `cowbridge` binary: argument parsing and output. The logic is in the other crates.
 
 mod commands;
-mod files;
+
 mod units;
 
 use std::process::ExitCode;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
 
@@ -13,7 +13,7 @@ pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
 const MAX_CHARGERS_PER_RECORD: usize = 256;
 
 /// One charger's allowance according to the final ledger.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AllowanceBalance {
     pub charger: ChargerId,
     pub cap_wh: u32,

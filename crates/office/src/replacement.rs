@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use cowbridge_protocol::{ChargerId, Claim, DriverId, GrantKind, MAX_AMOUNT_WH, STEP_WH};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::books::Outflow;
 use crate::{Office, OfficeError};
@@ -30,7 +30,7 @@ pub struct StrandedCredit {
     pub unclosed_wh: i64,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Replacement {
     pub driver: DriverId,
     pub stranded_at: ChargerId,

@@ -12,6 +12,7 @@ use cowbridge_node::{Identity, Network, NodeError};
 use cowbridge_phone::{PortableFile, RosterFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{DecodeError, Genesis, Record, VerifyError};
+use cowbridge_storage::FileDisk;
 use cowbridge_storage::frames::{FRAME_OVERHEAD, decode_frame, encode_frame};
 use cowbridge_storage::header::{MAX_HEADER_BYTES, check_header, format_header};
 use serde::de::DeserializeOwned;
@@ -81,6 +82,16 @@ pub fn write_atomically<T>(
         File::open(directory)?.sync_all().map(|()| result)
     };
     replace_file().map_err(RuntimeError::from_io(path))
+}
+
+/// Creates `path` for the owner only, and locks it. Fails if it holds anything, so that no key is ever overwritten.
+pub fn create_empty_directory(path: &Path) -> io::Result<FileDisk> {
+    let disk = FileDisk::open(path)?;
+    if path.read_dir()?.next().is_some() {
+        let message = format!("{} is not empty; refusing to overwrite it", path.display());
+        return Err(io::Error::new(io::ErrorKind::DirectoryNotEmpty, message));
+    }
+    Ok(disk)
 }
 
 pub(crate) fn write_header(output: &mut dyn Write, kind: &str, version: u16) -> io::Result<()> {

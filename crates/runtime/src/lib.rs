@@ -26,7 +26,7 @@ pub use config::{ChargerConfig, DEFAULT_LISTEN_ADDRESS, Meter, read_toml, resolv
 pub use contact_history::ContactStatus;
 pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 pub use error::RuntimeError;
-pub use files::{FileFormat, GenesisFile, write_atomically};
+pub use files::{FileFormat, GenesisFile, create_empty_directory, write_atomically};
 pub use listener::{MAX_CONNECTION_COUNT, accept_connections};
 pub use memory::disable_huge_pages;
 pub use quorum_change::record_quorum_set;

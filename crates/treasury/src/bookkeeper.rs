@@ -1,10 +1,9 @@
 //! The office together with its database.
 
 use cowbridge_ledger::LogState;
-use cowbridge_office::{Office, OfficeError, Replacement};
-use serde::Serialize;
+use cowbridge_office::{Office, OfficeError};
 
-use crate::{Reconciliation, Result, Treasury, TreasuryError};
+use crate::{ProgressTracker, Reconciliation, Result, Treasury, TreasuryError};
 
 /// Covers a road that is closed for three weeks, and the two exchanges that follow.
 pub const DEFAULT_WAITING_DAYS: u32 = 30;
@@ -14,19 +13,41 @@ pub const DEFAULT_WAITING_DAYS: u32 = 30;
 pub struct Bookkeeper {
     pub office: Office,
     pub treasury: Treasury,
+    pub progress: ProgressTracker,
+    /// Why the last refresh failed, until it has been stored outside the transaction that the failure rolls back.
+    refresh_problem: Option<String>,
     /// Indexed by charger. None is ahead of its cursor in the database.
     pub(crate) states: Vec<LogState>,
 }
 
-#[derive(Debug, Serialize)]
-pub struct Duties {
-    pub retired_chargers: Vec<String>,
-    pub replacements: Vec<Replacement>,
-}
-
 impl Bookkeeper {
     pub fn new(office: Office, treasury: Treasury) -> Self {
-        Self { office, treasury, states: Vec::new() }
+        Self { office, treasury, progress: ProgressTracker::default(), refresh_problem: None, states: Vec::new() }
+    }
+
+    /// Runs `run` in a transaction, which is rolled back after an error or if `is_dry_run`. Calls nest.
+    pub fn run_transaction<T, E: From<TreasuryError>>(
+        &mut self,
+        is_dry_run: bool,
+        run: impl FnOnce(&mut Self) -> std::result::Result<T, E>,
+    ) -> std::result::Result<T, E> {
+        let is_outermost = self.treasury.begin_transaction()?;
+        let result = run(self);
+        let is_kept = result.is_ok() && !is_dry_run;
+        if !is_kept {
+            self.states.clear();
+        }
+        self.progress.clear();
+        self.treasury.end_transaction(is_outermost, is_kept)?;
+        if let Some(problem) = self.refresh_problem.take() {
+            self.treasury.execute("UPDATE status SET problem = ?", [problem])?;
+        }
+        result
+    }
+
+    /// Fails while records may be lost. Whatever could count credit twice must call it first.
+    pub fn require_all_records(&self) -> Result<()> {
+        Ok(self.office.get_registry().map(drop)?)
     }
 
     /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures
@@ -43,9 +64,7 @@ impl Bookkeeper {
         match &result {
             // After a rollback the states would be ahead of the cursors.
             Ok(_) => self.states = states,
-            Err(TreasuryError::Office(error)) => {
-                _ = treasury.execute("UPDATE status SET problem = ?", [error.to_string()])?
-            }
+            Err(TreasuryError::Office(error)) => self.refresh_problem = Some(error.to_string()),
             Err(_) => {}
         }
         result.map(drop)
@@ -57,14 +76,6 @@ impl Bookkeeper {
             Err(TreasuryError::Office(OfficeError::LedgerIncomplete { .. })) => Ok(()),
             result => result,
         }
-    }
-
-    /// Signs the retirements whose grace period has ended, and the replacement grants that have become safe.
-    pub fn run_duties(&mut self, time: i64) -> Result<Duties> {
-        let signed = self.sign_due_retirements(time).and_then(|retired_chargers| {
-            Ok(Duties { retired_chargers, replacements: self.office.replace_stranded_credit(time)? })
-        });
-        self.refresh(time).and(signed)
     }
 
     /// Fixes the figures of the open period for good. What becomes final later falls into the next one.

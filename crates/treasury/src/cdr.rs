@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::statement::SESSIONS_SQL;
 use crate::{Currency, Result, SessionRow, Treasury, TreasuryError};
 
-#[derive(Debug)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct CdrOperator {
     /// ISO 3166-1 alpha-2.
     pub country_code: String,
@@ -23,7 +23,7 @@ pub struct CdrOperator {
     pub vat_percent: f64,
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct CdrSummary {
     pub record_count: u64,
     pub energy_wh: i64,

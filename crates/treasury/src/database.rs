@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use rusqlite::{Connection, Params, Transaction, TransactionBehavior};
+use rusqlite::{Connection, Params};
 use serde::de::DeserializeOwned;
 
 use crate::{Result, TreasuryError};
@@ -56,12 +56,28 @@ impl Treasury {
         read()
     }
 
-    /// Commits what `write` does, durably, or after an error none of it.
-    pub(crate) fn write_atomically<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
-        let transaction = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
-        let value = write()?;
-        transaction.commit()?;
-        Ok(value)
+    /// Keeps what `write` does, or after an error none of it. Calls nest, and the outermost one commits durably.
+    pub fn write_atomically<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        let is_outermost = self.begin_transaction()?;
+        let result = write();
+        self.end_transaction(is_outermost, result.is_ok())?;
+        result
+    }
+
+    /// Returns whether the transaction is the outermost one.
+    pub(crate) fn begin_transaction(&self) -> Result<bool> {
+        let is_outermost = self.connection.is_autocommit();
+        self.connection.execute_batch(if is_outermost { "BEGIN IMMEDIATE" } else { "SAVEPOINT nested" })?;
+        Ok(is_outermost)
+    }
+
+    pub(crate) fn end_transaction(&self, is_outermost: bool, is_kept: bool) -> Result<()> {
+        Ok(self.connection.execute_batch(match (is_outermost, is_kept) {
+            (true, true) => "COMMIT",
+            (true, false) => "ROLLBACK",
+            (false, true) => "RELEASE nested",
+            (false, false) => "ROLLBACK TO nested; RELEASE nested",
+        })?)
     }
 
     /// Returns the number of changed rows.

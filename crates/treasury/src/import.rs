@@ -7,7 +7,7 @@ use cowbridge_office::{normalize_identifier, normalize_text};
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_tables::{Cell, Row, Table, TableError};
 use rusqlite::params_from_iter;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Result, Treasury, TreasuryError};
 
@@ -25,7 +25,7 @@ const SITE_ENUM_COLUMNS: [(&str, &[&str]); 3] = [
     ("connector_power_type", &["AC_1_PHASE", "AC_2_PHASE", "AC_2_PHASE_SPLIT", "AC_3_PHASE", "DC"]),
 ];
 
-#[derive(Debug, Default, Eq, PartialEq, Serialize)]
+#[derive(Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct ImportSummary {
     /// New or updated.
     pub changed_count: usize,
@@ -71,8 +71,8 @@ impl Treasury {
     }
 
     /// Adds members and updates their names. A member who is missing from the file stays.
-    pub fn import_members(&self, path: &Path) -> Result<ImportSummary> {
-        self.import_rows(&Table::open(path, &["member_id", "name"])?, |row| {
+    pub fn import_members(&self, path: &Path, bytes: &[u8]) -> Result<ImportSummary> {
+        self.import_rows(&Table::decode(path, bytes, &["member_id", "name"])?, |row| {
             let member_id = parse_identifier(row.get_cell("member_id"))?;
             if member_id.starts_with('#') {
                 return Err(row.get_cell("member_id").reject("starts with #, which marks a driver number").into());
@@ -84,8 +84,8 @@ impl Treasury {
     }
 
     /// Records who is paid for each charger, and where it stands. An empty optional cell keeps the earlier value.
-    pub fn import_sites(&self, path: &Path) -> Result<ImportSummary> {
-        self.import_rows(&Table::open(path, &["charger_id", "payee"])?, |row| {
+    pub fn import_sites(&self, path: &Path, bytes: &[u8]) -> Result<ImportSummary> {
+        self.import_rows(&Table::decode(path, bytes, &["charger_id", "payee"])?, |row| {
             let name = row.get_cell("charger_id").require_text()?.to_owned();
             if self.find_row::<u32>("SELECT charger FROM chargers WHERE name = ?", [&name])?.is_none() {
                 return Err(row.get_cell("charger_id").reject("is not in the roster; enrol the charger first").into());
@@ -110,9 +110,9 @@ impl Treasury {
     }
 
     /// Converts each new payment into energy at the current price, rounding down. The member's phone collects it later.
-    pub fn import_payments(&self, path: &Path, time: i64) -> Result<ImportSummary> {
+    pub fn import_payments(&self, path: &Path, bytes: &[u8], time: i64) -> Result<ImportSummary> {
         let (currency, tariff) = (self.get_currency()?, self.get_tariff()?);
-        self.import_rows(&Table::open(path, &["reference", "member_id", "amount"])?, |row| {
+        self.import_rows(&Table::decode(path, bytes, &["reference", "member_id", "amount"])?, |row| {
             let [reference_cell, member_cell, amount_cell, currency_cell] =
                 ["reference", "member_id", "amount", "currency"].map(|column| row.get_cell(column));
             let (reference, member_id) = (parse_identifier(reference_cell)?, parse_identifier(member_cell)?);

@@ -163,7 +163,7 @@ impl Treasury {
         Ok(())
     }
 
-    pub(crate) fn store_chargers(&self, node: &Node) -> Result<()> {
+    pub fn store_chargers(&self, node: &Node) -> Result<()> {
         let (directory, members) = (node.get_replica().get_directory(), node.get_status().members);
         for charger in 0..node.get_replica().count_logs() {
             let Some((info, log)) = directory.get_charger(charger).zip(node.get_log_status(charger)) else { continue };

@@ -14,11 +14,12 @@ mod members;
 mod money;
 mod network;
 mod periods;
+mod progress;
 mod proof;
 mod retirement;
 mod statement;
 
-pub use bookkeeper::{Bookkeeper, DEFAULT_WAITING_DAYS, Duties};
+pub use bookkeeper::{Bookkeeper, DEFAULT_WAITING_DAYS};
 pub use cdr::{CdrOperator, CdrSummary};
 pub use database::Treasury;
 pub use error::TreasuryError;
@@ -27,6 +28,7 @@ pub use members::{AccountChange, Collection};
 pub use money::{Currency, Tariff, format_decimal};
 pub use network::{ChargerRow, LagDay, Standing, Status, StrandedRow};
 pub use periods::{Payout, Reconciliation, Totals};
+pub use progress::{Progress, ProgressTracker};
 pub use retirement::{RetirementCause, RetirementNotice};
 pub use statement::{GrantRow, MemberRow, PaymentRow, SessionRow, Statement};
 

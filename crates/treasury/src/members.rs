@@ -2,23 +2,21 @@
 
 use cowbridge_office::{OfficeError, normalize_identifier, split_amount};
 use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Bookkeeper, DAY_S, Result, Treasury, TreasuryError};
 
 const UNCOLLECTED_PAYMENTS_SQL: &str = "SELECT reference, amount_wh FROM payments JOIN members USING (member_id)
     WHERE driver = ? AND record IS NULL AND void_period IS NULL ORDER BY time, reference";
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Collection {
     pub driver: DriverId,
     pub payment_count: usize,
     pub amount_wh: u64,
-    #[serde(skip)]
-    pub update: WalletUpdate,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct AccountChange {
     pub driver: DriverId,
     /// The unspent credit according to the final ledger. It bounds what the old key can still spend.
@@ -57,7 +55,6 @@ impl Bookkeeper {
             driver,
             payment_count: payments.len(),
             amount_wh: payments.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum(),
-            update: self.office.build_update(request.key, request.last_record)?,
         })
     }
 

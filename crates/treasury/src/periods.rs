@@ -29,7 +29,7 @@ impl Totals {
     }
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Reconciliation {
     pub period: u32,
     /// `None` for the open period.
@@ -46,7 +46,7 @@ pub struct Reconciliation {
     pub is_balanced: bool,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Payout {
     pub charger: String,
     pub payee: Option<String>,

@@ -13,7 +13,7 @@ pub enum RetirementCause {
     LastEntry(u32),
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct RetirementNotice {
     pub due_time: i64,
     /// Drivers' credit there. It bounds the sales that can fail to become final.
@@ -21,7 +21,7 @@ pub struct RetirementNotice {
 }
 
 impl Bookkeeper {
-    fn get_charger(&self, name: &str) -> Result<ChargerId> {
+    pub fn get_charger(&self, name: &str) -> Result<ChargerId> {
         let directory = self.office.get_node().get_replica().get_directory();
         directory.find_charger(name).ok_or_else(|| TreasuryError::UnknownCharger(name.into()))
     }
@@ -56,7 +56,7 @@ impl Bookkeeper {
     }
 
     /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
-    pub(crate) fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
+    pub fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
         let (sql, mut names) = ("SELECT charger, last_sequence FROM retirements WHERE due_time <= ?", Vec::new());
         for (charger, last_sequence) in self.treasury.query_rows::<(ChargerId, Option<u32>)>(sql, [time])? {
             let replica = self.office.get_node().get_replica();

@@ -75,7 +75,7 @@ impl SessionRow {
     }
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Deserialize, Serialize)]
 pub struct Statement {
     pub member: MemberRow,
     pub status: Status,

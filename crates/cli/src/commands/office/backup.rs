@@ -1,142 +1,43 @@
 //! `cowbridge office backup` and `office restore`.
-//!
-//! A backup holds no key and no rollback guard. The guard that stayed in place tells that a restored ledger is old, and
-//! the office then signs and reports nothing new until phones have brought the rest.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
-use cowbridge_node::load_identity;
-use cowbridge_protocol::Hash;
-use cowbridge_runtime::{FileFormat, PortableFile, get_unix_time};
-use cowbridge_storage::FileDisk;
-use cowbridge_treasury::Bookkeeper;
-use serde::{Deserialize, Serialize};
+use cowbridge_office_service::backup::{BackUp, restore_office};
 use serde_json::json;
 
-use super::action::parse_absolute_path;
-use super::directory::{
-    CONFIG_FILE, DATA_DIRECTORY, DATABASE_FILE, GENESIS_FILE, OfficeDirectory, ROSTER_FILE, TREASURY_DIRECTORY,
-};
 use super::output::Output;
-use crate::files::create_empty_directory;
+use super::{Client, parse_absolute_path};
 use crate::units::format_time;
 
-const MANIFEST_FILE: &str = "manifest";
-const PLAIN_FILES: [&str; 3] = [CONFIG_FILE, GENESIS_FILE, ROSTER_FILE];
-
-#[derive(Deserialize, Serialize, clap::Args)]
-pub struct BackupArguments {
-    /// It must be empty or absent. It will hold members' names and movements
-    #[arg(value_parser = parse_absolute_path)]
-    output_directory: PathBuf,
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Copy the ledger and the treasury database to a new directory. The secure directory is left out
+    Backup {
+        /// It must be empty or absent. It will hold members' names and movements
+        #[arg(value_parser = parse_absolute_path)]
+        output_directory: PathBuf,
+    },
+    /// Replace the ledger by a backup. The secure directory must still be in place
+    Restore {
+        /// The directory written by `office backup`
+        backup_directory: PathBuf,
+        /// Also replace an existing treasury database. Members, payments and periods since the backup must be entered again
+        #[arg(long)]
+        replace_treasury: bool,
+    },
 }
 
-#[derive(clap::Args)]
-pub struct RestoreArguments {
-    /// The directory written by `office backup`
-    backup_directory: PathBuf,
-    /// Also replace an existing treasury database. Members, payments and periods since the backup must be entered again
-    #[arg(long)]
-    replace_treasury: bool,
-}
-
-/// Written last, so an interrupted backup has none.
-#[derive(Deserialize, Serialize)]
-struct Manifest {
-    network: Hash,
-    time: i64,
-    /// Paths relative to the backup, with the hashes of their contents.
-    files: Vec<(PathBuf, Hash)>,
-}
-
-impl PortableFile for Manifest {
-    const KIND: &'static str = "backup";
-    const VERSION: u16 = 1;
-}
-
-fn hash_file(path: &Path) -> anyhow::Result<Hash> {
-    let hash = File::open(path).and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()));
-    Ok(hash.with_context(|| format!("cannot read {}", path.display()))?.into())
-}
-
-/// Copies `files`, which are relative paths, durably. Each appears whole or not at all.
-fn copy_files<'a>(source: &Path, target: &Path, files: impl IntoIterator<Item = &'a PathBuf>) -> anyhow::Result<()> {
-    for file in files {
-        let copy = |output: &mut dyn std::io::Write| std::io::copy(&mut File::open(source.join(file))?, output);
-        cowbridge_runtime::write_atomically(&target.join(file), copy)
-            .with_context(|| format!("cannot copy {}", file.display()))?;
-    }
-    Ok(())
-}
-
-pub fn back_up_office(
-    directory: &OfficeDirectory,
-    books: &Bookkeeper,
-    arguments: BackupArguments,
-) -> anyhow::Result<Output> {
-    let target = &arguments.output_directory;
-    let _lock = create_empty_directory(target)?;
-    let mut files = Vec::from(PLAIN_FILES.map(PathBuf::from));
-    for entry in fs::read_dir(directory.path.join(DATA_DIRECTORY))? {
-        files.push(Path::new(DATA_DIRECTORY).join(entry?.file_name()));
-    }
-    FileDisk::open(&target.join(DATA_DIRECTORY))?;
-    copy_files(&directory.path, target, &files)?;
-    let database = Path::new(TREASURY_DIRECTORY).join(DATABASE_FILE);
-    FileDisk::open(&target.join(TREASURY_DIRECTORY))?;
-    books.treasury.copy_to(&target.join(&database))?;
-    // Opening a directory syncs its files.
-    FileDisk::open(&target.join(TREASURY_DIRECTORY))?;
-    files.push(database);
-    let files = files.into_iter().map(|file| hash_file(&target.join(&file)).map(|hash| (file, hash)));
-    let network = books.office.get_node().get_identity().network;
-    Manifest { network, time: get_unix_time(), files: files.collect::<Result<_, _>>()? }
-        .write(&target.join(MANIFEST_FILE))?;
-    Ok(Output::new(
-        &json!({ "backup": target }),
-        format!("Wrote {}. It does not hold the office's key.", target.display()),
-    ))
-}
-
-/// Deletes nothing: what it replaces moves to a new directory.
-pub fn restore_office(directory: &OfficeDirectory, arguments: RestoreArguments) -> anyhow::Result<Output> {
-    let (source, target) = (&arguments.backup_directory, &directory.path);
-    let manifest = Manifest::read(&source.join(MANIFEST_FILE)).context("this is not a complete backup")?;
-    let secure_disk = directory.lock_secure_directory()?;
-    ensure!(
-        manifest.network == load_identity(&secure_disk)?.network,
-        "{} is from another cooperative",
-        source.display()
-    );
-    for (file, hash) in &manifest.files {
-        ensure!(
-            hash_file(&source.join(file))? == *hash,
-            "{} is damaged; nothing was restored",
-            source.join(file).display()
-        );
-    }
-    let restores_treasury = arguments.replace_treasury || !target.join(TREASURY_DIRECTORY).join(DATABASE_FILE).exists();
-    let replaced_directory = tempfile::Builder::new().prefix("replaced-").tempdir_in(target)?.keep();
-    for name in [DATA_DIRECTORY].into_iter().chain(restores_treasury.then_some(TREASURY_DIRECTORY)) {
-        if target.join(name).exists() {
-            fs::rename(target.join(name), replaced_directory.join(name))?;
+pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
+    Ok(match command {
+        Command::Backup { output_directory } => {
+            client.call(BackUp { output_directory: output_directory.clone() })?;
+            let text = format!("Wrote {}. It does not hold the office's key.", output_directory.display());
+            Output::new(&json!({ "backup": output_directory }), text)
         }
-        FileDisk::open(&target.join(name))?;
-    }
-    let files = manifest.files.iter().map(|(file, _)| file);
-    copy_files(source, target, files.filter(|file| !target.join(file).exists()))?;
-    let text = format!(
-        "Restored the ledger of {}. {} Replaced files are in {}. Run `office serve` until phones have brought the \
-         rest.",
-        format_time(manifest.time),
-        if restores_treasury {
-            "Restored the treasury database."
-        } else {
-            "Kept the treasury database; see --replace-treasury."
-        },
-        replaced_directory.display()
-    );
-    Ok(Output::new(&json!({ "time": manifest.time, "is_treasury_restored": restores_treasury }), text))
+        Command::Restore { backup_directory, replace_treasury } => {
+            let report = restore_office(client.get_directory()?, &backup_directory, replace_treasury)?;
+            let (time, directory) = (format_time(report.time), report.replaced_directory.display());
+            Output::new(&report, format!("Restored the backup of {time}. Replaced files are in {directory}."))
+        }
+    })
 }

@@ -1,13 +1,24 @@
 //! `cowbridge office retire` and `office run-duties`.
 
-use cowbridge_treasury::{Bookkeeper, DEFAULT_WAITING_DAYS, RetirementCause};
-use serde::{Deserialize, Serialize};
+use anyhow::ensure;
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::retirement::{CancelRetirement, ScheduleRetirement};
+use cowbridge_treasury::{DEFAULT_WAITING_DAYS, RetirementCause};
 use serde_json::json;
 
+use super::Client;
 use super::output::{Output, format_energy};
 use crate::units::{format_kwh, format_time};
 
-#[derive(Deserialize, Serialize, clap::Args)]
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start or cancel the grace period before a charger is retired. Silence is never a cause
+    Retire(RetireArguments),
+    /// Sign the records that are due, and update the reports. `office serve` does this by itself
+    RunDuties,
+}
+
+#[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("cause").required(true))]
 pub struct RetireArguments {
     /// The charger's name
@@ -26,14 +37,21 @@ pub struct RetireArguments {
     grace_days: u32,
 }
 
-pub fn retire_charger(books: &mut Bookkeeper, arguments: RetireArguments, time: i64) -> anyhow::Result<Output> {
+pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
+    match command {
+        Command::Retire(arguments) => retire_charger(client, arguments),
+        Command::RunDuties => run_duties(client),
+    }
+}
+
+fn retire_charger(client: &Client, arguments: RetireArguments) -> anyhow::Result<Output> {
     let name = &arguments.charger;
     if arguments.cancel {
-        books.cancel_retirement(name)?;
+        client.call(CancelRetirement { charger: name.clone() })?;
         return Ok(Output::new(&json!({ "due_time": null }), format!("Cancelled the retirement of {name}")));
     }
     let cause = arguments.last_entry.map_or(RetirementCause::Destroyed, RetirementCause::LastEntry);
-    let notice = books.schedule_retirement(name, cause, arguments.grace_days, time)?;
+    let notice = client.call(ScheduleRetirement { charger: name.clone(), cause, grace_days: arguments.grace_days })?;
     let text = format!(
         "{name} will be retired after {}, and drivers' {} kWh there will then be replaced. Sales that are not final by \
          then are the cooperative's loss, up to that amount.",
@@ -43,8 +61,11 @@ pub fn retire_charger(books: &mut Bookkeeper, arguments: RetireArguments, time: 
     Ok(Output::new(&notice, text))
 }
 
-pub fn run_duties(books: &mut Bookkeeper, time: i64) -> anyhow::Result<Output> {
-    let duties = books.run_duties(time)?;
+fn run_duties(client: &Client) -> anyhow::Result<Output> {
+    let duties = client.call(RunDuties)?;
+    let failures =
+        Vec::from_iter(duties.failures.iter().map(|failure| format!("{}: {}", failure.duty, failure.message)));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     let replaced_wh: u64 = duties.replacements.iter().map(|replacement| replacement.amount_wh).sum();
     let mut lines = Vec::from_iter(duties.retired_chargers.iter().map(|name| format!("Retired {name}")));
     lines.push(format!("Signed {} replacement grants for {}", duties.replacements.len(), format_kwh(replaced_wh)));

@@ -1,30 +1,36 @@
-//! `cowbridge office`.
+//! `cowbridge office`: parses arguments into the requests of the office service, and prints the replies.
 
 mod account;
-mod action;
 mod allowance;
 mod backup;
-mod directory;
 mod duties;
 mod enroll_charger;
 mod import;
 mod init;
+mod money;
 mod output;
 mod report;
 mod serve;
-mod top_up;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use directory::OfficeDirectory;
+use anyhow::ensure;
+use cowbridge_office_service::{Actor, Call, Execute, OfficeClient, OfficeDirectory, Request};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    #[command(flatten)]
-    directory: OfficeDirectory,
+    /// The office's directory
+    #[arg(long, short = 'd', global = true, value_name = "DIR", default_value = "office")]
+    directory: PathBuf,
     /// Print the result as JSON
     #[arg(long, global = true)]
     json: bool,
+    /// Print what the command would do, and change nothing
+    #[arg(long, global = true)]
+    dry_run: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -35,35 +41,80 @@ enum Command {
     Init(init::Arguments),
     /// Issue a charger's secure directory and configuration, enrolling it if it is new
     EnrollCharger(enroll_charger::Arguments),
-    /// Exchange news with phones, keep the books, and serve the web console
+    /// Exchange updates with phones, keep the books, and serve the web console
     Serve(serve::Arguments),
     #[command(flatten)]
     Import(import::Command),
     #[command(flatten)]
+    Account(account::Command),
+    #[command(flatten)]
+    Money(money::Command),
+    #[command(flatten)]
     Report(report::Command),
     #[command(flatten)]
-    Action(action::Action),
+    Duties(duties::Command),
     /// Sign, revoke or show rescue allowances. There is none by default
     Allowance(allowance::Arguments),
-    /// Replace the ledger by a backup. The secure directory must still be in place
-    Restore(backup::RestoreArguments),
+    #[command(flatten)]
+    Backup(backup::Command),
 }
 
-pub fn run_command(Arguments { directory, json, command }: Arguments) -> anyhow::Result<ExitCode> {
+/// Makes requests as the directory's owner.
+struct Client {
+    office: OfficeClient,
+    is_dry_run: bool,
+}
+
+impl Client {
+    fn call<C: Call>(&self, call: C) -> anyhow::Result<C::Output> {
+        let _spinner = start_spinner("waiting for the office");
+        let request = Request { actor: Actor::Shell, is_dry_run: self.is_dry_run, action: call.into() };
+        Ok(C::extract_output(self.office.execute(request)?))
+    }
+
+    /// For the commands that are no requests, and so have no dry run.
+    fn get_directory(&self) -> anyhow::Result<&OfficeDirectory> {
+        ensure!(!self.is_dry_run, "this command has no dry run");
+        Ok(&self.office.directory)
+    }
+}
+
+/// The spinner is drawn only on a terminal, and is cleared when it is dropped.
+fn start_spinner(message: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} ({elapsed})").expect("the template is valid");
+    let spinner =
+        ProgressBar::new_spinner().with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner
+}
+
+/// The daemon has its own working directory.
+fn parse_absolute_path(text: &str) -> std::io::Result<PathBuf> {
+    std::path::absolute(text)
+}
+
+pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -> anyhow::Result<ExitCode> {
+    let client =
+        &Client { office: OfficeClient { directory: OfficeDirectory { path: directory } }, is_dry_run: dry_run };
     let output = match command {
-        Command::Init(arguments) => return init::run_command(&directory, arguments),
-        Command::EnrollCharger(arguments) => return enroll_charger::run_command(&directory, arguments),
-        Command::Allowance(arguments) => return allowance::run_command(&directory, arguments, json),
-        Command::Serve(arguments) => match serve::run_server(directory, arguments, json)? {},
-        Command::Import(command) => import::run_command(&directory.open_treasury()?, command)?,
-        Command::Report(command) => report::run_command(&directory.open_treasury()?, command)?,
-        Command::Action(action) => action::run_action(&directory, action)?,
-        Command::Restore(arguments) => backup::restore_office(&directory, arguments)?,
+        Command::Init(arguments) => init::run_command(client.get_directory()?, arguments)?,
+        Command::EnrollCharger(arguments) => enroll_charger::run_command(client, arguments)?,
+        Command::Serve(arguments) => match serve::run_server(client.get_directory()?, arguments, json)? {},
+        Command::Import(command) => import::run_command(client, command)?,
+        Command::Account(command) => account::run_command(client, command)?,
+        Command::Money(command) => money::run_command(client, command)?,
+        Command::Report(command) => report::run_command(client, command)?,
+        Command::Duties(command) => duties::run_command(client, command)?,
+        Command::Allowance(arguments) => allowance::run_command(client, arguments)?,
+        Command::Backup(command) => backup::run_command(client, command)?,
     };
     if json {
         println!("{:#}", output.json);
     } else {
         println!("{}", output.text);
+    }
+    if dry_run {
+        eprintln!("Dry run: nothing was changed");
     }
     Ok(if output.is_failure { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

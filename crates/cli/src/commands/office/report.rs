@@ -1,20 +1,20 @@
 //! Reports and exports. They read the treasury database only.
 
 use std::fmt::Display;
-use std::io;
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::ensure;
+use cowbridge_office_service::reports::{
+    ExportCdrs, GetStatement, GetStatus, ListPayouts, ListStrandedCredit, Reconcile,
+};
 use cowbridge_runtime::write_atomically;
 use cowbridge_tables::TableWriter;
 use cowbridge_treasury::{
-    CdrOperator, PaymentRow, Payout, Reconciliation, SessionRow, Statement, StrandedRow, Treasury, format_decimal,
+    CdrOperator, PaymentRow, Payout, Reconciliation, SessionRow, Statement, StrandedRow, format_decimal,
 };
-use indicatif::ProgressBar;
 
+use super::Client;
 use super::account::MemberArgument;
-use super::import::parse_code;
+use super::money::parse_code;
 use super::output::{Output, Table, format_energy};
 use crate::units::format_time;
 
@@ -95,19 +95,19 @@ impl CsvOption {
     }
 }
 
-pub fn run_command(treasury: &Treasury, command: Command) -> anyhow::Result<Output> {
-    let status = treasury.get_status()?;
+pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
+    let status = client.call(GetStatus)?;
     if let Some(problem) = status.problem {
         eprintln!("warning: these figures are not being updated: {problem}");
     }
     let mut output = match command {
         Command::Statement { account, period, csv } => {
-            describe_statement(&treasury.build_statement(&account.member, period)?, &csv)?
+            describe_statement(&client.call(GetStatement { member: account.member, period })?, &csv)?
         }
-        Command::Payouts { period, csv } => describe_payouts(treasury, period.period, &csv)?,
-        Command::Reconcile(period) => describe_reconciliation(&treasury.reconcile(period.period)?),
-        Command::Stranded(csv) => describe_stranded_credit(&treasury.list_stranded_credit()?, &csv)?,
-        Command::ExportCdrs(arguments) => export_cdrs(treasury, arguments)?,
+        Command::Payouts { period, csv } => describe_payouts(client, period.period, &csv)?,
+        Command::Reconcile(period) => describe_reconciliation(&client.call(Reconcile { period: period.period })?),
+        Command::Stranded(csv) => describe_stranded_credit(&client.call(ListStrandedCredit)?, &csv)?,
+        Command::ExportCdrs(arguments) => export_cdrs(client, arguments)?,
     };
     output.text += &match status.refresh_time {
         Some(time) => format!("\n\nFinal entries as of {}", format_time(time)),
@@ -151,8 +151,8 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
     Ok(Output::new(statement, text))
 }
 
-fn describe_payouts(treasury: &Treasury, period: Option<u32>, csv: &CsvOption) -> anyhow::Result<Output> {
-    let (currency, payouts) = treasury.list_payouts(period)?;
+fn describe_payouts(client: &Client, period: Option<u32>, csv: &CsvOption) -> anyhow::Result<Output> {
+    let (currency, payouts) = client.call(ListPayouts { period })?;
     let describe_payout = |payout: &Payout| {
         let (payee, count) = (payout.payee.clone().unwrap_or_default(), payout.session_count.to_string());
         let amounts = [payout.correction_minor, payout.payable_minor, payout.withheld_minor]
@@ -200,16 +200,10 @@ fn describe_stranded_credit(credits: &[StrandedRow], csv: &CsvOption) -> anyhow:
     Ok(Output::new(&credits, csv.emit_table(&Table { columns, rows: credits.iter().map(describe_credit).collect() })?))
 }
 
-fn export_cdrs(treasury: &Treasury, arguments: CdrArguments) -> anyhow::Result<Output> {
+fn export_cdrs(client: &Client, arguments: CdrArguments) -> anyhow::Result<Output> {
     let CdrArguments { output, period, country_code, party_id, country, vat_percent } = arguments;
-    ensure!((0.0..=100.0).contains(&vat_percent), "--vat-percent={vat_percent} must be between 0 and 100");
     let operator = CdrOperator { country_code, party_id, country, vat_percent };
-    let progress = ProgressBar::new_spinner().with_message("writing charge detail records");
-    progress.enable_steady_tick(Duration::from_millis(100));
-    let summary = write_atomically(&output, |file| {
-        treasury.export_cdrs(period.period, &operator, file).map_err(io::Error::other)
-    })?;
-    progress.finish_and_clear();
+    let summary = client.call(ExportCdrs { period: period.period, operator, output: output.clone() })?;
     let energy = format_energy(summary.energy_wh);
     Ok(Output::new(
         &summary,

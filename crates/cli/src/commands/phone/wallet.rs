@@ -5,11 +5,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use cowbridge_phone::{BackupFile, Phone, Region};
-use cowbridge_runtime::{FileFormat, RosterFile};
+use cowbridge_runtime::{FileFormat, RosterFile, create_empty_directory};
 use cowbridge_storage::MemoryDisk;
 
 use super::directory::PhoneDirectory;
-use crate::files::create_empty_directory;
 
 #[derive(clap::Args)]
 pub struct InitArguments {

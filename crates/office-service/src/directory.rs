@@ -9,11 +9,13 @@ use anyhow::{Context, anyhow, ensure};
 use cowbridge_node::{Disks, load_identity};
 use cowbridge_office::Office;
 use cowbridge_protocol::{PublicKey, SecretKey};
-use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, get_unix_time, read_toml, resolve_quorum_set};
+use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, read_toml, resolve_quorum_set};
 use cowbridge_slices::NamedQuorumSet;
 use cowbridge_storage::FileDisk;
 use cowbridge_treasury::{Bookkeeper, Treasury};
 use serde::{Deserialize, Serialize};
+
+use crate::Query;
 
 pub const GENESIS_FILE: &str = "genesis";
 pub const ROSTER_FILE: &str = "roster";
@@ -26,10 +28,8 @@ pub const SECURE_DIRECTORY: &str = "secure";
 /// twice makes two machines sign as one charger.
 pub const UNISSUED_DIRECTORY: &str = "unissued";
 
-#[derive(clap::Args)]
+#[derive(Clone)]
 pub struct OfficeDirectory {
-    /// The office's directory
-    #[arg(long = "directory", short = 'd', global = true, value_name = "DIR", default_value = "office")]
     pub path: PathBuf,
 }
 
@@ -50,14 +50,14 @@ impl PortableFile for UnissuedKey {
 
 impl OfficeDirectory {
     /// Opens the office, and locks its directories until it is dropped.
-    pub fn open_office(&self) -> anyhow::Result<Office> {
+    fn open_office(&self, time: i64) -> anyhow::Result<Office> {
         let secure = self.lock_secure_directory()?;
         let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(&secure)?)?;
         let config_path = self.path.join(CONFIG_FILE);
         let quorum_set = resolve_quorum_set(&self.read_config()?.quorum_set, &network.directory, &config_path)?;
         let disks =
             Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
-        Ok(Office::open(network, quorum_set, disks, get_unix_time())?)
+        Ok(Office::open(network, quorum_set, disks, time)?)
     }
 
     fn require_office(&self) -> anyhow::Result<()> {
@@ -66,7 +66,7 @@ impl OfficeDirectory {
         Ok(())
     }
 
-    pub fn lock_secure_directory(&self) -> anyhow::Result<FileDisk> {
+    pub(crate) fn lock_secure_directory(&self) -> anyhow::Result<FileDisk> {
         self.require_office()?;
         FileDisk::open(&self.path.join(SECURE_DIRECTORY)).map_err(|error| match error.kind() {
             ErrorKind::ResourceBusy => anyhow!(error)
@@ -76,15 +76,24 @@ impl OfficeDirectory {
     }
 
     /// Opens or creates the treasury database. It takes no lock.
-    pub fn open_treasury(&self) -> anyhow::Result<Treasury> {
+    pub(crate) fn open_treasury(&self) -> anyhow::Result<Treasury> {
         self.require_office()?;
         DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(TREASURY_DIRECTORY))?;
         let path = self.get_database_path();
         Treasury::open(&path).with_context(|| format!("cannot open {}", path.display()))
     }
 
-    pub fn open_bookkeeper(&self) -> anyhow::Result<Bookkeeper> {
-        Ok(Bookkeeper::new(self.open_office()?, self.open_treasury()?))
+    pub(crate) fn run_query<Q: Query>(&self, query: Q, time: i64) -> anyhow::Result<Q::Output> {
+        let treasury = self.open_treasury()?;
+        treasury.read_atomically(|| Ok(query.run(&treasury, time)))?
+    }
+
+    pub fn get_roster_path(&self) -> PathBuf {
+        self.path.join(ROSTER_FILE)
+    }
+
+    pub(crate) fn open_bookkeeper(&self, time: i64) -> anyhow::Result<Bookkeeper> {
+        Ok(Bookkeeper::new(self.open_office(time)?, self.open_treasury()?))
     }
 
     pub fn get_database_path(&self) -> PathBuf {
@@ -92,26 +101,26 @@ impl OfficeDirectory {
     }
 
     /// The socket is in a directory that only its owner can enter.
-    pub fn get_socket_path(&self) -> PathBuf {
+    pub(crate) fn get_socket_path(&self) -> PathBuf {
         self.path.join(TREASURY_DIRECTORY).join("socket")
     }
 
-    pub fn read_config(&self) -> anyhow::Result<OfficeConfig> {
+    pub(crate) fn read_config(&self) -> anyhow::Result<OfficeConfig> {
         Ok(read_toml(&self.path.join(CONFIG_FILE))?)
     }
 
     /// Writes the genesis file for chargers and the roster file for phones.
-    pub fn publish_genesis(&self, genesis: &GenesisFile) -> anyhow::Result<()> {
+    pub(crate) fn publish_genesis(&self, genesis: &GenesisFile) -> anyhow::Result<()> {
         genesis.write(&self.path.join(GENESIS_FILE))?;
-        Ok(genesis.extract_roster().write(&self.path.join(ROSTER_FILE))?)
+        Ok(genesis.extract_roster().write(&self.get_roster_path())?)
     }
 
-    pub fn get_key_path(&self, key: &PublicKey) -> PathBuf {
+    pub(crate) fn get_key_path(&self, key: &PublicKey) -> PathBuf {
         self.path.join(UNISSUED_DIRECTORY).join(hex::encode(key.0))
     }
 
     /// Generates a charger's key, and keeps it until `office enroll-charger` issues it.
-    pub fn create_charger_key(&self) -> anyhow::Result<PublicKey> {
+    pub(crate) fn create_charger_key(&self) -> anyhow::Result<PublicKey> {
         let secret_key = SecretKey::from(rand::random::<[u8; 32]>());
         let public_key = secret_key.get_public_key();
         UnissuedKey(secret_key).write(&self.get_key_path(&public_key))?;

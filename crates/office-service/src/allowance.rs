@@ -1,0 +1,86 @@
+//! Rescue allowances. An empty list of `chargers` stands for all of them.
+
+use std::collections::BTreeMap;
+
+use cowbridge_office::{AllowanceBalance, DEFAULT_DRIVER_LIMIT_WH};
+use cowbridge_protocol::ChargerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Context};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct AllowanceReport {
+    /// The sum of the highest caps ever signed.
+    pub signed_bound_wh: u64,
+    pub outstanding_wh: u64,
+    pub lost_wh: u64,
+    /// Each with the charger's name.
+    pub chargers: Vec<(String, AllowanceBalance)>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListAllowances;
+
+impl Command for ListAllowances {
+    type Output = AllowanceReport;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<AllowanceReport> {
+        let balances = context.books.office.list_allowance_balances()?;
+        let roster = context.books.office.get_node().get_replica().get_directory();
+        let sum_wh = |get_amount: fn(&AllowanceBalance) -> u32| balances.iter().map(get_amount).map(u64::from).sum();
+        Ok(AllowanceReport {
+            signed_bound_wh: sum_wh(|row| row.highest_cap_wh),
+            outstanding_wh: sum_wh(|row| row.outstanding_wh),
+            lost_wh: sum_wh(|row| row.lost_wh),
+            chargers: balances.iter().map(|&row| (roster.format_charger(row.charger), row)).collect(),
+        })
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct SignAllowances {
+    pub cap_wh: u32,
+    pub driver_limit_wh: Option<u32>,
+    pub chargers: Vec<String>,
+}
+
+impl Command for SignAllowances {
+    type Output = AllowanceReport;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<AllowanceReport> {
+        context.books.require_all_records()?;
+        // This fails on an incomplete ledger, so it comes before anything is signed.
+        ListAllowances.run(context)?;
+        let caps_wh = match self.chargers.as_slice() {
+            [] => context.books.office.assign_equal_caps(self.cap_wh),
+            names => assign_cap(context, names, self.cap_wh)?,
+        };
+        let driver_limit_wh = self.driver_limit_wh.unwrap_or(DEFAULT_DRIVER_LIMIT_WH);
+        context.books.office.sign_allowances(&caps_wh, driver_limit_wh, context.time)?;
+        ListAllowances.run(context)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct RevokeAllowances {
+    pub chargers: Vec<String>,
+}
+
+impl Command for RevokeAllowances {
+    type Output = AllowanceReport;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<AllowanceReport> {
+        let balances = context.books.office.list_allowance_balances()?;
+        let caps_wh = match self.chargers.as_slice() {
+            [] => balances.iter().filter(|row| row.cap_wh > 0).map(|row| (row.charger, 0)).collect(),
+            names => assign_cap(context, names, 0)?,
+        };
+        context.books.office.sign_allowances(&caps_wh, 0, context.time)?;
+        ListAllowances.run(context)
+    }
+}
+
+fn assign_cap(context: &Context, names: &[String], cap_wh: u32) -> anyhow::Result<BTreeMap<ChargerId, u32>> {
+    names.iter().map(|name| Ok((context.books.get_charger(name)?, cap_wh))).collect()
+}

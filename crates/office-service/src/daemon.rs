@@ -1,0 +1,107 @@
+//! The long-running office: phones, other processes' commands, and the duties.
+
+use std::convert::Infallible;
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use cowbridge_runtime::{CONTACT_TIMEOUT, Limits, MAX_CONNECTION_COUNT, accept_connections, serve_contact};
+
+use crate::client::answer_request;
+use crate::duties::RunDuties;
+use crate::{Actor, Execute, OfficeService};
+
+/// A phone's own window is usually the smaller one.
+const LIMITS: Limits = Limits { timeout: CONTACT_TIMEOUT, window_bytes: 16_000_000 };
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest time between two rounds of duties. A contact or a command starts one earlier.
+const MAX_DUTY_INTERVAL: Duration = Duration::from_secs(600);
+/// After a round of duties, contacts get this many times its duration before the next.
+const IDLE_FACTOR: u32 = 9;
+const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// A server for the service's requests, such as the console. The daemon ends when it returns.
+pub type Frontend = Box<dyn FnOnce(Arc<OfficeService>) -> anyhow::Result<()> + Send>;
+
+pub struct Daemon {
+    service: Arc<OfficeService>,
+    frontends: Vec<Frontend>,
+}
+
+impl Daemon {
+    /// Binds the socket for commands. They queue there until [`Self::run`].
+    pub fn bind(service: OfficeService, phone_listener: TcpListener) -> anyhow::Result<Self> {
+        let path = service.get_directory().get_socket_path();
+        // The service holds the office's lock, so an existing socket is left over from an earlier run.
+        if path.exists() {
+            fs::remove_file(&path)?;
+        }
+        let socket = UnixListener::bind(&path)
+            .with_context(|| format!("cannot listen on {}; try a shorter --directory", path.display()))?;
+        let mut daemon = Self { service: service.into(), frontends: Vec::new() };
+        daemon.add_frontend(Box::new(move |service| {
+            accept_connections(&phone_listener, MAX_CONNECTION_COUNT, |stream| serve_phone(&service, stream))
+        }));
+        daemon.add_frontend(Box::new(move |service| {
+            loop {
+                if let Err(error) = answer_request(&socket.accept()?.0, &service) {
+                    tracing::warn!(%error, "cannot answer a command");
+                }
+            }
+        }));
+        Ok(daemon)
+    }
+
+    pub fn add_frontend(&mut self, frontend: Frontend) {
+        self.frontends.push(frontend);
+    }
+
+    /// Runs until a write to the ledger fails or a frontend ends. Whatever has left the process is durable, so it needs
+    /// no signal handler.
+    pub fn run(self) -> anyhow::Result<Infallible> {
+        let Self { service, frontends } = self;
+        let mut threads = Vec::from_iter(frontends.into_iter().map(|frontend| {
+            let service = service.clone();
+            thread::spawn(move || frontend(service))
+        }));
+        loop {
+            let start = Instant::now();
+            run_duties(&service)?;
+            thread::sleep((IDLE_FACTOR * start.elapsed()).min(MAX_IDLE_TIME));
+            while !service.has_updates.swap(false, Ordering::Relaxed) && start.elapsed() < MAX_DUTY_INTERVAL {
+                if let Some(thread) = threads.extract_if(.., |thread| thread.is_finished()).next() {
+                    thread.join().ok().context("a thread panicked")??;
+                    bail!("a listener has stopped");
+                }
+                thread::sleep(POLL_INTERVAL);
+            }
+        }
+    }
+}
+
+fn serve_phone(service: &OfficeService, stream: &TcpStream) {
+    let (link, result) = match service.begin_contact(LIMITS.window_bytes) {
+        Ok(responder) => serve_contact(stream, responder, LIMITS),
+        Err(error) => (Default::default(), Err(error.into())),
+    };
+    service.has_updates.store(true, Ordering::Relaxed);
+    match result {
+        Ok(()) => tracing::info!(link.sent_bytes, link.received_bytes, "contact complete"),
+        Err(error) => tracing::warn!(link.sent_bytes, link.received_bytes, %error, "contact incomplete"),
+    }
+}
+
+/// Fails if the office can no longer write. An office that is behind its guard goes on, so that it can catch up.
+fn run_duties(service: &OfficeService) -> anyhow::Result<()> {
+    match service.call(Actor::Daemon, RunDuties) {
+        Ok(report) if report == Default::default() => {}
+        Ok(report) => tracing::info!(?report, "duties complete"),
+        Err(error) => tracing::warn!(%error, "the books are not being updated"),
+    }
+    Ok(service.lock_books().office.get_node().require_storage()?)
+}

@@ -1,0 +1,65 @@
+//! What the office does by itself. The daemon runs a round after each contact or command, and at least every 10 minutes.
+
+use cowbridge_office::Replacement;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Context};
+
+struct Duty {
+    name: &'static str,
+    /// Whether it could count credit twice while records are lost. Such a duty waits for the treasurer.
+    needs_all_records: bool,
+    run: fn(&mut Context, &mut DutyReport) -> anyhow::Result<()>,
+}
+
+const DUTIES: &[Duty] = &[
+    Duty { name: "retirements", needs_all_records: true, run: sign_due_retirements },
+    Duty { name: "replacements", needs_all_records: true, run: replace_stranded_credit },
+    // Duties above read the office alone. Those below can read current reports.
+    Duty { name: "reports", needs_all_records: false, run: |context, _| Ok(context.books.refresh(context.time)?) },
+];
+
+/// Runs every duty once. One that fails is rolled back and reported, and the others still run.
+#[derive(Deserialize, Serialize)]
+pub struct RunDuties;
+
+#[derive(Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct DutyReport {
+    pub retired_chargers: Vec<String>,
+    pub replacements: Vec<Replacement>,
+    pub failures: Vec<DutyFailure>,
+}
+
+#[derive(Debug, Deserialize, PartialEq, Serialize)]
+pub struct DutyFailure {
+    pub duty: String,
+    pub message: String,
+}
+
+impl Command for RunDuties {
+    type Output = DutyReport;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<DutyReport> {
+        let &mut Context { directory, actor, is_dry_run, time, .. } = context;
+        let (mut report, has_all_records) = (DutyReport::default(), context.books.require_all_records().is_ok());
+        for duty in DUTIES.iter().filter(|duty| has_all_records || !duty.needs_all_records) {
+            let result = context.books.run_transaction(false, |books| {
+                (duty.run)(&mut Context { books, directory, actor, is_dry_run, time }, &mut report)
+            });
+            if let Err(error) = result {
+                report.failures.push(DutyFailure { duty: duty.name.into(), message: format!("{error:#}") });
+            }
+        }
+        Ok(report)
+    }
+}
+
+fn sign_due_retirements(context: &mut Context, report: &mut DutyReport) -> anyhow::Result<()> {
+    report.retired_chargers = context.books.sign_due_retirements(context.time)?;
+    Ok(())
+}
+
+fn replace_stranded_credit(context: &mut Context, report: &mut DutyReport) -> anyhow::Result<()> {
+    report.replacements = context.books.office.replace_stranded_credit(context.time)?;
+    Ok(())
+}

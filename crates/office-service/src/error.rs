@@ -1,0 +1,36 @@
+use cowbridge_office::OfficeError;
+use cowbridge_treasury::TreasuryError;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum ErrorKind {
+    /// The request names a member, charger or period that does not exist.
+    NotFound,
+    /// The actor may not make this request.
+    Forbidden,
+    /// The request is invalid, or breaks a rule in the office's current state.
+    Refused,
+    /// Storage or the connection to the server failed.
+    Internal,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ServiceError {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+impl From<anyhow::Error> for ServiceError {
+    fn from(error: anyhow::Error) -> Self {
+        use TreasuryError::{Database, Office, Row, UnknownCharger, UnknownMember, UnknownPeriod};
+        let kind = match (error.downcast_ref::<Self>(), error.downcast_ref()) {
+            (Some(error), _) => error.kind,
+            (_, Some(UnknownMember(_) | UnknownCharger(_) | UnknownPeriod { .. })) => ErrorKind::NotFound,
+            (_, Some(Database(_) | Row(_) | Office(OfficeError::Node(_)))) => ErrorKind::Internal,
+            _ if error.chain().any(|cause| cause.is::<std::io::Error>()) => ErrorKind::Internal,
+            _ => ErrorKind::Refused,
+        };
+        Self { kind, message: format!("{error:#}") }
+    }
+}

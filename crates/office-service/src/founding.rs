@@ -1,0 +1,82 @@
+//! Founding a cooperative. It is no request, because there is no office yet.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use cowbridge_node::provision_identity;
+use cowbridge_office::create_genesis;
+use cowbridge_phone::fit_driver_habits;
+use cowbridge_protocol::{ChargerInfo, MAX_CHARGER_COUNT, Openings};
+use cowbridge_runtime::{GenesisFile, create_empty_directory, write_atomically};
+use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
+use cowbridge_slices::{NamedQuorumSet, Tolerance, TrafficHistory, compute_tolerance, plan_default, write_slices};
+use cowbridge_storage::FileDisk;
+use serde::Serialize;
+
+use crate::directory::{
+    CONFIG_FILE, DATA_DIRECTORY, OfficeConfig, OfficeDirectory, SECURE_DIRECTORY, UNISSUED_DIRECTORY,
+};
+
+pub struct Founding {
+    /// A CSV file of the founding chargers.
+    pub roster: PathBuf,
+    /// A CSV file of past plug-ins.
+    pub history: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+pub struct FoundingReport {
+    /// In hexadecimal.
+    pub network: String,
+    pub charger_count: usize,
+    #[serde(rename = "tolerated_liars")]
+    pub tolerance: Tolerance,
+}
+
+pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) -> anyhow::Result<FoundingReport> {
+    let chargers = load_roster(&founding.roster)?;
+    let charger_count = chargers.len();
+    ensure!(charger_count <= MAX_CHARGER_COUNT, "charger_count={charger_count} exceeds {MAX_CHARGER_COUNT}");
+    let traffic = founding.history.map(|path| load_traffic(&path, &chargers)).transpose()?;
+    let visits = traffic.map_or_else(Vec::new, |traffic| traffic.visits);
+    let _lock = create_empty_directory(&directory.path)?;
+
+    let quorum_sets = plan_default(&TrafficHistory::new(&chargers, &visits));
+    let tolerance = compute_tolerance(&quorum_sets, &Vec::from_iter(0..charger_count as u32))
+        .context("cannot prove quorum intersection for this roster")?;
+    let names: Vec<&str> = chargers.iter().map(|charger| charger.id.as_str()).collect();
+    write_slices(&directory.path.join("slices.json"), &names, &quorum_sets)?;
+    // The default plan gives every charger the same set.
+    let quorum_set = NamedQuorumSet::from_indexed(&quorum_sets[0], &|charger| names[charger as usize].into());
+    let config = toml::to_string(&OfficeConfig { quorum_set })?;
+    write_atomically(&directory.path.join(CONFIG_FILE), |output| output.write_all(config.as_bytes()))?;
+
+    for name in [UNISSUED_DIRECTORY, DATA_DIRECTORY] {
+        FileDisk::open(&directory.path.join(name))?;
+    }
+    let mut infos = Vec::new();
+    for (charger, daily_sessions) in chargers.iter().zip(count_daily_sessions(charger_count, &visits)) {
+        infos.push(ChargerInfo {
+            name: charger.id.clone(),
+            key: directory.create_charger_key()?,
+            valley: charger.valley.clone(),
+            position: charger.latitude.zip(charger.longitude).map(|(north, east)| (north as f32, east as f32)),
+            daily_sessions,
+        });
+    }
+    let habits = fit_driver_habits(&infos, visits.iter().map(|visit| (visit.driver, visit.charger)));
+    let office_key = rand::random::<[u8; 32]>().into();
+    let (genesis, identity) = create_genesis(office_key, time, infos, habits, &Openings::default());
+    directory.publish_genesis(&GenesisFile { genesis, enrolments: Vec::new() })?;
+    // The identity goes last, so an interrupted run leaves no usable office.
+    provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;
+    Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance })
+}
+
+/// `visits` is sorted by time.
+fn count_daily_sessions(charger_count: usize, visits: &[Visit]) -> Vec<f32> {
+    let duration_s = visits.first().zip(visits.last()).map_or(0, |(first, last)| last.time - first.time);
+    let mut visit_counts = vec![0_u32; charger_count];
+    visits.iter().for_each(|visit| visit_counts[visit.charger as usize] += 1);
+    visit_counts.into_iter().map(|count| count as f32 * DAY_S as f32 / duration_s.max(DAY_S) as f32).collect()
+}

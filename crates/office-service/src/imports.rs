@@ -1,0 +1,72 @@
+//! CSV imports. A file is imported entirely or not at all.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use cowbridge_treasury::ImportSummary;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Context};
+
+/// A year of payments of 40,000 members takes about 100 MB.
+pub const MAX_IMPORT_BYTES: u64 = 256 << 20;
+
+/// A file's contents, so that an upload and a local file take the same path through the code.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct InputFile {
+    /// Only labels errors.
+    pub name: PathBuf,
+    #[serde(with = "hex")]
+    pub bytes: Vec<u8>,
+}
+
+impl InputFile {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let mut bytes = Vec::new();
+        let byte_count = File::open(path)
+            .and_then(|file| file.take(MAX_IMPORT_BYTES + 1).read_to_end(&mut bytes))
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(byte_count as u64 <= MAX_IMPORT_BYTES, "{} exceeds {MAX_IMPORT_BYTES} bytes", path.display());
+        Ok(Self { name: path.into(), bytes })
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ImportMembers(pub InputFile);
+
+impl Command for ImportMembers {
+    type Output = ImportSummary;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
+        Ok(context.books.treasury.import_members(&self.0.name, &self.0.bytes)?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ImportChargers(pub InputFile);
+
+impl Command for ImportChargers {
+    type Output = ImportSummary;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
+        // The names are checked against the database's copy of the roster.
+        context.books.treasury.store_chargers(context.books.office.get_node())?;
+        Ok(context.books.treasury.import_sites(&self.0.name, &self.0.bytes)?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ImportPayments(pub InputFile);
+
+impl Command for ImportPayments {
+    type Output = ImportSummary;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
+        Ok(context.books.treasury.import_payments(&self.0.name, &self.0.bytes, context.time)?)
+    }
+}

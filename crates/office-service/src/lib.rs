@@ -1,0 +1,32 @@
+//! The office as a service. The command line, the console and the member API all send it the same [`Request`]s.
+//!
+//! | To add | Write | Register it in |
+//! | --- | --- | --- |
+//! | A request that changes something | A struct that implements [`Command`] | `request.rs` |
+//! | A request that reads the treasury | A struct that implements [`Query`] | `request.rs` |
+//! | Periodic work | A function of a [`Context`] | `duties.rs` |
+//! | Tables | An SQL file | `schema.rs` of the treasury |
+
+pub mod accounts;
+pub mod allowance;
+pub mod backup;
+pub mod charger_keys;
+mod client;
+mod daemon;
+mod directory;
+pub mod duties;
+mod error;
+pub mod founding;
+pub mod imports;
+pub mod money;
+pub mod reports;
+mod request;
+pub mod retirement;
+mod service;
+
+pub use client::OfficeClient;
+pub use daemon::{Daemon, Frontend};
+pub use directory::OfficeDirectory;
+pub use error::{ErrorKind, ServiceError};
+pub use request::{Action, Actor, Call, Command, Execute, Query, Reply, Request, Response};
+pub use service::{Clock, Context, OfficeService};

@@ -1,0 +1,172 @@
+//! The requests that the office answers.
+
+use cowbridge_protocol::PublicKey;
+use cowbridge_treasury::Treasury;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Context, ServiceError};
+
+/// A request that needs the office itself. It runs alone, in one treasury transaction that an error rolls back.
+///
+/// A signature cannot be rolled back, so a command validates everything before it signs.
+pub trait Command {
+    type Output: DeserializeOwned + Serialize;
+    /// Set this only if `run` signs nothing and writes no file when [`Context::is_dry_run`] is set. The service rolls
+    /// the transaction back.
+    const SUPPORTS_DRY_RUN: bool = false;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output>;
+}
+
+/// A request that reads one snapshot of the treasury. It waits for no command, and needs no server.
+pub trait Query {
+    type Output: DeserializeOwned + Serialize;
+
+    fn run(self, treasury: &Treasury, time: i64) -> anyhow::Result<Self::Output>;
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Actor {
+    /// The owner of the office's directory.
+    Shell,
+    /// The daemon, running its duties.
+    Daemon,
+    /// A console account, by its login.
+    Staff(String),
+    /// A wallet that has proven that it holds this key.
+    Wallet(PublicKey),
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Request {
+    pub actor: Actor,
+    /// Returns what the action would return, and changes nothing.
+    pub is_dry_run: bool,
+    pub action: Action,
+}
+
+pub type Response = Result<Reply, ServiceError>;
+
+/// Pairs a [`Command`] or [`Query`] with its variant of [`Reply`].
+pub trait Call: Into<Action> {
+    type Output;
+
+    fn extract_output(reply: Reply) -> Self::Output;
+}
+
+/// The service, or a connection to it.
+pub trait Execute {
+    fn execute(&self, request: Request) -> Response;
+
+    fn call<C: Call>(&self, actor: Actor, call: C) -> Result<C::Output, ServiceError> {
+        self.execute(Request { actor, is_dry_run: false, action: call.into() }).map(C::extract_output)
+    }
+
+    /// Like [`Self::call`], as a dry run.
+    fn preview<C: Call>(&self, actor: Actor, call: C) -> Result<C::Output, ServiceError> {
+        self.execute(Request { actor, is_dry_run: true, action: call.into() }).map(C::extract_output)
+    }
+}
+
+/// Provides what each of the two kinds of request runs against.
+pub(crate) trait Dispatcher {
+    fn run_command<C: Command>(&self, command: C) -> anyhow::Result<C::Output>;
+
+    fn run_query<Q: Query>(&self, query: Q) -> anyhow::Result<Q::Output>;
+}
+
+macro_rules! define_actions {
+    (@run Command, $dispatcher:ident, $request:ident) => { $dispatcher.run_command(*$request) };
+    (@run Query, $dispatcher:ident, $request:ident) => { $dispatcher.run_query(*$request) };
+    ($($kind:ident $module:ident::$name:ident,)*) => {
+        #[derive(Deserialize, Serialize)]
+        pub enum Action {
+            $($name(Box<crate::$module::$name>),)*
+        }
+
+        #[derive(Deserialize, Serialize)]
+        pub enum Reply {
+            $($name(Box<<crate::$module::$name as $kind>::Output>),)*
+        }
+
+        impl Action {
+            pub fn get_name(&self) -> &'static str {
+                match self {
+                    $(Self::$name(_) => stringify!($name),)*
+                }
+            }
+
+            pub fn is_query(&self) -> bool {
+                match self {
+                    $(Self::$name(_) => stringify!($kind) == "Query",)*
+                }
+            }
+
+            pub(crate) fn dispatch(self, dispatcher: &impl Dispatcher) -> anyhow::Result<Reply> {
+                Ok(match self {
+                    $(Self::$name(request) => Reply::$name(Box::new(define_actions!(@run $kind, dispatcher, request)?)),)*
+                })
+            }
+        }
+
+        $(
+            impl From<crate::$module::$name> for Action {
+                fn from(request: crate::$module::$name) -> Self {
+                    Self::$name(Box::new(request))
+                }
+            }
+
+            impl Call for crate::$module::$name {
+                type Output = <Self as $kind>::Output;
+
+                fn extract_output(reply: Reply) -> <Self as $kind>::Output {
+                    match reply {
+                        Reply::$name(output) => *output,
+                        _ => unreachable!("`dispatch` returns the variant of its action"),
+                    }
+                }
+            }
+        )*
+    };
+}
+
+// Sorted by module.
+define_actions! {
+    Command accounts::Block,
+    Command accounts::CloseAccount,
+    Command accounts::Collect,
+    Command accounts::EnrollDriver,
+    Command accounts::ReplacePhone,
+    Command accounts::TopUp,
+
+    Command allowance::ListAllowances,
+    Command allowance::RevokeAllowances,
+    Command allowance::SignAllowances,
+
+    Command backup::BackUp,
+
+    Command charger_keys::EnrollCharger,
+
+    Command duties::RunDuties,
+
+    Command imports::ImportChargers,
+    Command imports::ImportMembers,
+    Command imports::ImportPayments,
+
+    Command money::ClosePeriod,
+    Command money::CorrectPayout,
+    Command money::MakeGood,
+    Command money::SetPrice,
+    Command money::VoidPayment,
+
+    Query reports::ExportCdrs,
+    Query reports::GetStatement,
+    Query reports::GetStatus,
+    Query reports::ListPayouts,
+    Query reports::ListStrandedCredit,
+    Query reports::Reconcile,
+
+    Command retirement::CancelRetirement,
+    Command retirement::ScheduleRetirement,
+}
