@@ -6,6 +6,7 @@ use std::time::Duration;
 use rusqlite::{Connection, Params};
 use serde::de::DeserializeOwned;
 
+use crate::schema::SCHEMA_FILES;
 use crate::{Result, TreasuryError};
 
 const SCHEMA_VERSION: u32 = 1;
@@ -32,7 +33,7 @@ impl Treasury {
             treasury.write_atomically(|| {
                 // Another process may have won the race.
                 if read_version()? == 0 {
-                    treasury.connection.execute_batch(include_str!("schema.sql"))?;
+                    SCHEMA_FILES.iter().try_for_each(|sql| treasury.connection.execute_batch(sql))?;
                     treasury.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
                 }
                 Ok(())
@@ -81,21 +82,21 @@ impl Treasury {
     }
 
     /// Returns the number of changed rows.
-    pub(crate) fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
+    pub(crate) fn execute(&self, sql: &str, parameters: impl Clone + Params) -> Result<usize> {
         Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)
     }
 
     pub(crate) fn visit_rows<T: DeserializeOwned>(
         &self,
         sql: &str,
-        parameters: impl Params,
+        parameters: impl Clone + Params,
         mut visit: impl FnMut(T) -> Result<()>,
     ) -> Result<()> {
         let mut statement = self.connection.prepare_cached(sql)?;
         serde_rusqlite::from_rows(statement.query(parameters)?).try_for_each(|row| visit(row?))
     }
 
-    pub(crate) fn query_rows<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>> {
+    pub(crate) fn query_rows<T: DeserializeOwned>(&self, sql: &str, parameters: impl Clone + Params) -> Result<Vec<T>> {
         let mut rows = Vec::new();
         self.visit_rows(sql, parameters, |row| {
             rows.push(row);
@@ -104,11 +105,15 @@ impl Treasury {
         Ok(rows)
     }
 
-    pub(crate) fn find_row<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Option<T>> {
+    pub(crate) fn find_row<T: DeserializeOwned>(
+        &self,
+        sql: &str,
+        parameters: impl Clone + Params,
+    ) -> Result<Option<T>> {
         Ok(self.query_rows(sql, parameters)?.into_iter().next())
     }
 
-    pub(crate) fn query_row<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<T> {
+    pub(crate) fn query_row<T: DeserializeOwned>(&self, sql: &str, parameters: impl Clone + Params) -> Result<T> {
         Ok(self.find_row(sql, parameters)?.ok_or(rusqlite::Error::QueryReturnedNoRows)?)
     }
 }

@@ -17,6 +17,7 @@ mod periods;
 mod progress;
 mod proof;
 mod retirement;
+mod schema;
 mod statement;
 
 pub use bookkeeper::{Bookkeeper, DEFAULT_WAITING_DAYS};
