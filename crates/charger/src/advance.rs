@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cowbridge_ledger::Citations;
-use cowbridge_protocol::{ChargerId, DriverId, Operation, PrivateRecord, Signed, TransferOrder};
+use cowbridge_protocol::{ChargerId, DriverId, Operation, Signed, TransferOrder};
 use cowbridge_sync::{AdvanceOffer, OrderResult, Refusal};
 
 use crate::Charger;
@@ -26,7 +26,7 @@ impl Charger {
     /// Returns `None` while this charger knows of no allowance anywhere.
     pub(crate) fn make_advance_offer(&self, driver: DriverId) -> Option<AdvanceOffer> {
         let replica = self.node.get_replica();
-        replica.knows_allowances().then_some(())?;
+        replica.find_allowance()?;
         // A debt to a stopped log can never be repaid, and is no fault of the driver's.
         let logs = (0..replica.count_logs()).filter(|&log| self.node.is_in_good_standing(log));
         let get_debt = |log| Some((log, replica.get_checked_state(log)?.get_advances().get_debt_wh(driver)));
@@ -45,11 +45,8 @@ impl Charger {
         let replica = self.node.get_replica();
         let openings = replica.get_openings().get_member(driver).into_iter().flat_map(|member| &member.openings);
         let mut totals_wh = BTreeMap::from_iter(openings.map(|opening| (opening.charger, opening.amount_wh)));
-        for &record in replica.list_recent_grants(driver) {
-            if let Some(PrivateRecord::Grant(grant)) = replica.read_private_record(record) {
-                totals_wh.extend(grant.totals_wh);
-            }
-        }
+        let grants = Vec::from_iter(replica.list_recent_grants(driver).take(4));
+        totals_wh.extend(grants.into_iter().rev().flat_map(|(_, grant)| grant.totals_wh));
         let compute_credit = |log| {
             let (state, total_wh) = (replica.get_checked_state(log)?, totals_wh.get(&log).copied().unwrap_or(0));
             let credit_wh = state.find_account(driver).map_or(total_wh, |index| {

@@ -7,7 +7,7 @@ use cowbridge_ledger::WRITE_BUDGET_CAPACITY;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, DriverId};
-use cowbridge_sync::{Peer, Refusal};
+use cowbridge_sync::{Peer, Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
 const DAY_S: i64 = 86_400;
@@ -30,6 +30,10 @@ pub struct Session {
     /// Delivered energy and duration in minutes, once the meter has stopped. The close then waits in the guard for the
     /// next entry: no phone could take it any earlier, and sharing an entry saves every charger its bytes.
     pub(crate) stop: Option<(u32, u32)>,
+    #[serde(skip)]
+    pub(crate) progress: SessionProgress,
+    #[serde(skip)]
+    pub(crate) is_stop_requested: bool,
 }
 
 pub struct Charger {

@@ -58,6 +58,7 @@ impl Charger {
         let mut orders = Vec::new();
         self.node.retain_notices(|state, source, notice| match &notice.kind {
             NoticeKind::IncomingTransfer { .. } => !state.has_passed_transfer(source, notice.sequence),
+            NoticeKind::ForeignTransfer { .. } => true,
             NoticeKind::TransferRequest(order) => {
                 let is_due = orders.len() < MAX_REQUESTS_PER_CONTACT
                     && filter.is_due(order.value.nonce, REQUEST_TIMEOUT_MINUTES);

@@ -9,6 +9,7 @@ mod deferred;
 mod draft;
 mod sale;
 mod sale_exchange;
+mod session_control;
 mod transfer;
 
 pub use charger::{Charger, Session};

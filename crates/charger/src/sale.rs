@@ -92,7 +92,15 @@ impl Charger {
             Err(error) => return Err(error),
         };
         let sequence = claim.length - 1;
-        self.sessions.push(Session { sequence, connector, paid_wh: amount_wh, start_time: time, stop: None });
+        self.sessions.push(Session {
+            sequence,
+            connector,
+            paid_wh: amount_wh,
+            start_time: time,
+            stop: None,
+            progress: Default::default(),
+            is_stop_requested: false,
+        });
         self.guard_sessions();
         self.node.persist_own_log()?;
         tracing::info!(sequence, connector, paid_wh = amount_wh, "sold");

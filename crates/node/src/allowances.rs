@@ -1,59 +1,149 @@
-//! The office records that a charger needs to decide on an advance.
+//! The indexes over office records that a charger needs to report an account and to decide on an advance.
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::{AllowanceTerms, ChargerId, DriverId, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{AllowanceTerms, ChargerId, DriverId, Grant, GrantList, PrivateRecord, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 
-/// Credit from older grants has mostly been deposited, which shows it in a log.
-const MAX_RECENT_GRANT_COUNT: usize = 4;
+const PAGE_LENGTH: u32 = 1_024;
+/// 2 MB, which cover about 100 days of a cooperative with 40,000 drivers.
+const MAX_PAGE_COUNT: usize = 1_024;
+/// Per query: records that the index does not cover, and that are therefore read from the archive.
+const MAX_UNINDEXED_READ_COUNT: usize = 4_096;
+/// Per query.
+const MAX_LISTED_GRANT_COUNT: usize = 256;
+
+/// Says whose grant a record may be, in two bytes.
+type OwnerTag = u16;
+const UNINDEXED_TAG: OwnerTag = 0;
+const NO_GRANT_TAG: OwnerTag = 1;
+
+fn compute_tag(driver: DriverId) -> OwnerTag {
+    (driver % u32::from(OwnerTag::MAX - NO_GRANT_TAG)) as OwnerTag + NO_GRANT_TAG + 1
+}
 
 #[derive(Clone, Default, Deserialize, Serialize)]
-pub(crate) struct AllowanceIndex {
-    has_allowances: bool,
+struct Indexes {
     own_allowance: Option<(RecordNumber, AllowanceTerms)>,
-    /// In ascending order. Kept only from the first allowance on, so that it costs other cooperatives nothing.
-    recent_grants: BTreeMap<DriverId, Vec<RecordNumber>>,
+    /// A tag per record, by record number / `PAGE_LENGTH`.
+    pages: BTreeMap<u32, Vec<OwnerTag>>,
+}
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "StoredIndex")]
+pub(crate) struct AllowanceIndex(Indexes);
+
+/// Version 1 starts with a boolean, whose two values decode as the first two variants.
+#[derive(Deserialize)]
+enum StoredIndex {
+    V1WithoutAllowances(IndexesV1),
+    V1WithAllowances(IndexesV1),
+    V2(Indexes),
+}
+
+#[derive(Deserialize)]
+struct IndexesV1 {
+    own_allowance: Option<(RecordNumber, AllowanceTerms)>,
+    _recent_grants: BTreeMap<DriverId, Vec<RecordNumber>>,
+}
+
+impl From<StoredIndex> for AllowanceIndex {
+    fn from(stored: StoredIndex) -> Self {
+        match stored {
+            StoredIndex::V1WithoutAllowances(v1) | StoredIndex::V1WithAllowances(v1) => {
+                Self(Indexes { own_allowance: v1.own_allowance, ..Indexes::default() })
+            }
+            StoredIndex::V2(indexes) => Self(indexes),
+        }
+    }
+}
+
+impl Serialize for AllowanceIndex {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_variant("StoredIndex", 2, "V2", &self.0)
+    }
 }
 
 impl AllowanceIndex {
     pub fn insert_record(&mut self, number: RecordNumber, record: Option<&PrivateRecord>, own_log: Option<ChargerId>) {
-        match record {
-            Some(PrivateRecord::Allowance(allowance)) => {
-                self.has_allowances = true;
-                if self.own_allowance.is_none_or(|(latest, _)| latest < number)
-                    && let Some(terms) = own_log.and_then(|log| allowance.find_terms(log))
-                {
-                    self.own_allowance = Some((number, terms));
-                }
-            }
-            Some(PrivateRecord::Grant(grant)) if self.has_allowances => {
-                let numbers = self.recent_grants.entry(grant.driver).or_default();
-                if let Err(index) = numbers.binary_search(&number) {
-                    numbers.insert(index, number);
-                    numbers.drain(..numbers.len().saturating_sub(MAX_RECENT_GRANT_COUNT));
-                }
-            }
-            _ => {}
+        let Indexes { own_allowance, pages } = &mut self.0;
+        let page = pages.entry(number / PAGE_LENGTH).or_insert_with(|| vec![UNINDEXED_TAG; PAGE_LENGTH as usize]);
+        page[(number % PAGE_LENGTH) as usize] = match record {
+            Some(PrivateRecord::Grant(grant)) => compute_tag(grant.driver),
+            _ => NO_GRANT_TAG,
+        };
+        if pages.len() > MAX_PAGE_COUNT {
+            pages.pop_first();
+        }
+        if let Some(PrivateRecord::Allowance(allowance)) = record
+            && own_allowance.is_none_or(|(latest, _)| latest < number)
+            && let Some(terms) = own_log.and_then(|log| allowance.find_terms(log))
+        {
+            *own_allowance = Some((number, terms));
         }
     }
 }
 
 impl Replica {
-    /// Returns whether an allowance for any charger has arrived.
-    pub fn knows_allowances(&self) -> bool {
-        self.records.index.allowances.has_allowances
+    fn get_indexes(&self) -> &Indexes {
+        &self.records.index.allowances.0
     }
 
     /// Returns the newest allowance that names this node's charger.
     pub fn find_allowance(&self) -> Option<(RecordNumber, AllowanceTerms)> {
-        self.records.index.allowances.own_allowance
+        self.get_indexes().own_allowance
     }
 
-    /// Returns the driver's last few grants that arrived after the first allowance, in ascending order.
-    pub fn list_recent_grants(&self, driver: DriverId) -> &[RecordNumber] {
-        self.records.index.allowances.recent_grants.get(&driver).map_or(&[], Vec::as_slice)
+    fn read_grant(&self, driver: DriverId, number: RecordNumber) -> Option<(RecordNumber, Grant)> {
+        match self.read_private_record(number)? {
+            PrivateRecord::Grant(grant) if grant.driver == driver => Some((number, grant)),
+            _ => None,
+        }
+    }
+
+    /// Returns the driver's grants that the index covers, newest first.
+    pub fn list_recent_grants(&self, driver: DriverId) -> impl Iterator<Item = (RecordNumber, Grant)> {
+        let tag = compute_tag(driver);
+        let pages = self.get_indexes().pages.iter().rev().filter(move |(_, tags)| tags.contains(&tag));
+        pages.flat_map(move |(&page, tags)| {
+            let offsets = (0..PAGE_LENGTH).rev().filter(move |&offset| tags[offset as usize] == tag);
+            offsets.filter_map(move |offset| self.read_grant(driver, page * PAGE_LENGTH + offset))
+        })
+    }
+
+    /// Returns the driver's grants from record number `start` on.
+    pub fn list_grants(&self, driver: DriverId, start: RecordNumber) -> GrantList {
+        let (tag, pages) = (compute_tag(driver), &self.get_indexes().pages);
+        let record_end = self.get_held_records().get(&start).map_or(start, |run| run.end);
+        let mut list = GrantList { grants: BTreeMap::new(), record_end, is_exhaustive: true };
+        let mut unindexed_count = 0;
+        for run in self.get_held_records().iter().filter(|run| run.end > start) {
+            let mut next = run.start.max(start);
+            while next < run.end {
+                let (first, offset) = (next, next % PAGE_LENGTH);
+                next += (PAGE_LENGTH - offset).min(run.end - first);
+                let page = pages.get(&(first / PAGE_LENGTH)).map(Vec::as_slice);
+                let tags = &page.unwrap_or(&[UNINDEXED_TAG; PAGE_LENGTH as usize])[offset as usize..];
+                for (number, &found) in (first..next).zip(tags) {
+                    if found != tag && found != UNINDEXED_TAG {
+                        continue;
+                    }
+                    unindexed_count += usize::from(found == UNINDEXED_TAG);
+                    let is_within_limits = list.grants.len() < MAX_LISTED_GRANT_COUNT
+                        && (found == tag || unindexed_count <= MAX_UNINDEXED_READ_COUNT);
+                    if is_within_limits {
+                        list.grants.extend(self.read_grant(driver, number));
+                        continue;
+                    }
+                    (list.record_end, list.is_exhaustive) = (list.record_end.min(number), false);
+                    if page.is_none() {
+                        break;
+                    }
+                }
+            }
+        }
+        list
     }
 }

@@ -125,15 +125,7 @@ impl Contact {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
                 self.invalid_signature_count += node.receive_records(records, time)?;
             }
-            (
-                Phase::Sale,
-                message @ (Message::Customer(_)
-                | Message::Payment(_)
-                | Message::Orders(_)
-                | Message::RepaymentOrders(_)),
-            ) => {
-                return Ok(Some(Event::Sale(message)));
-            }
+            (Phase::Sale, message) if message.is_sale_request() => return Ok(Some(Event::Sale(message))),
             (Phase::Sale, Message::Begin { accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
                 // Own entries must be durable before a summary or a status mentions them.
                 node.persist_own_log()?;

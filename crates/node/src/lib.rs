@@ -3,6 +3,7 @@
 //!
 //! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first. See `docs/architecture.md`.
 
+mod account_reports;
 mod accusation;
 mod accused_prefixes;
 mod agreement;
@@ -39,6 +40,7 @@ mod unmatched_receipts;
 mod urgent_entries;
 mod validation;
 
+pub use account_reports::PastSession;
 pub use archive::ARCHIVE_FILE;
 pub use compaction::JOURNAL_SNAPSHOT_RATIO;
 pub use contact::{Contact, Event};

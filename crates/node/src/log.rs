@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::archiving::ArchivedBlocks;
 use crate::guard::Fingerprint;
 
-/// Something in another log that this node's own charger has to act on.
+/// Something in a log that this node has to act on or to report.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Notice {
     pub sequence: u32,
@@ -18,8 +18,15 @@ pub struct Notice {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum NoticeKind {
-    IncomingTransfer { amount_wh: u32 },
+    IncomingTransfer {
+        amount_wh: u32,
+    },
     TransferRequest(Box<Signed<TransferOrder>>),
+    /// A transfer to another charger, kept for its driver's account reports while it is in transit.
+    ForeignTransfer {
+        destination: ChargerId,
+        amount_wh: u32,
+    },
 }
 
 pub(crate) struct Log {

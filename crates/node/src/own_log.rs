@@ -56,8 +56,11 @@ impl Node {
         let mut decoded = Entry::default();
         decoded.decode_from(&plaintext).map_err(cowbridge_ledger::Rejection::from)?;
         let mut state = std::mem::replace(&mut self.replica.logs[id as usize].state, LogState::new(id));
-        let result = state.apply(&decoded, Authorizations::Verify(authorizations), &self.replica, &mut Vec::new());
-        self.replica.logs[id as usize].state = state;
+        let (mut postings, mut notices) = (Vec::new(), std::mem::take(&mut self.replica.logs[id as usize].notices));
+        let result = state.apply(&decoded, Authorizations::Verify(authorizations), &self.replica, &mut postings);
+        self.replica.collect_posting_notices(&state, &postings, &mut notices);
+        let log = &mut self.replica.logs[id as usize];
+        (log.state, log.notices) = (state, notices);
         result?;
         Ok(self.sign_entry(id, [&plaintext, authorizations]))
     }

@@ -1,7 +1,7 @@
 //! Runs the ledger's validity rules over stored entries.
 
 use cowbridge_ledger::{Authorizations, Chain, LogState, Posting, PostingKind, Rejection};
-use cowbridge_protocol::{ChargerId, Entry, Hash, MAX_ENTRY_BYTES, Segment, Stream};
+use cowbridge_protocol::{ChargerId, Entry, EntryId, Hash, MAX_ENTRY_BYTES, Segment, Stream};
 
 use crate::Replica;
 use crate::log::{Notice, NoticeKind};
@@ -97,10 +97,24 @@ impl Replica {
     }
 
     pub(crate) fn collect_notices(&self, entry: &AppliedEntry, notices: &mut Vec<Notice>) {
-        for Posting { driver, kind } in entry.postings {
+        self.collect_posting_notices(entry.state, entry.postings, notices);
+    }
+
+    /// `state` is the one after the entry with `postings`.
+    pub(crate) fn collect_posting_notices(&self, state: &LogState, postings: &[Posting], notices: &mut Vec<Notice>) {
+        for Posting { driver, kind } in postings {
             let kind = match kind {
                 &PostingKind::TransferOut { destination, amount_wh } if Some(destination) == self.own_log => {
                     NoticeKind::IncomingTransfer { amount_wh }
+                }
+                &PostingKind::TransferOut { destination, amount_wh } => {
+                    notices.retain(|&Notice { sequence, ref kind, .. }| match *kind {
+                        NoticeKind::ForeignTransfer { destination, .. } => {
+                            self.is_in_transit(EntryId { log: state.get_log(), sequence }, destination)
+                        }
+                        _ => true,
+                    });
+                    NoticeKind::ForeignTransfer { destination, amount_wh }
                 }
                 PostingKind::TransferRequest(order) | PostingKind::ExpiringRequest(Some(order))
                     if Some(order.value.source) == self.own_log =>
@@ -109,7 +123,7 @@ impl Replica {
                 }
                 _ => continue,
             };
-            notices.push(Notice { sequence: entry.sequence, driver: *driver, kind });
+            notices.push(Notice { sequence: state.get_length() - 1, driver: *driver, kind });
         }
     }
 }

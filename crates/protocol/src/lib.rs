@@ -2,6 +2,7 @@
 //!
 //! Every decoder here is bounded by the length of its input and returns an error on anything malformed.
 
+mod account_report;
 mod bits;
 mod cache;
 mod channel;
@@ -26,6 +27,7 @@ mod statement_wire;
 mod stream_item;
 mod top_up;
 
+pub use account_report::{AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer};
 pub use cache::SharedCache;
 pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, count_steps};
 pub use codec::DecodeError;

@@ -88,6 +88,13 @@ pub enum Operation {
     ExpiringRequest(TransferOrder),
 }
 
+impl Operation {
+    /// Returns whether the operation opens a session.
+    pub fn is_payment(&self) -> bool {
+        matches!(self, Self::Payment { .. } | Self::AdvancedPayment { .. })
+    }
+}
+
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Entry {
     /// Minutes since the previous entry by the charger's clock, which may run backwards. Information only.

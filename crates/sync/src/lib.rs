@@ -20,6 +20,7 @@ mod message;
 mod record_packer;
 mod sale;
 mod sender;
+mod session;
 mod summary;
 mod tolerance;
 mod traffic;
@@ -33,6 +34,7 @@ pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, Re
 pub use record_packer::pack_records;
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
 pub use sender::Sender;
+pub use session::{SessionPhase, SessionProgress, SessionStatus, StopRequest};
 pub use summary::{
     BlockRun, LogPosition, MAX_DETACHED_BLOCK_COUNT, MAX_DETACHED_LEAD, MAX_PRIORITY_GROUP_COUNT, Need, RecordSet,
     Salt, Summary, WireSummary,

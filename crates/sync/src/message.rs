@@ -94,6 +94,11 @@ impl Message {
         }
     }
 
+    /// Returns whether a phone sends this message during the sale.
+    pub fn is_sale_request(&self) -> bool {
+        matches!(self, Self::Customer(_) | Self::Payment(_) | Self::Orders(_) | Self::RepaymentOrders(_))
+    }
+
     pub fn get_item(&self) -> Item {
         match self {
             Self::Hello(_) | Self::End | Self::Unknown => Item::Link,

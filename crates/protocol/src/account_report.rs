@@ -1,0 +1,105 @@
+//! What a charger or the office tells a wallet about its own account.
+//!
+//! Each row describes one prefix of one log, so a wallet can combine rows of different ages and from different nodes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChargerId, Grant, GrantKind, RecordNumber};
+
+/// Names one entry of the ledger.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct EntryId {
+    pub log: ChargerId,
+    pub sequence: u32,
+}
+
+/// A transfer that its destination has not taken in.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct IncomingTransfer {
+    pub source: EntryId,
+    pub amount_wh: u32,
+    pub is_final: bool,
+}
+
+/// One driver's account after the first `log_length` entries of one log.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct AccountRow {
+    pub log_length: u32,
+    pub escrow_wh: u32,
+    /// The opening balance plus all deposits.
+    pub deposited_wh: u32,
+    pub debt_wh: u32,
+    pub order_nonce: u32,
+    /// One more than the sequence number of the last payment; 0 if there is none.
+    pub payment_end: u32,
+    pub has_open_session: bool,
+    /// In ascending order of `source`.
+    pub incoming: Vec<IncomingTransfer>,
+}
+
+impl AccountRow {
+    /// Returns the escrow less the debt, once the charger has deposited grants up to `total_wh`. It excludes `incoming`.
+    pub fn compute_net_wh(&self, total_wh: u32) -> i64 {
+        i64::from(self.escrow_wh) + i64::from(total_wh.saturating_sub(self.deposited_wh)) - i64::from(self.debt_wh)
+    }
+
+    pub fn sum_incoming_wh(&self) -> i64 {
+        self.incoming.iter().map(|transfer| i64::from(transfer.amount_wh)).sum()
+    }
+}
+
+pub type AccountRows = BTreeMap<ChargerId, AccountRow>;
+
+/// The sum of one driver's grants.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct GrantTotals {
+    /// The running total at each charger.
+    pub totals_wh: BTreeMap<ChargerId, u32>,
+    /// What later grants have moved away from each charger.
+    pub cancelled_wh: BTreeMap<ChargerId, i64>,
+}
+
+impl GrantTotals {
+    pub fn get_total_wh(&self, charger: ChargerId) -> u32 {
+        self.totals_wh.get(&charger).copied().unwrap_or(0)
+    }
+
+    pub fn get_cancelled_wh(&self, charger: ChargerId) -> i64 {
+        self.cancelled_wh.get(&charger).copied().unwrap_or(0)
+    }
+
+    /// Adds the driver's next grant. Adding one twice changes nothing.
+    pub fn add_grant(&mut self, grant: &Grant) {
+        let mut amount_wh = 0;
+        for &(charger, total_wh) in &grant.totals_wh {
+            let previous_wh = self.totals_wh.entry(charger).or_default();
+            amount_wh += i64::from(total_wh.saturating_sub(*previous_wh));
+            *previous_wh = total_wh.max(*previous_wh);
+        }
+        if let Some(source) = grant.kind.get_source() {
+            *self.cancelled_wh.entry(source).or_default() += amount_wh;
+        }
+    }
+}
+
+impl GrantKind {
+    /// Returns where a grant of this kind cancels as much credit as it grants. `None` if it raises the cap.
+    pub fn get_source(&self) -> Option<ChargerId> {
+        match *self {
+            Self::TopUp { .. } => None,
+            Self::Replacement { stranded_at } => Some(stranded_at),
+        }
+    }
+}
+
+/// One driver's grants from a requested record number on.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct GrantList {
+    pub grants: BTreeMap<RecordNumber, Grant>,
+    /// `grants` omits none below this number.
+    pub record_end: RecordNumber,
+    /// Whether every record that the node holds was searched.
+    pub is_exhaustive: bool,
+}
