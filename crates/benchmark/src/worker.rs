@@ -1,18 +1,16 @@
 //! The measured charger, in a process of its own so that its memory can be read. It is opened like `charger run` opens
 //! it, but takes bytes and the simulated time from a pipe.
 
-use std::cell::{Cell, RefCell, RefMut};
 use std::io::{BufReader, Read, Write};
-use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use cowbridge_charger::{Charger, ChargerContact};
+use anyhow::{Context, Result, bail, ensure};
+use cowbridge_charger::{Charger, Input, Output, Tuning};
 use cowbridge_node::Node;
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_runtime::{ChargerConfig, compact_in_steps, receive_in_steps};
+use cowbridge_runtime::ChargerConfig;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
 use cpu_time::ProcessTime;
 use serde::de::DeserializeOwned;
@@ -35,7 +33,7 @@ pub struct Response {
     #[serde(with = "serde_bytes")]
     pub output: Vec<u8>,
     pub cpu_time: Duration,
-    /// The wall time of the longest step, for which a service would hold its lock.
+    /// The wall time of the longest step, for which a sale would wait.
     pub longest_step: Duration,
 }
 
@@ -65,72 +63,46 @@ fn read_value<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
     Ok(decode(&bytes)?)
 }
 
-/// Stands in for the service's lock, and records the longest time for which it is held.
-struct TimedGuard<'a> {
-    charger: RefMut<'a, Charger>,
-    start: Instant,
-    longest_step: &'a Cell<Duration>,
-}
-
-impl Deref for TimedGuard<'_> {
-    type Target = Charger;
-
-    fn deref(&self) -> &Charger {
-        &self.charger
-    }
-}
-
-impl DerefMut for TimedGuard<'_> {
-    fn deref_mut(&mut self) -> &mut Charger {
-        &mut self.charger
-    }
-}
-
-impl Drop for TimedGuard<'_> {
-    fn drop(&mut self) {
-        self.longest_step.update(|longest| longest.max(self.start.elapsed()));
-    }
-}
-
 /// Answers requests on standard input until the process is killed.
 pub fn serve_requests(config_path: &Path) -> Result<()> {
     cowbridge_runtime::disable_huge_pages();
-    let (charger, longest_step) = (RefCell::new(ChargerConfig::read(config_path)?.open_charger()?), Cell::default());
-    let lock_charger =
-        || TimedGuard { charger: charger.borrow_mut(), start: Instant::now(), longest_step: &longest_step };
-    lock_charger().get_node_mut().defer_compaction();
-    let mut contact = None;
+    let (mut charger, mut contact) = (ChargerConfig::read(config_path)?.open_charger()?, None);
     loop {
         let (time, request): (i64, Request) = read_value(&mut std::io::stdin())?;
-        let (cpu_start, mut outputs) = (ProcessTime::now(), Vec::new());
+        let (cpu_start, mut outputs, mut longest_step) = (ProcessTime::now(), Vec::new(), Duration::ZERO);
         match request {
-            Request::Import(messages) => {
-                import_messages(lock_charger().get_node_mut(), messages, time)?;
-                compact_in_steps(lock_charger, time)?;
-            }
+            Request::Import(messages) => import_messages(charger.get_node_mut(), messages, time)?,
             Request::Connect => {
-                let mut charger = lock_charger();
                 for session in Vec::from_iter(charger.list_open_sessions().copied()) {
                     charger.close_session(session.sequence, session.paid_wh, time)?;
                 }
-                contact = Some(ChargerContact::new(&mut charger, DEFAULT_WINDOW_BYTES, time)?);
+                contact.into_iter().for_each(|previous| charger.handle_input(Input::Disconnected(previous)));
+                contact = charger.accept_contact(DEFAULT_WINDOW_BYTES, time)?;
             }
             Request::Receive(bytes) => {
-                let contact = contact.as_mut().context("Receive precedes Connect")?;
                 for bytes in bytes.chunks(STEP_BYTES) {
-                    outputs.push(receive_in_steps(contact, lock_charger, bytes, &|_| true, time)?);
-                }
-                if contact.is_done() {
-                    compact_in_steps(lock_charger, time)?;
+                    charger.handle_input(Input::Received(contact.context("Receive precedes Connect")?, bytes));
+                    longest_step = longest_step.max(run_until_idle(&mut charger, time)?);
+                    let Some(Output::Reply(_, reply)) = charger.poll_output() else { bail!("there is no reply") };
+                    outputs.push(reply?.bytes);
                 }
             }
-            Request::Inspect => outputs.push(encode(&inspect_node(lock_charger().get_node())?)),
+            Request::Inspect => outputs.push(encode(&inspect_node(charger.get_node())?)),
         }
         // The service writes each output to its socket as it is, so joining them is not the charger's work.
         let cpu_time = cpu_start.elapsed();
-        let response = Response { output: outputs.concat(), cpu_time, longest_step: longest_step.take() };
-        write_value(&mut std::io::stdout(), &response)?;
+        write_value(&mut std::io::stdout(), &Response { output: outputs.concat(), cpu_time, longest_step })?;
     }
+}
+
+/// Returns the wall time of the longest step.
+fn run_until_idle(charger: &mut Charger, time: i64) -> Result<Duration> {
+    let (mut longest_step, mut start) = (Duration::ZERO, Instant::now());
+    while charger.run_step(&|_| true, time)? {
+        longest_step = longest_step.max(start.elapsed());
+        start = Instant::now();
+    }
+    Ok(longest_step)
 }
 
 fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<()> {
@@ -142,7 +114,11 @@ fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result
             _ => unreachable!("history consists of records, statements and segments"),
         }
     }
-    Ok(node.commit(time)?)
+    // In steps, as after a contact. A compaction in one step would raise the peak memory.
+    node.defer_compaction();
+    node.commit(time)?;
+    while node.run_compaction_step(Tuning::default().step_write_bytes, time)? {}
+    Ok(())
 }
 
 fn inspect_node(node: &Node) -> Result<Inspection> {

@@ -10,6 +10,9 @@ use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_sync::{Peer, Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
+use crate::Tuning;
+use crate::machine::Scheduler;
+
 const DAY_S: i64 = 86_400;
 /// Below this write budget, each driver's writes per day are limited in proportion to it, so that one driver cannot use
 /// it up with empty sessions.
@@ -40,6 +43,8 @@ pub struct Charger {
     pub(crate) node: Node,
     pub(crate) id: ChargerId,
     pub(crate) sessions: Vec<Session>,
+    pub(crate) scheduler: Scheduler,
+    pub tuning: Tuning,
     day: i64,
     daily_write_counts: HashMap<DriverId, u32>,
 }
@@ -52,7 +57,15 @@ impl Charger {
             [] => Vec::new(),
             bytes => decode(bytes).map_err(NodeError::GuardedData)?,
         };
-        Ok(Self { node, id, sessions, day: 0, daily_write_counts: HashMap::new() })
+        Ok(Self {
+            node,
+            id,
+            sessions,
+            scheduler: Scheduler::default(),
+            tuning: Tuning::default(),
+            day: 0,
+            daily_write_counts: HashMap::new(),
+        })
     }
 
     pub fn get_id(&self) -> ChargerId {

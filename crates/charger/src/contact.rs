@@ -1,6 +1,7 @@
 //! A charger's end of one contact: the sale, then the node's gossip.
 
 use cowbridge_node::{Contact, Event};
+use cowbridge_protocol::DriverId;
 use cowbridge_sync::{ContactError, Link};
 
 use crate::Charger;
@@ -45,23 +46,11 @@ impl ChargerContact {
         self.contact.is_done()
     }
 
-    /// Takes bytes from the phone and returns the bytes to send back. Everything that they report is durable.
-    ///
-    /// An error ends the contact. Then, and when the link closes early, call [`Self::abort`].
-    pub fn receive(
-        &mut self,
-        charger: &mut Charger,
-        bytes: &[u8],
-        is_connector_available: &dyn Fn(u16) -> bool,
-        time: i64,
-    ) -> Result<Vec<u8>, ContactError> {
-        self.contact.get_link().push(bytes)?;
-        while self.run_step(charger, is_connector_available, time)? != Progress::NeedsInput {}
-        Ok(self.contact.get_link().take_output())
+    pub fn get_driver(&self) -> Option<DriverId> {
+        self.sale.get_driver()
     }
 
-    /// Does one part of [`Self::receive`] for the bytes pushed into the link. Other contacts may use `charger` between
-    /// two steps: each step makes durable the own entries that it appends.
+    /// Handles bytes that were pushed into the link. Other contacts may use `charger` between two steps.
     pub fn run_step(
         &mut self,
         charger: &mut Charger,
@@ -84,10 +73,5 @@ impl ChargerContact {
             }
         }
         Ok(Progress::NeedsInput)
-    }
-
-    /// Keeps what an incomplete contact has delivered.
-    pub fn abort(self, charger: &mut Charger, time: i64) -> Result<(), ContactError> {
-        if self.is_done() { Ok(()) } else { Ok(charger.node.commit(time)?) }
     }
 }

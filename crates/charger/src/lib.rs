@@ -2,15 +2,22 @@
 //!
 //! A sale needs no news and no finality, so it goes on in a valley that is cut off.
 
+mod admission;
 mod advance;
+mod blocking;
 mod charger;
 mod contact;
 mod deferred;
 mod draft;
+mod machine;
 mod sale;
 mod sale_exchange;
 mod session_control;
 mod transfer;
+mod tuning;
 
+pub use admission::{MAX_ACTIVE_CONTACT_COUNT, MAX_OPENING_CONTACT_COUNT};
+pub use blocking::BlockingContact;
 pub use charger::{Charger, Session};
-pub use contact::{ChargerContact, Progress};
+pub use machine::{ContactId, Input, Output, Reply};
+pub use tuning::Tuning;

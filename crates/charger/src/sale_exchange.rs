@@ -31,6 +31,11 @@ pub(crate) struct SaleExchange {
 }
 
 impl SaleExchange {
+    /// Returns the driver who has authenticated.
+    pub fn get_driver(&self) -> Option<DriverId> {
+        self.customer.map(|(driver, _)| driver)
+    }
+
     /// Returns whether an authenticated driver has asked for energy.
     pub fn is_purchase(&self) -> bool {
         matches!(self.customer, Some((_, Some(_))))

@@ -1,6 +1,6 @@
 //! An office, chargers and phones, and the contacts between them.
 
-use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, provision_identity};
 use cowbridge_office::{Office, OfficeContact};
@@ -38,14 +38,14 @@ pub struct Exchange {
 
 /// Runs one contact. The link is cut once `byte_limit` bytes have crossed it.
 pub fn run_contact(phone: &mut Phone, charger: &mut Charger, plug_in: PlugIn, byte_limit: usize) -> Exchange {
-    let mut contact = match ChargerContact::new(charger, plug_in.window_bytes, plug_in.time) {
+    let mut contact = match BlockingContact::connect(charger, plug_in.window_bytes, plug_in.time) {
         Ok(contact) => contact,
         Err(error) => return Exchange { outcome: Outcome::default(), error: Some(error), byte_count: 0 },
     };
-    let answer = |bytes: &[u8]| contact.receive(charger, bytes, &|_| true, plug_in.time);
+    let answer = |bytes: &[u8]| contact.receive(charger, bytes, plug_in.time);
     let exchange = drive_phone(phone, plug_in, byte_limit, answer);
-    let abort_error = contact.abort(charger, plug_in.time).err();
-    Exchange { error: exchange.error.or(abort_error), ..exchange }
+    let disconnect_error = contact.disconnect(charger, plug_in.time).err();
+    Exchange { error: exchange.error.or(disconnect_error), ..exchange }
 }
 
 fn drive_phone(

@@ -1,6 +1,6 @@
 //! Peers that complete the handshake with a real contact, and then send whatever messages a test gives them.
 
-use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_ledger::Citations;
 use cowbridge_phone::{Phone, PhoneContact, PlugIn};
 use cowbridge_protocol::{ChargerId, DriverId, SecretKey, Signature};
@@ -22,7 +22,7 @@ fn sign_binding(link: &Link, founding: &Founding, key: &SecretKey, peer: Peer) -
 pub struct ScriptedPhone {
     founding: &'static Founding,
     link: Link,
-    contact: ChargerContact,
+    contact: BlockingContact,
     peer: Peer,
     time: i64,
 }
@@ -35,7 +35,7 @@ impl ScriptedPhone {
         time: i64,
     ) -> Result<Self, ContactError> {
         let link = Link::initiate(founding.get_network(), window_bytes)?;
-        let contact = ChargerContact::new(charger, window_bytes, time)?;
+        let contact = BlockingContact::connect(charger, window_bytes, time)?;
         let mut phone = Self { founding, link, contact, peer: Peer::Charger(charger.get_id()), time };
         phone.exchange(charger, &[]).map(|_| phone)
     }
@@ -49,12 +49,12 @@ impl ScriptedPhone {
     /// Sends `messages`, and returns the charger's answers.
     pub fn exchange(&mut self, charger: &mut Charger, messages: &[Message]) -> Result<Vec<Message>, ContactError> {
         messages.iter().try_for_each(|message| self.link.send(message))?;
-        let bytes = self.contact.receive(charger, &self.link.take_output(), &|_| true, self.time)?;
+        let bytes = self.contact.receive(charger, &self.link.take_output(), self.time)?;
         read_messages(&mut self.link, &bytes)
     }
 
     pub fn disconnect(self, charger: &mut Charger) {
-        self.contact.abort(charger, self.time).unwrap();
+        self.contact.disconnect(charger, self.time).unwrap();
     }
 }
 

@@ -8,6 +8,7 @@ mod client;
 mod config;
 mod contact_history;
 mod error;
+mod event_loop;
 mod files;
 mod listener;
 mod memory;
@@ -17,7 +18,6 @@ mod service;
 mod shared;
 mod status;
 mod status_socket;
-mod steps;
 mod transport;
 
 pub use bundle::{ExportSummary, ImportSummary, export_bundle, import_bundle};
@@ -26,14 +26,14 @@ pub use config::{ChargerConfig, DEFAULT_LISTEN_ADDRESS, Meter, read_toml, resolv
 pub use contact_history::ContactStatus;
 pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 pub use error::RuntimeError;
+pub use event_loop::{Clock, ContactHandle};
 pub use files::{FileFormat, GenesisFile, create_empty_directory, write_atomically};
-pub use listener::{MAX_CONNECTION_COUNT, accept_connections};
+pub use listener::{MAX_CONNECTION_COUNT, accept_connections, bind_listener, spawn_connections};
 pub use memory::disable_huge_pages;
 pub use quorum_change::record_quorum_set;
 pub use service::ChargerService;
 pub use status::{AwaitedCharger, ChargerStatus};
 pub use status_socket::{LiveState, query_live_state};
-pub use steps::{compact_in_steps, receive_in_steps};
 pub use transport::{
     CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, Responder, TransportError, run_contact, serve_contact,
 };

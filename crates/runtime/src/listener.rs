@@ -1,40 +1,56 @@
 //! Accepts connections, with one thread for each.
 
 use std::collections::VecDeque;
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 /// A connection buffers at most one window, so this bounds memory as well as threads.
 pub const MAX_CONNECTION_COUNT: usize = 32;
 pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Linux's default for `somaxconn`. The standard library asks for 128.
+const ACCEPT_QUEUE_LENGTH: i32 = 4_096;
 
-/// Calls `handle_connection` on a new thread for each connection, and closes the stream when it returns.
-///
-/// At `max_connection_count` the oldest connection is shut down instead of refusing the new one. A payment comes first
-/// in a contact, so stalled phones cannot lock a paying one out, and the evicted one loses only gossip.
+/// Binds with a long accept queue, in which connections wait in order of arrival until they are admitted.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    socket2::SockRef::from(&listener).listen(ACCEPT_QUEUE_LENGTH)?;
+    Ok(listener)
+}
+
+/// Calls `handle_connection` on a new thread for each connection, and closes the stream when it returns. At
+/// `max_connection_count` the oldest connection is shut down, so this is not for a server that takes payments.
 pub fn accept_connections(
     listener: &TcpListener,
     max_connection_count: usize,
     handle_connection: impl Fn(&TcpStream) + Sync,
 ) -> ! {
-    let mut streams: VecDeque<Weak<TcpStream>> = VecDeque::new();
+    let (mut streams, handle_connection) = (VecDeque::<Weak<TcpStream>>::new(), &handle_connection);
+    spawn_connections(listener, |stream| {
+        streams.retain(|stream| stream.strong_count() > 0);
+        if streams.len() >= max_connection_count
+            && let Some(oldest) = streams.pop_front().and_then(|stream| stream.upgrade())
+        {
+            tracing::warn!(max_connection_count, "closing the oldest connection");
+            // This fails only if the peer has already disconnected.
+            _ = oldest.shutdown(Shutdown::Both);
+        }
+        streams.push_back(Arc::downgrade(&stream));
+        move || handle_connection(&stream)
+    })
+}
+
+/// Calls `admit_connection` for each connection in turn, and runs the handler that it returns on a new thread.
+pub fn spawn_connections<Handler: FnOnce() + Send>(
+    listener: &TcpListener,
+    mut admit_connection: impl FnMut(Arc<TcpStream>) -> Handler,
+) -> ! {
     thread::scope(|scope| {
         loop {
-            let result = listener.accept().and_then(|(stream, _)| {
-                streams.retain(|stream| stream.strong_count() > 0);
-                if streams.len() >= max_connection_count
-                    && let Some(oldest) = streams.pop_front().and_then(|stream| stream.upgrade())
-                {
-                    tracing::warn!(max_connection_count, "closing the oldest connection");
-                    // This fails only if the peer has already disconnected.
-                    _ = oldest.shutdown(Shutdown::Both);
-                }
-                let (stream, handle_connection) = (Arc::new(stream), &handle_connection);
-                streams.push_back(Arc::downgrade(&stream));
-                thread::Builder::new().spawn_scoped(scope, move || handle_connection(&stream))
-            });
+            let result = listener
+                .accept()
+                .and_then(|(stream, _)| thread::Builder::new().spawn_scoped(scope, admit_connection(stream.into())));
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot accept a connection");
                 thread::sleep(ACCEPT_RETRY_DELAY);

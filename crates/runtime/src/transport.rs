@@ -8,7 +8,7 @@ use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES};
 use serde::{Deserialize, Serialize};
 
 pub const CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The most input per [`Endpoint::receive`]. It bounds how long one upload holds a shared node's lock.
+/// The most input per [`Endpoint::receive`]. It bounds the duration of one step of an upload.
 const READ_BUFFER_BYTES: usize = 32 * 1_024;
 
 /// One end of a contact. No socket I/O happens during these calls, so they may take a lock.
@@ -100,7 +100,10 @@ impl Connection<'_> {
                 return Ok(());
             }
             self.statistics.round_trip_count += u32::from(!output.is_empty());
-            output = endpoint.receive(self.read_bytes(&mut buffer)?)?;
+            output = endpoint.receive(self.read_bytes(&mut buffer)?).inspect_err(|error| {
+                // The contact's own error takes precedence over one of this write.
+                _ = self.write_bytes(error.get_reply());
+            })?;
         }
     }
 

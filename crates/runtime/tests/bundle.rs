@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, Identity, Network, provision_identity};
 use cowbridge_office::{Office, create_genesis};
@@ -90,11 +90,12 @@ impl Cooperative {
         let (charger, time) = (&mut self.chargers[index], self.time);
         let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES };
         let (mut phone_end, mut bytes) = PhoneContact::begin(&mut self.phone, plug_in).unwrap();
-        let mut charger_end = ChargerContact::new(charger, DEFAULT_WINDOW_BYTES, time).unwrap();
+        let mut charger_end = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, time).unwrap();
         while !phone_end.is_done() {
-            let reply = charger_end.receive(charger, &bytes, &|_| true, time).unwrap();
+            let reply = charger_end.receive(charger, &bytes, time).unwrap();
             bytes = phone_end.receive(&mut self.phone, &reply).unwrap();
         }
+        charger_end.disconnect(charger, time).unwrap();
         let Some(Ok(receipt)) = &phone_end.get_outcome().sale else { return 0 };
         charger.close_session(receipt.terms.sequence, receipt.terms.paid_wh, time).unwrap();
         receipt.terms.paid_wh

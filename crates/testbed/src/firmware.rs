@@ -1,7 +1,7 @@
 //! What runs on a charger's machine in a replay: the production charger, and a simulated station beside it.
 
 use cowbridge_audit::Metrics;
-use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_node::{Node, NodeError};
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::{Disk, load_value, save_value};
@@ -76,7 +76,7 @@ struct Reading {
 
 pub struct HonestFirmware {
     pub charger: Charger,
-    contact: Option<(ChargerContact, i64)>,
+    contact: Option<(BlockingContact, i64)>,
     /// The station has its own storage, so it still reports its readings after the charger restarts.
     meter_disk: Box<dyn Disk>,
     readings: Vec<Reading>,
@@ -89,7 +89,7 @@ impl HonestFirmware {
     }
 
     pub(crate) fn get_link(&mut self) -> Option<&mut Link> {
-        self.contact.as_mut().map(|(contact, _)| contact.get_link())
+        self.contact.as_ref().and_then(|(contact, _)| contact.get_link(&mut self.charger))
     }
 
     /// Reports the meters that have stopped by now, and notes what the arriving car will take.
@@ -116,22 +116,22 @@ impl HonestFirmware {
 impl Firmware for HonestFirmware {
     fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError> {
         self.run_station(preamble)?;
-        let contact = ChargerContact::new(&mut self.charger, preamble.window_bytes, preamble.clock_time)?;
+        let contact = BlockingContact::connect(&mut self.charger, preamble.window_bytes, preamble.clock_time)?;
         self.contact = Some((contact, preamble.clock_time));
         Ok(())
     }
 
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
         let (contact, time) = self.contact.as_mut().ok_or(ContactError::Protocol("no contact has begun"))?;
-        contact.receive(&mut self.charger, bytes, &|_| true, *time)
+        contact.receive(&mut self.charger, bytes, *time)
     }
 
     fn is_contact_done(&self) -> bool {
-        self.contact.as_ref().is_none_or(|(contact, _)| contact.is_done())
+        self.contact.as_ref().is_none_or(|(contact, _)| contact.is_closed())
     }
 
     fn end_contact(&mut self) -> Result<(), ContactError> {
-        self.contact.take().map_or(Ok(()), |(contact, time)| contact.abort(&mut self.charger, time))
+        self.contact.take().map_or(Ok(()), |(contact, time)| contact.disconnect(&mut self.charger, time))
     }
 
     fn get_node(&self) -> &Node {

@@ -4,7 +4,7 @@ use std::io::{Read, Write, copy, pipe};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 
-use cowbridge_runtime::MAX_CONNECTION_COUNT;
+use cowbridge_charger::MAX_OPENING_CONTACT_COUNT;
 use jiff::{Timestamp, ToSpan};
 use serde_json::json;
 
@@ -87,10 +87,10 @@ fn stalled_phones_do_not_block_a_payment() {
         let mut stream = TcpStream::connect(&cooperative.processes["a"].address).unwrap();
         stream.write_all(&[40]).map(|()| stream).unwrap()
     };
-    let _streams = Vec::from_iter((0..MAX_CONNECTION_COUNT).map(open_stalled_connection));
+    let _streams = Vec::from_iter((0..MAX_OPENING_CONTACT_COUNT).map(open_stalled_connection));
     assert_eq!(cooperative.pay("a", 10)["paid_wh"], 10_000);
     let log = cooperative.read_log("a");
-    assert!(log.contains("closing the oldest connection") && !log.contains("exceeded timeout"), "{log}");
+    assert!(log.contains("evicting one") && !log.contains("exceeded timeout"), "{log}");
 }
 
 #[test]

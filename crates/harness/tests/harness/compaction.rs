@@ -20,6 +20,7 @@ fn schedule_snapshot() -> Cooperative {
     let (records, time) = (sign_filler_records_from(cooperative.founding, 2_000), cooperative.time);
     let machine = get_machine(&mut cooperative);
     let snapshot = machine.data.read("snapshot").unwrap();
+    machine.charger.tuning.is_compaction_manual = true;
     let node = machine.charger.get_node_mut();
     node.defer_compaction();
     node.receive_records(records, time).unwrap();

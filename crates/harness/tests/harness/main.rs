@@ -16,6 +16,7 @@ mod record_runs;
 mod rescue_allowance;
 mod segments;
 mod short_windows;
+mod state_machine;
 mod statement_flights;
 mod statements;
 mod urgent_entries;

@@ -1,6 +1,6 @@
 //! A cooperative in memory: four voters that need three of four, two more chargers, and phones as the only links.
 
-use cowbridge_charger::{Charger, ChargerContact};
+use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, Identity, Network, provision_identity};
 use cowbridge_office::{Balance, Office, OfficeContact, create_genesis};
@@ -110,8 +110,10 @@ impl Cooperative {
     fn visit_charger(&mut self, phone: &mut Phone, index: usize, requested_wh: u32) -> Outcome {
         self.time += 60;
         let (charger, time) = (&mut self.chargers[index], self.time);
-        let mut contact = ChargerContact::new(charger, DEFAULT_WINDOW_BYTES, time).unwrap();
-        run_contact(phone, time, requested_wh, |bytes| contact.receive(charger, bytes, &|_| true, time).unwrap())
+        let mut contact = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, time).unwrap();
+        let outcome = run_contact(phone, time, requested_wh, |bytes| contact.receive(charger, bytes, time).unwrap());
+        contact.disconnect(charger, time).unwrap();
+        outcome
     }
 
     /// Pays with a clone of `phone`, so that no news travels and the wallet orders no later transfers.

@@ -1,0 +1,17 @@
+//! Sizes that affect only performance.
+
+/// Every promise holds for any values. Products use the default; tests shrink the sizes, so that small scenarios reach
+/// the code that otherwise runs only at a large cooperative or a busy charger.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// About as much as one step writes. The default takes 13 ms on flash that writes 10 MB/s.
+    pub step_write_bytes: usize,
+    /// Leaves compactions to a caller that runs [`cowbridge_node::Node::run_compaction_step`] itself.
+    pub is_compaction_manual: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { step_write_bytes: 128 * 1_024, is_compaction_manual: false }
+    }
+}
