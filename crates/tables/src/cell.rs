@@ -44,6 +44,15 @@ impl<'a> Cell<'a> {
         }
     }
 
+    /// Like `require_text`, but rejects a long number that a spreadsheet has abbreviated, such as `1.23E+15`.
+    pub fn require_identifier(self) -> Result<&'a str, TableError> {
+        let text = self.require_text()?;
+        if text.to_uppercase().contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
+            return Err(self.reject("has lost digits to scientific notation; format the column as text"));
+        }
+        Ok(text)
+    }
+
     /// Parses a whole number.
     pub fn parse_integer<T: TryFrom<i128>>(self) -> Result<T, TableError> {
         self.parse_fixed_point(0)

@@ -169,7 +169,8 @@ impl Table {
         Ok(RowReport { row_count, ignored_columns: self.list_ignored_columns() })
     }
 
-    fn list_ignored_columns(&self) -> Vec<String> {
+    /// Returns the titles of the columns that are not required and have not been read so far.
+    pub fn list_ignored_columns(&self) -> Vec<String> {
         let lookups = self.lookups.borrow();
         let is_read = |column: &Column| lookups.iter().any(|(_, indexes)| indexes.contains(&column.index));
         let ignored =

@@ -1,0 +1,52 @@
+use cowbridge_bank::{BankError, BankFile, CsvMapping};
+
+use crate::{CHF, assert_rejected, list_amounts, list_transactions};
+
+fn parse_csv(bytes: &[u8], configure: impl FnOnce(&mut CsvMapping)) -> Result<BankFile, BankError> {
+    let mut mapping =
+        CsvMapping { date_column: "Date".into(), amount_column: "Amount".into(), ..CsvMapping::default() };
+    configure(&mut mapping);
+    mapping.parse_file("bank.csv", bytes, CHF)
+}
+
+#[test]
+fn reads_a_debit_column_with_the_mapped_encoding_and_date_format() {
+    let bytes =
+        b"Account 1;;;\nDate;Amount;Debit;Payer;Balance\n05.01.27;1'200.50;;M\xfcller;1\n06.01.27;;20.-;Fee;2\n";
+    let file = parse_csv(bytes, |mapping| {
+        mapping.debit_column = Some("Debit".into());
+        mapping.name_column = Some("Payer".into());
+        mapping.date_format = Some("%d.%m.%y".into());
+        mapping.encoding = Some("windows-1252".into());
+    })
+    .unwrap();
+    assert_eq!(list_amounts(&file), [120_050, -2_000]);
+    assert_eq!(list_transactions(&file)[0].counterparty_name, "Müller");
+    assert_eq!(file.ignored_columns, ["Balance"]);
+}
+
+#[test]
+fn never_credits_debits_failed_rows_or_other_currencies() {
+    let bytes = b"Date,Amount,Type,Status,Ccy\n2027-01-05,1.00,CRDT,Booked,CHF\n2027-01-05,2.00,DBIT,Booked,CHF
+                  2027-01-05,3.00,CRDT,Failed,CHF\n2027-01-05,4.00,CRDT,Booked,EUR";
+    assert_rejected(parse_csv(bytes, |_| {}), &["row 3, column Type", "row 4, column Status", "row 5, column Ccy"]);
+    let file = parse_csv(bytes, |mapping| {
+        [mapping.direction_column, mapping.credit_value, mapping.debit_value] =
+            ["Type", "CRDT", "DBIT"].map(|text| Some(text.into()));
+        [mapping.status_column, mapping.booked_value, mapping.currency_column] =
+            ["Status", "booked", "Ccy"].map(|text| Some(text.into()));
+    })
+    .unwrap();
+    assert_eq!((list_amounts(&file), file.warnings.len()), (vec![100, -200], 2));
+}
+
+#[test]
+fn distinguishes_repeated_payments_and_rejects_repeated_ids() {
+    let bytes = b"Date,Amount,ID\n2027-01-05,1.00,7\n2027-02-05,1.00,7\n2027-02-05,1.00,007\n2027-02-05,1.00,1.2E+15\n";
+    let file = parse_csv(bytes, |_| {}).unwrap();
+    assert_eq!(std::collections::HashSet::<&String>::from_iter(file.entries.iter().map(|entry| &entry.id)).len(), 4);
+    assert_rejected(
+        parse_csv(bytes, |mapping| mapping.id_column = Some("ID".into())),
+        &["2 rows are invalid", "row 4: has the same transaction ID and date as row 3", "scientific notation"],
+    );
+}
