@@ -137,7 +137,7 @@ impl Origin {
         let grant_count = count_grants((f64::from(sequence) / self.daily_sessions * DAY_S as f64) as i64);
         let latest_grant = grant_count.checked_sub(channel.driver + 1).map(|age| grant_count - 1 - age % DRIVER_COUNT);
         if let Some(record) = latest_grant.filter(|_| latest_grant != *deposited_grant) {
-            operations.push(Operation::Deposit { account, record });
+            operations.push(Operation::Deposit { account, record: record.into() });
             *deposited_grant = latest_grant;
         }
         let step_count = random.random_range(2 * MEAN_STEP_COUNT - MAX_STEP_COUNT..=MAX_STEP_COUNT);

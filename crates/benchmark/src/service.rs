@@ -75,7 +75,7 @@ impl Service {
                 Some(Message::Hello(_)) => link.send(&Message::Begin { accused: Vec::new(), receipts: Vec::new() })?,
                 Some(Message::Summary(wire)) => {
                     let summary = Summary::decode(*wire, None)?;
-                    let record_count = summary.records.get(&0).map_or(0, |run| run.end);
+                    let record_count = summary.records.get(&0).map_or(0, |run| run.end as u32);
                     return Ok((summary.logs.iter().map(|position| position.end).collect(), record_count));
                 }
                 Some(_) => {}

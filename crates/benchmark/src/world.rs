@@ -51,7 +51,7 @@ pub struct World {
     past_claims: BTreeMap<i64, Claims>,
     /// The tip of the measured charger's log, from its latest receipt.
     pub own_claim: Option<Claim>,
-    delivered_grant_count: u32,
+    delivered_grant_count: u64,
 }
 
 impl World {
@@ -169,7 +169,7 @@ impl World {
     /// Takes the lengths and the number of records that the measured charger holds.
     pub fn note_delivery(&mut self, held_lengths: &[u32], record_count: u32) {
         self.origins.iter_mut().for_each(|origin| origin.delivered_length = held_lengths[origin.log as usize]);
-        self.delivered_grant_count = record_count;
+        self.delivered_grant_count = record_count.into();
     }
 
     fn build_grant(&self, number: u32) -> RecordContent {
@@ -177,17 +177,17 @@ impl World {
         let openings = &self.founding.network.openings.0[driver as usize].openings;
         let totals_wh = openings.iter().map(|opening| (opening.charger, compute_total_wh(number))).collect();
         let grant = PrivateRecord::Grant(Grant { driver, kind: GrantKind::TopUp { reference: [0; 8] }, totals_wh });
-        RecordContent::new_private(number, &grant, &office.network, &office.ledger_key)
+        RecordContent::new_private(number.into(), &grant, &office.network, &office.ledger_key)
     }
 
     /// Returns the runs of the grants that the measured charger lacks in the chain that begins at `first_number`.
-    fn pack_grants(&self, first_number: u32) -> Vec<RecordRun> {
+    fn pack_grants(&self, first_number: u64) -> Vec<RecordRun> {
         let (office, mut grants) = (&self.founding.office_identity, Vec::new());
-        let end_number = count_grants(self.elapsed_s).min(first_number + RECORD_CHAIN_LENGTH);
+        let end_number = u64::from(count_grants(self.elapsed_s)).min(first_number + RECORD_CHAIN_LENGTH);
         for number in first_number..end_number {
-            grants.push(self.build_grant(number).link_to(grants.last(), &office.network));
+            grants.push(self.build_grant(number as u32).link_to(grants.last(), &office.network));
         }
-        let sign_grant = |number: u32| {
+        let sign_grant = |number: u64| {
             let grant = grants[(number - first_number) as usize].clone();
             Some(Arc::new(Record::sign(grant, &office.network, &office.secret_key)))
         };
@@ -221,7 +221,7 @@ impl World {
     pub fn collect_news(&self, index: u32, part_count: u32) -> Vec<Message> {
         let is_selected = |number: u32| number % part_count == index % part_count;
         let chains = self.delivered_grant_count / RECORD_CHAIN_LENGTH
-            ..count_grants(self.elapsed_s).div_ceil(RECORD_CHAIN_LENGTH);
+            ..u64::from(count_grants(self.elapsed_s)).div_ceil(RECORD_CHAIN_LENGTH);
         let runs: Vec<_> =
             chains.into_par_iter().flat_map(|chain| self.pack_grants(chain * RECORD_CHAIN_LENGTH)).collect();
         let mut messages = Vec::from_iter(runs.chunks(16).map(|runs| Message::Records(runs.to_vec())));
@@ -248,7 +248,7 @@ impl World {
         let request_statement =
             |signer| StatementPosition { signer, counter: u32::MAX, fingerprint: 0, interest_age_hours: 0 };
         let summary = Summary {
-            records: std::iter::once(0..u32::MAX).collect(),
+            records: std::iter::once(0..u64::MAX).collect(),
             statements: self.list_signers().map(request_statement).collect(),
             ..Summary::default()
         };

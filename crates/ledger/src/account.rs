@@ -10,13 +10,30 @@ pub struct Account {
     pub escrow_wh: u32,
     /// The opening balance plus all deposits.
     pub deposited_wh: u32,
-    /// One more than the number of the record with the driver's key; 0 for the key in the genesis file.
-    pub(crate) key_record_end: u32,
+    pub(crate) key_record_end: KeyRecordEnd,
     /// The nonce of the last transfer order executed under this key.
     pub order_nonce: u32,
     /// One more than the sequence number of the last payment; 0 if there is none.
     pub(crate) payment_end: u32,
     pub channel: Channel,
+}
+
+/// One more than the number of the record with the driver's key; 0 for the key in the genesis file. It has two halves
+/// because the alignment of a `u64` would pad every [`Account`].
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(from = "u64", into = "u64")]
+pub(crate) struct KeyRecordEnd([u32; 2]);
+
+impl From<u64> for KeyRecordEnd {
+    fn from(end: u64) -> Self {
+        Self([end as u32, (end >> u32::BITS) as u32])
+    }
+}
+
+impl From<KeyRecordEnd> for u64 {
+    fn from(KeyRecordEnd([low, high]): KeyRecordEnd) -> Self {
+        Self::from(high) << u32::BITS | Self::from(low)
+    }
 }
 
 impl Account {
@@ -28,7 +45,7 @@ impl Account {
     }
 
     pub fn get_key_record(&self) -> Option<RecordNumber> {
-        self.key_record_end.checked_sub(1)
+        u64::from(self.key_record_end).checked_sub(1)
     }
 
     pub fn get_last_payment(&self) -> Option<u32> {

@@ -8,6 +8,7 @@ mod prefetch;
 mod rejection;
 mod state;
 mod transition;
+pub mod v1;
 
 pub use account::{Account, Channel, OpenSession};
 pub use accounts::Accounts;
@@ -15,5 +16,5 @@ pub use advances::Advances;
 pub use chain::{Chain, HashPrefix};
 pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};
-pub use state::{Authorizations, Citations, LogState, Posting, PostingKind, Transfer};
+pub use state::{Authorizations, Citations, DatedReport, LogState, Posting, PostingKind, Transfer};
 pub use transition::{MAX_OPEN_SESSION_COUNT, WRITE_BUDGET_CAPACITY};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{
-    ChannelLink, ChargerId, Directory, DriverId, Entry, Hash, OPENED_ACCOUNT, Openings, Operation, PrivateRecord,
-    RecordNumber, Signature, Signed, TransferOrder,
+    ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, Hash, OPENED_ACCOUNT, Openings,
+    Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,13 @@ impl PostingKind {
     }
 }
 
+/// A report, and the time of its entry in the unit of [`LogState::get_minute`].
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct DatedReport {
+    pub report: ChargerReport,
+    pub minute: u32,
+}
+
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LogState {
     pub(crate) log: ChargerId,
@@ -120,6 +127,9 @@ pub struct LogState {
     /// single-use without a set that grows with the ledger.
     pub(crate) transfer_ends: BTreeMap<ChargerId, u32>,
     pub(crate) advances: Advances,
+    /// The epoch in which operations name records by their offset.
+    pub(crate) selected_epoch: Epoch,
+    pub(crate) last_report: Option<DatedReport>,
     /// `Some` only in a partial state: the drivers whose escrow depends on a missing citation.
     #[serde(skip)]
     pub(crate) unknown_escrows: Option<BTreeSet<DriverId>>,
@@ -136,6 +146,8 @@ impl LogState {
             open_sessions: Vec::new(),
             transfer_ends: BTreeMap::new(),
             advances: Advances::default(),
+            selected_epoch: Epoch::FOUNDING,
+            last_report: None,
             unknown_escrows: None,
         }
     }
@@ -198,6 +210,14 @@ impl LogState {
 
     pub fn list_open_sessions(&self) -> &[OpenSession] {
         &self.open_sessions
+    }
+
+    pub fn get_selected_epoch(&self) -> Epoch {
+        self.selected_epoch
+    }
+
+    pub fn get_last_report(&self) -> Option<&DatedReport> {
+        self.last_report.as_ref()
     }
 
     pub fn get_advances(&self) -> &Advances {

@@ -5,13 +5,14 @@ mod escrow;
 
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
-    AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Entry, OPENED_ACCOUNT,
-    Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, TransferOrder, count_steps,
+    AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId, Entry, Epoch,
+    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, TransferOrder,
+    count_steps,
 };
 
 use crate::{
-    Account, Authorizations, Channel, Citations, Dependency, LogState, OpenSession, Posting, PostingKind, Rejection,
-    Violation,
+    Account, Authorizations, Channel, Citations, DatedReport, Dependency, LogState, OpenSession, Posting, PostingKind,
+    Rejection, Violation,
 };
 
 pub const MAX_OPEN_SESSION_COUNT: usize = 1_024;
@@ -25,6 +26,8 @@ const DELIVERED_WH_PER_BUDGET_UNIT: u32 = 4;
 /// takes no more bytes, so anything above this would only fund a flood.
 const MAX_SESSION_EARNINGS: u32 = 320;
 const ACCOUNT_COST: u32 = 8;
+const EPOCH_SELECTION_COST: u32 = 8;
+const REPORT_COST: u32 = 16;
 const PAYMENT_COST: u32 = 32;
 const SIGNED_OPERATION_COST: u32 = 96;
 
@@ -44,6 +47,8 @@ pub(crate) struct Transition<'a, C> {
     authorizations: Option<Reader<'a>>,
     verifies_authorizations: bool,
     write_budget: u32,
+    selected_epoch: Epoch,
+    report: Option<ChargerReport>,
     has_payment: bool,
     has_transfer_out: bool,
     /// The index that [`OPENED_ACCOUNT`] stands for.
@@ -55,6 +60,8 @@ impl<'a, C: Citations> Transition<'a, C> {
     pub(crate) fn new(state: &'a mut LogState, authorizations: Authorizations<'a>, citations: &'a C) -> Self {
         Self {
             write_budget: state.write_budget,
+            selected_epoch: state.selected_epoch,
+            report: None,
             state,
             citations,
             verifies_authorizations: matches!(authorizations, Authorizations::Verify(_)),
@@ -84,6 +91,10 @@ impl<'a, C: Citations> Transition<'a, C> {
         self.state.length += 1;
         self.state.minute = self.state.minute.wrapping_add_signed(entry.elapsed_minutes);
         self.state.write_budget = self.write_budget;
+        self.state.selected_epoch = self.selected_epoch;
+        if let Some(report) = self.report {
+            self.state.last_report = Some(DatedReport { report, minute: self.state.minute });
+        }
         Ok(())
     }
 
@@ -104,7 +115,19 @@ impl<'a, C: Citations> Transition<'a, C> {
     }
 
     fn post_operation(&mut self, operation: &Operation, postings: &mut Vec<Posting>) -> Result<(), Rejection> {
+        match *operation {
+            Operation::SelectEpoch(epoch) => {
+                self.selected_epoch = epoch;
+                return Ok(self.spend_budget(EPOCH_SELECTION_COST)?);
+            }
+            Operation::Report(report) => {
+                self.report = Some(report);
+                return Ok(self.spend_budget(REPORT_COST)?);
+            }
+            _ => {}
+        }
         if let Operation::AdvancedPayment { account, amount_wh, advanced_wh, record } = *operation {
+            let record = self.resolve_record(record);
             postings.push(self.advance_shortfall(account, (amount_wh, advanced_wh), record)?);
         }
         let posting = self.apply_operation(operation)?;
@@ -116,24 +139,26 @@ impl<'a, C: Citations> Transition<'a, C> {
 
     fn apply_operation(&mut self, operation: &Operation) -> Result<Posting, Rejection> {
         match *operation {
+            Operation::SelectEpoch(_) | Operation::Report(_) => unreachable!("post_operation handles these"),
             Operation::OpenAccount { driver } => self.open_account(driver),
             Operation::BindKey { account, record } => self.change_account(account, |this, account| {
+                let record = this.resolve_record(record);
                 match this.citations.get_record(record) {
                     Some(PrivateRecord::DriverKey { driver, .. }) if driver == account.driver => {}
                     // The record's content matters only to `find_key`, which reads it again.
                     None if this.state.unknown_escrows.is_some() => {}
                     _ => return Err(Dependency::Record(record).into()),
                 }
-                if record < account.key_record_end {
+                if Some(record) <= account.get_key_record() {
                     return Err(Violation::StaleRecord(record).into());
                 }
                 // The office never enrols a key twice, so nothing signed under an earlier key can be replayed.
                 (account.order_nonce, account.channel) = (0, Channel::default());
-                // A partial state takes any `record` and any transfer's `sequence`, also `u32::MAX`.
-                account.key_record_end = record.saturating_add(1);
+                account.key_record_end = (record + 1).into();
                 Ok(PostingKind::BindKey { record })
             }),
             Operation::Deposit { account, record } => self.change_account(account, |this, account| {
+                let record = this.resolve_record(record);
                 let total_wh = match this.citations.get_record(record) {
                     Some(PrivateRecord::Grant(grant)) if grant.driver == account.driver => {
                         grant.find_total(this.state.log)
@@ -201,6 +226,10 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Ok(Posting { driver: value.driver, kind: PostingKind::ExpiringRequest(order) })
             }
         }
+    }
+
+    fn resolve_record(&self, offset: RecordNumber) -> RecordNumber {
+        self.selected_epoch.get_first_number() + offset
     }
 
     fn resolve_account(&self, index: u32) -> u32 {
@@ -304,6 +333,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             self.resolve_citation(account.driver, transfer, Dependency::Transfer { log: source, sequence })?;
         let amount_wh = transfer.map_or(0, |transfer| transfer.amount_wh);
         self.credit_account(account, amount_wh)?;
+        // A partial state takes any `sequence`, also `u32::MAX`.
         let previous_end = self.state.transfer_ends.insert(source, sequence.saturating_add(1));
         self.undo_log.push(Undo::TakeTransfer(source, previous_end));
         Ok(PostingKind::TransferIn { source, sequence, amount_wh })

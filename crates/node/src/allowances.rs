@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 
-const PAGE_LENGTH: u32 = 1_024;
+const PAGE_LENGTH: u64 = 1_024;
 /// 2 MB, which cover about 100 days of a cooperative with 40,000 drivers.
 const MAX_PAGE_COUNT: usize = 1_024;
 /// Per query: records that the index does not cover, and that are therefore read from the archive.
@@ -28,7 +28,7 @@ fn compute_tag(driver: DriverId) -> OwnerTag {
 struct Indexes {
     own_allowance: Option<(RecordNumber, AllowanceTerms)>,
     /// A tag per record, by record number / `PAGE_LENGTH`.
-    pages: BTreeMap<u32, Vec<OwnerTag>>,
+    pages: BTreeMap<u64, Vec<OwnerTag>>,
 }
 
 #[derive(Clone, Default, Deserialize)]

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, ArchiveBatch, Location};
 
-const PAGE_SLOT_COUNT: u32 = 64;
+const PAGE_SLOT_COUNT: u64 = 64;
 
 type Page = Vec<Option<Location>>;
 
@@ -27,7 +27,7 @@ pub(crate) struct PageCache(RefCell<BTreeMap<u8, (Location, Arc<Page>)>>);
 #[derive(Clone, Copy, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 struct Slot {
     level: u8,
-    key: u32,
+    key: u64,
 }
 
 impl Slot {
@@ -47,8 +47,8 @@ pub(crate) struct ArchiveIndex {
 }
 
 impl ArchiveIndex {
-    pub fn find_location(&self, archive: &Archive, key: u32) -> Option<Location> {
-        self.resolve_slot(archive, Slot { level: 0, key })
+    pub fn find_location(&self, archive: &Archive, key: impl Into<u64>) -> Option<Location> {
+        self.resolve_slot(archive, Slot { level: 0, key: key.into() })
     }
 
     fn resolve_slot(&self, archive: &Archive, slot: Slot) -> Option<Location> {
@@ -74,14 +74,14 @@ impl ArchiveIndex {
 
     /// Puts the payloads of `items`, and every page but the last of each level, into `batch`. Call it at most once per
     /// batch, because it reads the pages that it replaces.
-    pub fn insert_items(
+    pub fn insert_items<Key: Into<u64>>(
         &mut self,
         archive: &Archive,
         batch: &mut ArchiveBatch,
-        items: impl IntoIterator<Item = (u32, Vec<u8>)>,
+        items: impl IntoIterator<Item = (Key, Vec<u8>)>,
     ) {
         for (key, payload) in items {
-            self.set_slot(Slot { level: 0, key }, batch.push_frame(&payload));
+            self.set_slot(Slot { level: 0, key: key.into() }, batch.push_frame(&payload));
         }
         while let Some(end) = self.find_inner_page_end() {
             let parent = self.slots[end - 1].0.get_parent();

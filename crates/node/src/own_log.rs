@@ -47,6 +47,7 @@ impl Node {
         let minute = self.replica.directory.get_roster().count_minutes(time);
         let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
         entry.abbreviate_accounts(state.list_accounts().len() as u32);
+        entry.abbreviate_records(state.get_selected_epoch());
         let plaintext = entry.encode();
         let byte_count = plaintext.len().max(authorizations.len());
         if byte_count > MAX_ENTRY_BYTES {

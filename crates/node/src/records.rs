@@ -37,7 +37,7 @@ pub(crate) struct RecordIndex {
 /// Records by number, with one array per hash chain. A download looks up thousands of consecutive numbers, which a hash
 /// table would scatter over as many cache lines.
 #[derive(Default)]
-pub(crate) struct RecordMap(BTreeMap<u32, Box<[Option<Arc<Record>>; RECORD_CHAIN_LENGTH as usize]>>);
+pub(crate) struct RecordMap(BTreeMap<u64, Box<[Option<Arc<Record>>; RECORD_CHAIN_LENGTH as usize]>>);
 
 impl RecordMap {
     pub fn get(&self, number: RecordNumber) -> Option<&Arc<Record>> {

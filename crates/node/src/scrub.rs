@@ -15,7 +15,7 @@ const FRAMES_PER_STEP: usize = 32;
 pub struct ScrubCursor {
     /// Beyond the last log, `index` is a record number instead of a block index.
     log: ChargerId,
-    index: u32,
+    index: u64,
 }
 
 impl Node {
@@ -35,14 +35,16 @@ impl Node {
             let index = cursor.index;
             cursor.index += 1;
             match replica.logs.get(cursor.log as usize) {
-                Some(log) if index < log.archived.block_count => {
-                    replica.read_archived_block(cursor.log, index, |_, _| Some(()));
+                Some(log) if index < log.archived.block_count.into() => {
+                    replica.read_archived_block(cursor.log, index as u32, |_, _| Some(()));
                 }
                 Some(_) => *cursor = ScrubCursor { log: cursor.log + 1, index: 0 },
-                None if replica.records.held.last().is_some_and(|numbers| index < numbers.end) => {
-                    replica.read_archived_record(index);
+                None => {
+                    let Some(run) = replica.records.held.overlapping(index..u64::MAX).next() else { return false };
+                    let number = run.start.max(index);
+                    replica.read_archived_record(number);
+                    cursor.index = number + 1;
                 }
-                None => return false,
             }
         }
         true

@@ -101,7 +101,7 @@ impl Node {
             final_entry_count: logs.iter().map(|log| u64::from(log.get_finalized())).sum(),
             missing_entry_count: self.count_lag_entries(),
             recovering_log_count: logs.iter().filter(|log| log.is_recovering()).count(),
-            record_count: self.replica.records.held.iter().map(|run| run.end - run.start).sum(),
+            record_count: self.replica.records.held.iter().map(|run| (run.end - run.start) as u32).sum(),
             convicted: self.evidence.keys().copied().collect(),
             members,
             data_bytes: self.measure_store(),

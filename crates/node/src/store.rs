@@ -94,6 +94,21 @@ struct LogSnapshot<'a> {
     chain: Vec<u8>,
 }
 
+/// A [`LogGroup`] as release 0.1.0 wrote it.
+#[derive(Deserialize)]
+struct LogGroupV1(Vec<(ArchivedBlocks, cowbridge_ledger::v1::LogState, Vec<Notice>, serde_bytes::ByteBuf)>);
+
+impl From<LogGroupV1> for LogGroup<'_> {
+    fn from(LogGroupV1(logs): LogGroupV1) -> Self {
+        Self(Vec::from_iter(logs.into_iter().map(|(archived, state, notices, chain)| LogSnapshot {
+            archived: Cow::Owned(archived),
+            state: Cow::Owned(state.into()),
+            notices: notices.into(),
+            chain: chain.into_vec(),
+        })))
+    }
+}
+
 /// Encodes consecutive segments, without the authorizations below `final_length`.
 pub(crate) fn encode_chain(segments: &[Segment], final_length: u32) -> Vec<u8> {
     let mut writer = SegmentWriter::default();
@@ -155,7 +170,7 @@ impl Node {
         let report_corruption = |_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() };
         for first_id in (0..snapshot.log_count).step_by(GROUP_SIZE) {
             let Some(payload) = read_next_frame(&*replica.archive.disk, SNAPSHOT_FILE, offset)? else { break };
-            let LogGroup(group) = decode_migrated::<LogGroup, LogGroup>(SNAPSHOT_FILE, version, &payload)?;
+            let LogGroup(group) = decode_migrated::<LogGroup, LogGroupV1>(SNAPSHOT_FILE, version, &payload)?;
             for (id, stored) in (first_id..snapshot.log_count).zip(group) {
                 let segments = SegmentReader::new(&replica.directory).read_stored(&stored.chain, |_, _| None);
                 let log = &mut replica.logs[id];

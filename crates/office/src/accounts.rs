@@ -10,7 +10,7 @@ use crate::{IssuedGrant, Member, Office, OfficeError};
 
 impl Office {
     pub fn get_member(&self, driver: DriverId) -> Result<&Member, OfficeError> {
-        self.get_registry()?.members.get(driver as usize).ok_or(OfficeError::UnknownDriver(driver))
+        self.get_registry()?.members.get(&driver).ok_or(OfficeError::UnknownDriver(driver))
     }
 
     /// Enrols a new driver. Enrolling a driver's current key again changes nothing.
@@ -63,9 +63,9 @@ impl Office {
         last_record: Option<RecordNumber>,
     ) -> Result<WalletUpdate, OfficeError> {
         let driver = self.get_registry()?.find_driver(&key).ok_or(OfficeError::UnknownKey)?;
-        let key_record = self.registry.members[driver as usize].key_record;
+        let key_record = self.registry.members[&driver].key_record;
         let holdings_wh = if last_record < key_record { self.list_inherited_credit(driver) } else { Vec::new() };
-        let member = &self.registry.members[driver as usize];
+        let member = &self.registry.members[&driver];
         let build_slip = |grant: &IssuedGrant| {
             let stranded_at = match grant.kind {
                 GrantKind::TopUp { .. } => None,
@@ -96,12 +96,12 @@ impl Office {
 
     /// Returns the driver's credit without the grants after the current key, which the wallet adds itself.
     fn list_inherited_credit(&mut self, driver: DriverId) -> Vec<(ChargerId, u32)> {
-        if self.registry.members[driver as usize].totals_wh.is_empty() {
+        if self.registry.members[&driver].totals_wh.is_empty() {
             return Vec::new();
         }
         // Holdings are advice that the next offer corrects, so older ones do while the ledger is incomplete.
         _ = self.catch_up_books();
-        let member = &self.registry.members[driver as usize];
+        let member = &self.registry.members[&driver];
         let later_grants = member.grants.iter().filter(|grant| Some(grant.record) > member.key_record);
         let later_parts_wh: Vec<_> = later_grants.flat_map(|grant| &grant.parts_wh).collect();
         let subtract_later_parts = |(charger, credit_wh): (ChargerId, i64)| {

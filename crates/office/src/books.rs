@@ -136,11 +136,11 @@ impl Office {
     pub(crate) fn list_drivers_at(&self, charger: ChargerId) -> BTreeSet<DriverId> {
         let granted = self.registry.grantees.get(&charger).into_iter().flatten();
         let posted = self.books.flows.get(&charger).into_iter().flat_map(HashMap::keys);
-        granted.chain(posted).copied().filter(|&driver| (driver as usize) < self.registry.members.len()).collect()
+        granted.chain(posted).copied().filter(|&driver| self.registry.members.contains_key(&driver)).collect()
     }
 
     pub(crate) fn get_position(&self, driver: DriverId, charger: ChargerId) -> Position {
-        let member = &self.registry.members[driver as usize];
+        let member = &self.registry.members[&driver];
         let flows = self.books.flows.get(&charger).and_then(|flows| flows.get(&driver)).copied().unwrap_or_default();
         let account =
             flows.account_index.map(|index| &self.books.states[charger as usize].list_accounts()[index as usize]);
@@ -169,7 +169,7 @@ impl Office {
     pub fn sum_granted_wh(&self, driver: DriverId) -> i64 {
         let founder = self.node.get_replica().get_openings().get_member(driver);
         let openings_wh = founder.into_iter().flat_map(|founder| &founder.openings).map(|opening| opening.amount_wh);
-        let top_ups_wh = self.registry.members.get(driver as usize).map_or(0, Member::sum_top_ups_wh);
+        let top_ups_wh = self.registry.members.get(&driver).map_or(0, Member::sum_top_ups_wh);
         openings_wh.map(i64::from).sum::<i64>() + top_ups_wh as i64
     }
 
@@ -187,12 +187,13 @@ impl Office {
         let in_doubt_wh: HashMap<_, _> =
             stranded.iter().map(|credit| ((credit.driver, credit.charger), credit.in_doubt_wh)).collect();
         let open_balance = |driver| Balance { driver, granted_wh: self.sum_granted_wh(driver), ..Balance::default() };
-        let mut balances: Vec<_> = (0..self.registry.members.len() as DriverId).map(open_balance).collect();
+        let mut balances =
+            BTreeMap::from_iter(self.registry.members.keys().map(|&driver| (driver, open_balance(driver))));
         let chargers: BTreeSet<_> = self.registry.grantees.keys().chain(self.books.flows.keys()).collect();
         for &charger in chargers {
             for driver in self.list_drivers_at(charger) {
-                let (mut position, balance) = (self.get_position(driver, charger), &mut balances[driver as usize]);
-                let written_off_wh = if self.registry.members[driver as usize].is_closed {
+                let (mut position, balance) = (self.get_position(driver, charger), balances.entry(driver).or_default());
+                let written_off_wh = if self.registry.members[&driver].is_closed {
                     position.sum_credit_wh().max(0)
                 } else {
                     in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
@@ -204,6 +205,6 @@ impl Office {
                 balance.written_off_wh += written_off_wh;
             }
         }
-        Ok(balances)
+        Ok(balances.into_values().collect())
     }
 }

@@ -11,7 +11,7 @@ pub enum OfficeError {
         "the data directory holds {held_count} of the {signed_count} records that the office has signed; restore a \
          newer backup, or sync with a charger"
     )]
-    Recovering { held_count: u32, signed_count: u32 },
+    Recovering { held_count: u64, signed_count: u64 },
     #[error("another machine has signed with the office's key; this one signs nothing more")]
     Halted,
     #[error(

@@ -23,7 +23,7 @@ const MAX_TAIL_BYTES: usize = 64 * 1_024;
 
 #[derive(Default, Deserialize, Serialize)]
 struct RecordGuard {
-    signed_count: u32,
+    signed_count: u64,
     /// Ends with the last signed record, whose hash the next one names whatever the data directory holds.
     tail: VecDeque<Arc<Record>>,
 }
@@ -200,7 +200,7 @@ impl Office {
         match registry.references.get(&reference_hash) {
             None => self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &request.parts_wh, time)?,
             Some(&(credited, index)) => {
-                let amount_wh = registry.members[credited as usize].grants[index].sum_amount_wh();
+                let amount_wh = registry.members[&credited].grants[index].sum_amount_wh();
                 if (credited, amount_wh) != (driver, requested_wh) {
                     return Err(OfficeError::ReferenceReused {
                         reference: reference.into(),
@@ -217,7 +217,7 @@ impl Office {
     pub fn find_top_up(&self, reference: &str) -> Result<Option<(DriverId, &IssuedGrant)>, OfficeError> {
         let registry = self.get_registry()?;
         let location = registry.references.get(&self.hash_reference(reference));
-        Ok(location.map(|&(driver, index)| (driver, &registry.members[driver as usize].grants[index])))
+        Ok(location.map(|&(driver, index)| (driver, &registry.members[&driver].grants[index])))
     }
 
     fn hash_reference(&self, reference: &str) -> [u8; 8] {
@@ -236,7 +236,7 @@ impl Office {
         {
             return Err(OfficeError::InvalidGrant("it must have 1 to 64 parts, none of them empty"));
         }
-        let (directory, member) = (self.node.get_replica().get_directory(), &self.registry.members[driver as usize]);
+        let (directory, member) = (self.node.get_replica().get_directory(), &self.registry.members[&driver]);
         let mut totals_wh = BTreeMap::new();
         for &(charger, amount_wh) in parts_wh {
             directory.get_charger(charger).ok_or(OfficeError::UnusableCharger(charger))?;

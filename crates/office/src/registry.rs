@@ -44,9 +44,8 @@ impl Member {
 #[derive(Default)]
 pub struct Registry {
     /// Records below this number have been applied.
-    pub(crate) record_count: u32,
-    /// Indexed by driver.
-    pub(crate) members: Vec<Member>,
+    pub(crate) record_count: u64,
+    pub(crate) members: BTreeMap<DriverId, Member>,
     /// Every key ever enrolled.
     pub(crate) keys: HashMap<PublicKey, DriverId>,
     /// Per charger, the drivers with a total there.
@@ -61,7 +60,7 @@ impl Registry {
         let mut registry = Self::default();
         for (driver, member) in (0..).zip(&openings.0) {
             let totals_wh = member.openings.iter().map(|opening| (opening.charger, opening.amount_wh)).collect();
-            registry.members.push(Member { key: Some(member.key), totals_wh, ..Member::default() });
+            registry.members.insert(driver, Member { key: Some(member.key), totals_wh, ..Member::default() });
             registry.keys.insert(member.key, driver);
             for opening in &member.openings {
                 registry.grantees.entry(opening.charger).or_default().push(driver);
@@ -70,13 +69,13 @@ impl Registry {
         registry
     }
 
-    pub fn list_members(&self) -> &[Member] {
+    pub fn list_members(&self) -> &BTreeMap<DriverId, Member> {
         &self.members
     }
 
     /// Returns the driver whose current key is `key`.
     pub fn find_driver(&self, key: &PublicKey) -> Option<DriverId> {
-        self.keys.get(key).copied().filter(|&driver| self.members[driver as usize].key == Some(*key))
+        self.keys.get(key).copied().filter(|&driver| self.members[&driver].key == Some(*key))
     }
 
     /// Applies the next record. `private_record` is `None` for a public one.
@@ -85,13 +84,12 @@ impl Registry {
         self.record_count += 1;
         match private_record {
             Some(PrivateRecord::DriverKey { driver, key }) => {
-                self.members.resize(self.members.len().max(driver as usize + 1), Member::default());
-                let member = &mut self.members[driver as usize];
+                let member = self.members.entry(driver).or_default();
                 (member.key, member.key_record) = (key, Some(record));
                 self.keys.extend(key.map(|key| (key, driver)));
             }
             Some(PrivateRecord::Grant(grant)) => {
-                let member = &mut self.members[grant.driver as usize];
+                let member = self.members.entry(grant.driver).or_default();
                 let raise_total = |&(charger, total_wh)| {
                     let previous_wh = member.totals_wh.insert(charger, total_wh).unwrap_or_else(|| {
                         self.grantees.entry(charger).or_default().push(grant.driver);
@@ -111,7 +109,7 @@ impl Registry {
                 }
                 member.grants.push(issued);
             }
-            Some(PrivateRecord::CloseAccount { driver }) => self.members[driver as usize].is_closed = true,
+            Some(PrivateRecord::CloseAccount { driver }) => self.members.entry(driver).or_default().is_closed = true,
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, &allowance),
             None => {}
         }

@@ -50,7 +50,7 @@ impl Office {
     fn sign_replacements(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
         let mut replacements = Vec::new();
         for StrandedCredit { driver, charger, replaceable_wh, .. } in self.list_stranded_credit()? {
-            if replaceable_wh == 0 || self.registry.members[driver as usize].is_closed {
+            if replaceable_wh == 0 || self.registry.members[&driver].is_closed {
                 continue;
             }
             let amount_wh = replaceable_wh.min(MAX_AMOUNT_WH.into()) as u32;
@@ -116,7 +116,7 @@ impl Office {
         let mut outflows = BranchOutflows::new();
         let is_complete = self.node.replay_claim(&self.books.states[charger as usize], claim, |entry| {
             let postings = entry.postings.iter();
-            for posting in postings.filter(|posting| (posting.driver as usize) < self.registry.members.len()) {
+            for posting in postings.filter(|posting| self.registry.members.contains_key(&posting.driver)) {
                 let get_final_outflow = || self.get_position(posting.driver, charger).outflow;
                 outflows.entry(posting.driver).or_insert_with(get_final_outflow).apply(&posting.kind);
             }

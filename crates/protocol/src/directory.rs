@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::{
-    ChargerId, ChargerInfo, DecodeError, Hash, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record, RecordNumber,
-    Roster, SharedCache, Signable, Signed,
+    ChargerId, ChargerInfo, DecodeError, Hash, LedgerFormat, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record,
+    RecordNumber, Roster, SharedCache, Signable, Signed,
 };
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -28,6 +28,7 @@ pub struct Directory {
     roster: Arc<Roster>,
     joined: BTreeMap<ChargerId, (ChargerInfo, RecordNumber)>,
     retired: BTreeSet<ChargerId>,
+    active_format: LedgerFormat,
     public_records: BTreeMap<RecordNumber, Arc<Record>>,
     pub(crate) cache: Option<Arc<SharedCache>>,
 }
@@ -39,6 +40,7 @@ impl Directory {
             roster: Arc::new(roster),
             joined: BTreeMap::new(),
             retired: BTreeSet::new(),
+            active_format: LedgerFormat::BASE,
             public_records: BTreeMap::new(),
             cache: None,
         }
@@ -82,6 +84,11 @@ impl Directory {
 
     pub fn is_retired(&self, charger: ChargerId) -> bool {
         self.retired.contains(&charger)
+    }
+
+    /// Returns the newest format whose operations a charger may write.
+    pub fn get_active_format(&self) -> LedgerFormat {
+        self.active_format
     }
 
     pub fn list_public_records(&self) -> impl Iterator<Item = &Arc<Record>> {
@@ -142,6 +149,7 @@ impl Directory {
                 }
             }
             PublicRecord::RetireCharger { charger } => _ = self.retired.insert(*charger),
+            PublicRecord::ActivateFormat { format } => self.active_format = self.active_format.max(*format),
         }
         self.public_records.insert(record.value.number, record.clone());
         Some(public)

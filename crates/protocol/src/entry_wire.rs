@@ -5,7 +5,10 @@
 use crate::bits::{BitReader, BitWriter, NumberCode};
 use crate::codec::require_range;
 use crate::stream_item::LENGTH_BITS;
-use crate::{DecodeError, Entry, MAX_AMOUNT_WH, OPENED_ACCOUNT, Operation, Signature, Signed, TransferOrder};
+use crate::{
+    ChargerReport, DecodeError, Entry, Epoch, LedgerFormat, MAX_AMOUNT_WH, OPENED_ACCOUNT, Operation, RecordNumber,
+    Signature, Signed, SoftwareVersion, TransferOrder,
+};
 
 /// Holds the bits of an `i32`. A clock rarely runs backwards, so the sign has no bit of its own.
 const ELAPSED_MINUTES: NumberCode = NumberCode { width: 3, step: 1 };
@@ -16,6 +19,7 @@ const ACCOUNT: NumberCode = NumberCode { width: 6, step: 1 };
 const DRIVER: NumberCode = NumberCode { width: 13, step: 3 };
 const CHARGER: NumberCode = NumberCode { width: 9, step: 2 };
 const CHANNEL_NUMBER: NumberCode = NumberCode { width: 2, step: 2 };
+const REPORTED_NUMBER: NumberCode = NumberCode { width: 2, step: 3 };
 // These three grow with the ledger's age, and cost 20 to 30 bits after ten years.
 const RECORD: NumberCode = NumberCode { width: 13, step: 4 };
 const SEQUENCE: NumberCode = NumberCode { width: 10, step: 3 };
@@ -42,22 +46,26 @@ enum Kind {
     TransferRequest,
     AdvancedPayment,
     BindKey,
+    SelectEpoch,
+    Report,
 }
 
 /// An operation starts with the index of its kind in one of these lists, in unary, so it never looks like padding.
 /// Greater indexes are left to later releases.
-type Kinds = [Kind; 11];
+type Kinds = [Kind; 13];
 
 /// Applies where a close is likely. A charger writes closes first, by descending `session_index`.
 #[rustfmt::skip]
 const LEADING_KINDS: Kinds = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
+    Kind::SelectEpoch, Kind::Report,
 ];
 #[rustfmt::skip]
 const TRAILING_KINDS: Kinds = [
     Kind::Payment, Kind::OpenAccount, Kind::Deposit, Kind::TransferIn, Kind::Close, Kind::TransferOut,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
+    Kind::SelectEpoch, Kind::Report,
 ];
 
 fn select_kinds(previous: Option<&Operation>) -> &'static Kinds {
@@ -99,6 +107,17 @@ impl EntryWriter {
         self.bits.write_number(code, energy_wh / unit_wh);
     }
 
+    fn write_record(&mut self, offset: RecordNumber) {
+        self.bits.write_number(RECORD, offset.try_into().expect("abbreviate_records has left only an offset"));
+    }
+
+    fn write_report(&mut self, report: &ChargerReport) {
+        let numbers = [report.format.0, report.clock_offset_minutes as u32, report.station_fault_count];
+        for number in report.software_version.0.into_iter().chain(numbers) {
+            self.bits.write_number(REPORTED_NUMBER, number);
+        }
+    }
+
     fn write_order(&mut self, kind: Kind, order: &TransferOrder) {
         self.write_kind(kind);
         self.bits.write_number(DRIVER, order.driver);
@@ -117,11 +136,11 @@ impl EntryWriter {
             }
             Operation::BindKey { account, record } => {
                 self.write_kind_and_account(Kind::BindKey, account);
-                self.bits.write_number(RECORD, record);
+                self.write_record(record);
             }
             Operation::Deposit { account, record } => {
                 self.write_kind_and_account(Kind::Deposit, account);
-                self.bits.write_number(RECORD, record);
+                self.write_record(record);
             }
             Operation::OpenChannel { account, number, root } => {
                 self.write_kind_and_account(Kind::OpenChannel, account);
@@ -136,7 +155,7 @@ impl EntryWriter {
                 self.write_kind_and_account(Kind::AdvancedPayment, account);
                 self.write_energy(amount_wh);
                 self.write_energy(advanced_wh);
-                self.bits.write_number(RECORD, record);
+                self.write_record(record);
             }
             Operation::Close { session_index, returned_wh, duration_minutes } => {
                 self.write_kind(Kind::Close);
@@ -161,6 +180,16 @@ impl EntryWriter {
                 self.write_kind_and_account(Kind::TransferIn, account);
                 self.bits.write_number(CHARGER, source);
                 self.bits.write_number(SEQUENCE, sequence);
+            }
+            Operation::SelectEpoch(epoch) => {
+                self.write_kind(Kind::SelectEpoch);
+                let [generation_bits, random_bits] = Epoch::FIELD_BITS;
+                self.bits.write_bits(epoch.get_generation(), generation_bits);
+                self.bits.write_bits(epoch.get_random(), random_bits);
+            }
+            Operation::Report(ref report) => {
+                self.write_kind(Kind::Report);
+                self.write_report(report);
             }
             Operation::ExpiringRequest(ref order) => self.write_order(Kind::ExpiringRequest, order),
             Operation::TransferRequest(ref order) => {
@@ -201,6 +230,20 @@ impl EntryReader<'_> {
         require_range(energy_wh <= MAX_AMOUNT_WH.into(), "energy_wh", energy_wh).map(|()| energy_wh as u32)
     }
 
+    fn read_record(&mut self) -> Result<RecordNumber, DecodeError> {
+        self.bits.read_number(RECORD).map(Into::into)
+    }
+
+    fn read_report(&mut self) -> Result<ChargerReport, DecodeError> {
+        let mut read_number = || self.bits.read_number(REPORTED_NUMBER);
+        Ok(ChargerReport {
+            software_version: SoftwareVersion([read_number()?, read_number()?, read_number()?]),
+            format: LedgerFormat(read_number()?),
+            clock_offset_minutes: read_number()? as i32,
+            station_fault_count: read_number()?,
+        })
+    }
+
     fn read_order(&mut self) -> Result<TransferOrder, DecodeError> {
         Ok(TransferOrder {
             driver: self.bits.read_number(DRIVER)?,
@@ -217,12 +260,8 @@ impl EntryReader<'_> {
                 self.previous_account = Some(OPENED_ACCOUNT);
                 Operation::OpenAccount { driver: self.bits.read_number(DRIVER)? }
             }
-            Kind::BindKey => {
-                Operation::BindKey { account: self.read_account()?, record: self.bits.read_number(RECORD)? }
-            }
-            Kind::Deposit => {
-                Operation::Deposit { account: self.read_account()?, record: self.bits.read_number(RECORD)? }
-            }
+            Kind::BindKey => Operation::BindKey { account: self.read_account()?, record: self.read_record()? },
+            Kind::Deposit => Operation::Deposit { account: self.read_account()?, record: self.read_record()? },
             Kind::OpenChannel => Operation::OpenChannel {
                 account: self.read_account()?,
                 number: self.bits.read_number(CHANNEL_NUMBER)?,
@@ -233,7 +272,7 @@ impl EntryReader<'_> {
                 account: self.read_account()?,
                 amount_wh: self.read_energy()?,
                 advanced_wh: self.read_energy()?,
-                record: self.bits.read_number(RECORD)?,
+                record: self.read_record()?,
             },
             Kind::Close => Operation::Close {
                 session_index: self.bits.read_number(SESSION_INDEX)?,
@@ -257,6 +296,14 @@ impl EntryReader<'_> {
                 source: self.bits.read_number(CHARGER)?,
                 sequence: self.bits.read_number(SEQUENCE)?,
             },
+            Kind::SelectEpoch => {
+                let [generation_bits, random_bits] = Epoch::FIELD_BITS;
+                Operation::SelectEpoch(Epoch::new(
+                    self.bits.read_bits(generation_bits)?,
+                    self.bits.read_bits(random_bits)?,
+                ))
+            }
+            Kind::Report => Operation::Report(self.read_report()?),
             Kind::ExpiringRequest => Operation::ExpiringRequest(self.read_order()?),
             Kind::TransferRequest => Operation::TransferRequest(Box::new(Signed {
                 value: self.read_order()?,

@@ -10,6 +10,7 @@ pub mod codec;
 mod crypto;
 mod directory;
 mod entry_wire;
+mod epoch;
 mod extensions;
 mod genesis;
 mod operation;
@@ -19,6 +20,7 @@ mod proof;
 mod receipt;
 mod record;
 mod record_run;
+mod release;
 mod run_index;
 mod segment;
 mod segment_wire;
@@ -33,6 +35,7 @@ pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, ST
 pub use codec::DecodeError;
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError};
+pub use epoch::{Epoch, RecordNumber};
 pub use extensions::{Extensions, MAX_EXTENSION_BYTES};
 pub use genesis::{ChargerInfo, DriverHabits, Genesis, Opening, OpeningMember, Openings, Roster};
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
@@ -44,6 +47,7 @@ pub use record::{
     RecordContent, RecordHash,
 };
 pub use record_run::{RecordRun, RunEnd};
+pub use release::{ChargerReport, LedgerFormat, SoftwareVersion};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
@@ -54,11 +58,8 @@ pub use top_up::{GrantSlip, MAX_GRANT_PART_COUNT, TopUpRequest, WalletUpdate};
 /// Index of a charger in the roster. It also names the charger's log.
 pub type ChargerId = u32;
 
-/// Number of a driver. Names stay at the office.
+/// Number of a driver. Those enrolled after genesis have numbers with gaps. Names stay at the office.
 pub type DriverId = u32;
-
-/// Number of an office record. Records are numbered from 0 without gaps.
-pub type RecordNumber = u32;
 
 /// The greatest number of chargers that a cooperative can ever enrol.
 pub const MAX_CHARGER_COUNT: usize = 8_192;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChannelLink, ChargerId, DriverId, RecordNumber, Signable, Signed};
+use crate::{ChannelLink, ChargerId, ChargerReport, DriverId, Epoch, RecordNumber, Signable, Signed};
 
 /// The most bytes of operations in one entry, and also the most bytes of authorizations.
 pub const MAX_ENTRY_BYTES: usize = 255;
@@ -27,7 +27,8 @@ impl Signable for TransferOrder {
 }
 
 /// `account` is an index into the accounts of this log, in the order of their `OpenAccount` operations, or
-/// [`OPENED_ACCOUNT`].
+/// [`OPENED_ACCOUNT`]. In an encoded entry, `record` is an offset in the epoch that the log has last selected: see
+/// [`Entry::abbreviate_records`].
 ///
 /// An entry's authorizations are the concatenation, in operation order, of a signature per `OpenChannel`,
 /// `TransferOut` and `ExpiringRequest`, and a link per `Payment` and `AdvancedPayment`.
@@ -86,6 +87,20 @@ pub enum Operation {
     /// Like `TransferRequest`, with the signature among the authorizations. It takes a sixth of the bytes once it is
     /// final, and a source that first gets it in that form cannot execute it.
     ExpiringRequest(TransferOrder),
+    /// Sets the epoch of the records that the log cites from here on.
+    SelectEpoch(Epoch),
+    Report(ChargerReport),
+}
+
+impl Operation {
+    fn get_record_mut(&mut self) -> Option<&mut RecordNumber> {
+        match self {
+            Self::BindKey { record, .. } | Self::Deposit { record, .. } | Self::AdvancedPayment { record, .. } => {
+                Some(record)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Operation {
@@ -125,6 +140,21 @@ impl Entry {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Replaces each record number by its offset, and inserts a `SelectEpoch` wherever the epoch changes.
+    /// `selected_epoch` is the log's before this entry.
+    pub fn abbreviate_records(&mut self, mut selected_epoch: Epoch) {
+        for mut operation in std::mem::take(&mut self.operations) {
+            if let Some(record) = operation.get_record_mut() {
+                let epoch = Epoch::from_record(*record);
+                *record -= epoch.get_first_number();
+                if std::mem::replace(&mut selected_epoch, epoch) != epoch {
+                    self.operations.push(Operation::SelectEpoch(epoch));
+                }
+            }
+            self.operations.push(operation);
         }
     }
 

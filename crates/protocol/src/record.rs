@@ -4,15 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
 use crate::{
-    ChargerId, ChargerInfo, DriverId, Hash, LedgerKey, PublicKey, RecordNumber, SecretKey, Signable, Signature, Stream,
+    ChargerId, ChargerInfo, DriverId, Hash, LedgerFormat, LedgerKey, PublicKey, RecordNumber, SecretKey, Signable,
+    Signature, Stream,
 };
 
 /// The hash chain restarts at each multiple of this number, which bounds a [`RecordRun`](crate::RecordRun).
-pub const RECORD_CHAIN_LENGTH: u32 = 64;
+pub const RECORD_CHAIN_LENGTH: RecordNumber = 64;
 /// A longer record keeps its signature, so a run fits into a message however many long records follow each other.
 const MAX_LINKABLE_BODY_BYTES: usize = 255;
 /// Upper bound on the postcard encoding of a [`Record`] without the bytes of its body.
-const MAX_STORED_OVERHEAD_BYTES: usize = 98;
+const MAX_STORED_OVERHEAD_BYTES: usize = 102;
 
 /// A prefix of a record's signed digest. It has to resist collisions: a driver chooses the key in a `DriverKey` record,
 /// and with a leaked ledger key knows the rest of it in advance.
@@ -23,6 +24,10 @@ pub(crate) const FIRST_PREVIOUS_HASH: RecordHash = [0; _];
 
 pub(crate) fn convert_digest(digest: &Hash) -> RecordHash {
     *digest.first_chunk().expect("a digest is longer than a record hash")
+}
+
+fn apply_record_keystream(key: &LedgerKey, number: RecordNumber, network: &Hash, body: &mut [u8]) {
+    key.apply_keystream(Stream::Record, (number >> u32::BITS) as u32, number as u32, network, body);
 }
 
 /// The body stays in bytes, so that a release relays kinds of record that only a later one understands.
@@ -55,8 +60,17 @@ impl Record {
 /// Records that phones read too.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub enum PublicRecord {
-    EnrolCharger { charger: ChargerId, info: ChargerInfo },
-    RetireCharger { charger: ChargerId },
+    EnrolCharger {
+        charger: ChargerId,
+        info: ChargerInfo,
+    },
+    RetireCharger {
+        charger: ChargerId,
+    },
+    /// Lets chargers write the operations of `format`. It cannot be undone.
+    ActivateFormat {
+        format: LedgerFormat,
+    },
 }
 
 /// Records about drivers, sealed under the ledger key.
@@ -135,7 +149,7 @@ impl RecordContent {
     /// Like [`Self::new_public`], for a sealed record.
     pub fn new_private(number: RecordNumber, record: &PrivateRecord, network: &Hash, key: &LedgerKey) -> Self {
         let mut body = encode(record);
-        key.apply_keystream(Stream::Record, 0, number, network, &mut body);
+        apply_record_keystream(key, number, network, &mut body);
         Self { number, previous_hash: FIRST_PREVIOUS_HASH, is_sealed: true, body }
     }
 
@@ -167,7 +181,7 @@ impl RecordContent {
     /// Returns `None` for a public record, and for a kind that this release does not know.
     pub fn read_private(&self, network: &Hash, key: &LedgerKey) -> Option<PrivateRecord> {
         let mut body = self.is_sealed.then(|| self.body.clone())?;
-        key.apply_keystream(Stream::Record, 0, self.number, network, &mut body);
+        apply_record_keystream(key, self.number, network, &mut body);
         decode(&body).ok()
     }
 

@@ -64,7 +64,7 @@ impl RecordRun {
     }
 
     pub fn list_numbers(&self) -> Range<RecordNumber> {
-        self.first_number..self.first_number.saturating_add(self.bodies.len() as u32)
+        self.first_number..self.first_number.saturating_add(self.bodies.len() as u64)
     }
 
     /// Returns the number after the last record's.
@@ -72,8 +72,8 @@ impl RecordRun {
         let (body_count, max_count) =
             (self.bodies.len(), RECORD_CHAIN_LENGTH - self.first_number % RECORD_CHAIN_LENGTH);
         require_range((1..=max_count as usize).contains(&body_count), "record_body_count", body_count)?;
-        let end_number = self.first_number.checked_add(body_count as u32);
-        end_number.ok_or(DecodeError::OutOfRange { field: "first_record_number", value: self.first_number.into() })
+        let end_number = self.first_number.checked_add(body_count as u64);
+        end_number.ok_or(DecodeError::OutOfRange { field: "first_record_number", value: self.first_number })
     }
 
     /// Rebuilds the records, and returns them with the digest of the last.
@@ -81,7 +81,7 @@ impl RecordRun {
         let (last_index, mut digest) = (self.bodies.len() - 1, Hash::default());
         let build_record = |(index, body): (usize, ByteBuf)| {
             let end = if index == last_index { self.end } else { RunEnd::Linked };
-            let (number, is_sealed) = (self.first_number + index as u32, !matches!(end, RunEnd::Public(_)));
+            let (number, is_sealed) = (self.first_number + index as u64, !matches!(end, RunEnd::Public(_)));
             let value = RecordContent { number, previous_hash, is_sealed, body: body.into_vec() };
             digest = value.compute_digest(network);
             previous_hash = convert_digest(&digest);

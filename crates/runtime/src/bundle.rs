@@ -4,7 +4,7 @@
 //! Items come in the order in which they can be verified: records (which name the keys of late chargers), statements
 //! (which justify entries without authorizations), proofs, segments, and accusations (which need the entries).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::{RuntimeError, get_unix_time, write_atomically};
 const KIND: &str = "history";
 const VERSION: u16 = 1;
 /// Whole chains, so that no run depends on a record of another batch.
-const BATCH_RECORD_COUNT: u32 = 16 * RECORD_CHAIN_LENGTH;
+const BATCH_RECORD_COUNT: u64 = 16 * RECORD_CHAIN_LENGTH;
 /// The importer commits after each batch. A node takes 4,096 entries beyond those that it has checked, and an entry
 /// with its authorization has at least 20 bytes.
 const BATCH_SEGMENT_BYTES: usize = 64 * 1_024;
@@ -69,7 +69,8 @@ pub fn export_bundle(
         write_header(output, KIND, VERSION)?;
         write_value(output, replica.get_directory().get_network())?;
         let held = replica.get_held_records();
-        for start in (0..held.last().map_or(0, |run| run.end)).step_by(BATCH_RECORD_COUNT as usize) {
+        let batches = held.iter().flat_map(|run| run.start / BATCH_RECORD_COUNT..run.end.div_ceil(BATCH_RECORD_COUNT));
+        for start in BTreeSet::from_iter(batches.map(|batch| batch * BATCH_RECORD_COUNT)) {
             let read = |number| replica.read_record(number).ok_or_else(|| report_damage(format!("record={number}")));
             let numbers = (start..start + BATCH_RECORD_COUNT).filter(|number| held.contains(number));
             let records = numbers.map(|number| Ok((number, read(number)?))).collect::<io::Result<BTreeMap<_, _>>>()?;

@@ -8,7 +8,7 @@ use cowbridge_protocol::{RECORD_CHAIN_LENGTH, Record, RecordHash, RecordNumber, 
 use crate::RecordSet;
 
 /// Upper bound on a run's first number, body count and two tags.
-const RUN_HEADER_BYTES: usize = 8;
+const RUN_HEADER_BYTES: usize = 12;
 
 /// Which records of one chain travel. Bit `i` stands for the chain's record `i`.
 #[derive(Clone, Copy, Default)]
@@ -21,14 +21,14 @@ struct ChainMasks {
     linkable: u64,
 }
 
-const _: () = assert!(RECORD_CHAIN_LENGTH == u64::BITS);
+const _: () = assert!(RECORD_CHAIN_LENGTH == u64::BITS as u64);
 
 fn get_bit(number: RecordNumber) -> u64 {
     1 << (number % RECORD_CHAIN_LENGTH)
 }
 
 impl ChainMasks {
-    fn new(chain_index: u32, peer_records: &RecordSet) -> Self {
+    fn new(chain_index: u64, peer_records: &RecordSet) -> Self {
         let first_number = chain_index * RECORD_CHAIN_LENGTH;
         let chain = first_number..first_number.saturating_add(RECORD_CHAIN_LENGTH);
         let held = peer_records.overlapping(&chain).flat_map(|run| run.start.max(chain.start)..run.end.min(chain.end));

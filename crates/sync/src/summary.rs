@@ -108,7 +108,7 @@ pub struct WireSummary {
     #[serde(with = "serde_bytes")]
     pub logs: Vec<u8>,
     /// (gap, length) per run.
-    pub records: Vec<(u32, u32)>,
+    pub records: Vec<(u64, u64)>,
     pub statements: Vec<StatementPosition>,
     pub wanted_heads: Vec<WantedHead>,
     pub convicted: Vec<ChargerId>,
@@ -119,18 +119,18 @@ pub struct WireSummary {
     pub stripe: u8,
     pub other_valley: Option<String>,
     pub needs: Vec<Need>,
-    pub needed_records: Vec<(u32, u32)>,
+    pub needed_records: Vec<(u64, u64)>,
 }
 
-fn encode_runs(set: &RecordSet) -> Vec<(u32, u32)> {
+fn encode_runs(set: &RecordSet) -> Vec<(u64, u64)> {
     let mut end = 0;
-    let encode_run = |run: &Range<u32>| (run.start - std::mem::replace(&mut end, run.end), run.end - run.start);
+    let encode_run = |run: &Range<u64>| (run.start - std::mem::replace(&mut end, run.end), run.end - run.start);
     set.iter().take(MAX_RECORD_RUN_COUNT).map(encode_run).collect()
 }
 
-fn decode_runs(runs: &[(u32, u32)]) -> Result<RecordSet, DecodeError> {
+fn decode_runs(runs: &[(u64, u64)]) -> Result<RecordSet, DecodeError> {
     require_range(runs.len() <= MAX_RECORD_RUN_COUNT, "record_run_count", runs.len())?;
-    let (mut set, mut end) = (RecordSet::new(), 0_u32);
+    let (mut set, mut end) = (RecordSet::new(), 0_u64);
     for &(gap, length) in runs {
         let start = end.saturating_add(gap);
         end = start.saturating_add(length);

@@ -59,7 +59,7 @@ impl Treasury {
 
     pub(crate) fn store_grants(&self, office: &Office) -> Result<()> {
         let (last_record,): (Option<RecordNumber>,) = self.query_row("SELECT max(record) FROM grants", [])?;
-        for (driver, member) in (0_u32..).zip(office.get_registry()?.list_members()) {
+        for (driver, member) in office.get_registry()?.list_members() {
             for grant in member.grants.iter().rev().take_while(|grant| Some(grant.record) > last_record) {
                 let stranded_at = match grant.kind {
                     GrantKind::TopUp { .. } => None,

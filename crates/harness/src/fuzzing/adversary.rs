@@ -65,7 +65,7 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
 
 /// Packs some of the history's records for a peer that may not hold what the runs rely on, and may drop a body.
 pub fn generate_record_runs(input: &mut Unstructured) -> Result<Vec<RecordRun>> {
-    let list_numbers = |mask: u8| (0..HISTORY.records.len() as u32).filter(move |number| mask >> number & 1 == 1);
+    let list_numbers = |mask: u8| (0..HISTORY.records.len() as u64).filter(move |number| mask >> number & 1 == 1);
     let peer_records = RecordSet::from_iter(list_numbers(input.arbitrary()?).map(|number| number..number + 1));
     let read_record = |number| HISTORY.records.get(number as usize).cloned();
     let mut runs = pack_records(list_numbers(input.arbitrary()?), read_record, &peer_records, usize::MAX);
@@ -296,7 +296,12 @@ impl Adversary {
         (summary.convicted, summary.lag_entry_count) =
             (generate_list(input, 2, generate_number)?, generate_number(input)?);
         for set in [&mut summary.records, &mut summary.needed_records] {
-            let runs = generate_list(input, 2, |input| Ok(generate_number(input)?..generate_number(input)?))?;
+            let runs =
+                generate_list(
+                    input,
+                    2,
+                    |input| Ok(generate_number(input)?.into()..u64::from(generate_number(input)?)),
+                )?;
             set.extend(runs.into_iter().filter(|run| !run.is_empty()));
         }
         (summary.takes_stripped, summary.stripe) = input.arbitrary()?;

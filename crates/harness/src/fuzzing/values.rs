@@ -43,8 +43,8 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
     let (kind, account, number) = (input.int_in_range(0..=9)?, generate_number(input)?, generate_number(input)?);
     Ok(match kind {
         0 => Operation::OpenAccount { driver: number },
-        1 => Operation::BindKey { account, record: number },
-        2 => Operation::Deposit { account, record: number },
+        1 => Operation::BindKey { account, record: number.into() },
+        2 => Operation::Deposit { account, record: number.into() },
         3 => Operation::OpenChannel { account, number, root: [0; 16] },
         4 => Operation::Payment { account, amount_wh: number },
         5 => {

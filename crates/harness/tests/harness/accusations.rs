@@ -58,7 +58,7 @@ fn invalid_entry_convicts_before_the_citations_of_its_prefix_arrive() {
 #[test]
 fn citation_of_the_greatest_number_does_not_overflow() {
     let transfer = Operation::TransferIn { account: 0, source: 2, sequence: u32::MAX };
-    for citation in [Operation::BindKey { account: 0, record: u32::MAX }, transfer] {
+    for citation in [Operation::BindKey { account: 0, record: u32::MAX.into() }, transfer] {
         let mut branch = build_pending_log();
         branch.append_operations(vec![citation], &[]);
         branch.append_payment(2, OPENING_WH + 1, 2);

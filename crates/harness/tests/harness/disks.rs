@@ -25,7 +25,7 @@ pub fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<R
     let create_content =
         |number| RecordContent { number, previous_hash: [0; _], is_sealed: false, body: vec![0x7f; 30_000] };
     (first_number..first_number + 10)
-        .map(|number| Record::sign(create_content(number), founding.get_network(), &derive_key("office", 0)))
+        .map(|number| Record::sign(create_content(number.into()), founding.get_network(), &derive_key("office", 0)))
         .map(|record| RecordRun::from_record(&record))
         .collect()
 }

@@ -4,8 +4,8 @@ use cowbridge_harness::{Branch, Founding};
 use cowbridge_ledger::{Authorizations, LogState, Violation};
 use cowbridge_protocol::Operation::*;
 use cowbridge_protocol::{
-    DecodeError, Entry, MAX_AMOUNT_WH, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, SegmentReader, SegmentWriter,
-    Signature, Signed, Stream, TransferOrder,
+    ChargerReport, DecodeError, Entry, Epoch, LedgerFormat, MAX_AMOUNT_WH, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation,
+    SegmentReader, SegmentWriter, Signature, Signed, SoftwareVersion, Stream, TransferOrder,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,13 +23,13 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Operation {
         let unit_wh = [1, 100, 500][random.random_range(0..3)];
         generate_number(random).min(MAX_AMOUNT_WH) / unit_wh * unit_wh
     });
-    match random.random_range(0..11) {
+    match random.random_range(0..13) {
         0 => OpenAccount { driver: first },
-        1 => BindKey { account, record: second },
-        2 => Deposit { account, record: second },
+        1 => BindKey { account, record: second.into() },
+        2 => Deposit { account, record: second.into() },
         3 => OpenChannel { account, number: second, root: random.random() },
         4 => Payment { account, amount_wh },
-        5 => AdvancedPayment { account, amount_wh, advanced_wh: other_wh, record: second },
+        5 => AdvancedPayment { account, amount_wh, advanced_wh: other_wh, record: second.into() },
         6 => Close { session_index: first, returned_wh: second, duration_minutes: third },
         7 => {
             let limit_wh = if random.random() { amount_wh } else { other_wh };
@@ -42,6 +42,13 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Operation {
             destination: third,
             limit_wh: amount_wh,
             nonce: fourth,
+        }),
+        10 => SelectEpoch(Epoch::new(first, second)),
+        11 => Report(ChargerReport {
+            software_version: SoftwareVersion([first, second, third]),
+            format: LedgerFormat(fourth),
+            clock_offset_minutes: random.random(),
+            station_fault_count: other_wh,
         }),
         _ => TransferRequest(Box::new(Signed {
             value: TransferOrder {

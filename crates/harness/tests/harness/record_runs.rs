@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const RECORD_COUNT: u32 = 3 * RECORD_CHAIN_LENGTH;
+const RECORD_COUNT: u64 = 3 * RECORD_CHAIN_LENGTH;
 const BODY_BYTES: usize = 30;
 const PUBLIC_NUMBER: RecordNumber = 70;
 const LONG_NUMBER: RecordNumber = 80;

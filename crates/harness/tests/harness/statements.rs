@@ -72,7 +72,7 @@ fn summaries_keep_lengths_and_record_sets() {
                     unauthorized_count,
                     missing_count,
                 });
-                summary.records.insert(end..end + random.random_range(1..9));
+                summary.records.insert(end.into()..(end + random.random_range(1..9)).into());
             }
             summary
         };

@@ -79,7 +79,7 @@ impl Log {
 
     fn add_record(&mut self, record: PrivateRecord) -> RecordNumber {
         self.cited.records.push(record);
-        self.cited.records.len() as u32 - 1
+        self.cited.records.len() as u64 - 1
     }
 
     fn add_grant(&mut self, driver: u32, charger: ChargerId, total_wh: u32) -> RecordNumber {
@@ -318,7 +318,7 @@ fn rolls_back_every_kind_of_operation() {
 #[test]
 fn unknown_operation_is_pending_and_a_malformed_one_is_invalid() {
     let decode = |bytes: &[u8]| Rejection::from(Entry::default().decode_from(bytes).unwrap_err());
-    assert_eq!(decode(&[0x10, 0, 0x08]), Dependency::Release.into());
+    assert_eq!(decode(&[0x10, 0, 0, 0, 0x80]), Dependency::Release.into());
     assert_eq!(decode(&[0x10, 0x01]), Violation::Malformed(DecodeError::Truncated).into());
     assert!(matches!(decode(&[0x10]), Rejection::Invalid(Violation::Malformed(_))));
 }
@@ -389,7 +389,7 @@ fn partial_state_applies_every_valid_log_whichever_citations_are_missing() {
         assert!(entries.len() > 50, "seed={seed} entry_count={}", entries.len());
         let missing_share = rng.random_range(0.0..0.3);
         cited.transfers.retain(|_, _| !rng.random_bool(missing_share));
-        cited.missing_records = (0..cited.records.len() as u32).filter(|_| rng.random_bool(missing_share)).collect();
+        cited.missing_records = (0..cited.records.len() as u64).filter(|_| rng.random_bool(missing_share)).collect();
         let mut state = LogState::new(0).into_partial();
         for entry in &entries {
             let result = state.apply(entry, Authorizations::Absent, &cited, &mut Vec::new());

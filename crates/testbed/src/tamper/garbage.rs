@@ -113,7 +113,10 @@ impl Garbler {
         match rng.random_range(0..7) {
             // The low bits of a varint: the lengths change, and the summary still decodes.
             0 => summary.logs.iter_mut().for_each(|byte| *byte ^= rng.random::<u8>() & 0x7e),
-            1 => (summary.records, summary.needed_records) = (vec![(draw_extreme(rng), u32::MAX)], vec![(0, u32::MAX)]),
+            1 => {
+                (summary.records, summary.needed_records) =
+                    (vec![(draw_extreme(rng).into(), u64::MAX)], vec![(0, u64::MAX)])
+            }
             2 => summary.statements.iter_mut().for_each(|position| position.counter = draw_extreme(rng)),
             3 => summary.wanted_heads = Vec::from_iter((0..16).map(|_| draw_wanted_head(draw_extreme(rng), rng))),
             4 => summary.convicted = (0..64).collect(),
