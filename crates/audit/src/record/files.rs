@@ -83,7 +83,7 @@ fn write_optional_json(path: &Path, value: Option<&impl Serialize>) -> Result<()
     value.map_or_else(|| remove_file(path), |value| write_json(path, value))
 }
 
-fn load_optional_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, AuditError> {
+pub(super) fn load_optional_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, AuditError> {
     let json = ignore_missing(path, fs::read(path))?;
     json.map(|json| serde_json::from_slice(&json).map_err(|error| AuditError::Json { path: path.into(), error }))
         .transpose()

@@ -1,11 +1,14 @@
 //! What a run observed. `driver`, `charger` and `observer` are indexes into the run's `Scenario`.
 
 mod files;
+mod origin;
 mod rows;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+
+pub use origin::{RunKind, RunOrigin};
 
 pub type Hash = [u8; 32];
 

@@ -8,6 +8,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::Report;
 use super::format::{format_count, format_number, format_optional, format_set_size, format_share};
 use super::plot::{Plot, render_bar};
+use super::summary::{render_findings, render_glossary, render_introduction};
 use crate::check::{Status, Verdicts};
 use crate::figures::{Cost, Counter, DailyBytes, Distribution, ServedShare, SessionDelays, TimeToFinality};
 
@@ -26,20 +27,18 @@ pub fn render_page(report: &Report) -> Markup {
                     "Cowbridge run report: "
                     @if report.verdicts.passed { span.passed { "no check failed" } } @else { span.failed { "FAILED" } }
                 }
-                p {
-                    (format_count(report.charger_count as u64)) " chargers ("
-                    (format_count(report.surviving_honest_charger_count as u64)) " honest and surviving), "
-                    (format_count(report.driver_count as u64)) " drivers, "
-                    (format_count(report.contact_count as u64)) " contacts in " (report.day_count) " days, "
-                    (format_count(report.final_entry_count)) " final entries."
-                }
+                (render_introduction(report))
                 @for warning in &report.warnings { p.warning { (warning) } }
+                (render_findings(report))
+                (render_verdicts(&report.verdicts))
+                h2 { "Technical figures" }
+                (render_glossary())
                 .cards {
                     @for (label, value, detail) in report.list_headlines() {
                         div { (label) strong { (value) } small { (detail) } }
                     }
+                    div { "Final entries" strong { (format_count(report.final_entry_count)) } }
                 }
-                (render_verdicts(&report.verdicts))
                 (render_finality(&report.time_to_finality))
                 (render_service(&report.served_share))
                 (render_faults(report))
@@ -53,7 +52,7 @@ fn render_verdicts(verdicts: &Verdicts) -> Markup {
     html! {
         h2 { "Promises" }
         table {
-            tr { th { "Check" } th { "Conditions" } th { "Violations" } th { "Verdict" } }
+            tr { th { "Check" } th { "Cases checked" } th { "Violations" } th { "Verdict" } }
             @for verdict in &verdicts.checks {
                 tr {
                     td {
@@ -250,7 +249,10 @@ fn render_cost(cost: &Cost, receipt_latency_ms: &Distribution) -> Markup {
                 ]))
                 (render_pairs("Whole run", &totals))
             }
-            @for (group, counters) in &cost.counters { (render_counters(group, counters)) }
+        }
+        details {
+            summary { "Internal counters, for developers" }
+            .grid { @for (group, counters) in &cost.counters { (render_counters(group, counters)) } }
         }
     }
 }

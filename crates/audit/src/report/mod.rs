@@ -3,6 +3,7 @@
 mod format;
 mod html;
 mod plot;
+mod summary;
 
 use std::fmt;
 use std::path::Path;
@@ -17,13 +18,16 @@ use crate::figures::{
     self, AllowanceUse, Cost, Distribution, FastPathTolerance, FaultActivity, ServedShare, TimeToFinality, TimeToProof,
     Tolerance,
 };
-use crate::record::RunRecord;
+use crate::record::{RunOrigin, RunRecord};
 use crate::run::Run;
 use format::{format_number, format_optional, format_set_size, format_share};
 
 /// The verdicts and figures of one run. `Display` gives the summary for a terminal.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    /// Omitted from `report.json`, so that equal runs give equal figures. `run.json` has it.
+    #[serde(skip)]
+    pub origin: Option<RunOrigin>,
     pub charger_count: usize,
     pub surviving_honest_charger_count: usize,
     pub driver_count: usize,
@@ -50,6 +54,7 @@ pub fn write_report(scenario: &Scenario, directory: &Path) -> Result<Report, Aud
     let charger_ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
     let quorum_sets = cowbridge_slices::read_slices(&directory.join("slices.json"), &charger_ids)?;
     let report = Report::new(scenario, &RunRecord::load(directory, scenario)?, &quorum_sets);
+    let report = Report { origin: RunOrigin::load(directory)?, ..report };
     write_json(&directory.join("report.json"), &report)?;
     write_file(&directory.join("report.html"), &html::render_page(&report).into_string())?;
     Ok(report)
@@ -66,6 +71,7 @@ impl Report {
         let faults = figures::list_fault_activity(run);
         let warnings = list_warnings(&liars_tolerated, &faults, &time_to_finality.limit_hours);
         Self {
+            origin: None,
             charger_count: scenario.chargers.len(),
             surviving_honest_charger_count: run.survivors.len(),
             driver_count: scenario.driver_ids.len(),

@@ -107,3 +107,21 @@ fn reports_on_an_empty_record() {
     let report = Report::new(&build_run().0, &Default::default(), &build_quorum_sets());
     assert!(!report.verdicts.passed && report.to_string().contains("n/a / n/a h"), "{report}");
 }
+
+#[test]
+fn starts_the_page_with_the_date_the_kind_of_run_and_plain_sentences() {
+    let (directory, (scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
+    let ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
+    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &ids, &build_quorum_sets()).unwrap();
+    record.write(directory.path(), &scenario).unwrap();
+    fs::write(directory.path().join("run.json"), r#"{"kind": "simulation", "end_time": "2027-01-08T17:05:00Z"}"#)
+        .unwrap();
+    write_report(&scenario, directory.path()).unwrap();
+
+    let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
+    let (summary, _) = page.split_once("Technical figures").unwrap();
+    for expected in ["Run on 8 January 2027", "a simulation", "final within 24 hours", "received 50.0%"] {
+        assert!(summary.contains(expected), "{expected:?} is not in {summary}");
+    }
+    assert!(!summary.contains("p99"));
+}

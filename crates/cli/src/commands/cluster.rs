@@ -279,5 +279,10 @@ pub fn save_run(scenario: &Scenario, run: MergedRun, directory: &Path) -> anyhow
         amended_scenario.write(&scenario_directory)?;
         eprintln!("The check uses {}, which has these losses as faults.", scenario_directory.display());
     }
-    save_record(run.amended_scenario.as_ref().unwrap_or(scenario), run.record, directory)
+    save_record(
+        run.amended_scenario.as_ref().unwrap_or(scenario),
+        run.record,
+        cowbridge_audit::RunKind::Cluster,
+        directory,
+    )
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use cowbridge_audit::{Report, RunRecord, write_report};
+use cowbridge_audit::{Report, RunKind, RunOrigin, RunRecord, write_report};
 use cowbridge_fba::QuorumSet;
 use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
@@ -75,8 +75,9 @@ fn list_charger_ids(scenario: &Scenario) -> Vec<&str> {
 }
 
 /// Writes the record, and checks what was written.
-pub fn save_record(scenario: &Scenario, record: RunRecord, directory: &Path) -> anyhow::Result<Report> {
+pub fn save_record(scenario: &Scenario, record: RunRecord, kind: RunKind, directory: &Path) -> anyhow::Result<Report> {
     record.write(directory, scenario)?;
+    RunOrigin::write(kind, directory)?;
     drop(record);
     Ok(write_report(scenario, directory)?)
 }

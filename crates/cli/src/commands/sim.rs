@@ -31,5 +31,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let record = simulate(&scenario, &quorum_sets, &options)?;
     progress.finish_and_clear();
     let directory = &arguments.replay.output_directory;
-    print_report(&save_record(&scenario, record, directory)?, directory, arguments.replay.json)
+    print_report(
+        &save_record(&scenario, record, cowbridge_audit::RunKind::Simulation, directory)?,
+        directory,
+        arguments.replay.json,
+    )
 }
