@@ -83,6 +83,7 @@ impl PhoneGossip {
         match (self.phase, message) {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::Summary(wire)) => {
+                phone.finish_loading_relay()?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
                 let mut receipts = std::mem::take(&mut self.disputed_receipts);
                 receipts.extend(self.select_unmatched_receipts(phone, &summary));

@@ -8,6 +8,7 @@ use cowbridge_protocol::{ChargerId, Evidence, GROUP_SIZE, Segment, SegmentWriter
 use cowbridge_sync::{Board, WantedHead};
 
 use crate::record_cache::RecordCache;
+use crate::relay_store::RelayStore;
 use crate::visits::Visits;
 
 /// Bounds the segments. With records, statements, evidence and branches the cache stays below 32 MB.
@@ -35,6 +36,7 @@ pub(crate) struct Relay {
     /// The chargers whose accusations expired when the current contact began. The peer usually renews them.
     pub expired_accused: Vec<ChargerId>,
     pub visits: Visits,
+    pub store: RelayStore,
     /// See [`Summary::stripe`](cowbridge_sync::Summary::stripe).
     pub stripe: u8,
 }

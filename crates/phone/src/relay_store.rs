@@ -1,76 +1,140 @@
-//! Keeps the relay cache across restarts of the app. A damaged file only empties the cache.
+//! Keeps the relay cache across restarts of the app.
+//!
+//! A small register holds what a sale needs. The bulk lies in *partitions*: append-only files of checksummed frames,
+//! one frame per save, each with the changes since the frame before. A partition is rewritten when half of it is
+//! obsolete, and loaded only when gossip needs it. Damage loses at most the rest of one partition.
+
+mod chain_changes;
+mod partition;
+mod version_1;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Evidence, Record, SegmentReader, SegmentWriter, Statement};
+use cowbridge_protocol::{ChargerId, Evidence, Record, SegmentReader, SegmentWriter};
+use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{StorageError, load_value, save_value};
 use cowbridge_sync::{Salt, StatementPosition, WantedHead};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use self::partition::{Baseline, PARTITION_COUNT, Partition};
 use crate::visits::Visits;
 use crate::{Phone, PhoneError, Region};
 
-const RELAY_VERSION: u16 = 1;
+const RELAY_VERSION: u16 = 2;
 const RELAY_FILE: &str = "relay";
+/// Fewer obsolete bytes are not worth a rewrite.
+const MIN_COMPACTION_BYTES: usize = 32 * 1_024;
 
 #[derive(Deserialize, Serialize)]
-struct StoredRelay {
+struct RelayRegister {
     time: i64,
     public_records: Vec<Arc<Record>>,
-    records: Vec<Arc<Record>>,
-    segments: ByteBuf,
     branches: ByteBuf,
     wanted_heads: Vec<WantedHead>,
     interest: Vec<StatementPosition>,
-    statements: Vec<ByteBuf>,
     evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
     visits: Visits,
 }
 
+#[derive(Default)]
+pub(crate) struct RelayStore {
+    /// The file size of each partition loaded so far. `None` if the file may end in an invalid frame.
+    file_sizes: Vec<Option<usize>>,
+    baseline: Baseline,
+    save_time: i64,
+}
+
 impl Phone {
-    /// Writes the relay cache. Call it after a contact, or before the app is suspended.
+    /// The name of every file that holds bulk of the relay cache starts with this. [`Phone::open`] reads none of them,
+    /// and an app may delete them while the phone is closed.
+    pub const CACHE_FILE_PREFIX: &str = "relay-";
+
+    /// Writes what the relay cache has gained and lost. Call it after a contact, or before the app is suspended.
     pub fn save_relay(&mut self, time: i64) -> Result<(), PhoneError> {
+        self.finish_loading_relay()?;
         let relay = &mut self.relay;
-        let stored = StoredRelay {
+        let register = RelayRegister {
             time,
             public_records: self.region.directory.list_public_records().cloned().collect(),
-            records: relay.records.list_records().cloned().collect(),
-            segments: SegmentWriter::encode_all(relay.chains.iter().flat_map(|chain| chain.list_segments())).into(),
             branches: SegmentWriter::encode_all(&relay.branches).into(),
             wanted_heads: relay.wanted_heads.clone(),
             interest: relay.board.summarize(time, &Salt::default()),
-            statements: relay.board.list_statements().map(|statement| statement.as_bytes().to_vec().into()).collect(),
             evidence: relay.evidence.clone(),
             visits: relay.visits.clone(),
         };
-        Ok(save_value(&mut *self.disk, RELAY_FILE, RELAY_VERSION, &stored)?)
+        save_value(&mut *self.disk, RELAY_FILE, RELAY_VERSION, &register)?;
+        // The partitions fill at the same rate. Without a limit, one contact would rewrite them all.
+        let mut remaining_compaction_count = 4;
+        for index in 0..PARTITION_COUNT {
+            remaining_compaction_count -= i32::from(self.save_partition(index, remaining_compaction_count > 0)?);
+        }
+        Ok(())
     }
 
-    pub(crate) fn load_relay(&mut self) -> Result<(), PhoneError> {
-        let stored: StoredRelay = match load_value(&*self.disk, RELAY_FILE, RELAY_VERSION) {
-            Ok(Some(stored)) => stored,
-            Ok(None) | Err(StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. }) => return Ok(()),
-            Err(error) => return Err(error.into()),
+    /// Returns whether it has rewritten the partition.
+    fn save_partition(&mut self, index: usize, may_compact: bool) -> Result<bool, StorageError> {
+        let partition = Partition::from_index(index);
+        let needs_compaction = |size| may_compact && size > 2 * partition.measure(&self.relay) + MIN_COMPACTION_BYTES;
+        let kept_size = self.relay.store.file_sizes[index].filter(|&size| !needs_compaction(size));
+        // After a failed write the baseline is ahead of the file, so the next save must rewrite it.
+        self.relay.store.file_sizes[index] = None;
+        let changes = partition.take_changes(&mut self.relay, kept_size.is_none());
+        let (file, frame) = (partition.format_file_name(), changes.map_or(Vec::new(), |bytes| encode_frame(&bytes)));
+        let result = match kept_size {
+            Some(_) if frame.is_empty() => Ok(()),
+            // Not synced: a power loss may cost the last frames, which chargers send again.
+            Some(_) => self.disk.append(&file, &frame).map(drop),
+            None => self.disk.replace(&file, &frame),
         };
-        if !stored.public_records.is_empty() {
-            stored.public_records.iter().for_each(|record| _ = self.region.directory.apply_record(record));
+        result.map_err(|error| StorageError::from_io(&file, error))?;
+        self.relay.store.file_sizes[index] = Some(kept_size.unwrap_or(0) + frame.len());
+        Ok(kept_size.is_none())
+    }
+
+    /// Loads the register. The partitions follow on demand.
+    pub(crate) fn load_relay(&mut self) -> Result<(), PhoneError> {
+        let result = match load_value(&*self.disk, RELAY_FILE, RELAY_VERSION) {
+            Err(StorageError::UnsupportedVersion { found: 1, .. }) => self.load_relay_version_1(),
+            result => result.map(|register| register.into_iter().for_each(|register| self.apply_register(register))),
+        };
+        match result {
+            Ok(()) | Err(StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn apply_register(&mut self, register: RelayRegister) {
+        if !register.public_records.is_empty() {
+            register.public_records.iter().for_each(|record| _ = self.region.directory.apply_record(record));
             self.region = Region::new(self.region.directory.clone());
         }
-        let (directory, relay) = (&self.region.directory, &mut self.relay);
-        stored.records.into_iter().for_each(|record| relay.records.insert_record(record));
-        let read_segments = |bytes| SegmentReader::new(directory).read_stored(bytes, |_, _| None).unwrap_or_default();
-        read_segments(&stored.segments)
-            .into_iter()
-            .for_each(|segment| relay.get_chain_mut(segment.get_log()).insert(segment));
-        relay.branches = read_segments(&stored.branches).into();
-        relay.board.merge_interest(&stored.interest, stored.time);
-        for statement in stored.statements.iter().filter_map(|bytes| Statement::verify(directory, bytes).ok()) {
-            relay.board.insert(&statement);
-        }
-        (relay.chain_bytes, relay.wanted_heads) = (stored.segments.len(), stored.wanted_heads);
-        (relay.evidence, relay.visits) = (stored.evidence, stored.visits);
+        let (reader, relay) = (SegmentReader::new(&self.region.directory), &mut self.relay);
+        relay.branches = reader.read_stored(&register.branches, |_, _| None).unwrap_or_default().into();
+        relay.board.merge_interest(&register.interest, register.time);
+        (relay.wanted_heads, relay.store.save_time) = (register.wanted_heads, register.time);
+        (relay.evidence, relay.visits) = (register.evidence, register.visits);
+    }
+
+    /// Returns the file that [`Self::load_relay_partition`] reads next, or `None` if the whole cache is loaded.
+    pub fn get_next_relay_file(&self) -> Option<String> {
+        let index = self.relay.store.file_sizes.len();
+        (index < PARTITION_COUNT).then(|| Partition::from_index(index).format_file_name())
+    }
+
+    /// Loads one more partition of the relay cache. An app may call it while idle. Otherwise a contact loads the cache
+    /// after its sale.
+    pub fn load_relay_partition(&mut self) -> Result<(), PhoneError> {
+        let Some(file) = self.get_next_relay_file() else { return Ok(()) };
+        let bytes = self.disk.read(&file).map_err(|error| StorageError::from_io(&file, error))?;
+        let (frames, valid_size) = read_frames(&bytes);
+        let is_decoded = Partition::from_index(self.relay.store.file_sizes.len()).replay_frames(self, &frames);
+        self.relay.store.file_sizes.push((is_decoded && valid_size == bytes.len()).then_some(valid_size));
         Ok(())
+    }
+
+    pub(crate) fn finish_loading_relay(&mut self) -> Result<(), PhoneError> {
+        (self.relay.store.file_sizes.len()..PARTITION_COUNT).try_for_each(|_| self.load_relay_partition())
     }
 }

@@ -13,6 +13,7 @@ mod membership;
 mod privacy;
 mod proofs;
 mod record_runs;
+mod relay_store;
 mod rescue_allowance;
 mod segments;
 mod short_windows;

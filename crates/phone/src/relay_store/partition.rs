@@ -1,0 +1,151 @@
+//! What each file of the relay cache holds, and how its frames are built and replayed.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use cowbridge_ledger::Chain;
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{ChargerId, DecodeError, Record, SegmentWriter, Statement};
+use serde_bytes::{ByteBuf, Bytes};
+
+use super::chain_changes::{ChangeWriter, apply_changes};
+use crate::Phone;
+use crate::relay::Relay;
+
+/// One partition of a full cache takes a slow phone about 0.1 s to load, which a payment may have to wait for.
+const SEGMENT_PARTITION_COUNT: usize = 32;
+pub(super) const PARTITION_COUNT: usize = SEGMENT_PARTITION_COUNT + 2;
+
+/// What replaying the files would yield. It shares its data with the cache.
+#[derive(Default)]
+pub(super) struct Baseline {
+    records: Vec<Arc<Record>>,
+    statements: Vec<Arc<Statement>>,
+    /// Indexed by log.
+    chains: Vec<Chain>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Partition {
+    Records,
+    Statements,
+    /// The logs whose index has this remainder.
+    Segments(usize),
+}
+
+/// Replaces `baseline` by `current`, and returns the items that are new in it.
+fn take_additions<T>(baseline: &mut Vec<Arc<T>>, current: Vec<Arc<T>>, is_rewrite: bool) -> Vec<&Arc<T>> {
+    let previous = std::mem::replace(baseline, current);
+    let saved: HashSet<_> = previous.iter().filter(|_| !is_rewrite).map(Arc::as_ptr).collect();
+    baseline.iter().filter(|item| !saved.contains(&Arc::as_ptr(item))).collect()
+}
+
+fn list_logs(remainder: usize, log_count: usize) -> impl Iterator<Item = usize> {
+    (remainder..log_count).step_by(SEGMENT_PARTITION_COUNT)
+}
+
+impl Partition {
+    pub fn from_index(index: usize) -> Self {
+        match index {
+            0 => Self::Records,
+            1 => Self::Statements,
+            _ => Self::Segments(index - 2),
+        }
+    }
+
+    pub fn format_file_name(self) -> String {
+        let prefix = Phone::CACHE_FILE_PREFIX;
+        match self {
+            Self::Records => format!("{prefix}records"),
+            Self::Statements => format!("{prefix}statements"),
+            Self::Segments(remainder) => format!("{prefix}segments-{remainder}"),
+        }
+    }
+
+    /// Estimates the size of the file after a rewrite.
+    pub fn measure(self, relay: &Relay) -> usize {
+        match self {
+            Self::Records => relay.records.list_records().map(|record| record.value.measure_stored_bytes()).sum(),
+            Self::Statements => relay.board.list_statements().map(|statement| statement.as_bytes().len()).sum(),
+            Self::Segments(remainder) => list_logs(remainder, relay.chains.len())
+                .flat_map(|log| relay.chains[log].list_segments())
+                .map(|segment| SegmentWriter::measure(segment, 0, 0, true))
+                .sum(),
+        }
+    }
+
+    /// Advances the baseline to the cache. Returns the payload of the frame that does the same to the file, or with
+    /// `is_rewrite` to an empty file; `None` if no frame is needed.
+    pub fn take_changes(self, relay: &mut Relay, is_rewrite: bool) -> Option<Vec<u8>> {
+        let baseline = &mut relay.store.baseline;
+        match self {
+            Self::Records => {
+                let current = relay.records.list_records().cloned().collect();
+                let records = take_additions(&mut baseline.records, current, is_rewrite);
+                (!records.is_empty()).then(|| encode(&records))
+            }
+            Self::Statements => {
+                let current = relay.board.list_statements().cloned().collect();
+                let statements = take_additions(&mut baseline.statements, current, is_rewrite);
+                let statements = Vec::from_iter(statements.iter().map(|statement| Bytes::new(statement.as_bytes())));
+                (!statements.is_empty()).then(|| encode(&statements))
+            }
+            Self::Segments(remainder) => {
+                baseline.chains.resize(relay.chains.len(), Chain::new());
+                let mut writer = ChangeWriter::default();
+                for log in list_logs(remainder, relay.chains.len()) {
+                    let saved = std::mem::replace(&mut baseline.chains[log], relay.chains[log].clone());
+                    let saved = if is_rewrite { &[] } else { saved.list_segments() };
+                    writer.write_difference(saved, relay.chains[log].list_segments());
+                }
+                writer.finish()
+            }
+        }
+    }
+
+    /// Adds the contents of `frames` to the cache and the baseline. Returns whether it could decode them all.
+    pub fn replay_frames(self, phone: &mut Phone, frames: &[&[u8]]) -> bool {
+        let (directory, relay) = (&phone.region.directory, &mut phone.relay);
+        let result: Result<(), DecodeError> = match self {
+            Self::Records => frames.iter().try_for_each(|frame| {
+                let records: Vec<Arc<Record>> = decode(frame)?;
+                records.iter().for_each(|record| relay.records.insert_record(record.clone()));
+                // Evictions follow from the order of arrival, so no frame lists them.
+                relay.records.evict_records();
+                relay.store.baseline.records.extend(records);
+                Ok(())
+            }),
+            Self::Statements => frames.iter().try_for_each(|frame| {
+                let encodings: Vec<ByteBuf> = decode(frame)?;
+                for statement in encodings.iter().filter_map(|bytes| Statement::verify(directory, bytes).ok()) {
+                    relay.board.insert(&statement);
+                    relay.store.baseline.statements.push(statement);
+                }
+                Ok(())
+            }),
+            Self::Segments(remainder) => replay_segments(phone, remainder, frames),
+        };
+        result.is_ok()
+    }
+}
+
+fn replay_segments(phone: &mut Phone, remainder: usize, frames: &[&[u8]]) -> Result<(), DecodeError> {
+    let mut blocks = Default::default();
+    let result = frames.iter().try_for_each(|frame| apply_changes(&mut blocks, &phone.region.directory, frame));
+    if blocks.is_empty() {
+        return result;
+    }
+    // Segments that came with a receipt before this load are received again after it, so that a fork yields its proof.
+    let relay = &mut phone.relay;
+    let early_chains =
+        Vec::from_iter(list_logs(remainder, relay.chains.len()).map(|log| std::mem::take(&mut relay.chains[log])));
+    blocks.into_values().for_each(|segment| relay.get_chain_mut(segment.get_log()).insert(segment));
+    relay.chain_bytes += Partition::Segments(remainder).measure(relay);
+    relay.store.baseline.chains.resize(relay.chains.len(), Chain::new());
+    for log in list_logs(remainder, relay.chains.len()) {
+        relay.store.baseline.chains[log] = relay.get_chain(log as ChargerId).clone();
+    }
+    let early_segments = SegmentWriter::encode_all(early_chains.iter().flat_map(Chain::list_segments));
+    phone.receive_segments(&early_segments, phone.relay.store.save_time).expect("cached segments are well-formed");
+    result
+}
