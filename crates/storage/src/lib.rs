@@ -5,12 +5,15 @@
 
 mod error;
 mod fault_plan;
+#[cfg(unix)]
 mod file_disk;
 mod frame_pool;
 pub mod frames;
 pub mod header;
 mod memory_disk;
+#[cfg(unix)]
 mod read_ahead;
+#[cfg(unix)]
 mod register;
 mod versioned;
 
@@ -18,6 +21,7 @@ use std::io;
 
 pub use error::StorageError;
 pub use fault_plan::{FaultKind, FaultPlan, FaultTiming};
+#[cfg(unix)]
 pub use file_disk::FileDisk;
 pub use frame_pool::FramePool;
 pub use memory_disk::MemoryDisk;
