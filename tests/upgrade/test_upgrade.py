@@ -1,0 +1,99 @@
+"""A cooperative that an earlier release left in the middle of everything continues after all parties upgrade."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+import time
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from cooperative import CHARGERS, Cooperative
+from station import Station, Transaction
+from tooling import report_missing_tool
+
+pytest_plugins = ["office_fixtures"]
+
+ARCHIVES = sorted((Path(__file__).parents[2] / "crates/cli/tests/releases").glob("*-unfinished.tar.gz"))
+UPGRADE_DURATION_S = 600
+
+
+class RecordedCooperative(Cooperative):
+    """The files that `record_unfinished.py` archived, with their configuration unchanged."""
+
+    def __init__(self, executable: str, directory: Path, archive: Path) -> None:
+        self.executable, self.directory, self.processes, self.addresses = executable, directory, {}, {}
+        subprocess.run(["tar", "-xzf", archive], cwd=directory, check=True)
+        self.state: Any = json.loads((directory / "state.json").read_text())
+
+    def start_charger(self, name: str, has_station: bool = False) -> None:
+        self.start_process(name, "charger", "run", f"--config={name}/charger.toml")
+        self.addresses[name] = self.wait_for_event(name, "listening for phones")["address"]
+
+    def export_ledger(self, name: str) -> str:
+        self.run_command("charger", "export", f"--config={name}/charger.toml", "--ledger=ledger.csv")
+        return (self.directory / "ledger.csv").read_text()
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
+def upgraded(
+    request: pytest.FixtureRequest, cowbridge_executable: str, monkeypatch: pytest.MonkeyPatch
+) -> Iterator[RecordedCooperative]:
+    """The clocks continue from the recording, so that the open session has not timed out."""
+    if not shutil.which("faketime"):
+        report_missing_tool("faketime on PATH")
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+    with tempfile.TemporaryDirectory() as directory:
+        cooperative = RecordedCooperative(cowbridge_executable, Path(directory), request.param)
+        monkeypatch.setenv("LD_PRELOAD", library)
+        monkeypatch.setenv("FAKETIME", f"{cooperative.state['time'] + UPGRADE_DURATION_S - int(time.time()):+}")
+        monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        yield cooperative
+        for name in list(cooperative.processes):
+            cooperative.stop_process(name)
+
+
+def stop_open_session(cooperative: RecordedCooperative, delivered_wh: int) -> None:
+    address = cooperative.wait_for_event("C0", "listening for stations")["address"]
+    config = tomllib.loads((cooperative.directory / "C0/charger.toml").read_text())
+    station = Station(f"ws://{address}/ocpp/north", "1.6", config["ocpp"]["stations"][0]["password"])
+    station.connect()
+    transaction = Transaction(**cooperative.state["transaction"])
+    station.send_stop(transaction, transaction.start_wh + delivered_wh)
+    cooperative.wait_for_event("C0", "session closed")
+    station.close()
+
+
+def test_unfinished_business_completes_after_the_upgrade(upgraded: RecordedCooperative) -> None:
+    upgraded.start_all()
+    assert ",payment," not in upgraded.export_ledger("C1")
+    stop_open_session(upgraded, delivered_wh=1_500)
+    for _ in range(3):
+        upgraded.spread_news()
+
+    assert upgraded.get_terms_wh("M1") == [50_000, 1_500, 48_500, 0, 0]
+    ledger = upgraded.export_ledger("C0")
+    assert [upgraded.export_ledger(name) for name in CHARGERS] == 4 * [ledger]
+    rows = [row.split(",") for row in ledger.splitlines()]
+    assert sum(row[0] == "C1" and row[3] == "payment" for row in rows) == upgraded.state["sale_count"] + 1
+    assert sum(int(row[5]) for row in rows if row[3] == "repayment") == 8_000
+
+    receipt = upgraded.plug_in("traveller", "C1", "--kwh=20")["receipt"]
+    assert (receipt["paid_wh"], receipt["advanced_wh"]) == (20_000, 0)
+
+    upgraded.run_command("proof", "verify", "proof", "--roster=office/roster")
+    for name in CHARGERS:
+        status = json.loads(upgraded.run_command("charger", "status", f"--config={name}/charger.toml", "--json"))
+        assert status["convicted"] == ["C4"]
+
+    # The request file is the earlier release's too.
+    upgraded.import_payments("reference,member_id,amount\nBANK-2,M1,4.00\n")
+    assert upgraded.answer_request("phone", "collect", "--member=M1")["amount_wh"] == 10_000
+    upgraded.answer_request("traveller", "top-up", "--kwh=20", "--reference=after-upgrade")
+    receipt = upgraded.plug_in("traveller", "C3", "--kwh=5")["receipt"]
+    assert (receipt["paid_wh"], receipt["advanced_wh"]) == (5_000, 0)
+    upgraded.spread_news()
+    assert upgraded.get_terms_wh("M1") == [60_000, 1_500, 58_500, 0, 0]
