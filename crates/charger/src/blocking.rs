@@ -1,6 +1,6 @@
 //! Drives the state machine for a caller that has no event loop. Every connector counts as available.
 
-use cowbridge_sync::{ContactError, Link};
+use cowbridge_sync::ContactError;
 
 use crate::{Charger, ContactId, Input, Output, Reply};
 
@@ -18,7 +18,8 @@ impl BlockingContact {
     }
 
     /// Returns `None` after an eviction.
-    pub fn get_link<'a>(&self, charger: &'a mut Charger) -> Option<&'a mut Link> {
+    #[cfg(feature = "tamper")]
+    pub fn get_link<'a>(&self, charger: &'a mut Charger) -> Option<&'a mut cowbridge_sync::Link> {
         charger.get_link(self.id)
     }
 
@@ -44,6 +45,10 @@ impl BlockingContact {
                 None => return Err(NOT_ADMITTED),
             }
         }
+    }
+
+    pub fn get_id(&self) -> ContactId {
+        self.id
     }
 
     /// Closes the link, and runs the charger until it is idle.

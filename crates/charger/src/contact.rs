@@ -1,8 +1,8 @@
 //! A charger's end of one contact: the sale, then the node's gossip.
 
-use cowbridge_node::{Contact, Event};
+use cowbridge_node::{Contact, Durable, Event};
 use cowbridge_protocol::DriverId;
-use cowbridge_sync::{ContactError, Link};
+use cowbridge_sync::ContactError;
 
 use crate::Charger;
 use crate::sale_exchange::SaleExchange;
@@ -34,7 +34,16 @@ impl ChargerContact {
         })
     }
 
-    pub fn get_link(&mut self) -> &mut Link {
+    pub fn push_input(&mut self, bytes: &[u8]) -> Result<(), ContactError> {
+        self.contact.push_input(bytes)
+    }
+
+    pub fn take_output(&mut self, durable: Durable) -> Vec<u8> {
+        self.contact.take_output(durable)
+    }
+
+    #[cfg(feature = "tamper")]
+    pub fn get_link(&mut self) -> &mut cowbridge_sync::Link {
         self.contact.get_link()
     }
 
@@ -62,9 +71,13 @@ impl ChargerContact {
         }
         while let Some(event) = self.contact.poll_event(&mut charger.node, time)? {
             match event {
-                Event::Sale(message) => {
-                    self.sale.handle_message(charger, self.contact.get_link(), message, is_connector_available, time)?
-                }
+                Event::Sale(message) => self.sale.handle_message(
+                    charger,
+                    &mut self.contact.get_outbox(),
+                    message,
+                    is_connector_available,
+                    time,
+                )?,
                 Event::NewsReceived => {
                     self.is_commit_next = true;
                     return Ok(Progress::Uploaded);

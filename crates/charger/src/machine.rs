@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use cowbridge_node::{NodeError, ScrubCursor};
 use cowbridge_protocol::ChargerId;
-use cowbridge_sync::{ContactError, Link};
+use cowbridge_sync::ContactError;
 
 use crate::Charger;
 use crate::admission::{Admission, MAX_OPENING_BYTES, Pool, Vacancy, find_opening_vacancy, select_eviction};
@@ -135,7 +135,7 @@ impl Scheduler {
         self.input_count += 1;
         connection.admission.last_input_index = self.input_count;
         connection.received_bytes += bytes.len();
-        if let Err(error) = connection.contact.get_link().push(bytes) {
+        if let Err(error) = connection.contact.push_input(bytes) {
             return self.push_reply(id, Err(error));
         }
         connection.state = State::Runnable(Step::HandleMessages);
@@ -244,7 +244,8 @@ impl Charger {
         self.scheduler.outputs.pop_front()
     }
 
-    pub(crate) fn get_link(&mut self, id: ContactId) -> Option<&mut Link> {
+    #[cfg(feature = "tamper")]
+    pub(crate) fn get_link(&mut self, id: ContactId) -> Option<&mut cowbridge_sync::Link> {
         self.scheduler.connections.get_mut(&id).map(|connection| connection.contact.get_link())
     }
 
@@ -284,7 +285,10 @@ impl Charger {
                 connection.state = State::Runnable(next_step);
                 None
             }
-            Ok(None) => Some(Ok(Reply { bytes: contact.get_link().take_output(), is_last: contact.is_done() })),
+            Ok(None) => Some(match self.node.make_durable() {
+                Ok(durable) => Ok(Reply { bytes: contact.take_output(durable), is_last: contact.is_done() }),
+                Err(error) => Err(error.into()),
+            }),
             Err(error) => Some(Err(error)),
         };
         self.scheduler.connections.insert(id, connection);

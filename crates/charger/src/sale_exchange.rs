@@ -1,5 +1,6 @@
 //! The messages of the sale in one contact.
 
+use cowbridge_node::Outbox;
 use cowbridge_protocol::{DriverId, Signed, TransferOrder};
 use cowbridge_sync::{
     ContactError, Customer, Link, LinkBinding, MAX_REPAYMENT_ORDER_COUNT, Message, Offer, Peer, Refusal,
@@ -50,7 +51,7 @@ impl SaleExchange {
     pub fn handle_message(
         &mut self,
         charger: &mut Charger,
-        link: &mut Link,
+        link: &mut Outbox,
         message: Message,
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,

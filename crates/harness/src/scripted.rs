@@ -53,6 +53,12 @@ impl ScriptedPhone {
         read_messages(&mut self.link, &bytes)
     }
 
+    /// Delivers `message` without running the charger.
+    pub fn queue_message(&mut self, charger: &mut Charger, message: &Message) {
+        self.link.send(message).unwrap();
+        charger.handle_input(cowbridge_charger::Input::Received(self.contact.get_id(), &self.link.take_output()));
+    }
+
     pub fn disconnect(self, charger: &mut Charger) {
         self.contact.disconnect(charger, self.time).unwrap();
     }

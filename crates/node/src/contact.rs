@@ -6,8 +6,8 @@ use cowbridge_sync::{
     Sender, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
-use crate::Node;
 use crate::log::Log;
+use crate::{Durable, Node, Outbox};
 
 const MAX_ACCUSATION_COUNT: usize = 64;
 
@@ -58,6 +58,21 @@ impl Contact {
         })
     }
 
+    /// Takes bytes from the phone, in any fragmentation.
+    pub fn push_input(&mut self, bytes: &[u8]) -> Result<(), ContactError> {
+        self.link.push(bytes)
+    }
+
+    pub fn get_outbox(&mut self) -> Outbox<'_> {
+        Outbox(&mut self.link)
+    }
+
+    /// Returns the bytes for the phone.
+    pub fn take_output(&mut self, _: Durable) -> Vec<u8> {
+        self.link.take_output()
+    }
+
+    #[cfg(feature = "tamper")]
     pub fn get_link(&mut self) -> &mut Link {
         &mut self.link
     }
@@ -127,8 +142,6 @@ impl Contact {
             }
             (Phase::Sale, message) if message.is_sale_request() => return Ok(Some(Event::Sale(message))),
             (Phase::Sale, Message::Begin { accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
-                // Own entries must be durable before a summary or a status mentions them.
-                node.persist_own_log()?;
                 self.accused = accused;
                 self.accused.sort_unstable();
                 let statuses = receipts.iter().map(|terms| node.get_receipt_status(terms)).collect();

@@ -34,8 +34,7 @@ impl Node {
 
     /// Validates, signs and appends an entry, and returns the prefix that ends with it.
     ///
-    /// The entry is not durable before [`Self::persist_own_log`] or [`Self::commit`]. Every path that sends something
-    /// to a phone calls one of them first.
+    /// The entry becomes durable before any contact's next bytes leave: see [`Self::make_durable`].
     pub fn append_entry(
         &mut self,
         operations: Vec<Operation>,

@@ -18,7 +18,7 @@ impl OfficeContact {
 
     /// Takes bytes from the phone and returns the bytes to send back. After an error, call [`Self::abort`].
     pub fn receive(&mut self, office: &mut Office, bytes: &[u8], time: i64) -> Result<Vec<u8>, ContactError> {
-        self.0.get_link().push(bytes)?;
+        self.0.push_input(bytes)?;
         while let Some(event) = self.0.poll_event(&mut office.node, time)? {
             match event {
                 Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
@@ -26,7 +26,7 @@ impl OfficeContact {
                 Event::Committed => {}
             }
         }
-        Ok(self.0.get_link().take_output())
+        Ok(self.0.take_output(office.node.make_durable()?))
     }
 
     /// Keeps what an incomplete contact has delivered.

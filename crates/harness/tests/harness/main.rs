@@ -5,6 +5,7 @@ mod catch_up;
 mod compaction;
 mod credit;
 mod disks;
+mod durability;
 mod entries;
 mod hostile_bytes;
 mod interrupted_sales;
