@@ -12,6 +12,7 @@ use cowbridge_charger::Charger;
 use cowbridge_stations::{Server, StatusHandle};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::ContactError;
+use cowbridge_webrtc::Gateway;
 use parking_lot::Mutex;
 
 use crate::contact_history::ContactHistory;
@@ -42,6 +43,7 @@ impl ChargerService {
         let report_listen_error = |source| RuntimeError::Listen { address: config.listen, source };
         let listener = bind_listener(config.listen).map_err(report_listen_error)?;
         let address = listener.local_addr().map_err(report_listen_error)?;
+        let gateway = Gateway::bind(address).map_err(report_listen_error)?;
         let status_listener = bind_status_socket(&config.data_directory)?;
         let (fatal_errors, receiver) = channel();
         let charger = SharedCharger::new(charger, fatal_errors.clone());
@@ -50,6 +52,7 @@ impl ChargerService {
         let (status_service, phone_service, limits) = (service.clone(), service.clone(), config.limits);
         spawn_task(&fatal_errors, move || serve_live_state(&status_listener, || status_service.get_live_state()));
         spawn_task(&fatal_errors, move || phone_service.accept_phones(&listener, limits));
+        spawn_task(&fatal_errors, move || gateway.run().map_err(|source| RuntimeError::Listen { address, source }));
         tracing::info!(charger = name, %address, "listening for phones");
         Err(receiver.recv().expect("this thread holds a sender"))
     }

@@ -79,19 +79,15 @@ fn parse_username_fragment(bytes: &[u8]) -> Option<String> {
 }
 
 impl Gateway {
-    /// `charger_address` is where this machine's charger listens for TCP.
-    pub fn bind(address: SocketAddr, mut charger_address: SocketAddr) -> io::Result<Self> {
+    /// Binds the UDP address that equals `charger_address`, on which this machine's charger listens for TCP.
+    pub fn bind(mut charger_address: SocketAddr) -> io::Result<Self> {
+        let socket = std::net::UdpSocket::bind(charger_address)?;
+        socket.set_nonblocking(true)?;
         if charger_address.ip().is_unspecified() {
             let is_ipv4 = charger_address.is_ipv4();
             charger_address.set_ip(if is_ipv4 { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
         }
-        let socket = std::net::UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
         Ok(Self { socket, charger_address })
-    }
-
-    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
     }
 
     /// Serves browsers on the calling thread until the socket fails.
