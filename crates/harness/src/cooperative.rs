@@ -125,7 +125,7 @@ impl Cooperative {
     pub fn send_courier_to_office(&mut self) {
         let plug_in = self.plan_plug_in(0);
         let mut contact = OfficeContact::new(&mut self.office, plug_in.window_bytes, plug_in.time).unwrap();
-        let answer = |bytes: &[u8]| contact.receive(&mut self.office, bytes, plug_in.time);
+        let answer = |bytes: &[u8]| contact.receive(self.office.commit().unwrap(), bytes, plug_in.time);
         let exchange = drive_phone(&mut self.courier, plug_in, usize::MAX, answer);
         assert!(exchange.outcome.is_synced, "{exchange:?}");
     }

@@ -46,7 +46,12 @@ fn build_vectors() -> Vec<Value> {
     let network = directory.get_network();
     vectors.add_vector("network identifier", "the roster above", network);
 
-    let top_up = TopUpRequest { key: driver_key.get_public_key(), parts_wh: vec![(0, 20_000)], last_record: None };
+    let top_up = TopUpRequest {
+        key: driver_key.get_public_key(),
+        parts_wh: vec![(0, 20_000)],
+        last_record: None,
+        records: Vec::new(),
+    };
     vectors.add_vector("request file", top_up.clone(), RequestFile { network: *network, top_up }.encode_file());
     let grant = Grant { driver: 7, kind: GrantKind::TopUp { reference: [5; 8] }, totals_wh: vec![(0, 20_000)] };
     let allowance = Allowance { driver_limit_wh: 150_000, caps_wh: vec![(0, 500_000)] };

@@ -131,7 +131,7 @@ impl Node {
     /// Sends the records that arrived last, then those that a lagging charger needs.
     fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt, shares: &Shares) {
         let (records, budget_bytes) = (&self.replica.records, sender.count_remaining_bytes() / shares.latest_records);
-        let latest = records.arrivals.iter().rev().map(|&(_, number)| number);
+        let latest = self.replica.list_latest_records(&phone.records);
         let (read_record, mut cached) = (|number| self.replica.read_record(number), phone.records.clone());
         sender.send_records(latest, read_record, &mut cached, budget_bytes);
         phone.remove_evicted_records(&mut cached);

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    DecodeError, DriverId, PrivateRecord, RECORD_CHAIN_LENGTH, Record, RecordNumber, RecordRun, VerifyError,
+    DecodeError, DriverId, Epoch, Grant, PrivateRecord, RECORD_CHAIN_LENGTH, Record, RecordNumber, RecordRun,
+    VerifyError,
 };
 use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ pub(crate) struct RecordIndex {
     pub archived: ArchiveIndex,
     /// Each driver's latest key record.
     pub keys: BTreeMap<DriverId, RecordNumber>,
-    /// Each driver's latest grant that names this node's charger.
+    /// Each driver's grant with the greatest total at this node's charger.
     pub grants: BTreeMap<DriverId, RecordNumber>,
     pub allowances: AllowanceIndex,
 }
@@ -60,6 +61,8 @@ pub(crate) struct Records {
     pub in_memory: RecordMap,
     /// Recent arrivals with their times, oldest first.
     pub arrivals: VecDeque<(i64, RecordNumber)>,
+    /// The records that the journal held at the start, until the next snapshot.
+    replayed: RecordSet,
 }
 
 impl Records {
@@ -67,6 +70,7 @@ impl Records {
     pub fn evict_old_arrivals(&mut self, time: i64) {
         self.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
         self.arrivals.drain(..self.arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT));
+        self.replayed.clear();
         let previous = std::mem::take(&mut self.in_memory);
         let recent = self.arrivals.iter().filter_map(|&(_, number)| previous.get(number));
         recent.for_each(|record| self.in_memory.insert(record.clone()));
@@ -116,6 +120,20 @@ impl Replica {
         &self.records.held
     }
 
+    /// Returns the records to offer a phone that has `phone_records`, the most urgent first. A restart forgets the order
+    /// of arrival, so the journal's records follow. The office offers all of its own: one may never have left it.
+    pub(crate) fn list_latest_records(&self, phone_records: &RecordSet) -> impl Iterator<Item = RecordNumber> {
+        let earlier = if self.own_log.is_some() { &self.records.replayed } else { &self.records.held };
+        let lacking = Vec::from_iter(earlier.iter().flat_map(|run| phone_records.gaps(run)));
+        self.records.arrivals.iter().map(|&(_, number)| number).rev().chain(lacking.into_iter().flatten().rev())
+    }
+
+    /// Adds a record from the journal.
+    pub(crate) fn replay_record(&mut self, record: &Arc<Record>) {
+        self.insert_record(record);
+        self.records.replayed.insert(record.value.number..record.value.number + 1);
+    }
+
     pub fn read_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
         self.records.in_memory.get(number).cloned().or_else(|| self.read_archived_record(number))
     }
@@ -138,7 +156,7 @@ impl Replica {
         self.records.index.keys.get(&driver).copied()
     }
 
-    /// Returns the driver's latest grant that names this node's charger.
+    /// Returns the driver's grant with the greatest total at this node's charger.
     pub fn find_grant_record(&self, driver: DriverId) -> Option<RecordNumber> {
         self.records.index.grants.get(&driver).copied()
     }
@@ -156,14 +174,27 @@ impl Replica {
         let private_record = self.read_private_record(number);
         let index = &mut self.records.index;
         index.allowances.insert_record(number, private_record.as_ref(), self.own_log);
-        let latest = match private_record {
-            Some(PrivateRecord::DriverKey { driver, .. }) => index.keys.entry(driver),
-            Some(PrivateRecord::Grant(grant)) if self.own_log.is_some_and(|log| grant.find_total(log).is_some()) => {
-                index.grants.entry(grant.driver)
+        match private_record {
+            Some(PrivateRecord::DriverKey { driver, .. }) => {
+                index.keys.entry(driver).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
             }
-            _ => return true,
-        };
-        latest.and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
+            Some(PrivateRecord::Grant(grant)) => _ = self.index_grant(number, &grant),
+            _ => {}
+        }
         true
+    }
+
+    /// Totals rise with the number within an epoch, but not across epochs.
+    fn index_grant(&mut self, number: RecordNumber, grant: &Grant) -> Option<()> {
+        let own_log = self.own_log?;
+        let total_wh = grant.find_total(own_log)?;
+        let is_greatest = self.find_grant_record(grant.driver).is_none_or(|indexed| {
+            let is_same_epoch = Epoch::from_record(indexed) == Epoch::from_record(number);
+            match (!is_same_epoch).then(|| self.read_private_record(indexed)) {
+                Some(Some(PrivateRecord::Grant(indexed))) => indexed.find_total(own_log) < Some(total_wh),
+                _ => indexed < number,
+            }
+        });
+        is_greatest.then(|| _ = self.records.index.grants.insert(grant.driver, number))
     }
 }

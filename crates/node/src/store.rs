@@ -187,7 +187,7 @@ impl Node {
         if !self.identity.network.starts_with(&batch.network) {
             return Err(NodeError::ForeignNetwork("data directory"));
         }
-        batch.records.iter().for_each(|record| _ = self.replica.insert_record(record));
+        batch.records.iter().for_each(|record| self.replica.replay_record(record));
         let segments = SegmentReader::new(&self.replica.directory).read_stored(&batch.segments, |_, _| None);
         for segment in segments.map_err(|_| StorageError::Corrupt { file: JOURNAL_FILE.into() })? {
             if self.continues_chain(&segment) {

@@ -15,6 +15,8 @@ use cowbridge_storage::FileDisk;
 use cowbridge_treasury::{Bookkeeper, Treasury};
 use serde::{Deserialize, Serialize};
 
+use crate::epoch_lease::SharedMemoryLease;
+
 use crate::Query;
 
 pub const GENESIS_FILE: &str = "genesis";
@@ -57,7 +59,9 @@ impl OfficeDirectory {
         let quorum_set = resolve_quorum_set(&self.read_config()?.quorum_set, &network.directory, &config_path)?;
         let disks =
             Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
-        Ok(Office::open(network, quorum_set, disks, time)?)
+        let mut office = Office::open(network, quorum_set, disks, time)?;
+        office.lease_epoch_from(SharedMemoryLease::new(office.get_node().get_identity().secret_key.clone()));
+        Ok(office)
     }
 
     fn require_office(&self) -> anyhow::Result<()> {

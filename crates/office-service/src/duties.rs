@@ -15,6 +15,7 @@ struct Duty {
 const DUTIES: &[Duty] = &[
     Duty { name: "retirements", needs_all_records: true, run: sign_due_retirements },
     Duty { name: "replacements", needs_all_records: true, run: replace_stranded_credit },
+    Duty { name: "corrections", needs_all_records: false, run: sign_corrections },
     // Duties above read the office alone. Those below can read current reports.
     Duty { name: "reports", needs_all_records: false, run: |context, _| Ok(context.books.refresh(context.time)?) },
 ];
@@ -52,6 +53,11 @@ impl Command for RunDuties {
         }
         Ok(report)
     }
+}
+
+fn sign_corrections(context: &mut Context, _: &mut DutyReport) -> anyhow::Result<()> {
+    context.books.office.sign_corrections(context.time)?;
+    Ok(())
 }
 
 fn sign_due_retirements(context: &mut Context, report: &mut DutyReport) -> anyhow::Result<()> {

@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::directory::{
     CONFIG_FILE, DATA_DIRECTORY, OfficeConfig, OfficeDirectory, SECURE_DIRECTORY, UNISSUED_DIRECTORY,
 };
+use crate::epoch_lease::SharedMemoryLease;
 
 pub struct Founding {
     /// A CSV file of the founding chargers.
@@ -68,6 +69,7 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     let office_key = rand::random::<[u8; 32]>().into();
     let (genesis, identity) = create_genesis(office_key, time, infos, habits, &Openings::default());
     directory.publish_genesis(&GenesisFile { genesis, enrolments: Vec::new() })?;
+    SharedMemoryLease::new(identity.secret_key.clone()).begin_founding_epoch();
     // The identity goes last, so an interrupted run leaves no usable office.
     provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;
     Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance })

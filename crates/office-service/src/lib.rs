@@ -15,6 +15,7 @@ mod client;
 mod daemon;
 mod directory;
 pub mod duties;
+mod epoch_lease;
 mod error;
 pub mod founding;
 pub mod imports;

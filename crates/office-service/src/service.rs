@@ -105,7 +105,9 @@ struct OfficeResponder<'a> {
 
 impl Endpoint for OfficeResponder<'_> {
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
-        self.contact.receive(&mut self.service.lock_books().office, bytes, self.service.get_time())
+        let mut books = self.service.lock_books();
+        let office = books.office.commit().map_err(|error| ContactError::Storage(error.to_string()))?;
+        self.contact.receive(office, bytes, self.service.get_time())
     }
 
     fn is_done(&self) -> bool {

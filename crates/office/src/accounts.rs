@@ -15,8 +15,9 @@ impl Office {
 
     /// Enrols a new driver. Enrolling a driver's current key again changes nothing.
     pub fn enroll_driver(&mut self, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        let registry = self.get_registry()?;
-        self.assign_key(registry.find_driver(&key).unwrap_or(registry.members.len() as DriverId), key, time)
+        let enrolled_driver = self.get_registry()?.keys.get(&key).copied();
+        let driver = enrolled_driver.unwrap_or_else(|| self.allocate_driver(time));
+        self.assign_key(driver, key, time)
     }
 
     /// Gives a driver's account to a new wallet, which also unblocks it. The old key works at a charger until the
@@ -68,7 +69,7 @@ impl Office {
         let member = &self.registry.members[&driver];
         let build_slip = |grant: &IssuedGrant| {
             let stranded_at = match grant.kind {
-                GrantKind::TopUp { .. } => None,
+                GrantKind::TopUp { .. } | GrantKind::Correction => None,
                 GrantKind::Replacement { stranded_at } => Some(stranded_at),
             };
             Some(GrantSlip {

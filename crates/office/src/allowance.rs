@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord};
+use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
@@ -16,6 +16,9 @@ const MAX_CHARGERS_PER_RECORD: usize = 256;
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AllowanceBalance {
     pub charger: ChargerId,
+    /// The newest allowance that names the charger.
+    #[serde(skip)]
+    pub record: RecordNumber,
     pub cap_wh: u32,
     /// The highest cap ever signed. A lower one binds the charger only once it has arrived and been cited.
     pub highest_cap_wh: u32,
@@ -78,10 +81,16 @@ impl Office {
 }
 
 /// Folds a signed allowance into the registry's rows, whose outstanding and lost amounts stay 0.
-pub(crate) fn apply_allowance(rows: &mut BTreeMap<ChargerId, AllowanceBalance>, allowance: &Allowance) {
+pub(crate) fn apply_allowance(
+    rows: &mut BTreeMap<ChargerId, AllowanceBalance>,
+    record: RecordNumber,
+    allowance: &Allowance,
+) {
     for &(charger, cap_wh) in &allowance.caps_wh {
         let row = rows.entry(charger).or_default();
-        let (highest_cap_wh, driver_limit_wh) = (row.highest_cap_wh.max(cap_wh), allowance.driver_limit_wh);
-        *row = AllowanceBalance { charger, cap_wh, highest_cap_wh, driver_limit_wh, ..*row };
+        row.highest_cap_wh = row.highest_cap_wh.max(cap_wh);
+        if row.record <= record {
+            *row = AllowanceBalance { charger, record, cap_wh, driver_limit_wh: allowance.driver_limit_wh, ..*row };
+        }
     }
 }

@@ -10,7 +10,7 @@ use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Serialize;
 
-use crate::{Member, Office, OfficeError};
+use crate::{Office, OfficeError};
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct Balance {
@@ -165,11 +165,12 @@ impl Office {
         holdings.filter(|&(_, amount_wh)| amount_wh > 0).collect()
     }
 
-    /// Returns the driver's cap: opening balances and top-ups.
+    /// Returns the driver's cap: opening balances and top-ups, lost ones that later totals include among them.
     pub fn sum_granted_wh(&self, driver: DriverId) -> i64 {
         let founder = self.node.get_replica().get_openings().get_member(driver);
         let openings_wh = founder.into_iter().flat_map(|founder| &founder.openings).map(|opening| opening.amount_wh);
-        let top_ups_wh = self.registry.members.get(&driver).map_or(0, Member::sum_top_ups_wh);
+        let top_ups_wh =
+            self.registry.members.get(&driver).map_or(0, |member| member.sum_top_ups_wh() + member.sum_missing_wh());
         openings_wh.map(i64::from).sum::<i64>() + top_ups_wh as i64
     }
 

@@ -3,7 +3,7 @@
 use cowbridge_node::{Contact, Event};
 use cowbridge_sync::ContactError;
 
-use crate::Office;
+use crate::{Committed, Office};
 
 pub struct OfficeContact(Contact);
 
@@ -17,12 +17,12 @@ impl OfficeContact {
     }
 
     /// Takes bytes from the phone and returns the bytes to send back. After an error, call [`Self::abort`].
-    pub fn receive(&mut self, office: &mut Office, bytes: &[u8], time: i64) -> Result<Vec<u8>, ContactError> {
+    pub fn receive(&mut self, Committed(office): Committed, bytes: &[u8], time: i64) -> Result<Vec<u8>, ContactError> {
         self.0.push_input(bytes)?;
         while let Some(event) = self.0.poll_event(&mut office.node, time)? {
             match event {
                 Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
-                Event::NewsReceived => office.catch_up_registry(),
+                Event::NewsReceived => _ = office.catch_up_registry(),
                 Event::Committed => {}
             }
         }

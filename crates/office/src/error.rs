@@ -1,5 +1,5 @@
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OfficeError {
@@ -8,12 +8,11 @@ pub enum OfficeError {
     #[error("the secure directory belongs to a charger, not to the office")]
     NotOffice,
     #[error(
-        "the data directory holds {held_count} of the {signed_count} records that the office has signed; restore a \
-         newer backup, or sync with a charger"
+        "the office lacks {missing_count} records that it has signed; restore a newer backup, or sync with a charger"
     )]
-    Recovering { held_count: u64, signed_count: u64 },
-    #[error("another machine has signed with the office's key; this one signs nothing more")]
-    Halted,
+    Recovering { missing_count: u64 },
+    #[error("record={0} does not have this office's signature")]
+    InvalidRecord(RecordNumber),
     #[error(
         "the data directory lacks final entries of {log_count} logs; restore a newer backup, or sync with a charger"
     )]

@@ -3,7 +3,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use cowbridge_protocol::{ChargerId, DriverId, GrantKind, Openings, PrivateRecord, PublicKey, RecordNumber};
+use cowbridge_protocol::{
+    ChargerId, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, Openings, PrivateRecord, PublicKey, RecordNumber,
+};
+use cowbridge_sync::RecordSet;
 
 use crate::allowance::{AllowanceBalance, apply_allowance};
 
@@ -13,6 +16,8 @@ pub struct IssuedGrant {
     pub record: RecordNumber,
     pub kind: GrantKind,
     pub parts_wh: Vec<(ChargerId, u32)>,
+    /// When it was signed. Release 0.1.0 did not record that.
+    pub time: Option<i64>,
 }
 
 impl IssuedGrant {
@@ -30,28 +35,56 @@ pub struct Member {
     pub totals_wh: BTreeMap<ChargerId, u32>,
     /// What replacement grants have cancelled, per charger.
     pub replaced_wh: BTreeMap<ChargerId, i64>,
+    /// The part of `totals_wh` that comes from grants which the office has lost, and which later totals include.
+    missing_wh: BTreeMap<ChargerId, u32>,
+    /// In ascending order of record number.
     pub grants: Vec<IssuedGrant>,
     pub is_closed: bool,
 }
 
 impl Member {
+    /// Returns the opening balance plus the parts of `grants` at `charger`.
+    fn sum_parts_wh(&self, charger: ChargerId) -> u32 {
+        self.totals_wh.get(&charger).unwrap_or(&0) - self.missing_wh.get(&charger).unwrap_or(&0)
+    }
+
+    pub fn sum_missing_wh(&self) -> u64 {
+        self.missing_wh.values().copied().map(u64::from).sum()
+    }
+
     pub fn sum_top_ups_wh(&self) -> u64 {
         let top_ups = self.grants.iter().filter(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
         top_ups.map(IssuedGrant::sum_amount_wh).sum()
     }
 }
 
+/// A record as the office reads it. `time` and `parts_wh` are from its annex.
+pub(crate) struct ReadRecord {
+    pub number: RecordNumber,
+    /// `None` for a public record.
+    pub content: Option<PrivateRecord>,
+    pub time: Option<i64>,
+    pub parts_wh: Option<Vec<u32>>,
+}
+
+/// Its state does not depend on the order in which records arrive.
 #[derive(Default)]
 pub struct Registry {
-    /// Records below this number have been applied.
-    pub(crate) record_count: u64,
+    /// The applied and the deferred records.
+    pub(crate) received: RecordSet,
+    applied: Vec<RecordNumber>,
+    /// Grants of release 0.1.0 behind a missing record. They state only totals, so their parts are not known yet.
+    deferred: BTreeMap<RecordNumber, Grant>,
+    grant_owners: HashMap<RecordNumber, DriverId>,
+    /// The greatest total that any one record states, where that is less than the sum of all parts.
+    pub(crate) understated_totals_wh: BTreeMap<(DriverId, ChargerId), u32>,
     pub(crate) members: BTreeMap<DriverId, Member>,
     /// Every key ever enrolled.
     pub(crate) keys: HashMap<PublicKey, DriverId>,
     /// Per charger, the drivers with a total there.
     pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
-    /// The driver, and the index into their grants.
-    pub(crate) references: HashMap<[u8; 8], (DriverId, usize)>,
+    /// The first applied grant for each payment.
+    pub(crate) references: HashMap<[u8; 8], RecordNumber>,
     pub(crate) allowances: BTreeMap<ChargerId, AllowanceBalance>,
 }
 
@@ -78,40 +111,103 @@ impl Registry {
         self.keys.get(key).copied().filter(|&driver| self.members[&driver].key == Some(*key))
     }
 
-    /// Applies the next record. `private_record` is `None` for a public one.
-    pub(crate) fn apply(&mut self, private_record: Option<PrivateRecord>) {
-        let record = self.record_count;
-        self.record_count += 1;
-        match private_record {
+    /// Returns the records in the order in which this process has applied them. The list only grows.
+    pub fn list_applied_records(&self) -> &[RecordNumber] {
+        &self.applied
+    }
+
+    pub fn find_grant(&self, number: RecordNumber) -> Option<(DriverId, &IssuedGrant)> {
+        let driver = *self.grant_owners.get(&number)?;
+        let grants = &self.members[&driver].grants;
+        Some((driver, &grants[grants.partition_point(|grant| grant.record < number)]))
+    }
+
+    /// Applies a record that is not in `received`.
+    pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh }: ReadRecord) {
+        self.received.insert(number..number + 1);
+        match content {
             Some(PrivateRecord::DriverKey { driver, key }) => {
                 let member = self.members.entry(driver).or_default();
-                (member.key, member.key_record) = (key, Some(record));
+                if member.key_record < Some(number) {
+                    (member.key, member.key_record) = (key, Some(number));
+                }
                 self.keys.extend(key.map(|key| (key, driver)));
             }
-            Some(PrivateRecord::Grant(grant)) => {
-                let member = self.members.entry(grant.driver).or_default();
-                let raise_total = |&(charger, total_wh)| {
-                    let previous_wh = member.totals_wh.insert(charger, total_wh).unwrap_or_else(|| {
-                        self.grantees.entry(charger).or_default().push(grant.driver);
-                        0
-                    });
-                    (charger, total_wh - previous_wh)
-                };
-                let parts_wh = grant.totals_wh.iter().map(raise_total).collect();
-                let issued = IssuedGrant { record, kind: grant.kind, parts_wh };
-                match issued.kind {
-                    GrantKind::TopUp { reference } => {
-                        self.references.insert(reference, (grant.driver, member.grants.len()));
-                    }
-                    GrantKind::Replacement { stranded_at } => {
-                        *member.replaced_wh.entry(stranded_at).or_default() += issued.sum_amount_wh() as i64;
-                    }
+            Some(PrivateRecord::Grant(grant)) => match parts_wh {
+                Some(_) if grant.kind == GrantKind::Correction => self.note_totals(&grant),
+                Some(parts_wh) => self.apply_grant(number, grant, parts_wh, time),
+                None => {
+                    self.note_totals(&grant);
+                    self.deferred.insert(number, grant);
                 }
-                member.grants.push(issued);
-            }
+            },
             Some(PrivateRecord::CloseAccount { driver }) => self.members.entry(driver).or_default().is_closed = true,
-            Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, &allowance),
+            Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
             None => {}
+        }
+        if !self.deferred.contains_key(&number) {
+            self.applied.push(number);
+        }
+        self.apply_deferred_grants();
+    }
+
+    fn apply_deferred_grants(&mut self) {
+        while let Some(first) = self.deferred.first_entry()
+            && self.received.get(&0).is_some_and(|run| run.contains(first.key()))
+        {
+            let (number, grant) = first.remove_entry();
+            let member = self.members.entry(grant.driver).or_default();
+            let compute_part = |&(charger, total_wh): &(ChargerId, u32)| {
+                let later_grants = member.grants.iter().rev().take_while(|later| later.record > number);
+                let later_parts = later_grants.flat_map(|later| &later.parts_wh).filter(|part| part.0 == charger);
+                let earlier_wh = member.sum_parts_wh(charger) - later_parts.map(|part| part.1).sum::<u32>();
+                total_wh.saturating_sub(earlier_wh)
+            };
+            let parts_wh = grant.totals_wh.iter().map(compute_part).collect();
+            self.apply_grant(number, grant, parts_wh, None);
+            self.applied.push(number);
+        }
+    }
+
+    fn apply_grant(&mut self, record: RecordNumber, grant: Grant, parts_wh: Vec<u32>, time: Option<i64>) {
+        let Grant { driver, kind, totals_wh } = grant;
+        let add_part = |((charger, total_wh), part_wh)| {
+            self.raise_total(driver, charger, part_wh, total_wh);
+            (charger, part_wh)
+        };
+        let issued =
+            IssuedGrant { record, kind, parts_wh: totals_wh.into_iter().zip(parts_wh).map(add_part).collect(), time };
+        let member = self.members.entry(driver).or_default();
+        if let GrantKind::TopUp { reference } = issued.kind {
+            self.references.entry(reference).or_insert(record);
+        }
+        if let Some(source) = issued.kind.get_source() {
+            *member.replaced_wh.entry(source).or_default() += issued.sum_amount_wh() as i64;
+        }
+        member.grants.insert(member.grants.partition_point(|grant| grant.record < record), issued);
+        self.grant_owners.insert(record, driver);
+    }
+
+    fn note_totals(&mut self, grant: &Grant) {
+        grant.totals_wh.iter().for_each(|&(charger, total_wh)| self.raise_total(grant.driver, charger, 0, total_wh));
+    }
+
+    /// The sum of the known parts and the greatest stated total are both lower bounds on what has been granted. The
+    /// member's total is the greater one.
+    fn raise_total(&mut self, driver: DriverId, charger: ChargerId, part_wh: u32, stated_wh: u32) {
+        let member = self.members.entry(driver).or_default();
+        let sum_wh = member.sum_parts_wh(charger).saturating_add(part_wh).min(MAX_AMOUNT_WH);
+        let total_wh = member.totals_wh.entry(charger).or_insert_with(|| {
+            self.grantees.entry(charger).or_default().push(driver);
+            0
+        });
+        let stated_wh = stated_wh.max(self.understated_totals_wh.remove(&(driver, charger)).unwrap_or(*total_wh));
+        *total_wh = sum_wh.max(stated_wh);
+        member.missing_wh.remove(&charger);
+        if sum_wh < stated_wh {
+            member.missing_wh.insert(charger, stated_wh - sum_wh);
+        } else if stated_wh < sum_wh {
+            self.understated_totals_wh.insert((driver, charger), stated_wh);
         }
     }
 }

@@ -73,7 +73,15 @@ impl PortableFile for RosterFile {
 
 impl PortableFile for RequestFile {
     const KIND: &'static str = "request";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
+
+    fn decode_payload(version: u16, payload: &[u8]) -> Result<Self, DecodeError> {
+        if version > 1 {
+            return decode(payload);
+        }
+        let (network, key, parts_wh, last_record) = decode(payload)?;
+        Ok(Self { network, top_up: TopUpRequest { key, parts_wh, last_record, records: Vec::new() } })
+    }
 }
 
 impl PortableFile for WalletUpdate {

@@ -146,7 +146,8 @@ impl Phone {
     /// Splits a purchase among the chargers where the driver is likely to need it.
     pub fn request_top_up(&self, amount_wh: u32, time: i64) -> TopUpRequest {
         let parts_wh = self.split_grant(amount_wh, self.convert_time(time).max(1));
-        TopUpRequest { key: self.get_public_key(), parts_wh, last_record: self.wallet.last_record }
+        let records = self.wallet.key_record.iter().chain(self.wallet.grants.values()).cloned().collect();
+        TopUpRequest { key: self.get_public_key(), parts_wh, last_record: self.wallet.last_record, records }
     }
 
     pub fn apply_update(&mut self, update: &WalletUpdate) -> Result<(), PhoneError> {

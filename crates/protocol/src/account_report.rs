@@ -88,7 +88,7 @@ impl GrantKind {
     /// Returns where a grant of this kind cancels as much credit as it grants. `None` if it raises the cap.
     pub fn get_source(&self) -> Option<ChargerId> {
         match *self {
-            Self::TopUp { .. } => None,
+            Self::TopUp { .. } | Self::Correction => None,
             Self::Replacement { stranded_at } => Some(stranded_at),
         }
     }

@@ -145,7 +145,8 @@ impl Directory {
         match &public {
             PublicRecord::EnrolCharger { charger, info } => {
                 if (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&(*charger as usize)) {
-                    self.joined.insert(*charger, (info.clone(), record.value.number));
+                    // Two copies of the office can enrol one index. A log never changes its key.
+                    self.joined.entry(*charger).or_insert_with(|| (info.clone(), record.value.number));
                 }
             }
             PublicRecord::RetireCharger { charger } => _ = self.retired.insert(*charger),

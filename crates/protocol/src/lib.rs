@@ -43,7 +43,7 @@ pub use prefetch::PrefetchDepth;
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{
-    Allowance, AllowanceTerms, Grant, GrantKind, PrivateRecord, PublicRecord, RECORD_CHAIN_LENGTH, Record,
+    Allowance, AllowanceTerms, Annex, Grant, GrantKind, PrivateRecord, PublicRecord, RECORD_CHAIN_LENGTH, Record,
     RecordContent, RecordHash,
 };
 pub use record_run::{RecordRun, RunEnd};

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode, encode};
+use crate::codec::{Reader, encode};
+use crate::packed_totals::{append_parts, decode_parts};
 use crate::{
     ChargerId, ChargerInfo, DriverId, Hash, LedgerFormat, LedgerKey, PublicKey, RecordNumber, SecretKey, Signable,
     Signature, Stream,
@@ -30,7 +31,8 @@ fn apply_record_keystream(key: &LedgerKey, number: RecordNumber, network: &Hash,
     key.apply_keystream(Stream::Record, (number >> u32::BITS) as u32, number as u32, network, body);
 }
 
-/// The body stays in bytes, so that a release relays kinds of record that only a later one understands.
+/// The body stays in bytes, so that a release relays kinds of record that only a later one understands. A reader
+/// skips the bytes after the last field that it knows.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct RecordContent {
     pub number: RecordNumber,
@@ -107,6 +109,18 @@ pub enum GrantKind {
     TopUp { reference: [u8; 8] },
     /// Leaves the cap unchanged: cancels as much credit at `stranded_at` as it grants elsewhere.
     Replacement { stranded_at: ChargerId },
+    /// Has no parts. It states the sum of grants that two copies of the office signed without knowing of each other.
+    Correction,
+}
+
+/// Follows a [`PrivateRecord`] in its body, except in records of release 0.1.0. Only the office reads it: it can then
+/// book a record that returns without those before it.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Annex {
+    /// When the record was signed, from the roster's start time.
+    pub elapsed_s: u32,
+    /// What a grant adds to each of its totals.
+    pub parts_wh: Vec<u32>,
 }
 
 /// Lets chargers advance the cooperative's own credit. For each charger the highest record number that names it stands.
@@ -148,7 +162,21 @@ impl RecordContent {
 
     /// Like [`Self::new_public`], for a sealed record.
     pub fn new_private(number: RecordNumber, record: &PrivateRecord, network: &Hash, key: &LedgerKey) -> Self {
-        let mut body = encode(record);
+        Self::seal_body(number, encode(record), network, key)
+    }
+
+    /// Like [`Self::new_private`], with an annex.
+    pub fn new_annexed(
+        number: RecordNumber,
+        record: &PrivateRecord,
+        annex: &Annex,
+        network: &Hash,
+        key: &LedgerKey,
+    ) -> Self {
+        Self::seal_body(number, append_parts(encode(&(record, annex.elapsed_s)), &annex.parts_wh), network, key)
+    }
+
+    fn seal_body(number: RecordNumber, mut body: Vec<u8>, network: &Hash, key: &LedgerKey) -> Self {
         apply_record_keystream(key, number, network, &mut body);
         Self { number, previous_hash: FIRST_PREVIOUS_HASH, is_sealed: true, body }
     }
@@ -175,14 +203,33 @@ impl RecordContent {
 
     /// Returns `None` for a private record, and for a kind that this release does not know.
     pub fn read_public(&self) -> Option<PublicRecord> {
-        if self.is_sealed { None } else { decode(&self.body).ok() }
+        if self.is_sealed { None } else { Reader::new(&self.body).read_value().ok() }
     }
 
     /// Returns `None` for a public record, and for a kind that this release does not know.
     pub fn read_private(&self, network: &Hash, key: &LedgerKey) -> Option<PrivateRecord> {
+        Reader::new(&self.unseal_body(network, key)?).read_value().ok()
+    }
+
+    /// Like [`Self::read_private`], with the annex if there is one.
+    pub fn read_annexed(&self, network: &Hash, key: &LedgerKey) -> Option<(PrivateRecord, Option<Annex>)> {
+        let body = self.unseal_body(network, key)?;
+        let mut reader = Reader::new(&body);
+        let record = reader.read_value().ok()?;
+        let part_count = match &record {
+            PrivateRecord::Grant(grant) if grant.kind != GrantKind::Correction => grant.totals_wh.len(),
+            _ => 0,
+        };
+        let annex = reader
+            .read_varint()
+            .and_then(|elapsed_s| Ok(Annex { elapsed_s, parts_wh: decode_parts(reader.get_rest(), part_count)? }));
+        Some((record, annex.ok()))
+    }
+
+    fn unseal_body(&self, network: &Hash, key: &LedgerKey) -> Option<Vec<u8>> {
         let mut body = self.is_sealed.then(|| self.body.clone())?;
         apply_record_keystream(key, self.number, network, &mut body);
-        decode(&body).ok()
+        Some(body)
     }
 
     /// Returns the bytes of the body and its length on the wire.

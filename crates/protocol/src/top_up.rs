@@ -16,6 +16,8 @@ pub struct TopUpRequest {
     pub parts_wh: Vec<(ChargerId, u32)>,
     /// The wallet's newest record, so that the reply can include later ones, such as replacement grants.
     pub last_record: Option<RecordNumber>,
+    /// The wallet's key record and latest grants, in case the office has lost them.
+    pub records: Vec<Arc<Record>>,
 }
 
 /// A sealed grant, and what it says. The wallet cannot read the record itself.

@@ -29,7 +29,7 @@ struct OfficeRadio<'a> {
 
 impl Radio for OfficeRadio<'_> {
     fn send(&mut self, bytes: &[u8]) -> bool {
-        self.reply = self.contact.receive(self.office, bytes, self.time).ok();
+        self.reply = self.office.commit().ok().and_then(|office| self.contact.receive(office, bytes, self.time).ok());
         self.reply.is_some()
     }
 

@@ -62,7 +62,7 @@ impl Treasury {
         for (driver, member) in office.get_registry()?.list_members() {
             for grant in member.grants.iter().rev().take_while(|grant| Some(grant.record) > last_record) {
                 let stranded_at = match grant.kind {
-                    GrantKind::TopUp { .. } => None,
+                    GrantKind::TopUp { .. } | GrantKind::Correction => None,
                     GrantKind::Replacement { stranded_at } => Some(stranded_at),
                 };
                 let row = (grant.record, driver, grant.sum_amount_wh() as i64, stranded_at);

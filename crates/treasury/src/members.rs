@@ -47,7 +47,7 @@ impl Bookkeeper {
             return Err(TreasuryError::NoUsableCharger);
         }
         for (reference, amount_wh) in &payments {
-            let request = TopUpRequest { parts_wh: split_amount(*amount_wh, &weights), ..*request };
+            let request = TopUpRequest { parts_wh: split_amount(*amount_wh, &weights), ..request.clone() };
             self.office.top_up(&request, reference, time)?;
         }
         self.refresh_if_complete(time)?;

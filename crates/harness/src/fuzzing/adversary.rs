@@ -41,7 +41,12 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     let receipts = Vec::from_iter((0..4).map(|index| cooperative.buy_energy(0, index % 2, 1_000).unwrap()));
     cooperative.gossip_among(&HONEST_CHARGERS);
     let (office, key) = (&mut cooperative.office, derive_key("driver", 1).get_public_key());
-    let request = TopUpRequest { key, parts_wh: (0..4).map(|charger| (charger, 5_000)).collect(), last_record: None };
+    let request = TopUpRequest {
+        key,
+        parts_wh: (0..4).map(|charger| (charger, 5_000)).collect(),
+        last_record: None,
+        records: Vec::new(),
+    };
     office.top_up(&request, "payment", 0).unwrap();
     office.block_account(2, 0).unwrap();
     office.enroll_charger(Founding::describe_charger(4), 0).unwrap();

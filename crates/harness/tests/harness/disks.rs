@@ -33,8 +33,11 @@ pub fn sign_filler_records_from(founding: &Founding, first_number: u32) -> Vec<R
 /// Lets chargers 0 and 1 sell, so that each log has three blocks, and cites a grant in log 0.
 fn sell_for_three_blocks(cooperative: &mut Cooperative) {
     let key = cooperative.phones[0].get_public_key();
-    let update =
-        cooperative.office.top_up(&TopUpRequest { key, parts_wh: vec![(0, 9_000)], last_record: None }, "a", 0);
+    let update = cooperative.office.top_up(
+        &TopUpRequest { key, parts_wh: vec![(0, 9_000)], last_record: None, records: Vec::new() },
+        "a",
+        0,
+    );
     cooperative.phones[0].apply_update(&update.unwrap()).unwrap();
     for index in 0..280 {
         cooperative.buy_energy(index % 3, index % 2, 10).unwrap();

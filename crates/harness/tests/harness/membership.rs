@@ -16,8 +16,12 @@ fn late_charger_sells_at_once_and_catches_up() {
     let identity = Identity { enrolment: Some(record), ..cooperative.founding.derive_identity(id) };
     let quorum_set = cooperative.machines[0].quorum_set.clone();
     cooperative.machines.push(Machine::provision(&cooperative.founding.network, &identity, quorum_set));
-    let request =
-        TopUpRequest { key: cooperative.phones[0].get_public_key(), parts_wh: vec![(id, 8_000)], last_record: None };
+    let request = TopUpRequest {
+        key: cooperative.phones[0].get_public_key(),
+        parts_wh: vec![(id, 8_000)],
+        last_record: None,
+        records: Vec::new(),
+    };
     cooperative.phones[0].apply_update(&cooperative.office.top_up(&request, "a", cooperative.time).unwrap()).unwrap();
     let receipt = cooperative.buy_energy(0, id, 9_000).unwrap();
     cooperative.replace_courier();

@@ -18,7 +18,8 @@ fn relay_cache_holds_ciphertext_and_no_plaintext() {
     cooperative.phones[0] =
         Phone::create(cooperative.founding.region.clone(), key.clone(), Box::new(MemoryDisk::new())).unwrap();
     cooperative.office.replace_key(0, key.get_public_key(), 0).unwrap();
-    let request = TopUpRequest { key: key.get_public_key(), parts_wh: vec![(0, 12_345)], last_record: None };
+    let request =
+        TopUpRequest { key: key.get_public_key(), parts_wh: vec![(0, 12_345)], last_record: None, records: Vec::new() };
     cooperative.phones[0].apply_update(&cooperative.office.top_up(&request, "a", 0).unwrap()).unwrap();
     [0, 1, 2, 1].iter().for_each(|&driver| _ = cooperative.buy_energy(driver, 0, 4_321).unwrap());
     cooperative.courier = cooperative.founding.create_phone(99, &disk);

@@ -91,7 +91,7 @@ fn continues_the_chain_and_signs_grants_again_after_recovering_from_an_old_or_em
         cooperative.spread_news(&VOTERS);
         let expected_update = cooperative.office.build_update(phone.get_public_key(), None).unwrap();
         cooperative.restart_office(old_disk);
-        assert!(matches!(cooperative.office.block_account(0, 0), Err(OfficeError::Recovering { .. })));
+        assert!(cooperative.office.count_missing_records() > 0);
         cooperative.spread_news(&VOTERS);
         assert_eq!(cooperative.office.get_node().get_replica().read_record(10).unwrap().signature, None);
         assert_eq!(cooperative.office.build_update(phone.get_public_key(), None).unwrap(), expected_update);

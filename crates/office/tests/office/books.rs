@@ -44,13 +44,15 @@ fn refuses_to_report_from_an_old_or_empty_disk_until_it_has_caught_up() {
 }
 
 #[test]
-fn signs_nothing_while_records_before_the_guard_tail_are_missing() {
+fn enrols_no_charger_while_records_before_the_guard_tail_are_missing() {
     let mut cooperative = Cooperative::new();
     let mut phone = cooperative.enroll_phone(&[(4, 100)]);
     (1..1_000).for_each(|_| cooperative.top_up(&mut phone, &[(4, 100)]));
     cooperative.spread_news(&ALL_CHARGERS);
     cooperative.restart_office(MemoryDisk::new());
-    assert!(matches!(cooperative.office.block_account(0, 0), Err(OfficeError::Recovering { held_count: 0, .. })));
+    let mut info = cooperative.office.get_node().get_replica().get_directory().get_charger(0).unwrap().clone();
+    info.name = "new".into();
+    assert!(matches!(cooperative.office.enroll_charger(info, 0), Err(OfficeError::Recovering { .. })));
     cooperative.spread_news(&ALL_CHARGERS);
     assert_eq!(cooperative.get_terms_wh(), [100_000, 0, 100_000, 0, 0]);
 }

@@ -81,6 +81,13 @@ impl Cooperative {
         self.office_data_disk = data_disk;
     }
 
+    /// Copies both directories of the first office.
+    pub fn open_office_copy(&self) -> Office {
+        let [data, secure] =
+            [&self.office_data_disk, &self.office_secure_disk].map(|disk| Box::new(disk.copy_contents()));
+        Office::open(self.network.clone(), build_quorum_set(), Disks { data, secure }, self.time).unwrap()
+    }
+
     pub fn create_phone(&mut self) -> Phone {
         self.key_count += 1;
         let (region, key) = (Region::new(self.network.directory.clone()), derive_key("phone", self.key_count));
@@ -96,7 +103,12 @@ impl Cooperative {
 
     pub fn top_up(&mut self, phone: &mut Phone, parts_wh: &[(ChargerId, u32)]) {
         self.time += 60;
-        let request = TopUpRequest { key: phone.get_public_key(), parts_wh: parts_wh.into(), last_record: None };
+        let request = TopUpRequest {
+            key: phone.get_public_key(),
+            parts_wh: parts_wh.into(),
+            last_record: None,
+            records: Vec::new(),
+        };
         phone.apply_update(&self.office.top_up(&request, &self.time.to_string(), self.time).unwrap()).unwrap();
     }
 
@@ -107,7 +119,13 @@ impl Cooperative {
         clone
     }
 
-    fn visit_charger(&mut self, phone: &mut Phone, index: usize, requested_wh: u32) -> Outcome {
+    pub fn visit_office(&mut self, phone: &mut Phone) {
+        let (office, time) = (&mut self.office, self.time);
+        let mut contact = OfficeContact::new(office, DEFAULT_WINDOW_BYTES, time).unwrap();
+        run_contact(phone, time, 0, |bytes| contact.receive(office.commit().unwrap(), bytes, time).unwrap());
+    }
+
+    pub fn visit_charger(&mut self, phone: &mut Phone, index: usize, requested_wh: u32) -> Outcome {
         self.time += 60;
         let (charger, time) = (&mut self.chargers[index], self.time);
         let mut contact = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, time).unwrap();
@@ -155,9 +173,7 @@ impl Cooperative {
         let mut phone = self.create_phone();
         for _ in 0..8 {
             indexes.iter().for_each(|&index| _ = self.visit_charger(&mut phone, index, 0));
-            let (office, time) = (&mut self.office, self.time);
-            let mut contact = OfficeContact::new(office, DEFAULT_WINDOW_BYTES, time).unwrap();
-            run_contact(&mut phone, time, 0, |bytes| contact.receive(office, bytes, time).unwrap());
+            self.visit_office(&mut phone);
         }
     }
 

@@ -1,4 +1,5 @@
 mod accounts;
 mod books;
 mod cooperative;
+mod recovery;
 mod replacement;

@@ -1,0 +1,119 @@
+//! An [`EpochLease`] in shared memory. It outlives a process, so that a series of commands uses one epoch, and it does
+//! not outlive a reboot or follow a copy to another machine.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use cowbridge_office::EpochLease;
+use cowbridge_protocol::{Epoch, RecordNumber, SecretKey};
+
+const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+const CONFIRMED_END_OFFSET: u64 = size_of::<Token>() as u64;
+
+/// A keyed hash of the next unclaimed number. Another user of the machine can neither read nor compute it.
+type Token = [u8; 16];
+
+/// One file per epoch, which holds a [`Token`] and the confirmed end.
+pub(crate) struct SharedMemoryLease {
+    office_key: SecretKey,
+    /// The next number of an epoch whose file could not be created, and which only this process can continue.
+    private_number: Option<RecordNumber>,
+}
+
+impl SharedMemoryLease {
+    pub fn new(office_key: SecretKey) -> Self {
+        Self { office_key, private_number: None }
+    }
+
+    /// Call it only where the key is generated, when no copy can exist.
+    pub fn begin_founding_epoch(&mut self) {
+        self.offer_number(Epoch::FOUNDING.get_first_number());
+    }
+
+    fn get_path(&self, epoch: Epoch) -> PathBuf {
+        let name = hex::encode(self.office_key.derive::<16>("epoch lease name", &epoch));
+        Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-epoch-{name}"))
+    }
+
+    fn compute_token(&self, number: RecordNumber) -> Token {
+        self.office_key.derive("epoch lease token", &number)
+    }
+
+    /// Creates the file of an epoch whose next unclaimed number is `number`.
+    fn offer_number(&mut self, number: RecordNumber) {
+        let path = self.get_path(Epoch::from_record(number));
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+        if let Err(error) = file.and_then(|file| file.write_all_at(&self.compute_token(number), 0)) {
+            tracing::warn!(%error, ?path, "cannot share the epoch; each start of the office will begin a new one");
+            self.private_number = Some(number);
+        }
+    }
+
+    fn lock_file(&self, epoch: Epoch) -> io::Result<File> {
+        let file = OpenOptions::new().read(true).write(true).open(self.get_path(epoch))?;
+        file.try_lock()?;
+        Ok(file)
+    }
+
+    /// Returns the locked file of the epoch, if `number` is its next unclaimed one.
+    fn lock_number(&self, number: RecordNumber) -> Option<File> {
+        let (file, mut token) = (self.lock_file(Epoch::from_record(number)).ok()?, Token::default());
+        file.read_exact_at(&mut token, 0).ok()?;
+        (token == self.compute_token(number)).then_some(file)
+    }
+}
+
+impl EpochLease for SharedMemoryLease {
+    fn can_claim_number(&self, number: RecordNumber) -> bool {
+        self.private_number == Some(number) || self.lock_number(number).is_some()
+    }
+
+    fn claim_number(&mut self, number: RecordNumber) -> bool {
+        if self.private_number == Some(number) {
+            self.private_number = Some(number + 1);
+            return true;
+        }
+        self.lock_number(number).is_some_and(|file| file.write_all_at(&self.compute_token(number + 1), 0).is_ok())
+    }
+
+    fn begin_epoch(&mut self, generation: u32) -> Epoch {
+        let epoch = Epoch::new(generation, rand::random());
+        self.offer_number(epoch.get_first_number() + 1);
+        epoch
+    }
+
+    fn confirm_numbers(&mut self, end: RecordNumber) {
+        // The confirmed end only lets a stale copy warn earlier.
+        _ = self
+            .lock_file(Epoch::from_record(end))
+            .and_then(|file| file.write_all_at(&end.to_le_bytes(), CONFIRMED_END_OFFSET));
+    }
+
+    fn find_confirmed_end(&self, epoch: Epoch) -> Option<RecordNumber> {
+        let mut bytes = [0; _];
+        self.lock_file(epoch).ok()?.read_exact_at(&mut bytes, CONFIRMED_END_OFFSET).ok()?;
+        Some(RecordNumber::from_le_bytes(bytes)).filter(|&end| Epoch::from_record(end) == epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_number_goes_to_one_copy_and_to_none_after_a_reboot() {
+        let key = SecretKey::from(rand::random::<[u8; 32]>());
+        let [mut original, mut copy] = [(); 2].map(|()| SharedMemoryLease::new(key.clone()));
+        let epoch = original.begin_epoch(1);
+        let first = epoch.get_first_number();
+        assert_eq!([first, first + 1].map(|number| copy.claim_number(number)), [false, true]);
+        assert!(!original.claim_number(first + 1));
+        assert_eq!(original.find_confirmed_end(epoch), None);
+        copy.confirm_numbers(first + 2);
+        assert_eq!(original.find_confirmed_end(epoch), Some(first + 2));
+        std::fs::remove_file(copy.get_path(epoch)).unwrap();
+        assert!(!copy.claim_number(first + 2));
+    }
+}

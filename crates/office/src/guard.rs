@@ -1,0 +1,66 @@
+//! What the office keeps in its rollback guard.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{DecodeError, DriverId, Record, RecordNumber};
+use cowbridge_sync::RecordSet;
+use serde::{Deserialize, Serialize};
+
+use crate::Conflict;
+
+/// The guard keeps the last records, up to this size, because one that never left the office cannot be fetched back.
+pub(crate) const MAX_TAIL_BYTES: usize = 64 * 1_024;
+/// Version 1 has no prefix. It starts with two zeros only if it ends there.
+const VERSION_2_PREFIX: [u8; 3] = [0, 0, 2];
+
+/// The first record of the latest series that this directory has numbered without an interruption.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(crate) struct LeaseStart {
+    pub number: RecordNumber,
+    pub time: i64,
+}
+
+#[derive(Default, Deserialize, Serialize)]
+pub(crate) struct RecordGuard {
+    pub next_number: RecordNumber,
+    /// Where the search for an unused driver number starts.
+    pub next_driver: DriverId,
+    pub lease_start: Option<LeaseStart>,
+    /// Ends with the last signed record, whose hash the next one names whatever the data directory holds.
+    pub tail: VecDeque<Arc<Record>>,
+    /// The records that this directory has signed, restored or accepted.
+    pub known: RecordSet,
+    /// Records that, according to the lease, another copy of this directory has signed.
+    pub signed_elsewhere: RecordSet,
+    /// Missing records that the treasurer no longer waits for.
+    pub abandoned: RecordSet,
+    pub conflict: Option<Conflict>,
+}
+
+impl RecordGuard {
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if let Some(bytes) = bytes.strip_prefix(&VERSION_2_PREFIX) {
+            return decode(bytes);
+        }
+        let (next_number, tail) = decode(bytes)?;
+        let known = RecordSet::from_iter(Some(0..next_number).filter(|numbers| !numbers.is_empty()));
+        Ok(Self { next_number, tail, known, ..Self::default() })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(VERSION_2_PREFIX, self))
+    }
+
+    /// Adds the record numbered `next_number`.
+    pub fn push_record(&mut self, record: Arc<Record>) {
+        self.known.insert(self.next_number..self.next_number + 1);
+        self.next_number += 1;
+        self.tail.push_back(record);
+        let mut tail_bytes: usize = self.tail.iter().map(|record| record.value.measure_stored_bytes()).sum();
+        while tail_bytes > MAX_TAIL_BYTES && self.tail.len() > 1 {
+            tail_bytes -= self.tail.pop_front().map_or(0, |record| record.value.measure_stored_bytes());
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Records that this directory lacks or did not sign: after a restore, or beside a copy of it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_protocol::{
+    ChargerId, DriverId, Epoch, Grant, GrantKind, MAX_GRANT_PART_COUNT, PrivateRecord, PublicRecord, Record,
+    RecordNumber, TopUpRequest,
+};
+use cowbridge_sync::RecordSet;
+use serde::{Deserialize, Serialize};
+
+use crate::registry::ReadRecord;
+use crate::{Office, OfficeError};
+
+/// Something that two copies of the office have done, and that the treasurer must resolve.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+pub enum Conflict {
+    #[error("a second office is running: it signed record={record} while this one was in use; shut one of them down")]
+    SecondOffice { record: RecordNumber },
+    #[error(
+        "a wallet holds another record={record} than this office: a copy of the office signed it with release 0.1.0"
+    )]
+    ReusedNumber { record: RecordNumber },
+    #[error("a returned record overrides the last key or block of driver={driver}; repeat `replace-phone` or `block`")]
+    OverriddenKey { driver: DriverId },
+    #[error(
+        "two copies of the office have each enrolled a charger as index={charger}; retire it, and enrol both again"
+    )]
+    ReusedChargerIndex { charger: ChargerId },
+}
+
+fn subtract_records(records: &RecordSet, removed: &RecordSet) -> RecordSet {
+    records.iter().flat_map(|run| removed.gaps(run)).collect()
+}
+
+impl Office {
+    /// Applies the held records that the registry lacks. Returns whether all of them were readable.
+    pub(crate) fn catch_up_registry(&mut self) -> bool {
+        let new_numbers = subtract_records(self.node.get_replica().get_held_records(), &self.registry.received);
+        let mut is_complete = true;
+        for number in new_numbers.into_iter().flatten() {
+            let (replica, identity) = (self.node.get_replica(), self.node.get_identity());
+            let Some(record) = replica.read_record(number) else {
+                is_complete = false;
+                continue;
+            };
+            let (content, annex) = record.value.read_annexed(&identity.network, &identity.ledger_key).unzip();
+            let start_time = replica.get_directory().get_roster().start_time;
+            let (time, parts_wh) =
+                annex.flatten().map(|annex| (start_time + i64::from(annex.elapsed_s), annex.parts_wh)).unzip();
+            let record = ReadRecord { number, content, time, parts_wh };
+            if let Some(conflict) = self.check_foreign_record(&record) {
+                self.report_conflict(conflict);
+            }
+            self.registry.apply(record);
+        }
+        is_complete
+    }
+
+    fn check_foreign_record(&self, record: &ReadRecord) -> Option<Conflict> {
+        let lease_start = self.guard.lease_start.filter(|_| !self.guard.known.contains(&record.number))?;
+        if record.time > Some(lease_start.time) {
+            return Some(Conflict::SecondOffice { record: record.number });
+        }
+        let Some(PrivateRecord::DriverKey { driver, .. }) = record.content else { return None };
+        let key_record = self.registry.members.get(&driver)?.key_record?;
+        ((lease_start.number..record.number).contains(&key_record) && self.guard.known.contains(&key_record))
+            .then_some(Conflict::OverriddenKey { driver })
+    }
+
+    /// The node's next write stores the conflict, no later than the record that caused it.
+    fn report_conflict(&mut self, conflict: Conflict) {
+        if self.guard.conflict.is_none() {
+            self.guard.conflict = Some(conflict);
+            self.node.set_guarded_data(self.guard.encode());
+        }
+    }
+
+    pub fn find_conflict(&self) -> Option<Conflict> {
+        let (directory, mut keys) = (self.node.get_replica().get_directory(), BTreeMap::new());
+        let find_reused_index = |record: &Arc<Record>| match record.value.read_public()? {
+            PublicRecord::EnrolCharger { charger, info } if !directory.is_retired(charger) => {
+                (*keys.entry(charger).or_insert(info.key) != info.key)
+                    .then_some(Conflict::ReusedChargerIndex { charger })
+            }
+            _ => None,
+        };
+        self.guard.conflict.or_else(|| directory.list_public_records().find_map(find_reused_index))
+    }
+
+    /// Takes the records that a wallet has sent along, so that the answer builds on any that the office has lost.
+    pub fn receive_request(&mut self, request: &TopUpRequest, time: i64) -> Result<(), OfficeError> {
+        let mut new_records = Vec::new();
+        for record in &request.records {
+            let (replica, number) = (self.node.get_replica(), record.value.number);
+            match replica.read_record(number) {
+                Some(held) if held.value == record.value => {}
+                Some(_) => {
+                    replica
+                        .get_directory()
+                        .verify_record(Record::clone(record))
+                        .map_err(|_| OfficeError::InvalidRecord(number))?;
+                    self.report_conflict(Conflict::ReusedNumber { record: number });
+                    self.save_records()?;
+                }
+                None => new_records.push(record.clone()),
+            }
+        }
+        if new_records.is_empty() { Ok(()) } else { self.store_records(new_records, false, time) }
+    }
+
+    /// Takes signed records from the office's own backup or mirror, in any order, and makes them durable.
+    pub fn restore_records(
+        &mut self,
+        records: impl Iterator<Item = Arc<Record>>,
+        time: i64,
+    ) -> Result<(), OfficeError> {
+        let mut records = records.peekable();
+        if records.peek().is_none() { Ok(()) } else { self.store_records(records, true, time) }
+    }
+
+    /// Stores the records before the first invalid one.
+    fn store_records(
+        &mut self,
+        records: impl IntoIterator<Item = Arc<Record>>,
+        are_known: bool,
+        time: i64,
+    ) -> Result<(), OfficeError> {
+        let result = records.into_iter().try_for_each(|record| {
+            let number = record.value.number;
+            self.node.receive_record(record, time).map_err(|_| OfficeError::InvalidRecord(number))?;
+            self.guard.known.extend(are_known.then(|| number..number + 1));
+            Ok(())
+        });
+        self.catch_up_registry();
+        self.save_records().and(result)
+    }
+
+    /// Returns the held records that this directory has neither signed, restored nor accepted.
+    pub fn list_foreign_records(&self) -> Vec<RecordNumber> {
+        subtract_records(self.node.get_replica().get_held_records(), &self.guard.known).into_iter().flatten().collect()
+    }
+
+    fn list_missing_records(&self) -> RecordSet {
+        let held = self.node.get_replica().get_held_records();
+        let runs = held.iter().chain(self.guard.known.iter()).chain(self.guard.signed_elsewhere.iter());
+        let signed = runs.map(|run| Epoch::from_record(run.start).get_first_number()..run.end).collect();
+        subtract_records(&subtract_records(&signed, held), &self.guard.abandoned)
+    }
+
+    /// Returns how many records are known to have been signed and are not held. More may be lost without a trace.
+    pub fn count_missing_records(&self) -> u64 {
+        self.list_missing_records().iter().map(|run| run.end - run.start).sum()
+    }
+
+    /// For a signature that could repeat the effect of a missing record.
+    pub(crate) fn require_all_records(&self) -> Result<(), OfficeError> {
+        match self.count_missing_records() {
+            0 => Ok(()),
+            missing_count => Err(OfficeError::Recovering { missing_count }),
+        }
+    }
+
+    /// Records the treasurer's decision that the foreign records are expected, that the missing ones will not return,
+    /// and that no second office is running. One that signs after `time` is reported again.
+    pub fn accept_records(&mut self, time: i64) -> Result<(), OfficeError> {
+        self.guard.abandoned.extend(self.list_missing_records());
+        self.guard.known.extend(self.node.get_replica().get_held_records().iter().cloned());
+        self.guard.conflict = None;
+        self.guard.lease_start.iter_mut().for_each(|start| start.time = time);
+        self.save_records()
+    }
+
+    /// Signs the sum wherever two copies of the office have each raised a driver's total from the same base, because a
+    /// charger deposits only the greater. It adds no credit, so repeating it is harmless. Returns the number of records.
+    pub fn sign_corrections(&mut self, time: i64) -> Result<usize, OfficeError> {
+        let accounts = Vec::from_iter(self.registry.understated_totals_wh.keys().copied());
+        let groups =
+            accounts.chunk_by(|left, right| left.0 == right.0).flat_map(|group| group.chunks(MAX_GRANT_PART_COUNT));
+        let grants = Vec::from_iter(groups.map(|group| {
+            let (driver, member) = (group[0].0, &self.registry.members[&group[0].0]);
+            let totals_wh = group.iter().map(|&(_, charger)| (charger, member.totals_wh[&charger])).collect();
+            PrivateRecord::Grant(Grant { driver, kind: GrantKind::Correction, totals_wh })
+        }));
+        self.sign_batch(|office| grants.iter().try_for_each(|grant| office.sign_private(grant, time).map(drop)))?;
+        Ok(grants.len())
+    }
+}

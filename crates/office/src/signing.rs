@@ -1,0 +1,192 @@
+//! Signs records, each number once, and makes them durable before they leave.
+
+use std::sync::Arc;
+
+use cowbridge_node::Identity;
+use cowbridge_protocol::{Annex, DriverId, Epoch, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber};
+
+use crate::guard::{LeaseStart, MAX_TAIL_BYTES};
+use crate::{Office, OfficeError};
+
+/// Drivers of the founding epoch count up from 0, and those of any other from a random number above this one.
+const FIRST_RANDOM_DRIVER: DriverId = 1 << 20;
+const DRIVERS_PER_RANDOM_STEP: DriverId = 16;
+
+/// Proves that no copy of the office's directory has used a record number. Its state must be where no copy, backup or
+/// disk snapshot includes it. Losing that state is safe: the office then begins a new epoch.
+pub trait EpochLease: Send {
+    /// Returns whether [`Self::claim_number`] would succeed now.
+    fn can_claim_number(&self, number: RecordNumber) -> bool;
+
+    /// Returns true at most once for each `number`, over all copies.
+    fn claim_number(&mut self, number: RecordNumber) -> bool;
+
+    /// Returns a random epoch of `generation`, and claims its first number.
+    fn begin_epoch(&mut self, generation: u32) -> Epoch;
+
+    /// Notes that the records of the epoch of `end` are durable below it, and so may have left the office.
+    fn confirm_numbers(&mut self, end: RecordNumber);
+
+    /// Returns the greatest `end` that any copy has confirmed in `epoch`.
+    fn find_confirmed_end(&self, epoch: Epoch) -> Option<RecordNumber>;
+}
+
+/// An office whose records are all on disk, and in the mirror if there is one. A contact needs this, and nothing can be
+/// signed while it exists.
+pub struct Committed<'a>(pub(crate) &'a mut Office);
+
+impl Office {
+    /// Makes the office continue its epoch only as far as `lease` allows. Without a lease it trusts its guard, which is
+    /// right only for disks that nobody copies, such as simulated ones.
+    pub fn lease_epoch_from(&mut self, lease: impl EpochLease + 'static) {
+        let next_number = self.guard.next_number;
+        if let Some(end) = lease.find_confirmed_end(Epoch::from_record(next_number)).filter(|&end| end > next_number) {
+            self.guard.signed_elsewhere.insert(next_number..end);
+        }
+        if !lease.can_claim_number(next_number) {
+            // The series may be that of the original of this copy, whose later records are lost, not concurrent.
+            self.guard.lease_start = None;
+        }
+        self.lease = Some(Box::new(lease));
+    }
+
+    /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant
+    /// for each of the charger's drivers, and three syncs apiece would occupy the office for minutes.
+    pub fn sign_batch<T, E: From<OfficeError>>(
+        &mut self,
+        sign: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let is_nested = std::mem::replace(&mut self.is_in_batch, true);
+        let result = sign(self);
+        self.is_in_batch = is_nested;
+        if !is_nested {
+            self.commit()?;
+        }
+        result
+    }
+
+    /// For an office without a mirror.
+    pub fn commit(&mut self) -> Result<Committed<'_>, OfficeError> {
+        self.commit_with(|_| Ok(()))
+    }
+
+    /// Makes all signed records durable, and then calls `write_mirror`.
+    pub fn commit_with<E: From<OfficeError>>(
+        &mut self,
+        write_mirror: impl FnOnce(&Self) -> Result<(), E>,
+    ) -> Result<Committed<'_>, E> {
+        self.get_registry()?;
+        if self.unsaved_bytes > 0 {
+            self.save_records()?;
+        }
+        write_mirror(self).map(|()| Committed(self))
+    }
+
+    pub(crate) fn save_records(&mut self) -> Result<(), OfficeError> {
+        self.node.set_guarded_data(self.guard.encode());
+        self.node.persist_own_log()?;
+        if std::mem::take(&mut self.unsaved_bytes) > 0
+            && let Some(lease) = &mut self.lease
+        {
+            lease.confirm_numbers(self.guard.next_number);
+        }
+        Ok(())
+    }
+
+    /// Makes `guard.next_number` one that no copy of this office has used, above that of every held record.
+    fn claim_next_number(&mut self, time: i64) {
+        let number = self.guard.next_number;
+        let held_end = self.node.get_replica().get_held_records().last().map_or(0, |run| run.end);
+        let is_leased =
+            self.claimed_number == Some(number) || self.lease.as_mut().is_none_or(|lease| lease.claim_number(number));
+        let is_epoch_full = Epoch::from_record(number + 1) != Epoch::from_record(number);
+        if !is_leased || is_epoch_full || held_end > number {
+            self.begin_epoch(Epoch::from_record(number.max(held_end)), time);
+        }
+        if !is_leased || self.guard.lease_start.is_none() {
+            self.guard.lease_start = Some(LeaseStart { number: self.guard.next_number, time });
+        }
+        self.claimed_number = Some(self.guard.next_number);
+    }
+
+    /// The generation follows the clock in hours, so that the epoch also sorts after those that this office has never
+    /// seen. A wrong clock can use up at most half of the generations.
+    fn begin_epoch(&mut self, newest_known: Epoch, time: i64) {
+        let hour = self.node.get_replica().get_directory().get_roster().count_minutes(time) / 60;
+        let generation = hour.min(Epoch::MAX_GENERATION / 2).max(newest_known.get_generation() + 1);
+        let epoch = match &mut self.lease {
+            Some(lease) => lease.begin_epoch(generation),
+            None => {
+                Epoch::new(generation, u32::from_le_bytes(self.node.get_identity().secret_key.derive("epoch", &time)))
+            }
+        };
+        self.guard.next_number = epoch.get_first_number();
+        self.guard.next_driver = FIRST_RANDOM_DRIVER + epoch.get_random() * DRIVERS_PER_RANDOM_STEP;
+    }
+
+    /// Returns a driver number that no copy of this office has used. The next record must enrol it.
+    pub(crate) fn allocate_driver(&mut self, time: i64) -> DriverId {
+        self.claim_next_number(time);
+        let mut driver = self.guard.next_driver;
+        while self.registry.members.contains_key(&driver) {
+            driver += 1;
+        }
+        self.guard.next_driver = driver + 1;
+        driver
+    }
+
+    /// Signs the next record. Outside a batch, it returns once the guard and the journal hold it.
+    fn sign_record(
+        &mut self,
+        build: impl FnOnce(RecordNumber, &Identity) -> RecordContent,
+        time: i64,
+    ) -> Result<Arc<Record>, OfficeError> {
+        self.get_registry()?;
+        self.claim_next_number(time);
+        let identity = self.node.get_identity();
+        let previous = self.guard.tail.back().map(|record| &record.value);
+        let content = build(self.guard.next_number, identity).link_to(previous, &identity.network);
+        let record = Arc::new(Record::sign(content, &identity.network, &identity.secret_key));
+        self.guard.push_record(record.clone());
+        self.node.receive_record(record.clone(), time).expect("the office's own signature is valid");
+        self.unsaved_bytes += record.value.measure_stored_bytes();
+        // The guard is written before the journal, so its tail must hold every record that the journal lacks.
+        if !self.is_in_batch || self.unsaved_bytes >= MAX_TAIL_BYTES / 2 {
+            self.save_records()?;
+        }
+        self.catch_up_registry();
+        Ok(record)
+    }
+
+    /// Returns a record with its signature, which one that came back from a charger in a run lacks. Ed25519 is
+    /// deterministic, so signing the same content again gives the original signature.
+    pub fn read_signed_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
+        let (record, identity) = (self.node.get_replica().read_record(number)?, self.node.get_identity());
+        let sign_again = || Record::sign(record.value.clone(), &identity.network, &identity.secret_key).into();
+        Some(if record.signature.is_some() { record } else { sign_again() })
+    }
+
+    pub(crate) fn sign_public(&mut self, record: &PublicRecord, time: i64) -> Result<Arc<Record>, OfficeError> {
+        self.sign_record(|number, _| RecordContent::new_public(number, record), time)
+    }
+
+    pub(crate) fn sign_private(&mut self, record: &PrivateRecord, time: i64) -> Result<Arc<Record>, OfficeError> {
+        self.sign_with_parts(record, Vec::new(), time)
+    }
+
+    pub(crate) fn sign_with_parts(
+        &mut self,
+        record: &PrivateRecord,
+        parts_wh: Vec<u32>,
+        time: i64,
+    ) -> Result<Arc<Record>, OfficeError> {
+        let start_time = self.node.get_replica().get_directory().get_roster().start_time;
+        let annex = Annex { elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32, parts_wh };
+        self.sign_record(
+            |number, identity| {
+                RecordContent::new_annexed(number, record, &annex, &identity.network, &identity.ledger_key)
+            },
+            time,
+        )
+    }
+}

@@ -1,0 +1,219 @@
+//! Copies of the office, and records that return to one.
+
+use std::mem::swap;
+
+use cowbridge_office::{Conflict, EpochLease, Office, OfficeError};
+use cowbridge_protocol::{ChargerInfo, Epoch, RecordNumber, TopUpRequest};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cooperative::{ALL_CHARGERS, Cooperative, VOTERS};
+
+/// The lease of a machine that has just booted.
+struct MemoryLease {
+    random: u32,
+    next_number: Option<RecordNumber>,
+}
+
+impl EpochLease for MemoryLease {
+    fn can_claim_number(&self, number: RecordNumber) -> bool {
+        self.next_number == Some(number)
+    }
+
+    fn claim_number(&mut self, number: RecordNumber) -> bool {
+        self.next_number.as_mut().filter(|next| **next == number).map(|next| *next += 1).is_some()
+    }
+
+    fn begin_epoch(&mut self, generation: u32) -> Epoch {
+        let epoch = Epoch::new(generation, self.random);
+        self.next_number = Some(epoch.get_first_number() + 1);
+        epoch
+    }
+
+    fn confirm_numbers(&mut self, _: RecordNumber) {}
+
+    fn find_confirmed_end(&self, _: Epoch) -> Option<RecordNumber> {
+        None
+    }
+}
+
+/// Returns a copy of the office on another machine, which draws `random` for its epochs.
+fn copy_office(cooperative: &Cooperative, random: u32) -> Office {
+    let mut office = cooperative.open_office_copy();
+    office.lease_epoch_from(MemoryLease { random, next_number: None });
+    office
+}
+
+#[test]
+fn grant_of_a_stale_copy_adds_to_the_lost_one_that_the_wallet_sends_along() {
+    let mut cooperative = Cooperative::new();
+    let mut phone = cooperative.enroll_phone(&[(4, 10_000)]);
+    let copy = copy_office(&cooperative, 1);
+    cooperative.top_up(&mut phone, &[(4, 35_000)]);
+    cooperative.office = copy;
+    let request = TopUpRequest { parts_wh: vec![(4, 8_000)], ..phone.request_top_up(0, 0) };
+    phone.apply_update(&cooperative.office.top_up(&request, "new", cooperative.time).unwrap()).unwrap();
+    assert_eq!(cooperative.office.list_foreign_records(), [2]);
+    cooperative.charge(&phone, 4, 53_000, 53_000);
+    cooperative.spread_news(&ALL_CHARGERS);
+    assert_eq!(cooperative.get_terms_wh(), [53_000, 53_000, 0, 0, 0]);
+    assert_eq!((cooperative.office.sign_corrections(0).unwrap(), cooperative.office.find_conflict()), (0, None));
+}
+
+#[test]
+fn correction_states_the_sum_of_two_grants_from_one_base() {
+    let mut cooperative = Cooperative::new();
+    let mut phone = cooperative.enroll_phone(&[(4, 10_000)]);
+    let copy = copy_office(&cooperative, 1);
+    cooperative.top_up(&mut phone, &[(4, 35_000)]);
+    cooperative.charge(&phone, 4, 45_000, 45_000);
+    cooperative.office = copy;
+    cooperative.top_up(&mut phone, &[(4, 8_000)]);
+    cooperative.spread_news(&ALL_CHARGERS);
+    assert_eq!(cooperative.get_terms_wh(), [53_000, 45_000, 8_000, 0, 0]);
+    assert_eq!([(); 2].map(|()| cooperative.office.sign_corrections(cooperative.time).unwrap()), [1, 0]);
+    cooperative.spread_news(&ALL_CHARGERS);
+    assert_eq!(cooperative.pay(&phone, 4, 20_000).unwrap().terms.paid_wh, 8_000);
+}
+
+#[test]
+fn stale_copy_gives_a_new_driver_no_lost_number() {
+    let mut cooperative = Cooperative::new();
+    let copy = copy_office(&cooperative, 1);
+    let lost_phone = cooperative.enroll_phone(&[(4, 10_000)]);
+    cooperative.office = copy;
+    let phone = cooperative.enroll_phone(&[(4, 3_000)]);
+    let paid_wh = [&phone, &lost_phone].map(|phone| cooperative.pay(phone, 4, 20_000).unwrap().terms.paid_wh);
+    assert_eq!(paid_wh, [3_000, 10_000]);
+    cooperative.spread_news(&ALL_CHARGERS);
+    let balances = cooperative.office.list_balances().unwrap();
+    assert_eq!(Vec::from_iter(balances.iter().map(|balance| balance.spent_wh)), [10_000, 3_000]);
+}
+
+#[test]
+fn grant_that_returns_alone_is_booked_with_its_own_amount() {
+    let mut cooperative = Cooperative::new();
+    let mut phone = cooperative.enroll_phone(&[(4, 1_000)]);
+    let mut copy = copy_office(&cooperative, 1);
+    [2_000, 4_000].into_iter().for_each(|amount_wh| cooperative.top_up(&mut phone, &[(4, amount_wh)]));
+    for (number, amount_wh, missing_wh) in [(3, 4_000, 2_000), (2, 2_000, 0)] {
+        copy.restore_records(cooperative.office.read_signed_record(number).into_iter(), 0).unwrap();
+        assert_eq!(copy.get_registry().unwrap().find_grant(number).unwrap().1.sum_amount_wh(), amount_wh);
+        assert_eq!((copy.get_member(0).unwrap().sum_missing_wh(), copy.sum_granted_wh(0)), (missing_wh, 7_000));
+        assert_eq!(copy.count_missing_records(), number - 2);
+    }
+}
+
+#[test]
+fn both_of_two_live_offices_report_the_other() {
+    let mut cooperative = Cooperative::new();
+    let mut phone = cooperative.enroll_phone(&[(4, 1_000)]);
+    let mut other = copy_office(&cooperative, 1);
+    for _ in 0..4 {
+        cooperative.top_up(&mut phone, &[(4, 1_000)]);
+        cooperative.spread_news(&VOTERS);
+        swap(&mut cooperative.office, &mut other);
+    }
+    for office in [&mut cooperative.office, &mut other] {
+        assert!(matches!(office.find_conflict(), Some(Conflict::SecondOffice { .. })));
+        office.accept_records(cooperative.time).unwrap();
+        assert_eq!((office.find_conflict(), office.list_foreign_records()), (None, Vec::new()));
+    }
+}
+
+#[test]
+fn lost_key_that_overrides_a_later_block_is_reported() {
+    let mut cooperative = Cooperative::new();
+    cooperative.enroll_phone(&[(4, 1_000)]);
+    let restored = copy_office(&cooperative, 1);
+    cooperative.office = copy_office(&cooperative, 2);
+    let key = cooperative.create_phone().get_public_key();
+    cooperative.office.replace_key(0, key, 0).unwrap();
+    cooperative.spread_news(&VOTERS);
+    cooperative.office = restored;
+    cooperative.office.block_account(0, 1).unwrap();
+    cooperative.spread_news(&VOTERS);
+    assert_eq!(cooperative.office.find_conflict(), Some(Conflict::OverriddenKey { driver: 0 }));
+    cooperative.office.block_account(0, 2).unwrap();
+    assert_eq!(cooperative.office.get_member(0).unwrap().key, None);
+}
+
+#[test]
+fn charger_index_that_two_copies_enrol_is_reported_until_it_is_retired() {
+    let mut cooperative = Cooperative::new();
+    let mut other = copy_office(&cooperative, 1);
+    for (office, name) in [(&mut cooperative.office, 1), (&mut other, 2)] {
+        let key = cowbridge_protocol::SecretKey::from([name; 32]).get_public_key();
+        let info = ChargerInfo { name: name.to_string(), key, valley: "V".into(), position: None, daily_sessions: 0.0 };
+        office.enroll_charger(info, 0).unwrap();
+    }
+    cooperative.spread_news(&VOTERS);
+    cooperative.office = other;
+    cooperative.spread_news(&VOTERS);
+    assert_eq!(cooperative.office.find_conflict(), Some(Conflict::ReusedChargerIndex { charger: 6 }));
+    cooperative.office.retire_charger(6, 0).unwrap();
+    assert_eq!(cooperative.office.find_conflict(), None);
+}
+
+#[test]
+fn request_with_a_damaged_record_is_refused_and_raises_no_conflict() {
+    let mut cooperative = Cooperative::new();
+    let mut request = cooperative.enroll_phone(&[(4, 1_000)]).request_top_up(0, 0);
+    std::sync::Arc::make_mut(&mut request.records[0]).value.body[0] ^= 1;
+    assert!(matches!(cooperative.office.receive_request(&request, 0), Err(OfficeError::InvalidRecord(0))));
+    assert_eq!(cooperative.office.find_conflict(), None);
+}
+
+#[test]
+fn record_signed_before_a_restart_leaves_with_the_first_phone() {
+    let mut cooperative = Cooperative::new();
+    let phone = cooperative.enroll_phone(&[(4, 1_000)]);
+    cooperative.office.block_account(0, cooperative.time).unwrap();
+    cooperative.restart_office(cooperative.office_data_disk.clone());
+    let mut courier = cooperative.create_phone();
+    cooperative.visit_office(&mut courier);
+    cooperative.visit_charger(&mut courier, 4, 0);
+    assert_eq!(cooperative.pay(&phone, 4, 1_000), Err(cowbridge_sync::Refusal::AccountBlocked));
+}
+
+#[test]
+fn random_copies_grant_exactly_what_was_bought() {
+    for seed in 0..10 {
+        let (mut random, mut cooperative) = (ChaCha8Rng::seed_from_u64(seed), Cooperative::new());
+        let (mut phone, mut bought_wh) = (cooperative.enroll_phone(&[(4, 100), (5, 100)]), [100; 2]);
+        let mut others = vec![copy_office(&cooperative, random.random())];
+        for _ in 0..40 {
+            let index = random.random_range(0..others.len());
+            match random.random_range(0..8) {
+                0 => others.push(copy_office(&cooperative, random.random())),
+                1 | 2 => swap(&mut cooperative.office, &mut others[index]),
+                3 => {
+                    let numbers = others[index].get_registry().unwrap().list_applied_records().iter();
+                    let records =
+                        numbers.filter(|_| random.random()).map(|&number| others[index].read_signed_record(number));
+                    cooperative.office.restore_records(records.flatten(), 0).unwrap();
+                }
+                4 => _ = cooperative.office.sign_corrections(cooperative.time).unwrap(),
+                _ => {
+                    let (index, amount_wh) = (random.random_range(0..2), random.random_range(1..5_000));
+                    cooperative.top_up(&mut phone, &[(4 + index, amount_wh)]);
+                    bought_wh[index as usize] += amount_wh;
+                }
+            }
+            let totals_wh = cooperative.office.get_member(0).unwrap().totals_wh.values();
+            assert!(totals_wh.zip(&bought_wh).all(|(total_wh, bought_wh)| total_wh <= bought_wh), "seed={seed}");
+        }
+        for other in others {
+            cooperative.spread_news(&[0]);
+            cooperative.office = other;
+        }
+        cooperative.spread_news(&[0]);
+        cooperative.office.sign_corrections(cooperative.time).unwrap();
+        cooperative.spread_news(&[4, 5]);
+        let paid_wh = [4, 5].map(|charger| cooperative.pay(&phone, charger, 400_000).unwrap().terms.paid_wh);
+        assert_eq!(paid_wh, bought_wh, "seed={seed}");
+        cooperative.spread_news(&ALL_CHARGERS);
+        let sum_wh = i64::from(bought_wh[0] + bought_wh[1]);
+        assert_eq!(cooperative.get_terms_wh(), [sum_wh, sum_wh, 0, 0, 0], "seed={seed}");
+    }
+}
