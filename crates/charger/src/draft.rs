@@ -12,9 +12,6 @@ use cowbridge_sync::Refusal;
 
 use crate::Charger;
 
-/// With the largest closing operations, this many of the largest preparatory ones still fit into one entry.
-const MAX_PREPARATORY_COUNT: usize = 12;
-
 pub(crate) struct Draft {
     operations: Vec<Operation>,
     pub account_index: u32,
@@ -147,8 +144,12 @@ impl Charger {
         time: i64,
     ) -> Result<Claim, NodeError> {
         let result = (|| {
-            while preparatory.len() > MAX_PREPARATORY_COUNT {
-                self.node.append_entry(preparatory.drain(..MAX_PREPARATORY_COUNT).collect(), &[], time)?;
+            while preparatory.len() > self.tuning.max_preparatory_count {
+                self.node.append_entry(
+                    preparatory.drain(..self.tuning.max_preparatory_count.max(1)).collect(),
+                    &[],
+                    time,
+                )?;
             }
             preparatory.extend(closing);
             self.node.append_entry(preparatory, authorizations, time)

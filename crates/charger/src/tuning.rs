@@ -6,12 +6,15 @@
 pub struct Tuning {
     /// About as much as one step writes. The default takes 13 ms on flash that writes 10 MB/s.
     pub step_write_bytes: usize,
+    /// The most deposits, transfers and closes that share an entry with a payment or an order. The default is the most
+    /// that fit beside the largest of those.
+    pub max_preparatory_count: usize,
     /// Leaves compactions to a caller that runs [`cowbridge_node::Node::run_compaction_step`] itself.
     pub is_compaction_manual: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { step_write_bytes: 128 * 1_024, is_compaction_manual: false }
+        Self { step_write_bytes: 128 * 1_024, max_preparatory_count: 12, is_compaction_manual: false }
     }
 }

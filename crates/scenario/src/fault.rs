@@ -52,11 +52,21 @@ pub enum FaultKind {
     GarbagePhone,
     /// An honest driver's phone is lost at `time` and replaced at `until`.
     LosePhone,
+    /// Stops serving, and has an accomplice give each charger a different entry, which that charger cannot pass on.
+    HiddenFork,
+    /// Like `HiddenFork`, but without a fork: each charger gets a different length of one history.
+    SplitAuthorizations,
+    /// Pads its statements, and a true accusation of itself, to the size limit of a message.
+    Padding,
+    /// Gives phones blocks of its log that start from a false initial hash.
+    FalseInitialHash,
+    /// The phone sends well-formed payments and orders with a wrong field.
+    ForgePayment,
 }
 
 impl FaultKind {
     /// Every kind, with zero or empty arguments.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 21] = [
         Self::Crash,
         Self::Pause,
         Self::OldDisk { age_s: 0 },
@@ -73,7 +83,17 @@ impl FaultKind {
         Self::CloneWallet,
         Self::GarbagePhone,
         Self::LosePhone,
+        Self::HiddenFork,
+        Self::SplitAuthorizations,
+        Self::Padding,
+        Self::FalseInitialHash,
+        Self::ForgePayment,
     ];
+
+    /// Returns the kinds that a seed draws from. The list never changes, so that a seed always names the same scenario.
+    pub fn list_seeded_kinds() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().take_while(|kind| *kind != Self::HiddenFork)
+    }
 
     /// Returns the kind called `name`, with zero or empty arguments. Case is ignored, and a space or hyphen may
     /// replace the underscore.
@@ -101,18 +121,41 @@ impl FaultKind {
             Self::CloneWallet => "clone_wallet",
             Self::GarbagePhone => "garbage_phone",
             Self::LosePhone => "lose_phone",
+            Self::HiddenFork => "hidden_fork",
+            Self::SplitAuthorizations => "split_authorizations",
+            Self::Padding => "padding",
+            Self::FalseInitialHash => "false_initial_hash",
+            Self::ForgePayment => "forge_payment",
         }
     }
 
     /// Returns whether the target is a charger that deviates from the protocol.
     pub fn is_tampering(&self) -> bool {
         use FaultKind::*;
-        matches!(self, Equivocate { .. } | DoubleVote | ForgeDebit | DoubleTransfer | Withhold | Garbage | Flood)
+        matches!(
+            self,
+            Equivocate { .. }
+                | DoubleVote
+                | ForgeDebit
+                | DoubleTransfer
+                | Withhold
+                | Garbage
+                | Flood
+                | HiddenFork
+                | SplitAuthorizations
+                | Padding
+                | FalseInitialHash
+        )
     }
 
     /// Returns whether the target is a driver who deviates from the protocol.
     pub fn is_cheating(&self) -> bool {
-        matches!(self, Self::CloneWallet | Self::GarbagePhone)
+        matches!(self, Self::CloneWallet | Self::GarbagePhone | Self::ForgePayment)
+    }
+
+    /// Returns whether a colluding phone visits every charger when the fault begins.
+    pub fn has_accomplice(&self) -> bool {
+        matches!(self, Self::HiddenFork | Self::SplitAuthorizations)
     }
 
     pub fn targets_driver(&self) -> bool {

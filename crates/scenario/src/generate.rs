@@ -61,7 +61,8 @@ impl GeneratorOptions {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let charger_count = rng.random_range(4..=16);
-        let list_kinds = |select: fn(&FaultKind) -> bool| FaultKind::ALL.into_iter().filter(select).collect::<Vec<_>>();
+        let list_kinds =
+            |select: fn(&FaultKind) -> bool| FaultKind::list_seeded_kinds().filter(select).collect::<Vec<_>>();
         let groups = [
             (list_kinds(|kind| kind.is_tampering() || *kind == FaultKind::Destroy), (charger_count - 1) / 5),
             (list_kinds(|kind| !kind.is_tampering() && !kind.targets_driver() && *kind != FaultKind::Destroy), 3),

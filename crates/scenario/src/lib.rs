@@ -3,6 +3,7 @@
 //! In memory, `charger` is an index into `Scenario::chargers` and `driver` an index into `Scenario::driver_ids`.
 //! `time` is seconds from the start of the replay. Every table is sorted by `time`.
 
+mod collusion;
 mod demo;
 mod derive;
 mod fault;

@@ -80,22 +80,26 @@ impl Driver {
     pub fn plug_in(
         &mut self,
         contact: &Contact,
+        connector: u16,
         radio: Option<&mut dyn Radio>,
         metrics: &mut Metrics,
     ) -> anyhow::Result<audit::PlugIn> {
         let (Contact { time, requested_wh, window_bytes, .. }, mut row) = (*contact, Self::describe_failure(contact));
         let is_cloning = self.has_fault(&FaultKind::CloneWallet, time);
         let is_garbling = self.has_fault(&FaultKind::GarbagePhone, time);
+        let is_forging = self.has_fault(&FaultKind::ForgePayment, time);
         let Some((phone, radio)) = self.phone.as_mut().zip(radio) else { return Ok(row) };
         if let Some(backup) = self.state.backup.as_ref().filter(|_| is_cloning) {
             phone.restore_wallet(backup)?;
             metrics.add("attempts.clone_wallet", 1);
         }
-        let garbler = is_garbling.then(|| {
-            metrics.add("attempts.garbage_phone", 1);
-            &mut **self.garbler.get_or_insert_with(|| Garbler::new(phone.get_public_key().0).into())
+        let garbler = (is_garbling || is_forging).then(|| {
+            metrics.add(if is_forging { "attempts.forge_payment" } else { "attempts.garbage_phone" }, 1);
+            let garbler = &mut **self.garbler.get_or_insert_with(|| Garbler::new(phone.get_public_key().0).into());
+            garbler.forges_payments = is_forging;
+            garbler
         });
-        let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes };
+        let plug_in = PlugIn { time, requested_wh, connector, window_bytes };
         let exchange = run_garbled_contact(phone, plug_in, radio, garbler, metrics)?;
         (row.bytes_up, row.bytes_down, row.round_trips) =
             (exchange.bytes_up, exchange.bytes_down, exchange.round_trips);

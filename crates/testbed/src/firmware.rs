@@ -4,14 +4,13 @@ use cowbridge_audit::Metrics;
 use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_node::{Node, NodeError};
 use cowbridge_scenario::{FaultKind, Scenario};
-use cowbridge_storage::{Disk, load_value, save_value};
+use cowbridge_storage::Disk;
 use cowbridge_sync::{ContactError, Link};
 use serde::{Deserialize, Serialize};
 
-/// From a payment to the stop of its meter.
-const SESSION_DURATION_S: i64 = 600;
-const METER_FILE: &str = "meter";
-const METER_VERSION: u16 = 1;
+use crate::interleaving::interleave_contacts;
+use crate::meter::Meter;
+use crate::{Interleaving, Visitor};
 
 /// The physical side of one contact: the charger's clock, the radio's capacity and the car's appetite.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -21,12 +20,15 @@ pub struct Preamble {
     /// What the charger's clock reads.
     pub clock_time: i64,
     pub window_bytes: u32,
-    /// For the meter.
+    /// This and the next field are for the meter.
+    pub connector: u16,
     pub delivered_wh: u32,
     /// Only tampered firmware reads this and the next field, to pick its moment and its victim.
     pub requested_wh: u32,
     /// An index in order of first appearance in the roster; `None` for the office's courier.
     pub visitor_valley: Option<u32>,
+    /// Whether the visitor has come to collect a tampered charger's entries.
+    pub is_accomplice: bool,
 }
 
 impl Preamble {
@@ -40,14 +42,16 @@ impl Preamble {
             time,
             clock_time: time + skews.sum::<i64>(),
             window_bytes,
+            connector: 0,
             delivered_wh: 0,
             requested_wh: 0,
             visitor_valley: None,
+            is_accomplice: false,
         }
     }
 }
 
-/// A charger's program, honest or not. A replay gives it one contact at a time.
+/// A charger's program, honest or not.
 pub trait Firmware: Send {
     fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError>;
 
@@ -59,63 +63,43 @@ pub trait Firmware: Send {
     /// Called however the contact ended, unless the machine died.
     fn end_contact(&mut self) -> Result<(), ContactError>;
 
+    /// Serves phones that arrive in the same second. Tampered firmware takes them one at a time.
+    fn serve_visitors(&mut self, visitors: Vec<Visitor>, _: Interleaving) {
+        for visitor in visitors {
+            let mut is_up = self.begin_contact(&visitor.preamble).is_ok();
+            while is_up && let Ok(upload) = visitor.uploads.recv() {
+                is_up = self.receive(&upload).is_ok_and(|download| visitor.downloads.send(download).is_ok());
+            }
+            // A failure here is a storage failure, after which the node refuses every contact by itself.
+            _ = self.end_contact();
+        }
+    }
+
     fn get_node(&self) -> &Node;
 
     /// Adds the counters since the firmware was opened, `attempts.<fault kind>` among them.
     fn report_metrics(&self, metrics: &mut Metrics);
 }
 
-/// What the station will report for a session that starts in a contact.
-#[derive(Clone, Copy, Deserialize, Serialize)]
-struct Reading {
-    /// The length of the charger's log before that contact.
-    first_sequence: u32,
-    stop_time: i64,
-    delivered_wh: u32,
-}
-
 pub struct HonestFirmware {
     pub charger: Charger,
     contact: Option<(BlockingContact, i64)>,
-    /// The station has its own storage, so it still reports its readings after the charger restarts.
-    meter_disk: Box<dyn Disk>,
-    readings: Vec<Reading>,
+    pub(crate) meter: Meter,
 }
 
 impl HonestFirmware {
     pub fn new(charger: Charger, meter_disk: Box<dyn Disk>) -> Result<Self, NodeError> {
-        let readings = load_value(&*meter_disk, METER_FILE, METER_VERSION)?.unwrap_or_default();
-        Ok(Self { charger, contact: None, meter_disk, readings })
+        Ok(Self { charger, contact: None, meter: Meter::open(meter_disk)? })
     }
 
     pub(crate) fn get_link(&mut self) -> Option<&mut Link> {
         self.contact.as_ref().and_then(|(contact, _)| contact.get_link(&mut self.charger))
     }
-
-    /// Reports the meters that have stopped by now, and notes what the arriving car will take.
-    fn run_station(&mut self, preamble: &Preamble) -> Result<(), NodeError> {
-        for session in Vec::from_iter(self.charger.list_open_sessions().copied()) {
-            let reading = self.readings.iter().rfind(|reading| reading.first_sequence <= session.sequence);
-            if reading.is_none_or(|reading| reading.stop_time <= preamble.time) {
-                let delivered_wh = reading.map_or(0, |reading| reading.delivered_wh);
-                self.charger.close_session(session.sequence, delivered_wh, session.start_time + SESSION_DURATION_S)?;
-            }
-        }
-        self.readings.retain(|reading| reading.stop_time > preamble.time);
-        if let Ok(state) = self.charger.get_node().get_own_state()
-            && preamble.requested_wh > 0
-        {
-            let (stop_time, delivered_wh) = (preamble.time + SESSION_DURATION_S, preamble.delivered_wh);
-            self.readings.push(Reading { first_sequence: state.get_length(), stop_time, delivered_wh });
-            save_value(&mut *self.meter_disk, METER_FILE, METER_VERSION, &self.readings)?;
-        }
-        Ok(())
-    }
 }
 
 impl Firmware for HonestFirmware {
     fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError> {
-        self.run_station(preamble)?;
+        self.meter.handle_arrival(&mut self.charger, preamble)?;
         let contact = BlockingContact::connect(&mut self.charger, preamble.window_bytes, preamble.clock_time)?;
         self.contact = Some((contact, preamble.clock_time));
         Ok(())
@@ -134,15 +118,26 @@ impl Firmware for HonestFirmware {
         self.contact.take().map_or(Ok(()), |(contact, time)| contact.disconnect(&mut self.charger, time))
     }
 
+    fn serve_visitors(&mut self, visitors: Vec<Visitor>, interleaving: Interleaving) {
+        let time = visitors[0].preamble.clock_time;
+        if visitors.iter().all(|visitor| self.meter.handle_arrival(&mut self.charger, &visitor.preamble).is_ok()) {
+            interleave_contacts(&mut self.charger, visitors, interleaving, time);
+        }
+    }
+
     fn get_node(&self) -> &Node {
         self.charger.get_node()
     }
 
     fn report_metrics(&self, metrics: &mut Metrics) {
-        let statistics = self.get_node().get_statistics();
-        metrics.add("new_bytes.up.segments", statistics.learned_segment_bytes);
-        metrics.add("new_bytes.up.records", statistics.learned_record_bytes);
-        metrics.add("new_bytes.up.uncoded_statements", statistics.learned_statement_bytes);
-        metrics.add("disk.written_bytes", statistics.written_bytes);
+        report_node_metrics(self.get_node(), metrics);
     }
+}
+
+pub(crate) fn report_node_metrics(node: &Node, metrics: &mut Metrics) {
+    let statistics = node.get_statistics();
+    metrics.add("new_bytes.up.segments", statistics.learned_segment_bytes);
+    metrics.add("new_bytes.up.records", statistics.learned_record_bytes);
+    metrics.add("new_bytes.up.uncoded_statements", statistics.learned_statement_bytes);
+    metrics.add("disk.written_bytes", statistics.written_bytes);
 }

@@ -4,8 +4,9 @@ use cowbridge_audit::Metrics;
 use cowbridge_scenario::{Contact, DAY_S, FaultKind, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::Preamble;
+use crate::tamper::Accomplice;
 use crate::world::index_valleys;
+use crate::{AccompliceVisit, Preamble};
 
 /// The office's courier follows a contact at the first charger, at most this often.
 const OFFICE_INTERVAL_S: i64 = 3_600;
@@ -60,6 +61,11 @@ pub enum EventKind {
     },
     /// The office exchanges news with the first charger, and acts on it.
     OfficeRound,
+    /// A stop of the colluding phone. It shares the office's position in the order of events, and nothing else.
+    Accomplice {
+        charger: u32,
+        visit: AccompliceVisit,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +120,15 @@ impl Schedule {
             events.push((start_key, start));
             events.extend(fault.until.zip(end).map(|(until, end)| ((until, 0), end)));
         }
+        let split_logs = Vec::from_iter(scenario.faults.iter().filter(|fault| fault.kind.has_accomplice()));
+        for tour in split_logs.chunk_by(|first, second| first.time == second.time) {
+            let collections = tour.iter().map(|fault| (fault.target, AccompliceVisit::Collect));
+            let deliveries = [AccompliceVisit::DeliverPrefixes, AccompliceVisit::DeliverSuffixes]
+                .into_iter()
+                .flat_map(|visit| (0..scenario.chargers.len() as u32).map(move |charger| (charger, visit)));
+            let stops = collections.chain(deliveries);
+            events.extend(stops.map(|(charger, visit)| ((tour[0].time, 1), EventKind::Accomplice { charger, visit })));
+        }
         events.extend(scenario.plans.iter().enumerate().map(|(index, plan)| ((plan.time, 1), EventKind::Plan(index))));
         let topups = scenario.topups.iter().enumerate().filter(|(_, topup)| topup.time > 0);
         events.extend(topups.map(|(index, topup)| ((topup.time, 1), EventKind::TopUp(index))));
@@ -152,6 +167,7 @@ impl Schedule {
             }
             EventKind::Retire { .. } => [office, None],
             EventKind::OfficeRound => [Some(0), office],
+            EventKind::Accomplice { charger, .. } => [Some(charger as usize), office],
         }
     }
 
@@ -171,10 +187,17 @@ impl Schedule {
         }
     }
 
+    pub fn build_accomplice_preamble(scenario: &Scenario, charger: u32, visit: AccompliceVisit, time: i64) -> Preamble {
+        let is_accomplice = visit == AccompliceVisit::Collect;
+        Preamble { is_accomplice, ..Preamble::new(scenario, charger, time, Accomplice::WINDOW_BYTES) }
+    }
+
     /// Describes the contact with `index` to its charger.
     pub fn build_preamble(&self, scenario: &Scenario, index: usize) -> Preamble {
         let contact = &scenario.contacts[index];
         Preamble {
+            // A charger has any number of connectors. No two cars that charge at the same time get the same one.
+            connector: 1 + (index % usize::from(u16::MAX)) as u16,
             requested_wh: contact.requested_wh,
             delivered_wh: contact.delivered_wh,
             visitor_valley: Some(self.visitor_valleys[index]),

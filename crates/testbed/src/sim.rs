@@ -12,11 +12,14 @@ use cowbridge_storage::MemoryDisk;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use crate::contact_groups::{ContactGroup, ContactGroups};
+use crate::interleaving::create_link;
 use crate::site::Site;
+use crate::tamper::Accomplice;
 use crate::world::{Histories, derive_key};
 use crate::{
-    AllowanceOptions, Driver, Event, EventKind, FirmwareOpener, OfficeClerk, Preamble, Sample, Schedule, World,
-    describe_replica, execute_in_order, list_differences, list_log_ends, open_firmware, read_ledger,
+    AllowanceOptions, Driver, Event, EventKind, FirmwareOpener, Interleaving, OfficeClerk, Preamble, Sample, Schedule,
+    World, describe_replica, execute_in_order, list_differences, list_log_ends, open_firmware, read_ledger,
 };
 
 /// With more chargers, only the first and those with a fault keep the files that nothing but a restart reads.
@@ -37,10 +40,12 @@ struct Simulation<'a> {
     scenario: &'a Scenario,
     world: &'a World,
     schedule: Schedule,
+    groups: ContactGroups,
     sites: Vec<Mutex<Site<'a>>>,
     is_honest: Vec<bool>,
     drivers: Vec<Mutex<Driver>>,
     clerk: Mutex<OfficeClerk>,
+    accomplice: Mutex<Accomplice>,
     plug_ins: Vec<OnceLock<audit::PlugIn>>,
     /// Ascending indexes of the sampled contacts, each with its entry once it has given a receipt.
     samples: Vec<(usize, OnceLock<Sample>)>,
@@ -76,10 +81,12 @@ pub fn simulate_with_firmware(
     };
     let mut office_disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
     provision_identity(&mut *office_disks.secure, &world.office_identity)?;
+    let mut schedule = Schedule::new(scenario);
     let simulation = Simulation {
         scenario,
         world: &world,
-        schedule: Schedule::new(scenario),
+        groups: ContactGroups::extract(scenario, &mut schedule.events),
+        schedule,
         sites: (0..scenario.chargers.len() as u32).into_par_iter().map(create_site).collect::<anyhow::Result<_>>()?,
         is_honest: (0..scenario.chargers.len() as u32).map(|charger| !scenario.is_tampered(charger)).collect(),
         drivers: (0..scenario.driver_ids.len() as u32)
@@ -87,6 +94,7 @@ pub fn simulate_with_firmware(
             .map(create_driver)
             .collect::<anyhow::Result<_>>()?,
         clerk: OfficeClerk::open(&world, scenario, World::select_office_quorum_set(quorum_sets), office_disks)?.into(),
+        accomplice: Mutex::default(),
         plug_ins: scenario.contacts.iter().map(|_| OnceLock::new()).collect(),
         samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
     };
@@ -95,7 +103,9 @@ pub fn simulate_with_firmware(
     let parties = events.iter().map(|event| Schedule::list_parties(scenario, event.kind));
     execute_in_order(parties, Schedule::count_parties(scenario), options.thread_count, |index| {
         simulation.run_event(index, events[index]).with_context(|| format!("{:?}", events[index]))?;
-        if matches!(events[index].kind, EventKind::Contact { .. }) {
+        if let EventKind::Contact { index, .. } = events[index].kind
+            && simulation.plug_ins[index].get().is_some()
+        {
             (options.report_progress)();
         }
         if index % PURGE_INTERVAL == PURGE_INTERVAL - 1 {
@@ -131,8 +141,22 @@ impl Simulation<'_> {
             EventKind::TopUp(index) => {
                 self.top_up(scenario.topups[index].driver, (index, scenario.topups[index].amount_wh), time)
             }
-            EventKind::Contact { index, is_fatal } => self.run_contact(index, is_fatal.then(draw_seed)),
+            EventKind::Contact { index, is_fatal } => match self.groups.find_group(index) {
+                None => self.run_contact(index, is_fatal.then(draw_seed)),
+                Some(group) if index + 1 == group.contacts.end => self.run_group(group, draw_seed()),
+                Some(_) => Ok(()),
+            },
             EventKind::Retire { charger } => Ok(self.clerk.lock().office.retire_charger(charger, time)?),
+            EventKind::Accomplice { charger, visit } => {
+                let (mut site, network) = (self.sites[charger as usize].lock(), &self.world.office_identity.network);
+                site.host_contact(
+                    &Schedule::build_accomplice_preamble(scenario, charger, visit, time),
+                    None,
+                    |radio| self.accomplice.lock().visit_charger(visit, (charger, time), network, radio),
+                );
+                self.observe_site(charger, &mut site, time);
+                Ok(())
+            }
             EventKind::OfficeRound => {
                 let (mut site, preamble) =
                     (self.sites[0].lock(), Preamble::new(scenario, 0, time, OfficeClerk::WINDOW_BYTES));
@@ -156,25 +180,54 @@ impl Simulation<'_> {
         let preamble = self.schedule.build_preamble(self.scenario, index);
         // Without a phone, the charger notices nothing.
         let row = match driver.get_phone() {
-            Some(_) => {
-                site.host_contact(&preamble, crash_seed, |radio| driver.plug_in(contact, radio, &mut metrics))?
-            }
+            Some(_) => site.host_contact(&preamble, crash_seed, |radio| {
+                driver.plug_in(contact, preamble.connector, radio, &mut metrics)
+            })?,
             None => Driver::describe_failure(contact),
         };
-        std::mem::replace(&mut site.metrics, metrics)
-            .counters
-            .iter()
-            .for_each(|(name, &amount)| site.metrics.add(name, amount));
+        metrics.merge(&site.metrics);
+        site.metrics = metrics;
+        self.record_plug_in(index, row);
+        self.observe_site(contact.charger, &mut site, contact.time);
+        Ok(())
+    }
+
+    fn run_group(&self, group: &ContactGroup, seed: u64) -> anyhow::Result<()> {
+        let first = &self.scenario.contacts[group.contacts.start];
+        let mut site = self.sites[first.charger as usize].lock();
+        std::thread::scope(|scope| {
+            let start_phone = |index: usize| {
+                let (contact, preamble) =
+                    (&self.scenario.contacts[index], self.schedule.build_preamble(self.scenario, index));
+                let (mut radio, visitor) = create_link(preamble);
+                let phone = scope.spawn(move || {
+                    let (mut driver, mut metrics) = (self.drivers[contact.driver as usize].lock(), Metrics::default());
+                    self.record_plug_in(
+                        index,
+                        driver.plug_in(contact, preamble.connector, Some(&mut radio), &mut metrics)?,
+                    );
+                    anyhow::Ok(metrics)
+                });
+                (phone, visitor)
+            };
+            let (phones, visitors): (Vec<_>, _) = group.contacts.clone().map(start_phone).unzip();
+            site.host_visitors(visitors, Interleaving { seed, is_fatal: group.is_fatal });
+            for phone in phones {
+                site.metrics.merge(&phone.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+            }
+            site.metrics.add("contacts.interleaved", group.contacts.len() as u64);
+            self.observe_site(first.charger, &mut site, first.time);
+            Ok(())
+        })
+    }
+
+    fn record_plug_in(&self, index: usize, row: audit::PlugIn) {
         if let (Ok(position), Some(receipt)) =
             (self.samples.binary_search_by_key(&index, |sample| sample.0), row.get_receipt())
         {
-            self.samples[position]
-                .1
-                .get_or_init(|| Sample { charger: contact.charger, sequence: receipt.sequence as u32 });
+            self.samples[position].1.get_or_init(|| Sample { charger: row.charger, sequence: receipt.sequence as u32 });
         }
-        self.observe_site(contact.charger, &mut site, contact.time);
         self.plug_ins[index].get_or_init(|| row);
-        Ok(())
     }
 
     /// A sample whose entry is final here was sold in an earlier event on which this one depends, so threads cannot

@@ -8,7 +8,11 @@ use cowbridge_node::{ARCHIVE_FILE, Disks, WRITE_ONLY_FILES, provision_identity};
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 
-use crate::{DataDirectory, Firmware, FirmwareOpener, Observer, Preamble, Radio, SiteEvent, World};
+use crate::{
+    DataDirectory, Firmware, FirmwareOpener, Interleaving, Observer, Preamble, Radio, SiteEvent, Visitor, World,
+};
+
+const WRITES_PER_CONTACT: u64 = 10;
 
 pub(crate) struct Site<'a> {
     world: &'a World,
@@ -141,8 +145,7 @@ impl<'a> Site<'a> {
     ) -> T {
         let Some(firmware) = self.firmware.as_deref_mut().filter(|_| self.pause_count == 0) else { return visit(None) };
         if let Some(seed) = crash_seed {
-            let timing = FaultTiming::ALL[(seed % 3) as usize];
-            self.fault_plan.fail_after(seed / 3 % 10, timing, FaultKind::SyncFailed);
+            plan_failed_write(&self.fault_plan, seed, WRITES_PER_CONTACT);
         }
         let remaining_send_count = crash_seed.map_or(u64::MAX, |seed| 2 + seed / 30 % 5);
         let is_up = firmware.begin_contact(preamble).is_ok();
@@ -155,4 +158,22 @@ impl<'a> Site<'a> {
         }
         result
     }
+
+    /// Serves phones that arrive together, unless the charger is down.
+    pub fn host_visitors(&mut self, visitors: Vec<Visitor>, interleaving: Interleaving) {
+        let Some(firmware) = self.firmware.as_deref_mut().filter(|_| self.pause_count == 0) else { return };
+        if interleaving.is_fatal {
+            // Mostly beyond the last write, so that the power fails between two steps instead.
+            plan_failed_write(&self.fault_plan, interleaving.seed, 4 * WRITES_PER_CONTACT * visitors.len() as u64);
+        }
+        firmware.serve_visitors(visitors, interleaving);
+        if interleaving.is_fatal {
+            self.kill_process(interleaving.seed);
+        }
+    }
+}
+
+/// Fails one of the next `write_count` writes.
+fn plan_failed_write(fault_plan: &FaultPlan, seed: u64, write_count: u64) {
+    fault_plan.fail_after(seed / 3 % write_count, FaultTiming::ALL[(seed % 3) as usize], FaultKind::SyncFailed);
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use cowbridge_charger::Tuning;
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
@@ -19,6 +20,7 @@ pub struct World {
     pub seed: u64,
     /// If set, chargers also finalize on the votes of this many members more than a quorum.
     pub fast_margin: Option<u32>,
+    pub tuning: Tuning,
     pub network: Network,
     pub region: Region,
     pub office_identity: Identity,
@@ -111,6 +113,7 @@ impl World {
         Ok(Self {
             seed,
             fast_margin: None,
+            tuning: Tuning::default(),
             region: Region::new(directory.clone()),
             network: Network { directory, openings },
             office_identity,

@@ -24,6 +24,8 @@ enum Command {
     Import(ImportArguments),
     /// Generate a small random scenario
     Generate(GenerateArguments),
+    /// Copy a scenario, and tamper with two chargers of every digest group
+    AddColluders(ColluderArguments),
     /// Write the scenario that `cowbridge demo` runs
     Demo(OutputArguments),
 }
@@ -107,6 +109,20 @@ struct GenerateArguments {
     output: OutputArguments,
 }
 
+#[derive(clap::Args)]
+struct ColluderArguments {
+    /// Scenario directory
+    scenario: PathBuf,
+    /// What the chargers do
+    #[arg(long, default_value = "split_authorizations", value_parser = build_fault_parser())]
+    kind: FaultKind,
+    /// When they begin
+    #[arg(long, value_name = "SECONDS", default_value_t = DAY_S as u32)]
+    time: u32,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
 fn build_fault_parser() -> impl TypedValueParser<Value = FaultKind> {
     PossibleValuesParser::new(FaultKind::ALL.map(|kind| kind.get_name()))
         .map(|name| FaultKind::from_name(&name).expect("the parser admits only names of kinds"))
@@ -144,6 +160,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             };
             write_scenario(&arguments.output, || Ok(generate_scenario(&options)?))
         }
+        Command::AddColluders(ColluderArguments { scenario, kind, time, output }) => write_scenario(&output, || {
+            anyhow::ensure!(kind.is_tampering(), "--kind {} is not a fault of tampered chargers", kind.get_name());
+            let mut scenario = Scenario::load(&scenario)?;
+            scenario.add_colluding_pairs(&kind, time.into(), cowbridge_protocol::GROUP_SIZE);
+            Ok(scenario)
+        }),
         Command::Demo(output) => write_scenario(&output, || Ok(build_demo_scenario())),
     }
 }

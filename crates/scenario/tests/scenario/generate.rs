@@ -29,7 +29,7 @@ fn swarm_scenarios_are_valid_reproducible_and_cover_every_fault_kind() {
         assert_eq!(tour_stops.len() as u32, options.drain_day_count * options.charger_count);
         kind_names.extend(scenario.faults.iter().map(|fault| fault.kind.get_name()));
     }
-    assert_eq!(kind_names.len(), FaultKind::ALL.len());
+    assert_eq!(kind_names.len(), FaultKind::list_seeded_kinds().count());
 }
 
 #[test]

@@ -27,6 +27,7 @@ use super::samples::Samples;
 use super::sequencer::{Step, Task};
 use super::wire::{Connector, ContactHeader, TcpRadio};
 use super::{HostOptions, Setup};
+use crate::tamper::Accomplice;
 use crate::{
     Event, EventKind, Histories, Observer, OfficeClerk, Preamble, Radio, Sample, Schedule, World, describe_replica,
     list_log_ends, read_ledger,
@@ -59,6 +60,7 @@ pub(super) struct Parties<'a> {
     pub machines: BTreeMap<u32, Mutex<Machine>>,
     supervisor: Supervisor,
     drivers: HashMap<u32, Mutex<HostedDriver>>,
+    accomplice: Mutex<Accomplice>,
     /// Not yet journaled.
     metrics: Mutex<Metrics>,
 }
@@ -104,6 +106,7 @@ impl<'a> Parties<'a> {
             },
             journal,
             drivers: HashMap::new(),
+            accomplice: Mutex::default(),
             metrics: Mutex::default(),
         };
         let mut progress = parties.read_progress(&entries);
@@ -222,6 +225,17 @@ impl<'a> Parties<'a> {
                 return self.journal.commit(&Entry::Completed { party, event: task.event, plug_in });
             }
             EventKind::Retire { charger } => self.use_clerk(|clerk| clerk.office.retire_charger(charger, time))?,
+            EventKind::Accomplice { charger, visit } => {
+                let preamble = Schedule::build_accomplice_preamble(self.scenario, charger, visit, time);
+                self.visit_charger(task, (charger, preamble), false, &mut Metrics::default(), |radio, _| {
+                    self.accomplice.lock().visit_charger(
+                        visit,
+                        (charger, time),
+                        &self.world.office_identity.network,
+                        radio,
+                    )
+                });
+            }
             EventKind::OfficeRound => {
                 let preamble = Preamble::new(self.scenario, 0, time, OfficeClerk::WINDOW_BYTES);
                 let visit =
@@ -275,8 +289,9 @@ impl<'a> Parties<'a> {
                     metrics.add("wall_us.journal", start.elapsed().as_micros() as u64);
                 }
                 let charger = (contact.charger, self.schedule.build_preamble(self.scenario, index));
-                let visit =
-                    |radio: Option<&mut dyn Radio>, metrics: &mut _| hosted.driver.plug_in(contact, radio, metrics);
+                let visit = |radio: Option<&mut dyn Radio>, metrics: &mut _| {
+                    hosted.driver.plug_in(contact, charger.1.connector, radio, metrics)
+                };
                 let row = self.visit_charger(task, charger, is_fatal, metrics, visit)?;
                 metrics.add("wall_us.contact", start.elapsed().as_micros() as u64);
                 let is_remote = self.party_hosts[contact.charger as usize] != self.options.host_index;

@@ -2,9 +2,10 @@
 
 use cowbridge_ledger::{Account, Citations, LogState, Rejection, Violation};
 use cowbridge_node::{Node, NodeError};
+use cowbridge_protocol::codec::Writer;
 use cowbridge_protocol::{
-    CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Operation, Receipt, STEP_WH, SecretKey,
-    TransferOrder, count_steps,
+    BLOCK_LENGTH, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Operation, Receipt, STEP_WH,
+    SecretKey, Segment, SegmentReader, TransferOrder, count_steps,
 };
 use cowbridge_sync::{Message, Peer};
 use rand::Rng;
@@ -16,8 +17,10 @@ use super::Accomplices;
 const FLOOD_ENTRY_COUNT: usize = 256;
 /// A flooder that stays within the write budget leaves this much, so that it can go on selling.
 const FLOOD_BUDGET_RESERVE: u32 = 1_024;
+/// Longer than the true log in a small scenario, so that phones have something to upload.
+const FALSE_BLOCK_COUNT: u32 = 9;
 /// Above every real driver number.
-const FIRST_FICTITIOUS_DRIVER: DriverId = 1 << 24;
+pub(super) const FIRST_FICTITIOUS_DRIVER: DriverId = 1 << 24;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(super) enum Forgery {
@@ -168,4 +171,28 @@ pub(super) fn flood_log(
         };
     }
     node.persist_own_log().map(|()| FLOOD_ENTRY_COUNT)
+}
+
+/// Signs the entry of `log` that follows `tip` with the node's keys, without telling the node.
+pub(super) fn sign_next_entry(node: &Node, log: ChargerId, tip: Option<&Segment>, plaintexts: [&[u8]; 2]) -> Segment {
+    let (identity, directory) = (node.get_identity(), node.get_replica().get_directory());
+    Segment::append_entry(directory, (&identity.secret_key, &identity.ledger_key), log, tip, plaintexts)
+}
+
+/// Returns signed blocks of `log` whose hash chain starts from a value other than the log's initial hash.
+pub(super) fn sign_unrooted_blocks(node: &Node, log: ChargerId) -> Vec<Message> {
+    let (identity, reader) = (node.get_identity(), SegmentReader::new(node.get_replica().get_directory()));
+    let mut start_hash = [7; 32];
+    let sign_block = |block_index: u32| {
+        // `Segment` has no constructor for such a block, so this writes its wire form: 64 entries and a start hash.
+        let mut header = vec![0x7f];
+        header.write_difference(log, 0);
+        header.write_varint(block_index * BLOCK_LENGTH);
+        let encode_block = move |signature: &[u8]| [&header[..], &start_hash, signature, &[1; 64], &[0; 128]].concat();
+        let unsigned = reader.read_stored(&encode_block(&[0; 64]), |_, _| None).expect("the block is well-formed");
+        let head = identity.secret_key.sign(&identity.network, unsigned[0].get_head().value.clone());
+        start_hash = head.value.hash;
+        Message::Segments(encode_block(head.signature.as_bytes()))
+    };
+    (0..FALSE_BLOCK_COUNT).map(sign_block).collect()
 }

@@ -14,9 +14,10 @@ use cowbridge_sync::{ContactError, Message};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::accomplice::SplitLog;
 use super::entries::{self, Forgery, RepeatedTransfer};
 use super::garbage::{self, Garbler};
-use super::{Accomplices, statements};
+use super::{Accomplices, padding, statements};
 use crate::{Firmware, HonestFirmware, Preamble, World};
 
 /// The number of histories, and of destinations, of a double transfer.
@@ -42,6 +43,10 @@ pub(super) struct TamperedFirmware {
     has_repeated_transfer: bool,
     /// Sent in place of the true statement.
     false_statement: Option<Arc<Statement>>,
+    /// Sent to every visitor.
+    padded_accusation: Option<Message>,
+    /// The answer to the accomplice, whose visit is the current contact.
+    split_log: Option<SplitLog>,
     attempts: Metrics,
 }
 
@@ -61,6 +66,8 @@ impl TamperedFirmware {
             forgery_index: first.charger.get_id() as usize,
             has_repeated_transfer: false,
             false_statement: None,
+            padded_accusation: None,
+            split_log: None,
             attempts: Metrics::default(),
             rng,
             histories: vec![first],
@@ -137,7 +144,24 @@ impl TamperedFirmware {
                 // Half of the flooders stay within their write budget, and are never convicted.
                 entries::flood_log(node, id % 2 == 1, &self.accomplices, &mut self.rng, preamble.time)?
             }
-            FaultKind::Withhold | FaultKind::Garbage => 1,
+            FaultKind::HiddenFork | FaultKind::SplitAuthorizations if preamble.is_accomplice => {
+                self.split_log = Some(SplitLog::sign(node, id, *kind == FaultKind::HiddenFork)?);
+                1
+            }
+            // Any further entry would conflict with those that the accomplice has delivered.
+            FaultKind::HiddenFork | FaultKind::SplitAuthorizations => {
+                return Err(ContactError::Protocol("the charger does not answer"));
+            }
+            FaultKind::Padding if self.is_sale => {
+                self.false_statement =
+                    Some(padding::sign_padded_statement(node, id, preamble.window_bytes, preamble.time));
+                // Half of these chargers sign nothing invalid, and are never convicted.
+                if id % 2 == 1 && self.padded_accusation.is_none() {
+                    self.padded_accusation = Some(padding::accuse_self(node, id, preamble.window_bytes)?);
+                }
+                1
+            }
+            FaultKind::Withhold | FaultKind::Garbage | FaultKind::FalseInitialHash => 1,
             _ => 0,
         })
     }
@@ -171,6 +195,15 @@ impl TamperedFirmware {
                 messages.splice(0..0, garbage::frame_charger(node, is_stripping, rng));
                 if self.is_sale {
                     self.false_statement = statements::sign_fabricated_statement(node, rng);
+                }
+            }
+            FaultKind::Padding if is_last_turn => _ = messages.splice(0..0, self.padded_accusation.clone()),
+            FaultKind::Padding => garbage::request_own_statements(id, messages),
+            FaultKind::FalseInitialHash => {
+                // A phone that holds the true log would notice the conflict.
+                messages.retain(|message| !matches!(message, Message::Segments(_)));
+                if is_last_turn {
+                    messages.splice(0..0, entries::sign_unrooted_blocks(node, id));
                 }
             }
             FaultKind::DoubleVote if is_last_turn && self.is_sale => {
@@ -212,6 +245,9 @@ impl Firmware for TamperedFirmware {
     }
 
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
+        if let Some(split_log) = self.split_log.take() {
+            return Ok(encode(&split_log));
+        }
         let history = &mut self.histories[self.history_index];
         let mut output = history.receive(bytes)?;
         let mut messages = history.get_link().map(|link| link.take_held_messages()).unwrap_or_default();

@@ -37,16 +37,22 @@ pub(crate) struct Garbler {
     rng: ChaCha8Rng,
     /// News from earlier contacts.
     stale_messages: Vec<Message>,
+    /// Changes fields of payments and orders, instead of sending garbage.
+    pub forges_payments: bool,
 }
 
 impl Garbler {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { rng: ChaCha8Rng::from_seed(seed), stale_messages: Vec::new() }
+        Self { rng: ChaCha8Rng::from_seed(seed), stale_messages: Vec::new(), forges_payments: false }
     }
 
     /// Returns the bytes for the peer. Most turns without a summary or news stay intact, and most garbage is
     /// well-formed, so that it gets past the decoder.
     pub fn send_turn(&mut self, link: &mut Link, mut messages: Vec<Message>) -> Vec<u8> {
+        if self.forges_payments {
+            messages.iter_mut().for_each(|message| self.forge_payment(message));
+            return link.release_output(&Vec::from_iter(messages.iter().map(encode)));
+        }
         let Some(mut last) = messages.pop() else { return Vec::new() };
         let is_gossip = matches!(last, Message::Summary(_) | Message::End);
         let carries_news = matches!(last, Message::End) || messages.iter().any(is_news);
@@ -70,6 +76,21 @@ impl Garbler {
             *tag_byte ^= 1;
         }
         output
+    }
+
+    fn forge_payment(&mut self, message: &mut Message) {
+        let rng = &mut self.rng;
+        match message {
+            Message::Payment(payment) => match rng.random_range(0..6) {
+                0 => payment.position = draw_extreme(rng),
+                1 => payment.opening = None,
+                _ => payment.link = rng.random(),
+            },
+            Message::Orders(orders) => {
+                orders.iter_mut().for_each(|order| order.value.limit_wh ^= rng.random_range(0..2))
+            }
+            _ => {}
+        }
     }
 
     /// Adds stale messages and, at times, one forged from genuine parts.
@@ -191,4 +212,13 @@ pub(super) fn flood_requests(node: &Node, messages: &mut [Message], rng: &mut im
     summary.lag_entry_count = u32::MAX;
     summary.records.clear();
     *wire = summary.encode(None);
+}
+
+/// Makes the summary of `charger` ask for its own statements, so that phones carry them although nobody trusts it.
+pub(super) fn request_own_statements(charger: ChargerId, messages: &mut [Message]) {
+    if let Some(Message::Summary(wire)) = messages.last_mut()
+        && let Err(index) = wire.statements.binary_search_by_key(&charger, |position| position.signer)
+    {
+        wire.statements.insert(index, want_signer(charger));
+    }
 }

@@ -4,9 +4,11 @@
 //! chargers and cheating drivers. They sign new lies only at contacts that request energy, so that a proof has the
 //! drain to spread.
 
+mod accomplice;
 mod entries;
 mod firmware;
 mod garbage;
+mod padding;
 mod statements;
 
 use std::collections::BTreeSet;
@@ -18,6 +20,8 @@ use cowbridge_protocol::{ChargerId, DriverId, SecretKey};
 use cowbridge_scenario::{Fault, FaultKind};
 use cowbridge_storage::Disk;
 
+pub(crate) use self::accomplice::Accomplice;
+pub use self::accomplice::AccompliceVisit;
 use self::firmware::TamperedFirmware;
 pub(crate) use self::garbage::Garbler;
 use crate::{Firmware, HonestFirmware, World};
@@ -36,6 +40,7 @@ pub fn open_firmware(
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
     let mut charger_core = Charger::open(world.network.clone(), quorum_set.clone(), disks)?;
+    charger_core.tuning = world.tuning;
     if let Some(fast_margin) = world.fast_margin {
         charger_core.get_node_mut().enable_one_exchange(fast_margin);
     }

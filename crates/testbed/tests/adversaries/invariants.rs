@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cowbridge_audit::{Outcome, RunRecord};
 use cowbridge_ledger::{LogState, Posting, PostingKind, Transfer};
 use cowbridge_node::{Node, Unavailable};
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{ChargerId, DriverId, Hash};
 use cowbridge_scenario::Scenario;
+
+/// The share of a window that one charger's statement, or the evidence against it, may take: 3%.
+const MAX_RELAYED_ITEM_BYTES: usize = cowbridge_sync::DEFAULT_WINDOW_BYTES as usize * 3 / 100;
 
 /// The longest prefix of one log that any honest charger has finalized.
 struct FinalLog {
@@ -50,6 +55,13 @@ impl Invariants {
         let framed = node.get_evidence().keys().find(|charger| !self.tampered.contains(charger));
         anyhow::ensure!(framed.is_none(), "honest charger={framed:?} is convicted");
         anyhow::ensure!(node.get_own_state().err() != Some(Unavailable::Halted), "it has halted");
+        let statement_sizes = node.get_board().list_statements().map(|statement| statement.as_bytes().len());
+        let item_bytes =
+            node.get_evidence().values().map(|evidence| encode(evidence).len()).chain(statement_sizes).max();
+        anyhow::ensure!(
+            item_bytes <= Some(MAX_RELAYED_ITEM_BYTES),
+            "it relays item_bytes={item_bytes:?} of one charger"
+        );
         for log in 0..self.logs.len() as ChargerId {
             self.check_irreversibility(observer, node, log)?;
             if self.is_intertwined {
@@ -131,4 +143,16 @@ impl Escrows {
         }
         Ok(())
     }
+}
+
+/// No contact fails between an honest phone and an honest charger while neither has a fault, whomever they met before.
+pub fn check_honest_contacts(scenario: &Scenario, record: &RunRecord) -> anyhow::Result<()> {
+    for plug_in in record.plug_ins.iter().filter(|plug_in| plug_in.outcome == Outcome::Failed) {
+        let has_cause = scenario.faults.iter().any(|fault| {
+            fault.target == if fault.kind.targets_driver() { plug_in.driver } else { plug_in.charger }
+                && (fault.is_active_at(plug_in.time) || fault.kind.is_tampering() || fault.kind.is_cheating())
+        });
+        anyhow::ensure!(has_cause, "a contact of honest parties failed: {plug_in:?}");
+    }
+    Ok(())
 }

@@ -1,5 +1,7 @@
 //! The production cores against tampered chargers, cheating drivers and broken machines, in the simulator.
 
+mod bursts;
+mod convergence;
 mod forks;
 mod garbage;
 mod invariants;

@@ -5,17 +5,19 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use cowbridge_audit::{Metrics, RunRecord, Status, check_record};
+use cowbridge_charger::Tuning;
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::Node;
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{FaultImpact, assess_faults};
 use cowbridge_sync::ContactError;
 use cowbridge_testbed::{
-    AllowanceOptions, Firmware, FirmwareOpener, Preamble, SimOptions, open_firmware, simulate_with_firmware,
+    AllowanceOptions, Firmware, FirmwareOpener, Interleaving, Preamble, SimOptions, Visitor, World, open_firmware,
+    simulate_with_firmware,
 };
 use parking_lot::Mutex;
 
-use crate::invariants::Invariants;
+use crate::invariants::{Invariants, check_honest_contacts};
 use crate::twins::Twins;
 
 /// The checks that hold whatever the quorum sets are.
@@ -35,6 +37,7 @@ pub struct Replay {
     pub allowance: AllowanceOptions,
     /// A charger that runs as [`Twins`] instead of its tampered firmware.
     pub twin_charger: Option<u32>,
+    pub tuning: Tuning,
 }
 
 struct InspectedFirmware {
@@ -64,6 +67,14 @@ impl Firmware for InspectedFirmware {
         Ok(())
     }
 
+    fn serve_visitors(&mut self, visitors: Vec<Visitor>, interleaving: Interleaving) {
+        let time = visitors[0].preamble.time;
+        self.firmware.serve_visitors(visitors, interleaving);
+        if !interleaving.is_fatal {
+            (self.inspect)(self.charger, time, self.firmware.get_node());
+        }
+    }
+
     fn get_node(&self) -> &Node {
         self.firmware.get_node()
     }
@@ -89,6 +100,16 @@ impl Replay {
     /// Fails on a broken invariant, and on a failed check that the quorum sets promise under these faults. `inspect`
     /// sees each honest charger after each of its contacts, and at time 0 after each start.
     pub fn run_checked(&self, inspect: impl Fn(u32, i64, &Node) + Send + Sync + 'static) -> anyhow::Result<RunRecord> {
+        let (record, failures) = self.run_inspected(inspect)?;
+        anyhow::ensure!(failures.is_empty(), "failed checks: {failures:?}");
+        Ok(record)
+    }
+
+    /// Like [`Self::run_checked`], but returns the failed checks, each with one example.
+    pub fn run_inspected(
+        &self,
+        inspect: impl Fn(u32, i64, &Node) + Send + Sync + 'static,
+    ) -> anyhow::Result<(RunRecord, BTreeMap<&'static str, String>)> {
         let impact = self.assess_faults();
         let is_intertwined = impact.can_split == Some(false);
         let first_violation = Arc::new(Mutex::new(Ok(())));
@@ -106,7 +127,8 @@ impl Replay {
             if self.twin_charger == Some(charger) {
                 return Ok(Box::new(Twins::open(world, charger, quorum_set)?));
             }
-            let firmware = open_firmware(world, (charger, quorum_set), faults, disks)?;
+            let firmware =
+                open_firmware(&World { tuning: self.tuning, ..world.clone() }, (charger, quorum_set), faults, disks)?;
             if self.scenario.is_tampered(charger) {
                 return Ok(firmware);
             }
@@ -123,6 +145,7 @@ impl Replay {
         let record = simulate_with_firmware(&self.scenario, &self.quorum_sets, &options, open);
         std::mem::replace(&mut *first_violation.lock(), Ok(()))?;
         let record = record?;
+        check_honest_contacts(&self.scenario, &record)?;
         let is_promised = |name| {
             impact.is_tolerated()
                 || UNCONDITIONAL_CHECKS.contains(name)
@@ -132,7 +155,6 @@ impl Replay {
         let failures =
             verdicts.checks.iter().filter(|check| check.status == Status::Failed && is_promised(&check.name));
         let failures = BTreeMap::from_iter(failures.map(|check| (check.name, check.findings.examples[0].clone())));
-        anyhow::ensure!(failures.is_empty(), "failed checks: {failures:?}");
-        Ok(record)
+        Ok((record, failures))
     }
 }

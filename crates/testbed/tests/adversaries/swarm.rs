@@ -4,18 +4,19 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::catch_unwind;
+use std::path::Path;
 
 use cowbridge_audit::{Outcome, RunRecord};
 use cowbridge_scenario::{Contact, DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, generate_scenario};
-use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse};
+use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse, read_slices};
 use cowbridge_testbed::{AllowanceOptions, SimOptions, simulate};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use crate::convergence::run_to_convergence;
 use crate::replay::Replay;
 
-const DEFAULT_SEEDS: Range<u64> = 0..100;
 /// Seeds that have failed before. `journal/adversaries.md` has the cause of each.
 const REGRESSION_SEEDS: [u64; 5] = [1373, 4572, 6487, 7979, 9131];
 /// Like [`REGRESSION_SEEDS`], on the trace with delivery stops.
@@ -27,8 +28,8 @@ const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_li
 /// Less than the news of one day, in most scenarios.
 const TIGHT_WINDOW_BYTES: u32 = 8_000;
 
-fn read_seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("COWBRIDGE_SWARM_SEEDS") else { return DEFAULT_SEEDS };
+pub fn read_seeds(default_seeds: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("COWBRIDGE_SWARM_SEEDS") else { return default_seeds };
     let bounds = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     bounds.unwrap_or_else(|| panic!("COWBRIDGE_SWARM_SEEDS={text} is not a range such as 0..100"))
 }
@@ -54,7 +55,7 @@ fn draw_forked_scenario(mut options: GeneratorOptions) -> Scenario {
         }
     }
     let fork = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).expect("a fork was added").clone();
-    for kind in FaultKind::ALL.into_iter().filter(FaultKind::is_tampering) {
+    for kind in FaultKind::list_seeded_kinds().filter(FaultKind::is_tampering) {
         let (time, duration_s) = (rng.random_range(0..sales_end_time), rng.random_range(1..sales_end_time));
         let fault = Fault { time, until: Some(sales_end_time.min(time + duration_s)), kind, target: fork.target };
         scenario.faults.extend(rng.random_ratio(1, 4).then_some(fault));
@@ -82,7 +83,7 @@ fn add_delivery_stops(scenario: &mut Scenario, options: &GeneratorOptions, deadl
 
 /// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, a fork, a
 /// rescue allowance and tight windows.
-fn draw_replay(seed: u64) -> Replay {
+pub fn draw_replay(seed: u64) -> Replay {
     let options = GeneratorOptions::draw_from_seed(seed);
     let mut scenario = match seed % 5 {
         0 | 1 => draw_forked_scenario(options.clone()),
@@ -99,35 +100,61 @@ fn draw_replay(seed: u64) -> Replay {
     let allowance = if seed % 7 < 2 { ALLOWANCE } else { AllowanceOptions::default() };
     let first_tampered = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).map(|fault| fault.target);
     let twin_charger = first_tampered.filter(|_| seed.is_multiple_of(3));
-    Replay { quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)), scenario, seed, allowance, twin_charger }
+    Replay {
+        quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)),
+        scenario,
+        seed,
+        allowance,
+        twin_charger,
+        tuning: Default::default(),
+    }
 }
 
-/// Returns whether progress was demanded too.
-fn run_seed(seed: u64) -> Result<bool, String> {
-    let replay = draw_replay(seed);
-    let result = catch_unwind(|| replay.run_checked(|_, _, _| {})).unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
-    result.map(|_| replay.assess_faults().is_tolerated()).map_err(|error| {
-        let faults = replay.scenario.faults.iter().map(|fault| (fault.kind.get_name(), fault.target));
-        format!("seed={seed} faults={:?} twin_charger={:?}: {error:#}", Vec::from_iter(faults), replay.twin_charger)
+/// Returns whether progress was demanded too, and whether the trace had to be continued.
+fn run_replay(replay: &Replay) -> Result<(bool, bool), String> {
+    let result = catch_unwind(|| run_to_convergence(replay)).unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
+    result.map(|is_continued| (replay.assess_faults().is_tolerated(), is_continued)).map_err(|error| {
+        let faults =
+            BTreeSet::from_iter(replay.scenario.faults.iter().map(|fault| (fault.kind.get_name(), fault.target)));
+        format!("seed={}: {error:#}; twin_charger={:?} faults={faults:?}", replay.seed, replay.twin_charger)
     })
 }
 
-fn check_seeds(seeds: &[u64]) {
-    let results: Vec<_> = seeds.par_iter().with_max_len(1).map(|&seed| run_seed(seed)).collect();
+pub fn check_seeds(seeds: &[u64], build_replay: fn(u64) -> Replay) {
+    let results: Vec<_> = seeds.par_iter().with_max_len(1).map(|&seed| run_replay(&build_replay(seed))).collect();
     let failures = Vec::from_iter(results.iter().filter_map(|result| result.clone().err()));
-    let tolerated_count = results.iter().filter(|result| **result == Ok(true)).count();
-    println!("{} seeds, {tolerated_count} of them with progress checked, {} failed", results.len(), failures.len());
+    let tolerated_count = results.iter().filter(|result| matches!(result, Ok((true, _)))).count();
+    let continued_count = results.iter().filter(|result| matches!(result, Ok((_, true)))).count();
+    println!(
+        "{} seeds, {tolerated_count} with progress checked, {continued_count} continued, {} failed",
+        results.len(),
+        failures.len()
+    );
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn promises_hold_for_every_seed() {
-    check_seeds(&Vec::from_iter(read_seeds()));
+    check_seeds(&Vec::from_iter(read_seeds(0..100)), draw_replay);
+}
+
+/// Reads a case as release 0.1.0 generated and planned it, so that no later generator or planner can change it.
+fn load_recorded_case(seed: u64) -> Replay {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/adversaries/cases/{seed}"));
+    let scenario = Scenario::load(&directory).unwrap();
+    let charger_ids = Vec::from_iter(scenario.chargers.iter().map(|charger| &charger.id));
+    let quorum_sets = read_slices(&directory.join("slices.json"), &charger_ids).unwrap();
+    Replay { scenario, quorum_sets, ..draw_replay(seed) }
+}
+
+#[test]
+fn recorded_cases_pass() {
+    check_seeds(&[7238, 9969], load_recorded_case);
 }
 
 #[test]
 fn regression_seeds_pass() {
-    check_seeds(&[&REGRESSION_SEEDS[..], &DELIVERY_REGRESSION_SEEDS].concat());
+    check_seeds(&[&REGRESSION_SEEDS[..], &DELIVERY_REGRESSION_SEEDS].concat(), draw_replay);
 }
 
 fn build_every_fault_replay() -> Replay {
@@ -147,10 +174,11 @@ fn build_every_fault_replay() -> Replay {
         seed: 1,
         allowance: ALLOWANCE,
         twin_charger: None,
+        tuning: Default::default(),
     }
 }
 
-fn simulate_without_wall_times(replay: &Replay, thread_count: usize) -> RunRecord {
+pub fn simulate_without_wall_times(replay: &Replay, thread_count: usize) -> RunRecord {
     let options = SimOptions {
         seed: replay.seed,
         thread_count,

@@ -1,0 +1,104 @@
+//! The deadline by which ledgers must be equal.
+//!
+//! An honest charger's entries must be final everywhere when the trace ends. A tampered charger chooses when its own
+//! entries first become final, by withholding them or a vote, and may choose the trace's last contact. So their deadline
+//! counts from that moment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use cowbridge_node::Node;
+use cowbridge_scenario::{Contact, DAY_S, FaultKind};
+use parking_lot::Mutex;
+
+use crate::replay::Replay;
+use crate::traces::{BACKBONE, Trace};
+
+const CONVERGENCE_CHECK: &str = "equal_ledgers";
+/// In the drain, news passes between any two chargers within two days. After an entry is final at one honest charger,
+/// one such pass makes all others accept it, and a second makes it final.
+const PROPAGATION_TIMEOUT_S: i64 = 4 * DAY_S;
+/// As much as the swarm leaves after the last delivery of an honest entry.
+const CONTINUATION_S: i64 = 8 * DAY_S;
+
+#[derive(Default)]
+struct FinalityHistory {
+    /// By log and sequence number: when the entry first became final at an honest charger.
+    first_final_times: BTreeMap<u32, Vec<i64>>,
+    /// By observer and log.
+    final_lengths: BTreeMap<(u32, u32), usize>,
+}
+
+impl FinalityHistory {
+    fn observe_node(&mut self, observer: u32, time: i64, node: &Node) {
+        for log in 0..node.get_replica().count_logs() {
+            let length = node.get_replica().get_final_length(log) as usize;
+            let times = self.first_final_times.entry(log).or_default();
+            times.resize(length.max(times.len()), time);
+            self.final_lengths.insert((observer, log), length);
+        }
+    }
+}
+
+/// Like [`Replay::run_checked`], except for entries of tampered chargers that first became final in the trace's last
+/// [`PROPAGATION_TIMEOUT_S`]. If only those differ, the trace continues without the tampered chargers, and must then
+/// pass every check. Returns whether it had to.
+pub fn run_to_convergence(replay: &Replay) -> anyhow::Result<bool> {
+    let history = Arc::new(Mutex::new(FinalityHistory::default()));
+    let observed = history.clone();
+    let (_, failures) =
+        replay.run_inspected(move |charger, time, node| observed.lock().observe_node(charger, time, node))?;
+    if failures.is_empty() {
+        return Ok(false);
+    }
+    ensure!(failures.keys().eq([&CONVERGENCE_CHECK]), "failed checks: {failures:?}");
+    let (scenario, history, end_time) = (&replay.scenario, history.lock(), replay.scenario.get_end_time());
+    let mut late_entry_count = 0;
+    for (&(observer, log), &length) in history.final_lengths.iter().filter(|(key, _)| !scenario.is_destroyed(key.0)) {
+        if let Some(&time) = history.first_final_times[&log].get(length) {
+            ensure!(
+                scenario.is_tampered(log) && time > end_time - PROPAGATION_TIMEOUT_S,
+                "sequence={length} of log={log} was final at time={time}, but not at observer={observer} by end_time={end_time}"
+            );
+            late_entry_count += 1;
+        }
+    }
+    ensure!(late_entry_count > 0, "failed checks: {failures:?}");
+    let mut continued = replay.clone();
+    let recent = scenario.contacts.iter().filter(|contact| contact.time > end_time - CONTINUATION_S);
+    let repeat = |contact: &Contact| Contact {
+        time: contact.time + CONTINUATION_S,
+        requested_wh: 0,
+        delivered_wh: 0,
+        ..*contact
+    };
+    continued.scenario.contacts.extend(recent.filter(|contact| !scenario.is_tampered(contact.charger)).map(repeat));
+    continued.run_checked(|_, _, _| {}).context("after the tampered chargers fell silent").map(|_| true)
+}
+
+/// Charger 10 sells to a phone that is never seen again, and gets its next visit on `release_day`. From then on, the
+/// drain reaches charger 11 only if `is_connected`, and then only before the backbone.
+fn build_late_release(release_day: i64, is_tampered: bool, is_connected: bool) -> Replay {
+    let mut trace = Trace::new();
+    trace.add_tours(1, 0..1, &[10], 1_000).add_tours(0, release_day..release_day + 1, &[10], 0);
+    trace.add_tours(2, 1..if is_connected { 12 } else { release_day }, &[0, 7, 8, 9, 11], 0);
+    trace.add_tours(0, release_day..12, &BACKBONE.repeat(4), 0);
+    if is_tampered {
+        trace.add_fault(FaultKind::Withhold, 10, 1..release_day);
+    }
+    trace.build_replay()
+}
+
+#[test]
+fn entry_that_a_tampered_charger_releases_on_the_last_day_converges_after_it() {
+    assert!(run_to_convergence(&build_late_release(11, true, true)).unwrap());
+}
+
+#[test]
+fn late_honest_entry_and_overdue_tampered_entry_fail_the_check() {
+    for replay in [build_late_release(11, false, true), build_late_release(6, true, false)] {
+        let error = run_to_convergence(&replay).unwrap_err().to_string();
+        assert!(error.contains("of log=10 was final"), "{error}");
+    }
+}
