@@ -9,7 +9,7 @@ from typing import Any
 from station import wait_until
 
 CHARGERS = ["C0", "C1", "C2", "C3"]
-STATION_PASSWORD = "correct-horse-battery"
+STATION_PASSWORD = "correct-horse-1234"
 ANY_PORT = "127.0.0.1:0"
 
 ROSTER = "charger_id,valley,latitude,longitude\n" + "".join(
@@ -25,11 +25,12 @@ PAYMENTS = "reference,member_id,amount\nBANK-1,M1,20.00\n"
 OCPP_SECTION = f"""
 [ocpp]
 listen = "{ANY_PORT}"
+sample_interval_s = 1
 
 [[ocpp.stations]]
 id = "north"
 password = "{STATION_PASSWORD}"
-connectors = [{{ number = 1, ocpp_id = 1, maximum_power_w = 11000 }}]
+connectors = [{{ number = 1, ocpp_id = 1, maximum_power_w = 3600000 }}]
 """
 
 

@@ -19,7 +19,7 @@ def test_every_report_shows_the_delivered_energy(cooperative: Cooperative, page:
     station.send_boot()
     receipt = cooperative.plug_in("phone", "C0", "--kwh=20", "--connector=1")["receipt"]
     assert receipt["paid_wh"] == 20_000
-    assert deliver_energy(station, 7_350, step_wh=2_000, step_interval_s=0, timeout_s=TIMEOUT_S) == 7_350
+    assert deliver_energy(station, 7_350, step_wh=1_000, step_interval_s=1, timeout_s=TIMEOUT_S) == 7_350
     station.close()
     assert cooperative.run_office("statement", "M1")["sessions"] == []
 

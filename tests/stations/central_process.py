@@ -6,20 +6,21 @@ from pathlib import Path
 
 from station import Payload, Station, Transaction, wait_until
 
-PASSWORD = "correct-horse-battery"
+PASSWORD = "correct-horse-1234"
 
-# Connectors 11 and 12 deliver 10 Wh per second, so the remote stop is due 60 Wh before the payment is used up.
+# Connectors 11 and 12 deliver 1,000 Wh per second, so the remote stop is due 1,000 Wh before the payment is used up.
 CONFIG = """
 listen = "{address}"
 sample_interval_s = 1
+stop_latency_s = 0
 report_timeout_s = {report_timeout_s}
 
 [[stations]]
 id = "north"
 password = "{password}"
 connectors = [
-    {{ number = 11, ocpp_id = 1, maximum_power_w = 36000 }},
-    {{ number = 12, ocpp_id = 2, maximum_power_w = 36000, maximum_current_a = 52 }},
+    {{ number = 11, ocpp_id = 1, maximum_power_w = 3600000 }},
+    {{ number = 12, ocpp_id = 2, maximum_power_w = 3600000, maximum_current_a = 52 }},
 ]
 """
 
@@ -35,7 +36,9 @@ class CentralProcess:
         """Start the process, on the same port as before if it has run."""
         config = CONFIG.format(address=self.address, password=PASSWORD, report_timeout_s=report_timeout_s)
         (self.directory / "ocpp.toml").write_text(config)
-        self.process = subprocess.Popen([self.executable, self.directory], stdout=subprocess.PIPE, text=True)
+        with (self.directory / "log").open("a") as log:
+            command = [self.executable, str(self.directory)]
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
         assert self.process.stdout
         with self.process.stdout as output:
             self.address = output.readline().strip()
@@ -50,6 +53,9 @@ class CentralProcess:
         self.kill()
         self.start(report_timeout_s)
         station.connect()
+
+    def read_log(self) -> str:
+        return (self.directory / "log").read_text()
 
     def get_url(self, station_id: str = "north") -> str:
         return f"ws://{self.address}/ocpp/{station_id}"

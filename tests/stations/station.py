@@ -16,6 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, Literal, TypeVar, cast
+from urllib.parse import unquote
 
 from ocpp.messages import Call, CallResult, get_validator, unpack
 from websockets.exceptions import ConnectionClosed, InvalidMessage
@@ -67,7 +68,7 @@ class Station:
 
     def connect(self) -> None:
         """Open a new connection. An earlier one stays open."""
-        station_id = self.url.rsplit("/", 1)[1]
+        station_id = unquote(self.url.rsplit("/", 1)[1])
         credentials = base64.b64encode(f"{station_id}:{self.password}".encode()).decode()
         self.connection = connect(
             self.url,
@@ -256,8 +257,8 @@ def deliver_energy(station: Station, energy_wh: int, step_wh: int, step_interval
 
     while transaction.status == "Accepted" and register_wh < final_wh and not station.has_remote_stop(transaction):
         register_wh = min(register_wh + step_wh, final_wh)
-        send_with_retry(station, send_reading, timeout_s)
         time.sleep(step_interval_s)
+        send_with_retry(station, send_reading, timeout_s)
     reason = "Remote" if station.has_remote_stop(transaction) else "EVDisconnected"
     send_with_retry(station, lambda: station.send_stop(transaction, register_wh, reason), timeout_s)
     send_with_retry(station, lambda: station.send_status(transaction.connector_id, "Available"), timeout_s)
@@ -270,8 +271,8 @@ def main() -> None:
     parser.add_argument("--version", required=True, choices=["1.6", "2.0.1"])
     parser.add_argument("--password", required=True)
     parser.add_argument("--energy-wh", required=True, type=int, help="energy that the car takes unless it is stopped")
-    parser.add_argument("--step-wh", type=int, default=500, help="energy per meter sample")
-    parser.add_argument("--step-interval-s", type=float, default=0.05, help="time between meter samples")
+    parser.add_argument("--step-wh", type=int, default=3, help="energy per meter sample")
+    parser.add_argument("--step-interval-s", type=float, default=1, help="time between meter samples")
     parser.add_argument("--connector-count", type=int, default=1)
     parser.add_argument("--timeout-s", type=float, default=120, help="limit for the remote start and each reconnection")
     arguments = parser.parse_args()

@@ -1,4 +1,4 @@
-"""One test for each row of the fault table in docs/stations.md."""
+"""Link and message faults on a real process. A sleep is the time that the connector needs for the next reading."""
 
 import time
 from dataclasses import replace
@@ -15,6 +15,7 @@ def test_link_loss_never_bills_above_the_payment(central: CentralProcess, statio
     station.connection.close()
     central.wait_for_connector("offline", is_available=False)
     assert central.find_close() is None
+    time.sleep(5)
     station.connect()
     station.send_reading(transaction, 8000)
     wait_until(lambda: station.has_remote_stop(transaction))
@@ -101,7 +102,7 @@ def test_meter_reset_at_reboot_keeps_the_last_valid_reading(central: CentralProc
 
 def test_meter_reset_at_each_transaction(central: CentralProcess, station: Station) -> None:
     # The third start reports the register from before the reset.
-    for sequence, start_wh, stop_wh, expected_wh in [(1, 0, 3000, 3000), (2, 0, 2000, 2000), (3, 2000, 900, 0)]:
+    for sequence, start_wh, stop_wh, expected_wh in [(1, 0, 2400, 2400), (2, 0, 2000, 2000), (3, 2000, 900, 0)]:
         station.send_stop(central.start_session(station, sequence, start_wh), stop_wh)
         assert central.wait_for_billed_wh(sequence) == expected_wh
     wait_until(lambda: central.list_flags(3) == ["meter_reset"])
@@ -139,6 +140,7 @@ def test_new_connection_replaces_the_old(central: CentralProcess, station: Stati
     if sends_boot:
         station.send_boot()
     wait_until(lambda: old_connection.state is State.CLOSED)
+    time.sleep(3)
     station.send_reading(transaction, 5950)
     wait_until(lambda: station.has_remote_stop(transaction))
     station.send_stop(transaction, 5990)

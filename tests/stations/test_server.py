@@ -5,6 +5,7 @@ import subprocess
 import sys
 from dataclasses import replace
 from pathlib import Path
+from typing import cast
 
 import pytest
 from central_process import PASSWORD, CentralProcess
@@ -26,7 +27,7 @@ def test_station_is_configured_at_boot(station: Station) -> None:
     assert "currentTime" in station.send_call("Heartbeat", {})
 
 
-@pytest.mark.parametrize(("connector", "unit", "limit"), [(11, "W", 36000), (12, "A", 52)])
+@pytest.mark.parametrize(("connector", "unit", "limit"), [(11, "W", 3_600_000), (12, "A", 52)])
 def test_remote_start_carries_a_profile_that_falls_to_zero(
     central: CentralProcess, station: Station, connector: int, unit: str, limit: int
 ) -> None:
@@ -35,7 +36,7 @@ def test_remote_start_carries_a_profile_that_falls_to_zero(
     schedule = station.list_calls("StartTransaction")[0]["chargingProfile"]["chargingSchedule"]
     schedule = schedule if station.version == "1.6" else schedule[0]
     assert schedule["chargingRateUnit"] == unit
-    expected_periods = [{"startPeriod": 0, "limit": limit}, {"startPeriod": 502, "limit": 0}]
+    expected_periods = [{"startPeriod": 0, "limit": limit}, {"startPeriod": 7, "limit": 0}]
     assert schedule["chargingSchedulePeriod"] == expected_periods
     wait_until(lambda: station.list_calls("SetChargingProfile"))
 
@@ -63,20 +64,40 @@ def test_tag_is_valid_for_one_transaction(central: CentralProcess, station: Stat
 
 
 @pytest.mark.parametrize(
-    ("station_id", "password", "subprotocol_version", "status_code"),
+    ("station_id", "password", "status_code", "cause"),
     [
-        ("north", "wrong", "1.6", 401),
-        ("north", "", "1.6", 401),
-        ("south", PASSWORD, "1.6", 401),
-        ("north", PASSWORD, "1.5", 400),
+        ("north", "wrong", 401, "wrong password"),
+        ("north", "", 401, "wrong password"),
+        ("south", PASSWORD, 404, "not configured"),
     ],
 )
 def test_handshake_is_refused(
-    central: CentralProcess, station_id: str, password: str, subprotocol_version: Version, status_code: int
+    central: CentralProcess, station_id: str, password: str, status_code: int, cause: str
 ) -> None:
     with pytest.raises(InvalidStatus) as error:
-        Station(central.get_url(station_id), subprotocol_version, password).connect()
+        Station(central.get_url(station_id), "1.6", password).connect()
     assert error.value.response.status_code == status_code
+    wait_until(lambda: cause in central.read_log())
+
+
+def test_unsupported_subprotocol_closes_the_connection(central: CentralProcess) -> None:
+    station = Station(central.get_url(), cast(Version, "1.5"), PASSWORD)
+    station.connect()
+    wait_until(lambda: station.connection.close_code == 1002)
+    assert station.connection.subprotocol is None
+    wait_until(lambda: 'offered ["ocpp1.5"]' in central.read_log())
+
+
+def test_station_id_may_be_percent_encoded(central: CentralProcess) -> None:
+    station = Station(central.get_url("n%6Frth"), "1.6", PASSWORD)
+    station.connect()
+    assert station.send_boot()["status"] == "Accepted"
+    station.close()
+
+
+def test_heartbeats_alone_keep_a_connection_open(station: Station) -> None:
+    idle_timeout_s = 60
+    assert 2 * station.send_boot()["interval"] <= idle_timeout_s
 
 
 def test_malformed_and_oversized_frames_lose_no_session(central: CentralProcess, station: Station) -> None:
@@ -121,6 +142,7 @@ def test_session_survives_kills_in_mid_delivery(central: CentralProcess, version
 
     command = [sys.executable, str(Path(__file__).with_name("station.py")), "--url", central.get_url()]
     command += ["--version", version, "--password", PASSWORD, "--energy-wh", "3210", "--step-wh", "50"]
+    command += ["--step-interval-s", "0.05"]
     with subprocess.Popen([*command, "--timeout-s", "30"], stdout=subprocess.PIPE, text=True) as script:
         central.add_payment()
         for threshold_wh in (100, 600, 1100):

@@ -43,6 +43,7 @@ impl SessionLedger for FileLedger {
 }
 
 fn main() -> anyhow::Result<()> {
+    tracing_subscriber::fmt().with_writer(io::stderr).init();
     let argument = env::args_os().nth(1).context("usage: file_ledger DIRECTORY")?;
     let directory = Path::new(&argument);
     let config = toml::from_str(&fs::read_to_string(directory.join("ocpp.toml")).context("cannot read ocpp.toml")?)?;

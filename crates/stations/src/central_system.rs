@@ -1,26 +1,25 @@
 //! The state machine: frames, sessions and time in; state to persist, closes and frames out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
-use crate::command::list_setup_commands;
+use crate::command::{HEARTBEAT_INTERVAL_S, list_setup_commands};
 use crate::config::{Config, ConfigError};
-use crate::frame::{Frame, Version, encode_not_implemented, encode_result};
+use crate::connectors::ConnectorState;
+use crate::frame::{Frame, FrameError, Version, encode_result};
 use crate::ledger::{Close, OpenSession};
 use crate::link::Link;
 use crate::message::{Message, Report};
 use crate::state::{Flag, Phase, Session, State};
-use crate::status::Status;
-use crate::transactions::Outcome;
-
-const HEARTBEAT_INTERVAL_S: u32 = 300;
+use crate::status::{SessionProgress, Status};
+use crate::transactions::{Context, Outcome};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Time {
-    /// For stations' clocks, closes and profile cutoffs.
+    /// For stations' clocks, closes and the duration of a restart.
     pub unix_s: i64,
-    /// For timeouts. It never decreases during the life of a `CentralSystem`.
+    /// For timeouts and metering. It never decreases during the life of a `CentralSystem`.
     pub monotonic_s: u64,
 }
 
@@ -44,10 +43,20 @@ pub struct CentralSystem {
     links: BTreeMap<String, Link>,
     frames: Vec<(String, String)>,
     call_count: u64,
+    /// Converts the caller's monotonic clock to that of the state. `None` until the first input.
+    clock_offset_s: Option<u64>,
+    /// Monotonic time of the last input.
+    latest_input_at: u64,
     /// Monotonic time at which each session that has not started was first polled.
     session_timers: BTreeMap<u32, u64>,
-    /// Monotonic time of the last message about each running transaction, by station ID and transaction ID.
-    transaction_timers: BTreeMap<(String, String), u64>,
+    /// By station ID and transaction ID. A message that shows that the transaction goes on resets its timer.
+    transaction_timers: BTreeMap<(String, String), TransactionTimer>,
+}
+
+#[derive(Clone, Copy)]
+struct TransactionTimer {
+    since: u64,
+    is_stop_expected: bool,
 }
 
 impl CentralSystem {
@@ -55,6 +64,8 @@ impl CentralSystem {
         config.validate()?;
         Ok(Self {
             config,
+            clock_offset_s: None,
+            latest_input_at: state.saved_at,
             state,
             saved_state: None,
             links: BTreeMap::new(),
@@ -67,6 +78,7 @@ impl CentralSystem {
 
     /// Registers an authenticated connection, which replaces any earlier one of the same station.
     pub fn handle_connect(&mut self, station_id: &str, version: Version, now: Time) {
+        let now = self.convert_time(now);
         self.handle_disconnect(station_id);
         if let Some(station) = self.config.find_station(station_id) {
             let link = Link::new(version, list_setup_commands(&self.config, station, version), now);
@@ -79,48 +91,40 @@ impl CentralSystem {
         self.frames.retain(|(recipient, _)| recipient != station_id);
     }
 
-    /// Returns false if `text` was ignored because it is no OCPP-J frame or the station is not connected.
-    pub fn handle_frame(&mut self, station_id: &str, text: &str, now: Time) -> bool {
-        let (Some(link), Some(frame)) = (self.links.get_mut(station_id), Frame::parse(text)) else { return false };
-        match frame {
-            Frame::Response { id, payload } => link.handle_response(&mut self.state, &id, &payload),
-            Frame::Call { id, action, payload } => {
-                let response = match Message::parse(link.version, &action, &payload) {
-                    Some(message) => encode_result(&id, &self.handle_message(station_id, message, now)),
-                    None => encode_not_implemented(&id, &action),
-                };
-                self.frames.push((station_id.to_owned(), response));
-            }
-        }
-        true
+    /// An error is for the log only: its CALLERROR, if there is one, is part of the next output.
+    pub fn handle_frame(&mut self, station_id: &str, text: &str, now: Time) -> Result<(), FrameError> {
+        let now = self.convert_time(now);
+        let version = self.links.get(station_id).ok_or(FrameError::NotConnected)?.version;
+        self.dispatch_frame(station_id, text, now).inspect_err(|error| {
+            self.frames.extend(error.encode_response(version, text).map(|response| (station_id.to_owned(), response)));
+        })
     }
 
     /// Adopts new sessions, applies timeouts and returns what to do. Call it after each input and once a second.
     pub fn poll(&mut self, open_sessions: &[OpenSession], now: Time) -> Output {
-        for &OpenSession { sequence, connector, paid_wh, .. } in open_sessions {
-            self.state.sessions.entry(sequence).or_insert_with(|| Session {
-                connector,
-                paid_wh,
-                requested_at: None,
-                is_started: false,
-                close: None,
-                flags: BTreeSet::new(),
-            });
+        let now = self.convert_time(now);
+        for &OpenSession { sequence, connector, paid_wh, is_stop_requested, .. } in open_sessions {
+            let create_session = || Session { connector, paid_wh, ..Session::default() };
+            self.state.sessions.entry(sequence).or_insert_with(create_session).is_stop_requested |= is_stop_requested;
         }
         self.expire_sessions(now);
+        self.schedule_stops(now.monotonic_s);
         self.expire_transactions(now);
         let open_sequences = open_sessions.iter().map(|session| session.sequence).collect();
-        self.state.prune_history(&open_sequences, now.unix_s);
+        self.state.prune_history(&open_sequences, now);
         for station in &self.config.stations {
             let Some(link) = self.links.get_mut(&station.id) else { continue };
             // The time keeps message IDs distinct across restarts.
             let id = format!("{}-{}", now.unix_s, self.call_count);
-            if let Some(frame) = link.poll_call(&self.config, station, &mut self.state, id, now) {
+            if let Some(frame) = link.poll_call(&self.config, station, &mut self.state, id, now.monotonic_s) {
                 self.call_count += 1;
                 self.frames.push((station.id.clone(), frame));
             }
         }
         let is_changed = self.saved_state.as_ref() != Some(&self.state);
+        if is_changed {
+            self.state.saved_at = now.monotonic_s;
+        }
         Output {
             state: is_changed.then(|| self.saved_state.insert(self.state.clone()).clone()),
             closes: open_sequences.iter().filter_map(|sequence| self.state.sessions[sequence].close).collect(),
@@ -132,6 +136,33 @@ impl CentralSystem {
         Status::new(&self.config, &self.state, &self.links)
     }
 
+    /// Returns `None` unless the session has been polled, and is open or recently closed.
+    pub fn get_progress(&self, sequence: u32) -> Option<SessionProgress> {
+        let is_known = self.state.sessions.contains_key(&sequence);
+        is_known.then(|| SessionProgress::new(&self.state, sequence, self.latest_input_at))
+    }
+
+    /// The state's clock advances by the wall clock across a restart, but never backwards, and is monotonic otherwise.
+    fn convert_time(&mut self, now: Time) -> Time {
+        let start_s = self.state.saved_at.max(now.unix_s.max(0) as u64);
+        let offset_s = *self.clock_offset_s.get_or_insert(start_s.saturating_sub(now.monotonic_s));
+        self.latest_input_at = now.monotonic_s + offset_s;
+        Time { monotonic_s: self.latest_input_at, ..now }
+    }
+
+    fn dispatch_frame(&mut self, station_id: &str, text: &str, now: Time) -> Result<(), FrameError> {
+        let link = self.links.get_mut(station_id).expect("the caller found the link");
+        match Frame::parse(text)? {
+            Frame::Response { id, payload } => link.handle_response(&mut self.state, &id, &payload, now),
+            Frame::Call { id, action, payload } => {
+                let message = Message::parse(link.version, &action, &payload)?;
+                let response = encode_result(&id, &self.handle_message(station_id, message, now));
+                self.frames.push((station_id.to_owned(), response));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the response's payload.
     fn handle_message(&mut self, station_id: &str, message: Message, now: Time) -> Value {
         let station = self.config.find_station(station_id).expect("only configured stations have a link");
@@ -139,12 +170,18 @@ impl CentralSystem {
         let version = link.version;
         if matches!(message, Message::Boot) {
             *link = Link::new(version, list_setup_commands(&self.config, station, version), now);
-            self.state.faulted_stations.remove(station_id);
+            let transactions = self.state.transactions.iter_mut();
+            transactions.filter(|other| other.station_id == station_id).for_each(|other| other.is_in_doubt = true);
         }
         link.record_call();
+        let context = &Context { config: &self.config, station, connected_at: link.connected_at, now };
         let mut record_outcome = |outcome: Outcome| {
-            link.record_outcome(&outcome, now);
-            self.transaction_timers.insert((station.id.clone(), outcome.transaction_id), now.monotonic_s);
+            if outcome.has_reading {
+                link.record_reading(&outcome.transaction_id);
+            }
+            if outcome.is_alive {
+                self.transaction_timers.remove(&(station.id.clone(), outcome.transaction_id));
+            }
             encode_authorization(version, outcome.is_authorized)
         };
         match message {
@@ -156,27 +193,34 @@ impl CentralSystem {
                 let session = self.state.find_named_session(station, &Report { tag, ..Report::default() });
                 encode_authorization(version, session.is_some())
             }
-            Message::Status { ocpp_id, socket_id, state } => {
-                self.state.apply_status(station, ocpp_id, socket_id, state);
+            Message::Status(report) => {
+                let is_faulted = report.state >= ConnectorState::Unavailable;
+                if report.ocpp_id == Some(0) {
+                    link.is_faulted = is_faulted;
+                } else if self.state.apply_status(context, &report) {
+                    // Some stations never report the end of a fault on connector 0.
+                    link.is_faulted &= is_faulted;
+                    link.record_status_change();
+                }
                 json!({})
             }
             Message::Start(report) => {
-                let outcome = self.state.apply_start(station, &report, now.unix_s);
+                let outcome = self.state.apply_start(context, &report);
                 let transaction_id: u32 = outcome.transaction_id.parse().expect("the counter issued the ID");
                 let mut payload = record_outcome(outcome);
                 payload["transactionId"] = json!(transaction_id);
                 payload
             }
             Message::Sample(report) => {
-                self.state.apply_sample(station, &report, now.unix_s).map(record_outcome);
+                self.state.apply_sample(context, &report).map(record_outcome);
                 json!({})
             }
             Message::Stop(report) => {
-                self.state.apply_stop(station, &report, now.unix_s);
+                self.state.apply_stop(context, &report);
                 json!({})
             }
             Message::Event(report) => {
-                let authorization = record_outcome(self.state.apply_event(station, &report, now.unix_s));
+                let authorization = record_outcome(self.state.apply_event(context, &report));
                 if report.tag.is_some() { authorization } else { json!({}) }
             }
             Message::DataTransfer => json!({"status": "UnknownVendorId"}),
@@ -197,17 +241,49 @@ impl CentralSystem {
             let station = self.config.find_connector(session.connector).map(|(station, _)| station);
             let link = station.and_then(|station| self.links.get(&station.id));
             // After a remote start, a disconnected station may be charging with the start in its queue.
+            let is_cancelled = session.is_stop_requested
+                && session.requested_at.is_none_or(|sent_at| link.is_some_and(|link| link.connected_at <= sent_at));
             let is_expired = match session.requested_at {
                 Some(_) => self.is_overdue(since, link, now),
                 None => now.monotonic_s - since > self.config.report_timeout_s.into(),
             };
-            if is_expired {
+            if is_cancelled || is_expired {
                 expired_sequences.push(sequence);
             }
         }
         for sequence in expired_sequences {
-            self.state.add_flag(Some(sequence), Flag::NeverStarted);
+            if !self.state.sessions[&sequence].is_stop_requested {
+                self.state.add_flag(Some(sequence), Flag::NeverStarted);
+            }
             self.state.close_session(sequence, 0, now.unix_s);
+        }
+    }
+
+    /// Marks each transaction that must end: it is unpaid, its driver asked, or it may exceed its payment.
+    fn schedule_stops(&mut self, now: u64) {
+        for index in 0..self.state.transactions.len() {
+            let transaction = &self.state.transactions[index];
+            let Some(link) = self.links.get(&transaction.station_id) else { continue };
+            if transaction.phase != Phase::Running || transaction.is_stop_due {
+                continue;
+            }
+            let Some(session) = self.state.find_paying_session(transaction) else {
+                self.state.transactions[index].is_stop_due = !transaction.is_standby();
+                continue;
+            };
+            let (rating, bound) = (transaction.meter.get_rating(), transaction.meter.get_bound(now));
+            let remaining_s = rating.compute_duration_s(u64::from(session.paid_wh).saturating_sub(bound.energy_wh));
+            // A stop after the next sample would be too late.
+            let is_exhausted = bound.energy_wh > 0
+                && remaining_s <= u64::from(self.config.sample_interval_s + self.config.stop_latency_s);
+            // The payment may be used up without a reading that shows it. A new connection first gets time for a sample.
+            let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s)
+                && now - link.connected_at > rating.sample_timeout_s;
+            let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
+            self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_frozen;
+            if is_frozen {
+                self.state.add_flag(sequence, Flag::MeterFrozen);
+            }
         }
     }
 
@@ -220,13 +296,18 @@ impl CentralSystem {
                 continue;
             }
             let key = (transaction.station_id.clone(), transaction.id.clone());
-            let since = previous_timers.get(&key).copied().unwrap_or(now.monotonic_s);
-            self.transaction_timers.insert(key, since);
-            let link = self.links.get(&transaction.station_id);
-            let link = link.filter(|link| transaction.is_unplugged || link.is_stop_rejected(&transaction.id));
-            if self.is_overdue(since, link, now) {
-                self.state.add_flag(transaction.sequence, Flag::StopMissing);
-                self.state.settle_transaction(index, Phase::Expired, now.unix_s);
+            let is_stop_expected = transaction.is_stop_due || transaction.is_in_doubt;
+            let timer = previous_timers.get(&key).filter(|timer| timer.is_stop_expected == is_stop_expected);
+            let since = timer.map_or(now.monotonic_s, |timer| timer.since);
+            self.transaction_timers.insert(key, TransactionTimer { since, is_stop_expected });
+            let link = self.links.get(&transaction.station_id).filter(|_| is_stop_expected);
+            // The station has reported the end of charging, so only the last sample is awaited.
+            let final_sample_s =
+                u64::from(self.config.stop_latency_s) + transaction.meter.get_rating().sample_timeout_s;
+            let is_complete = transaction.is_deauthorized
+                && link.is_some_and(|link| now.monotonic_s - since.max(link.connected_at) > final_sample_s);
+            if is_complete || self.is_overdue(since, link, now) {
+                self.state.expire_transaction(index, &self.config, now);
             }
         }
     }

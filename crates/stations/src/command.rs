@@ -5,6 +5,9 @@ use serde_json::{Value, json};
 use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::frame::Version;
 
+/// Half of the connection's idle timeout, for stations that stop answering pings.
+pub(crate) const HEARTBEAT_INTERVAL_S: u32 = 30;
+
 pub(crate) enum Command {
     /// `component` is empty in OCPP 1.6.
     Configure {
@@ -45,6 +48,7 @@ pub(crate) fn list_setup_commands(config: &Config, station: &StationConfig, vers
     let sample_interval = config.sample_interval_s.to_string();
     // The station abandons a remote start before the session's timeout returns the payment.
     let plug_timeout = (config.report_timeout_s * 2 / 3).to_string();
+    let heartbeat_interval = HEARTBEAT_INTERVAL_S.to_string();
     // OCPP 1.6 key, OCPP 2.0.1 component, OCPP 2.0.1 variable, value.
     let settings = [
         (Some("MeterValueSampleInterval"), "SampledDataCtrlr", "TxUpdatedInterval", sample_interval.as_str()),
@@ -57,14 +61,17 @@ pub(crate) fn list_setup_commands(config: &Config, station: &StationConfig, vers
         (Some("LocalAuthorizeOffline"), "AuthCtrlr", "LocalAuthorizeOffline", "false"),
         (Some("LocalPreAuthorize"), "AuthCtrlr", "LocalPreAuthorize", "false"),
         (Some("StopTransactionOnInvalidId"), "TxCtrlr", "StopTxOnInvalidId", "true"),
+        (Some("StopTransactionOnEVSideDisconnect"), "TxCtrlr", "StopTxOnEVSideDisconnect", "true"),
+        (Some("HeartbeatInterval"), "OCPPCommCtrlr", "HeartbeatInterval", heartbeat_interval.as_str()),
         (Some("ConnectionTimeOut"), "TxCtrlr", "EVConnectionTimeOut", plug_timeout.as_str()),
     ];
     let configure = settings.into_iter().filter_map(|(key, component, variable, value)| {
         let (component, name) = if version == Version::V16 { ("", key?) } else { (component, variable) };
         Some(Command::Configure { component, name, value: value.to_owned() })
     });
-    let trigger = station.connectors.iter().map(|connector| Command::TriggerStatus { ocpp_id: connector.ocpp_id });
-    configure.chain(trigger).collect()
+    let whole_station = (version == Version::V16).then_some(0);
+    let ocpp_ids = station.connectors.iter().map(|connector| connector.ocpp_id).chain(whole_station);
+    configure.chain(ocpp_ids.map(|ocpp_id| Command::TriggerStatus { ocpp_id })).collect()
 }
 
 /// Returns true if the response to any command reports success.

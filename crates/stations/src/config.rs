@@ -7,6 +7,14 @@ use std::ops::RangeInclusive;
 
 use serde::Deserialize;
 
+use crate::meter::Rating;
+
+const POWER_RANGE_W: RangeInclusive<u32> = 1_000..=4_000_000;
+/// The length of `BasicAuthPassword` in OCPP 2.0.1.
+const PASSWORD_LENGTH_RANGE: RangeInclusive<usize> = 16..=40;
+/// The size of `AuthorizationKey` in OCPP 1.6, which is entered in hexadecimal.
+const MAXIMUM_V16_KEY_BYTES: usize = 20;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -57,10 +65,12 @@ pub enum ConfigError {
     OutOfRange { field: String, value: u32, range: RangeInclusive<u32> },
     #[error("{field}={value} occurs more than once")]
     Duplicate { field: String, value: String },
-    #[error("station id={id:?} must have 1 to 48 ASCII letters, digits, '-', '_' or '.'")]
+    #[error("station id={id:?} must have 1 to 48 printable ASCII characters other than ':' and '/'")]
     InvalidStationId { id: String },
-    #[error("password of station id={id:?} has {length} characters, expected at least 16")]
-    ShortPassword { id: String, length: usize },
+    #[error(
+        "password of station id={id:?} has {length} characters, expected 16 to 40 (OCPP 1.6: at most 20, or 40 hexadecimal digits)"
+    )]
+    PasswordLength { id: String, length: usize },
 }
 
 impl Config {
@@ -83,26 +93,42 @@ impl Config {
         self.list_connectors().find(|(_, connector)| connector.number == number)
     }
 
+    /// A connector that is not configured gets the highest rating of the site.
+    pub(crate) fn get_rating(&self, station_id: &str, ocpp_id: Option<u32>) -> Rating {
+        let maximum_power_w = match self.find_station(station_id).and_then(|station| station.find_connector(ocpp_id)) {
+            Some(connector) => Some(connector.maximum_power_w),
+            None => self.list_connectors().map(|(_, connector)| connector.maximum_power_w).max(),
+        };
+        Rating {
+            maximum_power_w: maximum_power_w.unwrap_or(*POWER_RANGE_W.end()),
+            sample_timeout_s: 2 * u64::from(self.sample_interval_s),
+        }
+    }
+
     fn list_connectors(&self) -> impl Iterator<Item = (&StationConfig, &ConnectorConfig)> {
         self.stations.iter().flat_map(|station| station.connectors.iter().map(move |connector| (station, connector)))
     }
 }
 
 impl StationConfig {
+    pub(crate) fn find_connector(&self, ocpp_id: Option<u32>) -> Option<&ConnectorConfig> {
+        self.connectors.iter().find(|connector| Some(connector.ocpp_id) == ocpp_id)
+    }
+
     fn validate(&self) -> Result<(), ConfigError> {
         let id = &self.id;
-        if !(1..=48).contains(&id.len()) || !id.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c)) {
+        if !(1..=48).contains(&id.len()) || !id.chars().all(|c| matches!(c, ' '..='~') && !":/".contains(c)) {
             return Err(ConfigError::InvalidStationId { id: id.clone() });
         }
         let length = self.password.0.chars().count();
-        if length < 16 {
-            return Err(ConfigError::ShortPassword { id: id.clone(), length });
+        if !PASSWORD_LENGTH_RANGE.contains(&length) {
+            return Err(ConfigError::PasswordLength { id: id.clone(), length });
         }
         check_unique(&format!("station {id}: ocpp_id"), self.connectors.iter().map(|connector| connector.ocpp_id))?;
         for connector in &self.connectors {
             let format_field = |name| format!("connector {}: {name}", connector.number);
             check_range(&format_field("ocpp_id"), connector.ocpp_id, 1..=255)?;
-            check_range(&format_field("maximum_power_w"), connector.maximum_power_w, 1_000..=4_000_000)?;
+            check_range(&format_field("maximum_power_w"), connector.maximum_power_w, POWER_RANGE_W)?;
             if let Some(current_a) = connector.maximum_current_a {
                 check_range(&format_field("maximum_current_a"), current_a, 6..=3_000)?;
             }
@@ -112,6 +138,11 @@ impl StationConfig {
 }
 
 impl Password {
+    /// Returns false if a station that keeps to the key size of OCPP 1.6 cannot store this password.
+    pub(crate) fn is_valid_v16_key(&self) -> bool {
+        hex::decode(&self.0).map_or(self.0.len(), |key| key.len()) <= MAXIMUM_V16_KEY_BYTES
+    }
+
     /// Compares in constant time. OCPP 1.6 stations hold the key in hexadecimal and may send the decoded bytes.
     pub(crate) fn matches(&self, candidate: &[u8]) -> bool {
         let candidate = blake3::hash(candidate);

@@ -2,12 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::status::SessionProgress;
+
 /// The charger's paid sessions. The server calls these methods from one thread and holds no lock meanwhile.
 pub trait SessionLedger {
     type Error: std::fmt::Display;
 
     /// Returns every durable payment that has no close yet.
     fn list_open_sessions(&self) -> Vec<OpenSession>;
+
+    /// Called for each open session at every poll, so that its payer can watch it.
+    fn report_progress(&self, _sequence: u32, _progress: SessionProgress) {}
 
     /// Closes a session durably. It must be idempotent: the first close stands. `time` is in Unix seconds.
     /// After an error the server repeats the call with the same arguments.
@@ -24,6 +29,10 @@ pub struct OpenSession {
     pub paid_wh: u32,
     /// Unix seconds. Information only: timeouts use the monotonic clock.
     pub start_time: i64,
+    /// True if the payer asked to end the session. Once polled, the request holds across restarts. The session closes with
+    /// the metered energy when the station has stopped, or with none if it has not started.
+    #[serde(default)]
+    pub is_stop_requested: bool,
 }
 
 /// The result of a session. Invariant: `delivered_wh` is at most the session's `paid_wh`.

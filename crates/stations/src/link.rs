@@ -10,12 +10,18 @@ use serde_json::Value;
 use crate::central_system::Time;
 use crate::command::{Command, Profile, is_accepted};
 use crate::config::{Config, ConnectorConfig, StationConfig};
+use crate::connectors::ConnectorState;
 use crate::frame::{Version, encode_call};
-use crate::state::{ConnectorState, Flag, Phase, Session, State, Transaction};
-use crate::transactions::Outcome;
+use crate::state::{Flag, Phase, State, Transaction};
 
-const CALL_TIMEOUT_S: u64 = 30;
-const STOP_RETRY_INTERVAL_S: u64 = 10;
+const CALL_TIMEOUT_S: u64 = 10;
+/// The timeout of a call that delays a stop or a start.
+const BLOCKING_CALL_TIMEOUT_S: u64 = 2;
+/// For starts and stops.
+const RETRY_INTERVAL_S: u64 = 10;
+const UNANSWERED_PROFILE_RETRY_INTERVAL_S: u64 = 60;
+/// How often a connector that cannot sell is asked for its status, in case a notification was lost.
+const STATUS_POLL_INTERVAL_S: u64 = 60;
 /// A booting station ignores calls until its `BootNotification` is accepted. One that is silent for this long is
 /// taken to have reconnected without a boot.
 const BOOT_TIMEOUT_S: u64 = 2;
@@ -25,12 +31,16 @@ pub(crate) struct Link {
     pub version: Version,
     pub connected_at: u64,
     pub rejected_settings: BTreeSet<&'static str>,
+    /// True if the whole station (connector 0) reported a fault.
+    pub is_faulted: bool,
     has_received_call: bool,
+    has_unanswered_call: bool,
     setup_commands: VecDeque<Command>,
+    status_polled_at: u64,
     /// OCPP-J allows one outstanding call in each direction.
     pending_call: Option<PendingCall>,
-    /// By sequence number: sessions whose remote start has its final response.
-    answered_starts: BTreeSet<u32>,
+    /// By sequence number.
+    starts: BTreeMap<u32, StartAttempt>,
     /// By transaction ID.
     monitors: BTreeMap<String, Monitor>,
 }
@@ -41,14 +51,28 @@ struct PendingCall {
     sent_at: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum CallResult {
+    Accepted,
+    Rejected,
+    TimedOut,
+}
+
+/// The next remote start of one session.
+#[derive(Clone, Copy, Default)]
+struct StartAttempt {
+    is_accepted: bool,
+    omits_profile: bool,
+    due_at: u64,
+}
+
 /// What this connection has received and sent about one transaction.
 #[derive(Default)]
 struct Monitor {
-    reading_at: Option<u64>,
     has_new_reading: bool,
     cutoff_s: Option<u64>,
-    stop_sent_at: Option<u64>,
-    is_stop_rejected: bool,
+    next_profile_at: u64,
+    next_stop_at: u64,
 }
 
 impl Link {
@@ -57,10 +81,13 @@ impl Link {
             version,
             connected_at: now.monotonic_s,
             rejected_settings: BTreeSet::new(),
+            is_faulted: false,
             has_received_call: false,
+            has_unanswered_call: false,
             setup_commands: setup_commands.into(),
+            status_polled_at: now.monotonic_s,
             pending_call: None,
-            answered_starts: BTreeSet::new(),
+            starts: BTreeMap::new(),
             monitors: BTreeMap::new(),
         }
     }
@@ -69,35 +96,23 @@ impl Link {
         self.has_received_call = true;
     }
 
-    pub fn record_outcome(&mut self, outcome: &Outcome, now: Time) {
-        if outcome.has_valid_reading {
-            let monitor = self.monitors.entry(outcome.transaction_id.clone()).or_default();
-            (monitor.reading_at, monitor.has_new_reading) = (Some(now.monotonic_s), true);
-        }
+    pub fn record_reading(&mut self, transaction_id: &str) {
+        self.monitors.entry(transaction_id.to_owned()).or_default().has_new_reading = true;
     }
 
-    pub fn is_stop_rejected(&self, transaction_id: &str) -> bool {
-        self.monitors.get(transaction_id).is_some_and(|monitor| monitor.is_stop_rejected)
+    /// A station that rejected a start may accept it now, for example because the cable is in.
+    pub fn record_status_change(&mut self) {
+        self.starts.retain(|_, attempt| attempt.is_accepted);
     }
 
-    pub fn handle_response(&mut self, state: &mut State, id: &str, payload: &Value) {
-        let Some(call) = self.pending_call.take_if(|call| call.id == id) else { return };
-        match (call.command, is_accepted(payload)) {
-            (Command::Configure { name, .. }, false) => {
-                self.rejected_settings.insert(name);
-            }
-            // The flag makes the next poll repeat the start without a profile.
-            (Command::Start { sequence, profile: Some(_), .. } | Command::RenewProfile { sequence, .. }, false) => {
-                state.add_flag(Some(sequence), Flag::ProfileRejected);
-            }
-            // A rejection does not close the session: an earlier copy of the start may have succeeded.
-            (Command::Start { sequence, .. }, _) => {
-                self.answered_starts.insert(sequence);
-            }
-            (Command::Stop { transaction_id }, is_accepted) => {
-                self.monitors.entry(transaction_id).or_default().is_stop_rejected = !is_accepted;
-            }
-            _ => {}
+    pub fn get_connector_state(&self, state: &State, station_id: &str, connector: &ConnectorConfig) -> ConnectorState {
+        if self.is_faulted { ConnectorState::Faulted } else { state.get_connector_state(station_id, connector) }
+    }
+
+    pub fn handle_response(&mut self, state: &mut State, id: &str, payload: &Value, now: Time) {
+        if let Some(call) = self.pending_call.take_if(|call| call.id == id) {
+            let result = if is_accepted(payload) { CallResult::Accepted } else { CallResult::Rejected };
+            self.complete_call(state, call.command, result, now.monotonic_s);
         }
     }
 
@@ -108,79 +123,144 @@ impl Link {
         station: &StationConfig,
         state: &mut State,
         id: String,
-        now: Time,
+        now: u64,
     ) -> Option<String> {
-        self.answered_starts.retain(|sequence| state.sessions.contains_key(sequence));
+        self.starts.retain(|sequence, _| state.sessions.contains_key(sequence));
         self.monitors.retain(|id, _| list_running(state, station).any(|transaction| transaction.id == *id));
-        self.pending_call.take_if(|call| now.monotonic_s >= call.sent_at + CALL_TIMEOUT_S);
-        let may_be_booting = !self.has_received_call && now.monotonic_s < self.connected_at + BOOT_TIMEOUT_S;
+        self.expire_call(station, state, now);
+        let may_be_booting = !self.has_received_call && now < self.connected_at + BOOT_TIMEOUT_S;
         if self.pending_call.is_some() || may_be_booting {
             return None;
         }
+        self.queue_status_polls(station, state, now);
+        // Settings precede a start, because they may apply only to later transactions, unless they are timing out.
         let command = self
-            .poll_stop(config, station, state, now)
-            .or_else(|| self.setup_commands.pop_front())
+            .poll_stop(station, state, now)
+            .or_else(|| self.setup_commands.pop_front_if(|_| !self.has_unanswered_call))
             .or_else(|| self.poll_start(config, station, state, now))
-            .or_else(|| self.poll_profile(config, station, state, now))?;
+            .or_else(|| self.poll_profile(config, station, state, now))
+            .or_else(|| self.setup_commands.pop_front())?;
         let (action, payload) = command.encode(self.version);
         let frame = encode_call(&id, action, &payload);
-        self.pending_call = Some(PendingCall { id, command, sent_at: now.monotonic_s });
+        self.pending_call = Some(PendingCall { id, command, sent_at: now });
         Some(frame)
     }
 
-    fn poll_stop(&mut self, config: &Config, station: &StationConfig, state: &State, now: Time) -> Option<Command> {
-        list_running(state, station).find_map(|transaction| {
-            let monitor = self.monitors.entry(transaction.id.clone()).or_default();
-            let is_due = match (monitor.stop_sent_at, find_payment(config, state, transaction)) {
-                (Some(sent_at), _) => now.monotonic_s >= sent_at + STOP_RETRY_INTERVAL_S,
-                (None, None) => !transaction.is_standby(),
-                (None, Some((session, connector))) => {
-                    let energy_wh = transaction.meter.get_energy_wh();
-                    let remaining_s = compute_remaining_s(session, connector, energy_wh);
-                    let reading_age_s = now.monotonic_s - *monitor.reading_at.get_or_insert(now.monotonic_s);
-                    // The next sample would be too late, or samples have ceased and the payment may be used up.
-                    (energy_wh > 0 && remaining_s <= u64::from(config.sample_interval_s + config.stop_latency_s))
-                        || reading_age_s > remaining_s.max(compute_margin_s(config))
+    fn expire_call(&mut self, station: &StationConfig, state: &mut State, now: u64) {
+        let Some(call) = &self.pending_call else { return };
+        let is_urgent = matches!(call.command, Command::Start { .. } | Command::Stop { .. });
+        let is_blocking = self.find_due_stop(station, state, now).is_some()
+            || (!is_urgent && self.find_due_start(station, state, now).is_some());
+        let timeout_s = if is_blocking { BLOCKING_CALL_TIMEOUT_S } else { CALL_TIMEOUT_S };
+        if let Some(call) = self.pending_call.take_if(|call| now >= call.sent_at + timeout_s) {
+            self.has_unanswered_call = true;
+            self.complete_call(state, call.command, CallResult::TimedOut, now);
+        }
+    }
+
+    fn complete_call(&mut self, state: &mut State, command: Command, result: CallResult, now: u64) {
+        let is_accepted = result == CallResult::Accepted;
+        match command {
+            Command::Configure { name, .. } if !is_accepted => {
+                self.rejected_settings.insert(name);
+            }
+            // A rejection does not close the session: an earlier copy of the start may have succeeded.
+            Command::Start { sequence, profile, .. } => {
+                if is_accepted && profile.is_none() {
+                    state.add_flag(Some(sequence), Flag::ProfileRejected);
                 }
-            };
-            is_due.then(|| {
-                monitor.stop_sent_at = Some(now.monotonic_s);
-                Command::Stop { transaction_id: transaction.id.clone() }
-            })
+                let omits_profile = profile.is_some();
+                let delay_s = if omits_profile && result == CallResult::Rejected { 0 } else { RETRY_INTERVAL_S };
+                self.starts.insert(sequence, StartAttempt { is_accepted, omits_profile, due_at: now + delay_s });
+            }
+            Command::RenewProfile { sequence, transaction_id, .. } if !is_accepted => {
+                state.add_flag(Some(sequence), Flag::ProfileRejected);
+                if result == CallResult::TimedOut {
+                    let monitor = self.monitors.entry(transaction_id).or_default();
+                    (monitor.cutoff_s, monitor.next_profile_at) = (None, now + UNANSWERED_PROFILE_RETRY_INTERVAL_S);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn queue_status_polls(&mut self, station: &StationConfig, state: &State, now: u64) {
+        if now < self.status_polled_at + STATUS_POLL_INTERVAL_S || !self.setup_commands.is_empty() {
+            return;
+        }
+        self.status_polled_at = now;
+        let blocked_connectors = station.connectors.iter().filter(|connector| {
+            state.find_active_session(connector.number).is_none()
+                && !state.get_connector_state(&station.id, connector).can_start()
+        });
+        let whole_station = (self.is_faulted && self.version == Version::V16).then_some(0);
+        let ocpp_ids = blocked_connectors.map(|connector| connector.ocpp_id).chain(whole_station);
+        self.setup_commands.extend(ocpp_ids.map(|ocpp_id| Command::TriggerStatus { ocpp_id }));
+    }
+
+    fn find_due_stop(&self, station: &StationConfig, state: &State, now: u64) -> Option<String> {
+        let transaction = list_running(state, station).find(|transaction| {
+            transaction.is_stop_due
+                && self.monitors.get(&transaction.id).is_none_or(|monitor| now >= monitor.next_stop_at)
+        })?;
+        Some(transaction.id.clone())
+    }
+
+    fn poll_stop(&mut self, station: &StationConfig, state: &State, now: u64) -> Option<Command> {
+        let transaction_id = self.find_due_stop(station, state, now)?;
+        self.monitors.entry(transaction_id.clone()).or_default().next_stop_at = now + RETRY_INTERVAL_S;
+        Some(Command::Stop { transaction_id })
+    }
+
+    /// Returns the sequence number and the connector of a session that needs a remote start.
+    fn find_due_start<'a>(
+        &self,
+        station: &'a StationConfig,
+        state: &State,
+        now: u64,
+    ) -> Option<(u32, &'a ConnectorConfig)> {
+        station.connectors.iter().find_map(|connector| {
+            let (sequence, session) = state.find_active_session(connector.number)?;
+            let attempt = self.starts.get(&sequence).copied().unwrap_or_default();
+            let is_due = !session.is_started
+                && !session.is_stop_requested
+                && !attempt.is_accepted
+                && now >= attempt.due_at
+                && self.get_connector_state(state, &station.id, connector).can_start();
+            is_due.then_some((sequence, connector))
         })
     }
 
-    fn poll_start(&self, config: &Config, station: &StationConfig, state: &mut State, now: Time) -> Option<Command> {
-        let (sequence, connector) = station.connectors.iter().find_map(|connector| {
-            let (sequence, session) = state.find_active_session(connector.number)?;
-            let is_free = state.get_connector_state(&station.id, connector) <= ConnectorState::Available;
-            (is_free && !session.is_started && !self.answered_starts.contains(&sequence))
-                .then_some((sequence, connector))
-        })?;
+    fn poll_start(&self, config: &Config, station: &StationConfig, state: &mut State, now: u64) -> Option<Command> {
+        let (sequence, connector) = self.find_due_start(station, state, now)?;
         let session = state.sessions.get_mut(&sequence)?;
-        session.requested_at.get_or_insert(now.unix_s);
-        let cutoff_s = compute_remaining_s(session, connector, 0) + compute_margin_s(config);
-        let profile = Profile { connector: connector.clone(), cutoff_s };
+        session.requested_at.get_or_insert(now);
+        let rating = config.get_rating(&station.id, Some(connector.ocpp_id));
+        let cutoff_s = rating.compute_duration_s(session.paid_wh.into()) + rating.sample_timeout_s;
+        let omits_profile = self.starts.get(&sequence).is_some_and(|attempt| attempt.omits_profile);
         Some(Command::Start {
             sequence,
             ocpp_id: connector.ocpp_id,
             tag: station.password.derive_tag(sequence),
-            profile: (!session.flags.contains(&Flag::ProfileRejected)).then_some(profile),
+            profile: (!omits_profile).then(|| Profile { connector: connector.clone(), cutoff_s }),
         })
     }
 
     /// Moves the cutoff after a reading, so that a car that draws less than the maximum power still gets its energy.
-    fn poll_profile(&mut self, config: &Config, station: &StationConfig, state: &State, now: Time) -> Option<Command> {
+    fn poll_profile(&mut self, config: &Config, station: &StationConfig, state: &State, now: u64) -> Option<Command> {
         list_running(state, station).find_map(|transaction| {
-            let (session, connector) = find_payment(config, state, transaction)?;
+            let session = state.find_paying_session(transaction)?;
+            let (_, connector) = config.find_connector(session.connector)?;
             let monitor = self.monitors.get_mut(&transaction.id)?;
-            if !std::mem::take(&mut monitor.has_new_reading) || monitor.stop_sent_at.is_some() {
+            // Some stations send no samples while the car pauses.
+            let is_current = std::mem::take(&mut monitor.has_new_reading) || !transaction.meter.is_charging();
+            if !is_current || transaction.is_stop_due || now < monitor.next_profile_at {
                 return None;
             }
-            // The request precedes the transaction, so this errs towards a later cutoff.
-            let elapsed_s = u64::try_from(now.unix_s - session.requested_at?).unwrap_or(0);
-            let remaining_s = compute_remaining_s(session, connector, transaction.meter.get_energy_wh());
-            let cutoff_s = elapsed_s + remaining_s + compute_margin_s(config);
+            let (rating, bound) = (transaction.meter.get_rating(), transaction.meter.get_bound(now));
+            let verified_s = (now - transaction.started_at).saturating_sub(bound.unverified_s);
+            let remaining_s = rating.compute_duration_s(u64::from(session.paid_wh).saturating_sub(bound.energy_wh));
+            let cutoff_s = verified_s + remaining_s + rating.sample_timeout_s;
             if monitor.cutoff_s.is_some_and(|sent_s| sent_s.abs_diff(cutoff_s) < config.sample_interval_s.into()) {
                 return None;
             }
@@ -197,23 +277,4 @@ impl Link {
 fn list_running<'a>(state: &'a State, station: &'a StationConfig) -> impl Iterator<Item = &'a Transaction> {
     let transactions = state.transactions.iter();
     transactions.filter(|transaction| transaction.phase == Phase::Running && transaction.station_id == station.id)
-}
-
-fn find_payment<'a>(
-    config: &'a Config,
-    state: &'a State,
-    transaction: &Transaction,
-) -> Option<(&'a Session, &'a ConnectorConfig)> {
-    let session = state.find_paying_session(transaction)?;
-    Some((session, config.find_connector(session.connector)?.1))
-}
-
-/// Returns the time in which the connector can deliver the rest of the payment at its maximum power.
-fn compute_remaining_s(session: &Session, connector: &ConnectorConfig, energy_wh: u64) -> u64 {
-    (u64::from(session.paid_wh).saturating_sub(energy_wh) * 3_600).div_ceil(connector.maximum_power_w.into())
-}
-
-/// Returns the time within which the next sample is expected, with one interval of tolerance.
-fn compute_margin_s(config: &Config) -> u64 {
-    2 * u64::from(config.sample_interval_s)
 }

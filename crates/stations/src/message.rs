@@ -5,9 +5,9 @@
 
 use serde_json::Value;
 
-use crate::frame::Version;
-use crate::meter::{Readings, parse_register_wh};
-use crate::state::ConnectorState;
+use crate::connectors::ConnectorState;
+use crate::frame::{FrameError, Version};
+use crate::readings::{Readings, parse_register_wh};
 
 /// Longer than every identifier that the schemas allow. It bounds the persisted state.
 const MAXIMUM_TEXT_LENGTH: usize = 40;
@@ -18,15 +18,10 @@ pub(crate) enum Message {
     Authorize {
         tag: Option<String>,
     },
-    /// `socket_id` distinguishes the connectors of one OCPP 2.0.1 EVSE.
-    Status {
-        ocpp_id: Option<u32>,
-        socket_id: u8,
-        state: ConnectorState,
-    },
+    Status(StatusReport),
     /// OCPP 1.6 `StartTransaction`.
     Start(Report),
-    /// OCPP 1.6 `MeterValues`.
+    /// `MeterValues`.
     Sample(Report),
     /// OCPP 1.6 `StopTransaction`.
     Stop(Report),
@@ -35,6 +30,29 @@ pub(crate) enum Message {
     DataTransfer,
     /// A notification that needs only an empty response.
     Notification,
+}
+
+pub(crate) struct StatusReport {
+    pub ocpp_id: Option<u32>,
+    /// Distinguishes the connectors of one OCPP 2.0.1 EVSE.
+    pub socket_id: u8,
+    pub state: ConnectorState,
+    pub activity: Option<Activity>,
+}
+
+/// What a status or an event implies for a running transaction.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Activity {
+    Charging,
+    /// The car is connected and draws no power.
+    Suspended,
+    /// The car has not arrived yet, or has left.
+    NoCar,
+    Departed,
+    /// Charging has ended, but the transaction may stay open until the cable is removed.
+    Deauthorized,
+    /// The status is one that a connector has outside transactions.
+    NoTransaction,
 }
 
 /// What one message says about a transaction.
@@ -50,38 +68,38 @@ pub(crate) struct Report {
     /// Opaque text, compared only to detect duplicates.
     pub timestamp: String,
     pub readings: Readings,
+    pub activity: Option<Activity>,
+    /// True for an OCPP 2.0.1 `Started` event that was not queued.
+    pub is_online_start: bool,
     pub is_last: bool,
 }
 
 impl Message {
-    /// Returns `None` if `action` is not implemented.
-    pub fn parse(version: Version, action: &str, payload: &Value) -> Option<Self> {
-        Some(match (version, action) {
+    pub fn parse(version: Version, action: &str, payload: &Value) -> Result<Self, FrameError> {
+        Ok(match (version, action) {
             (_, "BootNotification") => Self::Boot,
             (_, "Heartbeat") => Self::Heartbeat,
             (_, "Authorize") => Self::Authorize { tag: parse_tag(payload) },
             (_, "DataTransfer") => Self::DataTransfer,
-            (Version::V16, "StatusNotification") => Self::Status {
-                ocpp_id: parse_integer(&payload["connectorId"]),
-                socket_id: 1,
-                state: parse_connector_state(&payload["status"]),
-            },
-            (Version::V201, "StatusNotification") => Self::Status {
-                ocpp_id: parse_integer(&payload["evseId"]),
-                socket_id: parse_integer(&payload["connectorId"]).and_then(|id| id.try_into().ok()).unwrap_or(1),
-                state: parse_connector_state(&payload["connectorStatus"]),
-            },
-            (Version::V16, "StartTransaction") => {
-                let mut report = parse_report(payload, &Value::Null);
-                report.readings.begin_wh = parse_register_wh(&payload["meterStart"]);
-                report.readings.insert(report.readings.begin_wh);
-                Self::Start(report)
+            (Version::V16, "StatusNotification") => {
+                Self::Status(parse_status(&payload["connectorId"], 1, &payload["status"]))
             }
-            (Version::V16, "MeterValues") => Self::Sample(parse_report(payload, &payload["meterValue"])),
+            (Version::V201, "StatusNotification") => {
+                let socket_id = parse_integer(&payload["connectorId"]).and_then(|id| id.try_into().ok()).unwrap_or(1);
+                Self::Status(parse_status(&payload["evseId"], socket_id, &payload["connectorStatus"]))
+            }
+            (Version::V16, "StartTransaction") => {
+                let begin_wh = parse_register_wh(&payload["meterStart"]);
+                Self::Start(parse_report(payload, Readings { begin_wh, ..Readings::default() }))
+            }
+            (_, "MeterValues") => {
+                let report = parse_report(payload, parse_samples(&payload["meterValue"]));
+                Self::Sample(Report { ocpp_id: report.ocpp_id.or(parse_integer(&payload["evseId"])), ..report })
+            }
             (Version::V16, "StopTransaction") => {
-                let mut report = parse_report(payload, &payload["transactionData"]);
-                report.readings.insert(parse_register_wh(&payload["meterStop"]));
-                Self::Stop(Report { is_last: true, ..report })
+                let mut readings = Readings::parse_outlet(&payload["transactionData"]);
+                readings.end_wh = parse_register_wh(&payload["meterStop"]).or(readings.end_wh);
+                Self::Stop(parse_last_report(payload, readings))
             }
             (Version::V201, "TransactionEvent") => Self::Event(parse_event(payload)),
             (
@@ -89,52 +107,98 @@ impl Message {
                 "DiagnosticsStatusNotification"
                 | "FirmwareStatusNotification"
                 | "LogStatusNotification"
-                | "MeterValues"
                 | "NotifyChargingLimit"
                 | "ClearedChargingLimit"
                 | "NotifyEvent"
                 | "NotifyReport"
+                | "NotifyCustomerInformation"
+                | "NotifyDisplayMessages"
+                | "NotifyMonitoringReport"
+                | "PublishFirmwareStatusNotification"
+                | "ReportChargingProfiles"
+                | "ReservationStatusUpdate"
+                | "SignedFirmwareStatusNotification"
                 | "SecurityEventNotification",
             ) => Self::Notification,
-            _ => return None,
+            (
+                _,
+                "Get15118EVCertificate"
+                | "GetCertificateStatus"
+                | "NotifyEVChargingNeeds"
+                | "NotifyEVChargingSchedule"
+                | "SignCertificate",
+            ) => return Err(FrameError::UnsupportedAction(action.to_owned())),
+            _ => return Err(FrameError::UnknownAction(action.to_owned())),
         })
     }
 }
 
-fn parse_report(payload: &Value, meter_values: &Value) -> Report {
+fn parse_report(payload: &Value, readings: Readings) -> Report {
     Report {
         transaction_id: parse_integer(&payload["transactionId"]).map(|id| id.to_string()),
         ocpp_id: parse_integer(&payload["connectorId"]),
         tag: parse_tag(payload),
         timestamp: parse_text(&payload["timestamp"]).unwrap_or_default(),
-        readings: Readings::parse(meter_values),
+        readings,
         ..Report::default()
     }
 }
 
-fn parse_event(payload: &Value) -> Report {
-    let mut report = Report {
-        transaction_id: parse_text(&payload["transactionInfo"]["transactionId"]),
-        ocpp_id: parse_integer(&payload["evse"]["id"]),
-        remote_start_id: parse_integer(&payload["transactionInfo"]["remoteStartId"]),
-        event_number: parse_integer(&payload["seqNo"]),
-        is_last: payload["eventType"] == "Ended",
-        ..parse_report(payload, &payload["meterValue"])
-    };
-    if payload["eventType"] == "Started" {
-        report.readings.begin_wh = report.readings.begin_wh.or(report.readings.lowest_wh);
-    }
-    report
+/// Without an end reading, the last sample takes its role.
+fn parse_last_report(payload: &Value, mut readings: Readings) -> Report {
+    readings.end_wh = readings.end_wh.or_else(|| readings.samples_wh.pop());
+    Report { is_last: true, ..parse_report(payload, readings) }
 }
 
-fn parse_connector_state(value: &Value) -> ConnectorState {
-    match value.as_str() {
-        Some("Available") => ConnectorState::Available,
-        Some("Preparing" | "Occupied") => ConnectorState::Plugged,
-        Some("Charging" | "SuspendedEV" | "SuspendedEVSE" | "Finishing" | "Reserved") => ConnectorState::Busy,
-        Some("Faulted") => ConnectorState::Faulted,
-        _ => ConnectorState::Unavailable,
+/// Parses the readings of a message that does not end its transaction.
+fn parse_samples(meter_values: &Value) -> Readings {
+    let mut readings = Readings::parse(meter_values);
+    readings.samples_wh.extend(readings.end_wh.take());
+    readings
+}
+
+fn parse_event(payload: &Value) -> Report {
+    let mut report = match payload["eventType"].as_str() {
+        Some("Ended") => parse_last_report(payload, Readings::parse(&payload["meterValue"])),
+        _ => parse_report(payload, parse_samples(&payload["meterValue"])),
+    };
+    if payload["eventType"] == "Started" {
+        let readings = &mut report.readings;
+        readings.begin_wh = readings.get_first_wh();
+        readings.samples_wh.retain(|&sample_wh| Some(sample_wh) != readings.begin_wh);
+        report.is_online_start = payload["offline"] != true;
     }
+    let information = &payload["transactionInfo"];
+    Report {
+        transaction_id: parse_text(&information["transactionId"]),
+        ocpp_id: parse_integer(&payload["evse"]["id"]),
+        remote_start_id: parse_integer(&information["remoteStartId"]),
+        event_number: parse_integer(&payload["seqNo"]),
+        activity: match (payload["triggerReason"].as_str(), information["chargingState"].as_str()) {
+            (Some("EVDeparted"), _) | (Some("EVCommunicationLost"), None | Some("Idle")) => Some(Activity::Departed),
+            (Some("RemoteStop" | "StopAuthorized" | "Deauthorized"), _) => Some(Activity::Deauthorized),
+            (_, Some("Charging")) => Some(Activity::Charging),
+            (_, Some("EVConnected" | "SuspendedEV" | "SuspendedEVSE")) => Some(Activity::Suspended),
+            (_, Some("Idle")) => Some(Activity::NoCar),
+            _ => None,
+        },
+        ..report
+    }
+}
+
+fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value) -> StatusReport {
+    let (state, activity) = match status.as_str() {
+        // What these imply depends on the other sockets of the EVSE.
+        Some("Available") => (ConnectorState::Available, None),
+        Some("Occupied") => (ConnectorState::Plugged, None),
+        Some("Faulted") => (ConnectorState::Faulted, None),
+        Some("Preparing" | "Finishing") => (ConnectorState::Plugged, Some(Activity::NoTransaction)),
+        Some("Charging") => (ConnectorState::Busy, Some(Activity::Charging)),
+        Some("SuspendedEV" | "SuspendedEVSE") => (ConnectorState::Busy, Some(Activity::Suspended)),
+        Some("Reserved") => (ConnectorState::Busy, Some(Activity::NoTransaction)),
+        _ => (ConnectorState::Unavailable, None),
+    };
+    StatusReport { ocpp_id: parse_integer(ocpp_id), socket_id, state, activity }
 }
 
 fn parse_tag(payload: &Value) -> Option<String> {

@@ -1,129 +1,491 @@
-//! Readings of `Energy.Active.Import.Register`, and the energy of one transaction.
+//! The metering model: what a sequence of untrusted register readings shows about the energy of one transaction.
+//!
+//! A *series* is a run of readings that never falls and never rises faster than the connector can deliver. Only
+//! differences within a series count as energy. A reading outside the active series starts a candidate series, which
+//! replaces it after [`CONFIRMATION_COUNT`] consecutive readings. A spike or another meter's value is thus dropped, and
+//! a reset or an offset costs only the step at which it happened. A plausible stop reading overrides all samples.
+//!
+//! The model errs low for the bill ([`Meter::get_billable_wh`]) and high for the remote stop ([`Meter::get_bound`]).
+//! Times are arrival times in seconds. A station's timestamps are never used.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
+use crate::readings::Readings;
 use crate::state::Flag;
 
-/// More than a car's battery holds. Energy this far above the payment is a wrapped register or a wrong unit.
-const MAXIMUM_EXCESS_WH: u64 = 200_000;
+/// Consecutive readings that establish a new series.
+const CONFIRMATION_COUNT: u8 = 3;
+/// Covers mains voltage 10% above nominal, and meter error.
+const POWER_TOLERANCE_PERCENT: u64 = 120;
+/// Both ends of a duration are truncated to whole seconds.
+const CLOCK_TOLERANCE_S: u64 = 2;
+/// Many registers count in steps of 0.1 kWh.
+const RESOLUTION_WH: u64 = 100;
+/// A register that rises slower than the maximum power divided by this is frozen, or reports kWh as Wh.
+const MAXIMUM_POWER_RATIO: u64 = 500;
 
-/// The register values in one message, in Wh.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Readings {
-    /// The value that the station reports for the start of the transaction.
-    pub begin_wh: Option<u64>,
-    pub lowest_wh: Option<u64>,
-    pub highest_wh: Option<u64>,
+/// The physical limits of one connector.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub(crate) struct Rating {
+    pub maximum_power_w: u32,
+    /// The time within which the next sample is expected.
+    pub sample_timeout_s: u64,
 }
 
-impl Readings {
-    /// Parses an array of `MeterValue` objects of either version. Unusable samples are skipped.
-    pub fn parse(meter_values: &Value) -> Self {
-        let mut readings = Self::default();
-        for meter_value in meter_values.as_array().into_iter().flatten() {
-            let samples = meter_value["sampledValue"].as_array().map_or(&[][..], Vec::as_slice);
-            let (begin, others): (Vec<_>, Vec<_>) = samples
-                .iter()
-                .filter(|sample| is_import_register(sample))
-                .partition(|sample| sample["context"] == "Transaction.Begin");
-            let begin_wh = sum_phases(&begin);
-            readings.begin_wh = readings.begin_wh.or(begin_wh);
-            readings.insert(begin_wh);
-            readings.insert(sum_phases(&others));
-        }
-        readings
-    }
-
-    pub fn insert(&mut self, value_wh: Option<u64>) {
-        self.lowest_wh = self.lowest_wh.into_iter().chain(value_wh).min();
-        self.highest_wh = self.highest_wh.max(value_wh);
-    }
+/// At most `energy_wh`, plus `unverified_s` at the maximum power, has been delivered.
+#[derive(Clone, Copy)]
+pub(crate) struct Bound {
+    pub energy_wh: u64,
+    /// Charging time since the register last showed progress.
+    pub unverified_s: u64,
 }
 
-/// Invariant: `start_wh` never rises and `last_wh` never falls except in `take_energy_wh`, and `start_wh <= last_wh`.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+/// Energy that has not been accounted for before.
+pub(crate) struct Settlement {
+    pub billable_wh: u64,
+    /// Energy that some readings show and others contradict.
+    pub disputed_wh: u64,
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub(crate) struct Meter {
-    start_wh: Option<u64>,
-    last_wh: u64,
-    /// False while `start_wh` is only the lowest sample of the first message.
-    is_start_exact: bool,
+    rating: Rating,
+    /// No energy flowed before this time.
+    started_after: u64,
+    origin: Option<Origin>,
+    active: Option<Series>,
+    candidate: Option<Series>,
+    has_outlet_sample: bool,
+    received_at: u64,
+    /// Until this time, readings may come from the station's offline queue.
+    backlog_until: u64,
+    /// Charging time before `charging_since`.
+    charging_s: u64,
+    /// `None` while the station reports that no power flows.
+    charging_since: Option<u64>,
+    settled_wh: u64,
+}
+
+/// The series of the start reading, which a later reading may rejoin.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+struct Origin {
+    start_wh: u64,
+    /// False while `start_wh` is only the first sample.
+    is_exact: bool,
+    is_indirect: bool,
+    latest: Point,
+    /// The lowest value that the register reached by an impossible jump. Values from there on include that jump.
+    ceiling_wh: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+struct Series {
+    first_wh: u64,
+    /// The transaction's energy at `first_wh`.
+    base: Estimate,
+    /// True if the series counts from the start reading.
+    is_origin: bool,
+    /// True if `first_wh` was above everything that the start reading allowed.
+    is_jump: bool,
+    /// Consecutive readings that belong to the series, up to the most recent one.
+    reading_count: u8,
+    previous: Point,
+    latest: Point,
+    support: Support,
+    /// `latest.register_wh`, or a later reading that contradicts it.
+    undisputed_wh: u64,
+}
+
+/// The evidence that the latest value of a series is no spike.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+enum Support {
+    /// It followed a sample interval with only rejected readings.
+    None,
+    /// It followed another reading of the series.
+    Predecessor,
+    Repetition,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+struct Estimate {
+    billable_wh: u64,
+    /// The energy if every fall of the register to near zero was a reset.
+    reported_wh: u64,
+    maximum_wh: u64,
+}
+
+/// The first reading of one register value.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+struct Point {
+    register_wh: u64,
+    received_at: u64,
+    measured_after: u64,
+    /// The register and the charging time when the series last showed progress.
+    verified_wh: u64,
+    verified_s: u64,
+}
+
+impl Rating {
+    /// Returns the time in which the connector delivers `energy_wh` at its maximum power.
+    pub fn compute_duration_s(self, energy_wh: u64) -> u64 {
+        energy_wh.saturating_mul(3_600).div_ceil(self.maximum_power_w.into())
+    }
+
+    fn compute_energy_wh(self, duration_s: u64) -> u64 {
+        duration_s.saturating_mul(self.maximum_power_w.into()) / 3_600
+    }
+
+    /// Returns the largest plausible rise of the register in `duration_s`.
+    fn compute_limit_wh(self, duration_s: u64) -> u64 {
+        self.compute_energy_wh(duration_s + CLOCK_TOLERANCE_S) * POWER_TOLERANCE_PERCENT / 100 + RESOLUTION_WH
+    }
 }
 
 impl Meter {
-    pub fn get_energy_wh(&self) -> u64 {
-        self.start_wh.map_or(0, |start_wh| self.last_wh - start_wh)
+    pub fn new(rating: Rating, started_after: u64, now: u64) -> Self {
+        Self {
+            rating,
+            started_after,
+            origin: None,
+            active: None,
+            candidate: None,
+            has_outlet_sample: false,
+            received_at: started_after,
+            backlog_until: 0,
+            charging_s: 0,
+            charging_since: Some(now),
+            settled_wh: 0,
+        }
     }
 
-    /// Applies `readings`. On an error the last valid reading stands.
-    pub fn update(&mut self, readings: Readings, paid_wh: u32) -> Result<(), Flag> {
-        let (lowest_wh, highest_wh) = readings.lowest_wh.zip(readings.highest_wh).ok_or(Flag::ReadingMissing)?;
-        let start_wh = match (self.start_wh, readings.begin_wh) {
-            (None, begin_wh) => begin_wh.unwrap_or(lowest_wh),
-            (Some(start_wh), Some(begin_wh)) if !self.is_start_exact => start_wh.min(begin_wh),
-            (Some(start_wh), _) => start_wh,
+    /// Returns a meter that counts on from this one's last reading. A register of 0 may mean "not ready", so it has none.
+    pub fn create_successor(&self, now: u64) -> Option<Self> {
+        let latest = self.active.map(|series| series.latest).filter(|latest| latest.register_wh > 0)?;
+        let mut successor = Self::new(self.rating, latest.measured_after, now);
+        successor.apply_readings(&Readings { begin_wh: Some(latest.register_wh), ..Readings::default() }, now);
+        Some(successor)
+    }
+
+    pub fn get_rating(&self) -> Rating {
+        self.rating
+    }
+
+    /// Returns the last reading that was accepted.
+    pub fn get_register_wh(&self) -> Option<u64> {
+        self.active.map(|series| series.latest.register_wh)
+    }
+
+    pub fn get_billable_wh(&self) -> u64 {
+        self.get_estimate().billable_wh
+    }
+
+    pub fn get_bound(&self, now: u64) -> Bound {
+        let verified_s = self.active.map_or(0, |series| series.latest.verified_s);
+        Bound { energy_wh: self.get_estimate().maximum_wh, unverified_s: self.get_charging_s(now) - verified_s }
+    }
+
+    /// Returns the mean power between the last two register values, or `None` if those are missing or outdated.
+    pub fn get_power_w(&self, now: u64) -> Option<u32> {
+        if !self.is_charging() {
+            return Some(0);
+        }
+        let Series { previous, latest, .. } = self.active?;
+        let duration_s = latest.received_at - previous.received_at;
+        let power_w = ((latest.register_wh - previous.register_wh) * 3_600).checked_div(duration_s)?;
+        (now - latest.received_at <= duration_s + self.rating.sample_timeout_s)
+            .then_some(power_w.min(self.rating.maximum_power_w.into()) as u32)
+    }
+
+    pub fn is_charging(&self) -> bool {
+        self.charging_since.is_some()
+    }
+
+    pub fn set_charging(&mut self, is_charging: bool, now: u64) {
+        self.charging_s = self.get_charging_s(now);
+        self.charging_since = is_charging.then_some(now);
+    }
+
+    /// Applies the readings of one message, and returns their anomalies. `now` must never decrease.
+    pub fn apply_readings(&mut self, readings: &Readings, now: u64) -> BTreeSet<Flag> {
+        let mut flags = BTreeSet::new();
+        let Some(first_wh) = readings.get_first_wh() else { return flags };
+        if readings.is_indirect && self.origin.is_some_and(|origin| !origin.is_indirect) {
+            // A station with one meter may label it as the inlet's. Its values then continue the start reading.
+            let mut values_wh = readings.samples_wh.iter().chain(&readings.end_wh).chain([&first_wh]);
+            let is_same_meter =
+                |&value_wh| self.active.is_some_and(|series| self.is_continued_by(&series, value_wh, now));
+            if self.has_outlet_sample || !values_wh.all(is_same_meter) {
+                return flags;
+            }
+        }
+        self.record_arrival(now);
+        self.has_outlet_sample |= !readings.is_indirect && !readings.samples_wh.is_empty();
+        match (self.origin.filter(|origin| readings.is_indirect || !origin.is_indirect), readings.begin_wh) {
+            (None, _) => self.start_origin(first_wh, readings, now),
+            (Some(origin), Some(begin_wh)) if !origin.is_exact => self.apply_late_begin(begin_wh, now),
+            // A second start reading, from a meter that was not ready for the first.
+            (Some(origin), Some(begin_wh))
+                if begin_wh != origin.start_wh && readings.samples_wh.is_empty() && readings.end_wh.is_none() =>
+            {
+                flags.extend(self.apply_sample(begin_wh, CONFIRMATION_COUNT, now));
+            }
+            _ => {}
+        }
+        // A stop may repeat every sample of its transaction.
+        let repeated_wh = readings.end_wh.and(self.get_register_wh());
+        for &sample_wh in readings.samples_wh.iter().filter(|&&sample_wh| Some(sample_wh) > repeated_wh) {
+            flags.extend(self.apply_sample(sample_wh, CONFIRMATION_COUNT, now));
+        }
+        flags.extend(readings.end_wh.and_then(|end_wh| self.apply_end(end_wh, now)));
+        flags
+    }
+
+    /// Returns the energy since the previous call, so that each Wh is accounted for once.
+    pub fn settle_energy(&mut self) -> Settlement {
+        let estimate = self.get_estimate();
+        let billable_wh = estimate.billable_wh.saturating_sub(self.settled_wh);
+        let disputed_wh = estimate.reported_wh.saturating_sub(self.settled_wh + billable_wh);
+        self.settled_wh += billable_wh + disputed_wh;
+        Settlement { billable_wh, disputed_wh }
+    }
+
+    fn get_estimate(&self) -> Estimate {
+        self.active.as_ref().map(Series::get_estimate).unwrap_or_default()
+    }
+
+    fn get_charging_s(&self, now: u64) -> u64 {
+        self.charging_s + self.charging_since.map_or(0, |since| now - since)
+    }
+
+    /// After a silence, the station is given as long again to send what it queued.
+    fn record_arrival(&mut self, now: u64) {
+        let silence_s = now - std::mem::replace(&mut self.received_at, now);
+        if silence_s > self.rating.sample_timeout_s {
+            self.backlog_until = self.backlog_until.max(now) + silence_s;
+        }
+    }
+
+    fn start_origin(&mut self, start_wh: u64, readings: &Readings, now: u64) {
+        let is_exact = readings.begin_wh.is_some();
+        let unmetered_s = if is_exact { 0 } else { self.get_charging_s(now) };
+        let base = Estimate { maximum_wh: self.rating.compute_energy_wh(unmetered_s), ..Estimate::default() };
+        let latest = self.create_point(start_wh, self.started_after, now);
+        let is_indirect = readings.is_indirect;
+        self.origin = Some(Origin { start_wh, is_exact, is_indirect, latest, ceiling_wh: u64::MAX });
+        (self.active, self.candidate) = (Some(Series { is_origin: true, ..Series::new(latest, base) }), None);
+    }
+
+    /// Adds the energy between a start reading that arrives late and the first sample.
+    fn apply_late_begin(&mut self, begin_wh: u64, now: u64) {
+        let headroom_wh = self.compute_total_limit_wh(now).saturating_sub(self.get_billable_wh());
+        let (Some(origin), Some(active)) = (&mut self.origin, &mut self.active) else { return };
+        if let Some(rise_wh) = origin.start_wh.checked_sub(begin_wh).filter(|&rise_wh| rise_wh <= headroom_wh) {
+            (origin.start_wh, origin.is_exact) = (begin_wh, true);
+            active.base = active.base.add_energy(rise_wh);
+            self.candidate = None;
+        }
+    }
+
+    /// A candidate series with `required_count` readings becomes the active one.
+    fn apply_sample(&mut self, value_wh: u64, required_count: u8, now: u64) -> Option<Flag> {
+        let mut active = self.active?;
+        let fall_wh = active.latest.register_wh.saturating_sub(value_wh);
+        let step_limit_wh = self.rating.compute_limit_wh(2 * self.rating.sample_timeout_s);
+        let candidate = self.candidate.take().filter(|candidate| self.is_continued_by(candidate, value_wh, now));
+        if fall_wh > 0 && candidate.is_none() {
+            active.apply_contradiction(value_wh, step_limit_wh, self.rating);
+        }
+        let continuation = self.is_continued_by(&active, value_wh, now).then_some(active);
+        // After a long run of rejected readings even a spike is within reach, so a large step needs confirmation.
+        if continuation.is_some() && (active.reading_count > 0 || value_wh - active.latest.register_wh <= step_limit_wh)
+        {
+            self.activate_series(self.extend_series(active, value_wh, now));
+            return (fall_wh > RESOLUTION_WH).then_some(Flag::ReadingImplausible);
+        }
+        self.active = Some(Series { reading_count: 0, ..active });
+        // A meter that is not ready reads 0, so no series counts from that value.
+        if value_wh == 0 {
+            return Some(Flag::MeterReset);
+        }
+        let candidate = candidate.filter(|series| continuation.is_none() || series.first_wh == active.first_wh);
+        let candidate = match candidate.or(continuation) {
+            Some(series) => self.extend_series(series, value_wh, now),
+            None => self.create_series(&active, value_wh, now),
         };
-        let last_wh = self.last_wh.max(highest_wh);
-        if last_wh - start_wh > u64::from(paid_wh) + MAXIMUM_EXCESS_WH {
-            return Err(Flag::ReadingImplausible);
+        self.candidate = Some(candidate);
+        if candidate.reading_count >= required_count {
+            self.activate_series(candidate);
         }
-        let is_start_exact = self.is_start_exact || readings.begin_wh.is_some();
-        *self = Self { start_wh: Some(start_wh), last_wh, is_start_exact };
-        if highest_wh < last_wh { Err(Flag::MeterReset) } else { Ok(()) }
+        Some(if fall_wh > 0 { Flag::MeterReset } else { Flag::ReadingImplausible })
     }
 
-    /// Returns the energy and restarts the count from the last reading, so that each Wh is accounted for once.
-    pub fn take_energy_wh(&mut self) -> u64 {
-        let energy_wh = self.get_energy_wh();
-        if energy_wh > 0 {
-            (self.start_wh, self.is_start_exact) = (Some(self.last_wh), true);
+    fn apply_end(&mut self, end_wh: u64, now: u64) -> Option<Flag> {
+        if end_wh == 0 {
+            return (self.get_register_wh() > Some(0)).then_some(Flag::MeterReset);
         }
-        energy_wh
+        // No further reading can confirm a candidate, so one sample that agrees with the stop suffices.
+        let flag = self.apply_sample(end_wh, 2, now);
+        let active = self.active.as_mut()?;
+        if let Some(candidate) = self.candidate {
+            // The rise of a register that was reset just before the stop is recorded, but not billed.
+            active.base.reported_wh += candidate.base.reported_wh.saturating_sub(active.get_estimate().reported_wh);
+        }
+        let (estimate, measured_after) = (active.get_estimate(), active.latest.measured_after);
+        match self.measure_from_origin(end_wh, now) {
+            Some(billable_wh) if self.candidate.is_some() || billable_wh != estimate.billable_wh => {
+                let base = Estimate { billable_wh, ..estimate };
+                self.activate_series(Series::new(self.create_point(end_wh, measured_after, now), base));
+                flag.filter(|_| billable_wh < estimate.reported_wh)
+            }
+            _ => flag,
+        }
+    }
+
+    /// Returns the energy between the start reading and `value_wh`, if both can be values of one register.
+    fn measure_from_origin(&self, value_wh: u64, now: u64) -> Option<u64> {
+        let origin = self.origin?;
+        let energy_wh = value_wh.checked_sub(origin.start_wh)?;
+        let is_plausible = (1..origin.ceiling_wh).contains(&value_wh)
+            && self.is_reachable(&origin.latest, value_wh, now)
+            && energy_wh <= self.compute_total_limit_wh(now);
+        is_plausible.then_some(energy_wh)
+    }
+
+    fn compute_total_limit_wh(&self, now: u64) -> u64 {
+        self.rating.compute_limit_wh(now - self.started_after)
+    }
+
+    fn is_reachable(&self, point: &Point, value_wh: u64, now: u64) -> bool {
+        value_wh <= point.register_wh + self.rating.compute_limit_wh(now - point.measured_after)
+    }
+
+    /// The limit on the total keeps the tolerances of many steps from adding up.
+    fn is_continued_by(&self, series: &Series, value_wh: u64, now: u64) -> bool {
+        value_wh >= series.latest.register_wh
+            && self.is_reachable(&series.latest, value_wh, now)
+            && series.base.billable_wh + (value_wh - series.first_wh) <= self.compute_total_limit_wh(now)
+    }
+
+    /// `measured_after` is that of the preceding reading.
+    fn create_point(&self, register_wh: u64, measured_after: u64, now: u64) -> Point {
+        let sent_after = if now < self.backlog_until { 0 } else { now.saturating_sub(self.rating.sample_timeout_s) };
+        Point {
+            register_wh,
+            received_at: now,
+            measured_after: measured_after.max(sent_after),
+            verified_wh: register_wh,
+            verified_s: self.get_charging_s(now),
+        }
+    }
+
+    fn extend_series(&self, mut series: Series, value_wh: u64, now: u64) -> Series {
+        let latest = series.latest;
+        let support = match series.reading_count {
+            _ if value_wh == latest.register_wh => Support::Repetition,
+            0 if now - latest.received_at >= self.rating.sample_timeout_s => Support::None,
+            _ => Support::Predecessor,
+        };
+        if value_wh > latest.register_wh {
+            let mut point = self.create_point(value_wh, latest.measured_after, now);
+            // Rounding can add 1 Wh to any rise.
+            let rise_wh = value_wh - latest.verified_wh - 1;
+            let maximum_rise_wh = self.rating.compute_energy_wh(point.verified_s - latest.verified_s);
+            if support == Support::None || rise_wh * MAXIMUM_POWER_RATIO <= maximum_rise_wh {
+                (point.verified_wh, point.verified_s) = (latest.verified_wh, latest.verified_s);
+            }
+            (series.previous, series.latest) = (latest, point);
+        } else if value_wh < RESOLUTION_WH && !series.is_origin {
+            // A register that is stuck near zero may recover to a value that includes the energy before this series.
+            series.latest.measured_after = self.create_point(value_wh, latest.measured_after, now).measured_after;
+        }
+        Series { support, undisputed_wh: value_wh, reading_count: series.reading_count.saturating_add(1), ..series }
+    }
+
+    /// Returns the series that follows `active` if `value_wh` is confirmed.
+    fn create_series(&self, active: &Series, value_wh: u64, now: u64) -> Series {
+        let mut base = active.get_estimate();
+        let is_reset = value_wh < active.latest.register_wh
+            && value_wh <= self.rating.compute_limit_wh(now - active.latest.measured_after);
+        let unverified_s = self.get_bound(now).unverified_s;
+        let unmetered_wh = self.rating.compute_energy_wh(unverified_s);
+        // A first sample that counts from zero leaves no time unmetered.
+        let is_relative = base.maximum_wh == 0 && unverified_s <= self.rating.sample_timeout_s;
+        base.maximum_wh += if is_relative { unmetered_wh.min(value_wh) } else { unmetered_wh };
+        base.reported_wh += if is_reset { value_wh } else { 0 };
+        let origin_wh = self.measure_from_origin(value_wh, now);
+        base.billable_wh = origin_wh.unwrap_or(base.billable_wh);
+        base.reported_wh = base.reported_wh.max(base.billable_wh);
+        base.maximum_wh = base.maximum_wh.max(base.billable_wh);
+        Series {
+            is_origin: origin_wh.is_some(),
+            is_jump: origin_wh.is_none() && self.origin.is_some_and(|origin| value_wh > origin.latest.register_wh),
+            ..Series::new(self.create_point(value_wh, active.latest.measured_after, now), base)
+        }
+    }
+
+    fn activate_series(&mut self, series: Series) {
+        match &mut self.origin {
+            Some(origin) if series.is_jump => origin.ceiling_wh = origin.ceiling_wh.min(series.first_wh),
+            // A register that creeps, as one in the wrong unit does, must not make the stop reading implausible.
+            Some(origin)
+                if series.is_origin
+                    && series.latest.register_wh == series.latest.verified_wh
+                    && series.latest.register_wh > origin.latest.register_wh =>
+            {
+                origin.latest = series.latest;
+            }
+            _ => {}
+        }
+        (self.active, self.candidate) = (Some(series), None);
     }
 }
 
-/// Parses a JSON number or numeric string in Wh, such as `meterStop`.
-pub(crate) fn parse_register_wh(value: &Value) -> Option<u64> {
-    round_wh(parse_number(value)?)
+impl Series {
+    fn new(first: Point, base: Estimate) -> Self {
+        Self {
+            first_wh: first.register_wh,
+            base,
+            is_origin: false,
+            is_jump: false,
+            reading_count: 1,
+            previous: first,
+            latest: first,
+            support: Support::None,
+            undisputed_wh: first.register_wh,
+        }
+    }
+
+    /// Applies a reading below the latest one. A fall of at most `step_limit_wh` shows that the latest was a spike.
+    fn apply_contradiction(&mut self, value_wh: u64, step_limit_wh: u64, rating: Rating) {
+        let value_wh = if self.support == Support::None { value_wh.max(self.previous.register_wh) } else { value_wh };
+        if value_wh < self.previous.register_wh || self.support == Support::Repetition {
+            if value_wh >= self.first_wh.max(1) {
+                self.undisputed_wh = self.undisputed_wh.min(value_wh);
+            }
+        } else if self.latest.register_wh - value_wh <= step_limit_wh {
+            (self.latest, self.undisputed_wh) = (self.previous, self.previous.register_wh);
+        } else {
+            // A spike or a reset. The bill and the bound must hold in both cases.
+            let rise_s = rating.compute_duration_s(self.latest.register_wh - self.previous.register_wh);
+            self.latest.verified_s = self.latest.verified_s.min(self.previous.verified_s + rise_s);
+            self.undisputed_wh = self.undisputed_wh.min(value_wh);
+        }
+    }
+
+    fn get_estimate(&self) -> Estimate {
+        let billable_wh = self.base.billable_wh + (self.undisputed_wh - self.first_wh);
+        Estimate { billable_wh, ..self.base.add_energy(self.latest.register_wh - self.first_wh) }
+    }
 }
 
-fn parse_number(value: &Value) -> Option<f64> {
-    value.as_f64().or_else(|| value.as_str()?.trim().parse().ok())
-}
-
-fn round_wh(value_wh: f64) -> Option<u64> {
-    (0.0..1e15).contains(&value_wh).then(|| value_wh.round() as u64)
-}
-
-/// Both versions default `measurand` to the import register and `location` to `Outlet`.
-fn is_import_register(sample: &Value) -> bool {
-    sample["measurand"].as_str().is_none_or(|measurand| measurand == "Energy.Active.Import.Register")
-        && sample["location"] != "EV"
-        && sample["format"] != "SignedData"
-}
-
-/// Returns the total if there is one, or else the sum of the phases, from one location: the outlet if it has samples.
-fn sum_phases(samples: &[&Value]) -> Option<u64> {
-    let is_outlet = |sample: &Value| sample["location"].as_str().is_none_or(|location| location == "Outlet");
-    let has_outlet = samples.iter().any(|sample| is_outlet(sample));
-    let find_wh = |phases: &[Option<&str>]| {
-        samples
-            .iter()
-            .filter(|sample| is_outlet(sample) == has_outlet && phases.contains(&sample["phase"].as_str()))
-            .filter_map(|sample| convert_to_wh(sample))
-            .reduce(f64::max)
-    };
-    let phases = [[Some("L1"), Some("L1-N")], [Some("L2"), Some("L2-N")], [Some("L3"), Some("L3-N")]];
-    round_wh(find_wh(&[None]).or_else(|| phases.iter().filter_map(|names| find_wh(names)).reduce(|a, b| a + b))?)
-}
-
-fn convert_to_wh(sample: &Value) -> Option<f64> {
-    let unit = sample["unit"].as_str().or(sample["unitOfMeasure"]["unit"].as_str()).unwrap_or("Wh");
-    let unit_wh = match unit.to_ascii_lowercase().as_str() {
-        "wh" => 1.0,
-        "kwh" => 1_000.0,
-        _ => return None,
-    };
-    let exponent = sample["unitOfMeasure"]["multiplier"].as_f64().unwrap_or(0.0);
-    Some(parse_number(&sample["value"])? * unit_wh * 10f64.powf(exponent))
+impl Estimate {
+    fn add_energy(self, energy_wh: u64) -> Self {
+        Self {
+            billable_wh: self.billable_wh + energy_wh,
+            reported_wh: self.reported_wh + energy_wh,
+            maximum_wh: self.maximum_wh + energy_wh,
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use cowbridge_storage::{Disk, StorageError};
 use parking_lot::Mutex;
 
 use crate::central_system::{CentralSystem, Time};
@@ -18,8 +18,6 @@ use crate::state::State;
 use crate::status::Status;
 use crate::websocket::{Event, EventKind, accept_connections};
 
-const STATE_FILE: &str = "stations";
-const STATE_VERSION: u16 = 1;
 /// The longest delay between a sale and its remote start.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EVENT_QUEUE_LENGTH: usize = 8;
@@ -67,7 +65,8 @@ impl StatusHandle {
 impl Server {
     /// Validates `config`, loads the state from `disk` and binds the listening socket.
     pub fn bind(config: Config, disk: Box<dyn Disk>) -> Result<Self, ServerError> {
-        let state = load_value(&*disk, STATE_FILE, STATE_VERSION)?.unwrap_or_else(|| State::new(get_unix_s()));
+        config.validate()?;
+        let state = State::load(&*disk, &config, get_unix_s())?;
         let central_system = CentralSystem::new(config.clone(), state)?;
         let address = config.listen;
         let listener = TcpListener::bind(address).map_err(|source| ServerError::Listen { address, source })?;
@@ -89,6 +88,9 @@ impl Server {
         let listener =
             self.listener.try_clone().map_err(|source| ServerError::Listen { address: config.listen, source })?;
         let (sender, events) = sync_channel(EVENT_QUEUE_LENGTH);
+        for station in config.stations.iter().filter(|station| !station.password.is_valid_v16_key()) {
+            tracing::warn!(station_id = station.id, "the password exceeds the 20 bytes that OCPP 1.6 stations store");
+        }
         thread::spawn(move || accept_connections(&listener, config, &sender));
         let started_at = Instant::now();
         loop {
@@ -117,8 +119,8 @@ impl Server {
             }
             _ if !is_current => {}
             EventKind::Frame(text) => {
-                if !self.central_system.handle_frame(&station_id, &text, now) {
-                    tracing::warn!(station_id, length = text.len(), "ignored a frame that is not OCPP-J");
+                if let Err(error) = self.central_system.handle_frame(&station_id, &text, now) {
+                    tracing::warn!(station_id, length = text.len(), %error, "cannot process a frame");
                 }
             }
             EventKind::Disconnected => self.disconnect_station(&station_id),
@@ -126,9 +128,14 @@ impl Server {
     }
 
     fn apply_output(&mut self, ledger: &impl SessionLedger, now: Time) -> Result<(), StorageError> {
-        let output = self.central_system.poll(&ledger.list_open_sessions(), now);
+        let open_sessions = ledger.list_open_sessions();
+        let output = self.central_system.poll(&open_sessions, now);
         if let Some(state) = &output.state {
-            save_value(&mut *self.disk, STATE_FILE, STATE_VERSION, state)?;
+            state.save(&mut *self.disk)?;
+        }
+        for session in open_sessions {
+            let progress = self.central_system.get_progress(session.sequence).expect("the poll adopted the session");
+            ledger.report_progress(session.sequence, progress);
         }
         for close in output.closes {
             match ledger.close_session(close.sequence, close.delivered_wh, close.time) {

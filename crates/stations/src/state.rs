@@ -1,12 +1,14 @@
 //! The durable state: sessions, transactions and totals.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ConnectorConfig, StationConfig};
+use crate::central_system::Time;
+use crate::connectors::ConnectorState;
 use crate::ledger::Close;
-use crate::meter::Meter;
+use crate::meter::{Meter, Settlement};
 
 /// Number of finished sessions, and of unbilled transactions, that are kept to detect duplicates.
 const HISTORY_LENGTH: usize = 128;
@@ -14,34 +16,31 @@ const HISTORY_LENGTH: usize = 128;
 /// A transaction without a tag is a plugged-in cable (OCPP 2.0.1) until it has drawn this much.
 const STANDBY_WH: u64 = 100;
 
-/// Everything that must survive a restart.
+/// Everything that must survive a restart. Its times are seconds of a monotonic clock that continues across restarts.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct State {
+    /// No time in the state is later than this.
+    pub(crate) saved_at: u64,
     pub(crate) last_transaction_id: u32,
     /// By sequence number.
     pub(crate) sessions: BTreeMap<u32, Session>,
     /// Oldest first.
     pub(crate) transactions: Vec<Transaction>,
-    /// By connector number and socket ID. It is durable because a station that reconnects need not repeat it.
-    pub(crate) connector_states: BTreeMap<u16, BTreeMap<u8, ConnectorState>>,
-    /// Stations that reported a fault of the whole station (connector 0).
-    pub(crate) faulted_stations: BTreeSet<String>,
+    /// By connector number.
+    pub(crate) connectors: BTreeMap<u16, Connector>,
     pub(crate) excess_wh: u64,
     pub(crate) unattributed_wh: u64,
     pub(crate) unattributed_transaction_count: u64,
 }
 
-/// Ordered from the most to the least usable.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ConnectorState {
-    Plugged,
-    Available,
-    Busy,
-    Unavailable,
-    Faulted,
-    Unknown,
-    Offline,
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub(crate) struct Connector {
+    /// By socket ID. It is durable because a station that reconnects need not repeat it.
+    pub sockets: BTreeMap<u8, ConnectorState>,
+    /// An OCPP 1.6 station may report the suspension before the start.
+    pub is_suspended: bool,
+    /// Counts what the register gains between two transactions.
+    pub idle_meter: Option<Meter>,
 }
 
 /// An anomaly in one session.
@@ -57,22 +56,25 @@ pub enum Flag {
     EventsMissing,
     ProfileRejected,
     ExcessEnergy,
+    MeterFrozen,
 }
 
 /// A payment. Invariant: at most one transaction is ever bound to it, and `close` never changes once set.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub(crate) struct Session {
     pub connector: u16,
     pub paid_wh: u32,
-    /// Unix time of the first remote start. It is durable before that call is sent.
-    pub requested_at: Option<i64>,
+    /// Time of the first remote start. It is durable before that call is sent.
+    pub requested_at: Option<u64>,
     pub is_started: bool,
+    /// True if the driver asked to end the session early.
+    pub is_stop_requested: bool,
     pub close: Option<Close>,
     pub flags: BTreeSet<Flag>,
 }
 
 /// A station's transaction, paid or not.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub(crate) struct Transaction {
     pub station_id: String,
     pub id: String,
@@ -84,31 +86,43 @@ pub(crate) struct Transaction {
     pub start: Option<(Option<u64>, String)>,
     /// Highest `seqNo` received.
     pub event_number: Option<u32>,
-    /// True if the connector's latest status is `Available` and arrived while this transaction was running.
-    pub is_unplugged: bool,
+    /// The origin of its charging profile.
+    pub started_at: u64,
+    /// True if a boot or a status suggests that the station has discarded it.
+    pub is_in_doubt: bool,
+    /// True if it must end. Remote stops are sent until it does.
+    pub is_stop_due: bool,
+    pub has_departed: bool,
+    pub is_deauthorized: bool,
     pub meter: Meter,
     pub phase: Phase,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub(crate) enum Phase {
-    #[default]
     Running,
-    /// Settled after a timeout. A later message resumes it, but its session stays closed.
+    /// Settled after a timeout. Later energy resumes it, but its session stays closed.
     Expired,
     /// The station reported the stop. This phase is terminal.
     Stopped,
+}
+
+/// Writes the name that the JSON status and the documentation use.
+impl fmt::Display for Flag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 impl State {
     /// The transaction counter starts from the clock, so that a replaced disk is unlikely to reuse recent IDs.
     pub fn new(unix_s: i64) -> Self {
         Self {
+            saved_at: 0,
             last_transaction_id: unix_s.rem_euclid(1 << 30) as u32,
             sessions: BTreeMap::new(),
             transactions: Vec::new(),
-            connector_states: BTreeMap::new(),
-            faulted_stations: BTreeSet::new(),
+            connectors: BTreeMap::new(),
             excess_wh: 0,
             unattributed_wh: 0,
             unattributed_transaction_count: 0,
@@ -126,43 +140,6 @@ impl State {
         sessions.find(|(_, session)| session.connector == connector && session.close.is_none())
     }
 
-    /// Returns the last reported state, or `Busy` if a transaction is drawing energy.
-    pub(crate) fn get_connector_state(&self, station_id: &str, connector: &ConnectorConfig) -> ConnectorState {
-        let is_drawing = self.transactions.iter().any(|transaction| {
-            transaction.is_running_on(station_id, Some(connector.ocpp_id)) && !transaction.is_standby()
-        });
-        if self.faulted_stations.contains(station_id) {
-            return ConnectorState::Faulted;
-        }
-        let reported = self.get_reported_state(connector.number);
-        if is_drawing { reported.max(ConnectorState::Busy) } else { reported }
-    }
-
-    pub(crate) fn apply_status(
-        &mut self,
-        station: &StationConfig,
-        ocpp_id: Option<u32>,
-        socket_id: u8,
-        reported: ConnectorState,
-    ) {
-        if let Some(connector) = station.connectors.iter().find(|connector| Some(connector.ocpp_id) == ocpp_id) {
-            self.connector_states.entry(connector.number).or_default().insert(socket_id, reported);
-            let is_unplugged = self.get_reported_state(connector.number) == ConnectorState::Available;
-            for transaction in self.transactions.iter_mut().filter(|other| other.is_running_on(&station.id, ocpp_id)) {
-                transaction.is_unplugged = is_unplugged;
-            }
-        } else if ocpp_id == Some(0) && reported >= ConnectorState::Unavailable {
-            self.faulted_stations.insert(station.id.clone());
-        } else if ocpp_id == Some(0) {
-            self.faulted_stations.remove(&station.id);
-        }
-    }
-
-    fn get_reported_state(&self, connector: u16) -> ConnectorState {
-        let sockets = self.connector_states.get(&connector);
-        sockets.and_then(|sockets| sockets.values().copied().min()).unwrap_or(ConnectorState::Unknown)
-    }
-
     pub(crate) fn add_flag(&mut self, sequence: Option<u32>, flag: Flag) {
         if let Some(session) = sequence.and_then(|sequence| self.sessions.get_mut(&sequence)) {
             session.flags.insert(flag);
@@ -170,17 +147,26 @@ impl State {
     }
 
     /// Ends a transaction and accounts for its energy: to its session up to the payment, and the rest as a loss.
-    pub(crate) fn settle_transaction(&mut self, index: usize, phase: Phase, unix_s: i64) {
+    pub(crate) fn settle_transaction(&mut self, index: usize, phase: Phase, now: Time) {
         let is_paid = self.find_paying_session(&self.transactions[index]).is_some();
         let transaction = &mut self.transactions[index];
         let is_standby = transaction.is_standby();
-        let energy_wh = transaction.meter.take_energy_wh();
+        let Settlement { billable_wh, disputed_wh } = transaction.meter.settle_energy();
+        let unverified_s = transaction.meter.get_bound(now.monotonic_s).unverified_s;
+        let is_frozen = phase == Phase::Stopped && unverified_s > 2 * transaction.meter.get_rating().sample_timeout_s;
         transaction.phase = phase;
+        self.unattributed_wh += disputed_wh;
         match transaction.sequence {
-            Some(sequence) if is_paid => self.close_session(sequence, energy_wh, unix_s),
-            _ => {
-                self.unattributed_wh += energy_wh;
-                self.unattributed_transaction_count += u64::from(!is_standby);
+            Some(sequence) if is_paid => {
+                if is_frozen && billable_wh == 0 {
+                    self.add_flag(Some(sequence), Flag::MeterFrozen);
+                }
+                self.close_session(sequence, billable_wh, now.unix_s);
+            }
+            sequence => {
+                self.unattributed_wh += billable_wh;
+                self.unattributed_transaction_count +=
+                    u64::from(!is_standby && (sequence.is_none() || billable_wh > 0));
             }
         }
     }
@@ -197,7 +183,7 @@ impl State {
     }
 
     /// Bounds the history. A session stays while it is in `open_sequences`, or it would be delivered again.
-    pub(crate) fn prune_history(&mut self, open_sequences: &BTreeSet<u32>, unix_s: i64) {
+    pub(crate) fn prune_history(&mut self, open_sequences: &BTreeSet<u32>, now: Time) {
         let finished =
             self.sessions.iter().filter(|(key, session)| session.close.is_some() && !open_sequences.contains(key));
         for sequence in finished.map(|(sequence, _)| *sequence).rev().skip(HISTORY_LENGTH).collect::<Vec<_>>() {
@@ -207,7 +193,7 @@ impl State {
             (0..self.transactions.len()).filter(|index| self.find_paying_session(&self.transactions[*index]).is_none());
         for index in unbilled.rev().skip(HISTORY_LENGTH).collect::<Vec<_>>() {
             if self.transactions[index].phase == Phase::Running {
-                self.settle_transaction(index, Phase::Expired, unix_s);
+                self.settle_transaction(index, Phase::Expired, now);
             }
             self.transactions.remove(index);
         }
@@ -215,6 +201,25 @@ impl State {
 }
 
 impl Transaction {
+    pub fn new(station_id: String, id: String, started_at: u64, meter: Meter) -> Self {
+        Self {
+            station_id,
+            id,
+            ocpp_id: None,
+            tag: None,
+            sequence: None,
+            start: None,
+            event_number: None,
+            started_at,
+            is_in_doubt: false,
+            is_stop_due: false,
+            has_departed: false,
+            is_deauthorized: false,
+            meter,
+            phase: Phase::Running,
+        }
+    }
+
     pub fn is_running_on(&self, station_id: &str, ocpp_id: Option<u32>) -> bool {
         self.phase == Phase::Running && self.station_id == station_id && self.ocpp_id == ocpp_id
     }
@@ -224,6 +229,6 @@ impl Transaction {
         self.event_number.is_some()
             && self.tag.is_none()
             && self.sequence.is_none()
-            && self.meter.get_energy_wh() <= STANDBY_WH
+            && self.meter.get_billable_wh() <= STANDBY_WH
     }
 }

@@ -1,13 +1,15 @@
-//! A snapshot for the technician and for the charger's decision to sell.
+//! A snapshot for the technician, for the driver and for the charger's decision to sell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
+use crate::connectors::ConnectorState;
 use crate::frame::Version;
 use crate::link::Link;
-use crate::state::{ConnectorState, Flag, State};
+use crate::meter::Meter;
+use crate::state::{Flag, State};
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Status {
@@ -27,7 +29,7 @@ pub struct StationStatus {
     pub id: String,
     /// `None` if the station is not connected.
     pub version: Option<Version>,
-    /// Settings that the station rejected or applies only after a reboot.
+    /// Settings that the station rejected, left unanswered or applies only after a reboot.
     pub rejected_settings: Vec<String>,
     pub connectors: Vec<ConnectorStatus>,
 }
@@ -50,7 +52,56 @@ pub struct SessionStatus {
     pub flags: BTreeSet<Flag>,
 }
 
+/// What a driver sees of a session.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SessionProgress {
+    pub phase: SessionPhase,
+    /// The energy so far, at most the payment. It is the bill once the phase is `Ended`; until then it can also fall.
+    pub delivered_wh: u32,
+    /// `None` if no recent readings show it.
+    pub power_w: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SessionPhase {
+    /// The station has not started, or the car draws no power.
+    WaitingForCar,
+    Charging,
+    /// A stop is due, and the station has not confirmed it.
+    Stopping,
+    Ended,
+}
+
+impl SessionProgress {
+    pub(crate) fn new(state: &State, sequence: u32, now: u64) -> Self {
+        let session = &state.sessions[&sequence];
+        if let Some(close) = session.close {
+            return Self { phase: SessionPhase::Ended, delivered_wh: close.delivered_wh, power_w: Some(0) };
+        }
+        let transaction = state.transactions.iter().find(|transaction| transaction.sequence == Some(sequence));
+        let phase = match transaction {
+            _ if session.is_stop_requested => SessionPhase::Stopping,
+            Some(transaction) if transaction.is_stop_due => SessionPhase::Stopping,
+            Some(transaction) if transaction.meter.is_charging() => SessionPhase::Charging,
+            _ => SessionPhase::WaitingForCar,
+        };
+        let Some(transaction) = transaction else { return Self { phase, delivered_wh: 0, power_w: Some(0) } };
+        let delivered_wh = transaction.meter.get_billable_wh().min(session.paid_wh.into()) as u32;
+        Self { phase, delivered_wh, power_w: transaction.meter.get_power_w(now) }
+    }
+}
+
 impl Status {
+    /// Counts the connectors that are out of service, and the recent sessions in which a station misbehaved. A session
+    /// that only never started is no fault, because the driver may have left.
+    pub fn count_faults(&self) -> u32 {
+        let connectors = self.stations.iter().flat_map(|station| &station.connectors);
+        let connector_count = connectors.filter(|connector| connector.state >= ConnectorState::Unavailable).count();
+        let has_fault = |session: &&SessionStatus| session.flags.iter().any(|&flag| flag != Flag::NeverStarted);
+        (connector_count + self.sessions.iter().filter(has_fault).count()) as u32
+    }
+
     /// Returns false for a connector that is not configured, offline, faulted or busy.
     pub fn is_connector_available(&self, number: u16) -> bool {
         let mut connectors = self.stations.iter().flat_map(|station| &station.connectors);
@@ -61,13 +112,13 @@ impl Status {
         let stations = config.stations.iter().map(|station| {
             let link = links.get(&station.id);
             let connectors = station.connectors.iter().map(|connector| {
-                let reported = state.get_connector_state(&station.id, connector);
-                let connector_state = match (link, state.find_active_session(connector.number)) {
+                let reported = link.map(|link| link.get_connector_state(state, &station.id, connector));
+                let connector_state = match (reported, state.find_active_session(connector.number)) {
                     (None, _) => ConnectorState::Offline,
-                    (Some(_), Some(_)) => reported.max(ConnectorState::Busy),
-                    (Some(_), None) => reported,
+                    (Some(reported), Some(_)) => reported.max(ConnectorState::Busy),
+                    (Some(reported), None) => reported,
                 };
-                let is_available = connector_state <= ConnectorState::Available;
+                let is_available = connector_state.can_start();
                 ConnectorStatus { number: connector.number, state: connector_state, is_available }
             });
             let rejected_settings = link.iter().flat_map(|link| &link.rejected_settings);
@@ -82,7 +133,7 @@ impl Status {
             state.sessions.iter().filter(|(_, session)| session.close.is_none() || !session.flags.is_empty());
         let sessions = sessions.map(|(&sequence, session)| {
             let transaction = state.transactions.iter().find(|transaction| transaction.sequence == Some(sequence));
-            let metered_wh = transaction.map_or(0, |transaction| transaction.meter.get_energy_wh());
+            let metered_wh = transaction.map_or(0, |transaction| transaction.meter.get_billable_wh());
             SessionStatus {
                 sequence,
                 connector: session.connector,
@@ -92,11 +143,12 @@ impl Status {
                 flags: session.flags.clone(),
             }
         });
+        let idle_meters = state.connectors.values().filter_map(|connector| connector.idle_meter.as_ref());
         Self {
             stations: stations.collect(),
             sessions: sessions.collect(),
             excess_wh: state.excess_wh,
-            unattributed_wh: state.unattributed_wh,
+            unattributed_wh: state.unattributed_wh + idle_meters.map(Meter::get_billable_wh).sum::<u64>(),
             unattributed_transaction_count: state.unattributed_transaction_count,
         }
     }

@@ -1,15 +1,44 @@
 //! Applies a station's transaction messages to the state. Every transition is idempotent.
 
-use crate::config::StationConfig;
-use crate::message::Report;
+use crate::central_system::Time;
+use crate::config::{Config, StationConfig};
+use crate::message::{Activity, Report};
+use crate::meter::Meter;
+use crate::readings::Readings;
 use crate::state::{Flag, Phase, State, Transaction};
+
+/// The sender and the arrival time of a message.
+pub(crate) struct Context<'a> {
+    pub config: &'a Config,
+    pub station: &'a StationConfig,
+    pub connected_at: u64,
+    pub now: Time,
+}
 
 /// The effect of one message on a transaction.
 pub(crate) struct Outcome {
     pub transaction_id: String,
     /// True if the transaction is bound to a session.
     pub is_authorized: bool,
-    pub has_valid_reading: bool,
+    pub has_reading: bool,
+    /// True if the message restarts the transaction's timeout.
+    pub is_alive: bool,
+}
+
+impl Context<'_> {
+    /// Returns true if the station may still be sending messages that it queued at some time after `since`.
+    pub fn may_have_queued(&self, since: u64) -> bool {
+        self.connected_at > since && self.now.monotonic_s - self.connected_at <= self.config.report_timeout_s.into()
+    }
+
+    /// Returns a transaction that is reported now and began no earlier than `earliest_at`.
+    fn create_transaction(&self, id: String, ocpp_id: Option<u32>, report: &Report, earliest_at: u64) -> Transaction {
+        let (rating, now) = (self.config.get_rating(&self.station.id, ocpp_id), self.now.monotonic_s);
+        let is_late = report.is_last || self.may_have_queued(earliest_at);
+        let started_at = if is_late { earliest_at } else { now };
+        let meter = Meter::new(rating, earliest_at.max(started_at.saturating_sub(rating.sample_timeout_s)), now);
+        Transaction { ocpp_id, ..Transaction::new(self.station.id.clone(), id, started_at, meter) }
+    }
 }
 
 impl State {
@@ -26,7 +55,8 @@ impl State {
     }
 
     /// OCPP 1.6 `StartTransaction`. A copy gets the ID and the status of the original.
-    pub(crate) fn apply_start(&mut self, station: &StationConfig, report: &Report, unix_s: i64) -> Outcome {
+    pub(crate) fn apply_start(&mut self, context: &Context, report: &Report) -> Outcome {
+        let station = context.station;
         let original = self.find_transaction(station, |transaction| {
             let Some((start_wh, timestamp)) = &transaction.start else { return false };
             (transaction.ocpp_id, &transaction.tag, *start_wh)
@@ -34,50 +64,60 @@ impl State {
                 && (*timestamp == report.timestamp || transaction.phase == Phase::Running)
         });
         if let Some(index) = original {
-            return self.create_outcome(index, false);
+            return self.create_outcome(index);
         }
         self.last_transaction_id += 1;
-        let index = self.insert_transaction(station, self.last_transaction_id.to_string());
+        let index = self.insert_transaction(context, report, self.last_transaction_id.to_string());
         self.transactions[index].start = Some((report.readings.begin_wh, report.timestamp.clone()));
-        self.apply_report(index, station, report, unix_s)
+        self.apply_report(index, context, report)
     }
 
-    /// OCPP 1.6 `MeterValues`. Without a known ID, the sample belongs to the connector's running transaction.
-    pub(crate) fn apply_sample(&mut self, station: &StationConfig, report: &Report, unix_s: i64) -> Option<Outcome> {
+    /// `MeterValues`. Without a known ID, the sample belongs to the connector's running transaction, if there is one.
+    pub(crate) fn apply_sample(&mut self, context: &Context, report: &Report) -> Option<Outcome> {
+        let station = context.station;
         let index = self
             .find_transaction_by_id(station, report)
             .or_else(|| self.find_transaction(station, |other| other.is_running_on(&station.id, report.ocpp_id)))
             .or_else(|| {
                 // Stations put `transactionId` 0 on samples taken outside a transaction.
                 let id = report.transaction_id.clone().filter(|id| id != "0")?;
-                Some(self.insert_transaction(station, id))
-            })?;
-        Some(self.apply_report(index, station, report, unix_s))
+                Some(self.insert_transaction(context, report, id))
+            });
+        let Some(index) = index else {
+            let record = self.connectors.get_mut(&station.find_connector(report.ocpp_id)?.number)?;
+            record.idle_meter.as_mut()?.apply_readings(&report.readings, context.now.monotonic_s);
+            return None;
+        };
+        // The main meter (connector 0) or another connector's says nothing about this transaction.
+        let ocpp_ids = self.transactions[index].ocpp_id.zip(report.ocpp_id);
+        ocpp_ids.is_none_or(|(expected, actual)| expected == actual).then(|| self.apply_report(index, context, report))
     }
 
     /// OCPP 1.6 `StopTransaction`.
-    pub(crate) fn apply_stop(&mut self, station: &StationConfig, report: &Report, unix_s: i64) -> Outcome {
-        let index = self.find_transaction_by_id(station, report).unwrap_or_else(|| self.identify_stop(station, report));
-        self.apply_report(index, station, report, unix_s)
+    pub(crate) fn apply_stop(&mut self, context: &Context, report: &Report) -> Outcome {
+        let index =
+            self.find_transaction_by_id(context.station, report).unwrap_or_else(|| self.identify_stop(context, report));
+        self.apply_report(index, context, report)
     }
 
     /// OCPP 2.0.1 `TransactionEvent`. Any event may be the first to arrive.
-    pub(crate) fn apply_event(&mut self, station: &StationConfig, report: &Report, unix_s: i64) -> Outcome {
+    pub(crate) fn apply_event(&mut self, context: &Context, report: &Report) -> Outcome {
         let id = report.transaction_id.clone().unwrap_or_default();
-        let index = self.find_or_insert_transaction(station, id);
-        self.apply_report(index, station, report, unix_s)
+        let index = self.find_or_insert_transaction(context, report, id);
+        self.apply_report(index, context, report)
     }
 
     /// Returns the transaction for a stop with an unknown ID: the one that its tag and readings identify, or else a
     /// record of its own, whose ID is derived from the message so that a copy finds it again.
-    fn identify_stop(&mut self, station: &StationConfig, report: &Report) -> usize {
+    fn identify_stop(&mut self, context: &Context, report: &Report) -> usize {
+        let is_consistent = |mut meter: Meter| {
+            !report.readings.is_empty() && meter.apply_readings(&report.readings, context.now.monotonic_s).is_empty()
+        };
         let mut candidates = self.transactions.iter().enumerate().filter(|(_, transaction)| {
-            let paid_wh = self.find_paying_session(transaction).map_or(0, |session| session.paid_wh);
-            transaction.station_id == station.id
+            transaction.station_id == context.station.id
                 && transaction.sequence.is_some()
                 && transaction.tag == report.tag
-                && (transaction.phase == Phase::Stopped
-                    || transaction.meter.clone().update(report.readings, paid_wh).is_ok())
+                && (transaction.phase == Phase::Stopped || is_consistent(transaction.meter.clone()))
         });
         if let (Some((index, transaction)), None) = (candidates.next(), candidates.next()) {
             if transaction.phase != Phase::Stopped {
@@ -87,67 +127,101 @@ impl State {
         }
         let id = report.transaction_id.clone().filter(|id| id != "0");
         let id = id.unwrap_or_else(|| format!("{} {}", report.tag.as_deref().unwrap_or_default(), report.timestamp));
-        self.find_or_insert_transaction(station, id)
+        self.find_or_insert_transaction(context, report, id)
     }
 
-    fn apply_report(&mut self, index: usize, station: &StationConfig, report: &Report, unix_s: i64) -> Outcome {
+    fn apply_report(&mut self, index: usize, context: &Context, report: &Report) -> Outcome {
         let transaction = &mut self.transactions[index];
         if transaction.phase == Phase::Stopped {
-            return self.create_outcome(index, false);
+            return self.create_outcome(index);
         }
-        transaction.phase = Phase::Running;
         transaction.ocpp_id = transaction.ocpp_id.or(report.ocpp_id);
-        let previous_number = transaction.event_number;
-        transaction.event_number = previous_number.max(report.event_number);
-        if transaction.sequence.is_none() {
-            self.bind_session(index, station, report);
+        let numbers = transaction.event_number.zip(report.event_number);
+        let is_replay = !report.is_last && numbers.is_some_and(|(previous, current)| current < previous);
+        transaction.event_number = transaction.event_number.max(report.event_number);
+        if self.find_paying_session(&self.transactions[index]).is_none() {
+            self.bind_session(index, context, report);
+        }
+        // A car that arrives after a departure ends the session before its readings count.
+        let activity = report.activity.filter(|_| !is_replay);
+        if activity == Some(Activity::Charging) {
+            self.apply_activity(index, context, Activity::Charging);
         }
 
-        let paid_wh = self.find_paying_session(&self.transactions[index]).map_or(0, |session| session.paid_wh);
-        let sequence = self.transactions[index].sequence;
-        let numbers = previous_number.zip(report.event_number);
+        let (transaction, now) = (&mut self.transactions[index], context.now.monotonic_s);
+        let previous_wh = transaction.meter.get_bound(now).energy_wh;
+        let begin = Readings { samples_wh: Vec::new(), ..report.readings };
+        let mut flags = transaction.meter.apply_readings(if is_replay { &begin } else { &report.readings }, now);
+        let is_alive = transaction.meter.get_bound(now).energy_wh > previous_wh
+            || !(transaction.is_stop_due || transaction.is_in_doubt);
+        // An expired transaction that was never told to stop resumes, so that it is.
+        if is_alive || !transaction.is_stop_due {
+            transaction.phase = Phase::Running;
+        }
         if numbers.is_some_and(|(previous, current)| current.saturating_sub(previous) > 1) {
-            self.add_flag(sequence, Flag::EventsMissing);
+            flags.insert(Flag::EventsMissing);
         }
-        let is_replay = numbers.is_some_and(|(previous, current)| current <= previous);
-        let result = self.transactions[index].meter.update(report.readings, paid_wh);
-        match result {
-            Ok(()) => {}
-            Err(Flag::ReadingMissing) if !report.is_last => {}
-            Err(Flag::MeterReset) if is_replay => {}
-            Err(flag) => self.add_flag(sequence, flag),
+        if report.is_last && report.readings.end_wh.is_none() {
+            flags.insert(Flag::ReadingMissing);
         }
+        let sequence = transaction.sequence;
+        flags.into_iter().for_each(|flag| self.add_flag(sequence, flag));
         if report.is_last {
-            self.settle_transaction(index, Phase::Stopped, unix_s);
+            self.settle_transaction(index, Phase::Stopped, context.now);
+        } else if let Some(activity) = activity.filter(|&activity| activity != Activity::Charging) {
+            self.apply_activity(index, context, activity);
         }
-        self.create_outcome(index, result.is_ok())
+        self.update_connector(index, context.config, context.now);
+        Outcome { has_reading: !report.readings.is_empty(), is_alive, ..self.create_outcome(index) }
     }
 
-    /// Binds the transaction to the session that `report` names, unless that session has had a transaction.
-    fn bind_session(&mut self, index: usize, station: &StationConfig, report: &Report) {
+    /// Binds the transaction to the session that `report` names, unless that session has had a transaction. An OCPP 2.0.1
+    /// transaction can last as long as the cable is in, and so serve one session after another.
+    fn bind_session(&mut self, index: usize, context: &Context, report: &Report) {
         let transaction = &mut self.transactions[index];
-        transaction.tag = report.tag.clone().or(transaction.tag.take());
+        if transaction.sequence.is_none() {
+            transaction.tag = report.tag.clone().or(transaction.tag.take());
+        }
         let names = Report {
             ocpp_id: transaction.ocpp_id,
             tag: report.tag.clone(),
             remote_start_id: report.remote_start_id,
             ..Report::default()
         };
-        let Some(sequence) = self.find_named_session(station, &names) else { return };
+        let Some(sequence) = self.find_named_session(context.station, &names) else { return };
         let session = self.sessions.get_mut(&sequence).expect("the session was just found");
-        if !std::mem::replace(&mut session.is_started, true) {
-            self.transactions[index].sequence = Some(sequence);
-            // The driver does not pay for energy drawn before the authorization.
-            self.unattributed_wh += self.transactions[index].meter.take_energy_wh();
+        if std::mem::replace(&mut session.is_started, true) {
+            return;
         }
+        let (unpaid, now) = (&mut self.transactions[index], context.now.monotonic_s);
+        let ocpp_id = context.config.find_connector(session.connector).map(|(_, connector)| connector.ocpp_id);
+        let mut paid = Transaction {
+            tag: report.tag.clone(),
+            sequence: Some(sequence),
+            start: unpaid.start.take(),
+            event_number: unpaid.event_number,
+            ..context.create_transaction(unpaid.id.clone(), ocpp_id, report, session.requested_at.unwrap_or(now))
+        };
+        let is_suspended = self.connectors.get(&session.connector).is_some_and(|record| record.is_suspended);
+        paid.meter.set_charging(!is_suspended, now);
+        // The driver does not pay for energy drawn before the authorization.
+        if let Some(register_wh) = unpaid.meter.get_register_wh() {
+            let is_current = !report.is_last && !report.readings.is_indirect;
+            let begin_wh = report.readings.samples_wh.first().copied().filter(|_| is_current).unwrap_or(register_wh);
+            unpaid.meter.apply_readings(&Readings { end_wh: Some(begin_wh), ..Readings::default() }, now);
+            paid.meter.apply_readings(&Readings { begin_wh: Some(begin_wh), ..Readings::default() }, now);
+            self.unattributed_wh += unpaid.meter.settle_energy().billable_wh;
+        }
+        *unpaid = paid;
     }
 
-    fn create_outcome(&self, index: usize, has_valid_reading: bool) -> Outcome {
+    fn create_outcome(&self, index: usize) -> Outcome {
         let transaction = &self.transactions[index];
         Outcome {
             transaction_id: transaction.id.clone(),
             is_authorized: transaction.sequence.is_some(),
-            has_valid_reading,
+            has_reading: false,
+            is_alive: false,
         }
     }
 
@@ -159,13 +233,22 @@ impl State {
         self.find_transaction(station, |transaction| Some(&transaction.id) == report.transaction_id.as_ref())
     }
 
-    fn find_or_insert_transaction(&mut self, station: &StationConfig, id: String) -> usize {
-        let index = self.find_transaction(station, |transaction| transaction.id == id);
-        index.unwrap_or_else(|| self.insert_transaction(station, id))
+    fn find_or_insert_transaction(&mut self, context: &Context, report: &Report, id: String) -> usize {
+        let index = self.find_transaction(context.station, |transaction| transaction.id == id);
+        index.unwrap_or_else(|| self.insert_transaction(context, report, id))
     }
 
-    fn insert_transaction(&mut self, station: &StationConfig, id: String) -> usize {
-        self.transactions.push(Transaction { station_id: station.id.clone(), id, ..Transaction::default() });
+    fn insert_transaction(&mut self, context: &Context, report: &Report, id: String) -> usize {
+        let now = context.now.monotonic_s;
+        let connector = context.station.find_connector(report.ocpp_id);
+        let record = connector.and_then(|connector| self.connectors.get_mut(&connector.number));
+        if let Some(mut idle_meter) = record.and_then(|record| record.idle_meter.take()) {
+            idle_meter.apply_readings(&Readings { end_wh: report.readings.begin_wh, ..Readings::default() }, now);
+            self.unattributed_wh += idle_meter.get_billable_wh();
+        }
+        let age_s = if report.is_online_start { 0 } else { context.config.offline_timeout_s };
+        let earliest_at = now.saturating_sub(age_s.into());
+        self.transactions.push(context.create_transaction(id, report.ocpp_id, report, earliest_at));
         self.transactions.len() - 1
     }
 }

@@ -8,10 +8,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use percent_encoding::percent_decode_str;
 use tungstenite::handshake::server::{ErrorResponse, Request, Response};
 use tungstenite::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL, WWW_AUTHENTICATE};
 use tungstenite::http::{HeaderValue, StatusCode};
-use tungstenite::protocol::WebSocketConfig;
+use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tungstenite::{Message, WebSocket};
 
 use crate::config::Config;
@@ -26,6 +28,8 @@ const IO_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_INTERVAL: Duration = Duration::from_millis(20);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// For a station that has never answered a ping. It may keep a heartbeat interval of its own, commonly 300 s.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(660);
 
 pub(crate) struct Event {
     pub station_id: String,
@@ -42,6 +46,16 @@ pub(crate) enum EventKind {
     },
     Frame(String),
     Disconnected,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum AuthenticationError {
+    #[error("station id={0:?} is not configured")]
+    UnknownStation(String),
+    #[error("station id={0:?} sent no Basic credentials with its id as the user name")]
+    MissingCredentials(String),
+    #[error("station id={0:?} sent a wrong password")]
+    WrongPassword(String),
 }
 
 type ConnectionResult<T> = Result<T, Box<dyn std::error::Error>>;
@@ -81,19 +95,25 @@ fn serve_connection(
     stream.set_write_timeout(Some(IO_TIMEOUT))?;
     let limit = Some(MAXIMUM_MESSAGE_BYTES);
     let limits = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
-    let mut identity = None;
+    let mut handshake = None;
     let check_request = |request: &Request, mut response: Response| {
-        let station_id = authenticate_station(config, request)
-            .ok_or_else(|| create_rejection(StatusCode::UNAUTHORIZED, "unknown station id or wrong password"))?;
-        let version = select_version(request)
-            .ok_or_else(|| create_rejection(StatusCode::BAD_REQUEST, "expected subprotocol ocpp1.6 or ocpp2.0.1"))?;
-        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(version.get_subprotocol()));
-        identity = Some((station_id, version));
+        let (station_id, version) = handshake.insert((authenticate_station(config, request), select_version(request)));
+        station_id.as_ref().map_err(AuthenticationError::create_response)?;
+        if let Ok(version) = version {
+            response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(version.get_subprotocol()));
+        }
         Ok(response)
     };
-    let mut socket =
-        tungstenite::accept_hdr_with_config(stream, check_request, Some(limits)).map_err(|error| error.to_string())?;
-    let (station_id, version) = identity.expect("the handshake succeeds only after the callback");
+    let socket =
+        tungstenite::accept_hdr_with_config(stream, check_request, Some(limits)).map_err(|error| error.to_string());
+    let Some((station_id, version)) = handshake else { return Ok(socket.map(drop)?) };
+    let (station_id, mut socket) = (station_id?, socket?);
+    // OCPP-J: without a common subprotocol, complete the handshake and close at once.
+    let version = version.map_err(|offered| {
+        let reason = "expected subprotocol ocpp1.6 or ocpp2.0.1";
+        _ = socket.close(Some(CloseFrame { code: CloseCode::Protocol, reason: reason.into() }));
+        format!("{reason}, but station id={station_id:?} offered {offered:?}")
+    })?;
     socket.get_ref().set_read_timeout(Some(READ_INTERVAL))?;
 
     let send_event = |kind| Ok(events.send(Event { station_id: station_id.clone(), connection_id, kind })?);
@@ -110,7 +130,8 @@ fn relay_frames(
     send_event: impl Fn(EventKind) -> ConnectionResult<()>,
 ) -> ConnectionResult<()> {
     let (mut received_at, mut pinged_at) = (Instant::now(), Instant::now());
-    while received_at.elapsed() < IDLE_TIMEOUT {
+    let mut idle_timeout = HEARTBEAT_TIMEOUT;
+    while received_at.elapsed() < idle_timeout {
         match frames.try_recv() {
             Ok(frame) => {
                 socket.send(Message::text(frame))?;
@@ -126,8 +147,11 @@ fn relay_frames(
         match socket.read() {
             Ok(message) => {
                 received_at = Instant::now();
-                if let Message::Text(text) = message {
-                    send_event(EventKind::Frame(text.as_str().to_owned()))?;
+                match message {
+                    Message::Text(text) => send_event(EventKind::Frame(text.as_str().to_owned()))?,
+                    Message::Pong(_) => idle_timeout = IDLE_TIMEOUT,
+                    Message::Binary(bytes) => tracing::warn!(length = bytes.len(), "ignored a binary frame"),
+                    _ => {}
                 }
             }
             Err(tungstenite::Error::Io(error))
@@ -136,28 +160,48 @@ fn relay_frames(
             Err(error) => return Err(error.into()),
         }
     }
-    Err(format!("no frame received for {IDLE_TIMEOUT:?}").into())
+    Err(format!("no frame received for {idle_timeout:?}").into())
 }
 
 /// Security profile 1: the user name is the station ID, which is also the last segment of the path.
-fn authenticate_station(config: &Config, request: &Request) -> Option<String> {
-    let station = config.find_station(request.uri().path().trim_end_matches('/').rsplit('/').next()?)?;
+fn authenticate_station(config: &Config, request: &Request) -> Result<String, AuthenticationError> {
+    let segment = request.uri().path().trim_end_matches('/').rsplit('/').next().unwrap_or_default();
+    let id = percent_decode_str(segment).decode_utf8_lossy().into_owned();
+    let Some(station) = config.find_station(&id) else {
+        return Err(AuthenticationError::UnknownStation(format!("{id:.64}")));
+    };
+    match parse_password(request, &id) {
+        Some(password) if station.password.matches(&password) => Ok(id),
+        Some(_) => Err(AuthenticationError::WrongPassword(id)),
+        None => Err(AuthenticationError::MissingCredentials(id)),
+    }
+}
+
+fn parse_password(request: &Request, user_name: &str) -> Option<Vec<u8>> {
     let (scheme, encoded) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let credentials = BASE64_STANDARD.decode(encoded.trim()).ok()?;
-    let password = credentials.strip_prefix(station.id.as_bytes())?.strip_prefix(b":")?;
-    (scheme.eq_ignore_ascii_case("Basic") && station.password.matches(password)).then(|| station.id.clone())
+    let password = credentials.strip_prefix(user_name.as_bytes())?.strip_prefix(b":")?;
+    scheme.eq_ignore_ascii_case("Basic").then(|| password.to_vec())
 }
 
-/// Returns the first supported subprotocol in the station's order of preference.
-fn select_version(request: &Request) -> Option<Version> {
+/// Returns the first supported subprotocol in the station's order of preference, or else the names that it offered.
+fn select_version(request: &Request) -> Result<Version, Vec<String>> {
     let headers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).into_iter();
-    let mut names = headers.filter_map(|header| header.to_str().ok()).flat_map(|header| header.split(','));
-    names.find_map(|name| [Version::V16, Version::V201].into_iter().find(|v| v.get_subprotocol() == name.trim()))
+    let names = headers.filter_map(|header| header.to_str().ok()).flat_map(|header| header.split(','));
+    let names: Vec<_> = names.map(|name| name.trim().to_owned()).collect();
+    let find_version = |name| [Version::V16, Version::V201].into_iter().find(|v| v.get_subprotocol() == name);
+    names.iter().map(String::as_str).find_map(find_version).ok_or_else(|| names.clone())
 }
 
-fn create_rejection(status: StatusCode, reason: &str) -> ErrorResponse {
-    let mut response = ErrorResponse::new(Some(reason.to_owned()));
-    *response.status_mut() = status;
-    response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"ocpp\""));
-    response
+impl AuthenticationError {
+    fn create_response(&self) -> ErrorResponse {
+        let mut response = ErrorResponse::new(Some(self.to_string()));
+        if matches!(self, Self::UnknownStation(_)) {
+            *response.status_mut() = StatusCode::NOT_FOUND;
+        } else {
+            *response.status_mut() = StatusCode::UNAUTHORIZED;
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"ocpp\""));
+        }
+        response
+    }
 }

@@ -12,7 +12,7 @@ listen = "127.0.0.1:0"
 [[ocpp.stations]]
 id = "north"
 password = "0123456789abcdef"
-connectors = [{ number = 1, ocpp_id = 1, maximum_power_w = 22000 }]"#;
+connectors = [{ number = 1, ocpp_id = 1, maximum_power_w = 3600000 }]"#;
 /// Base64 of `north:0123456789abcdef`.
 const AUTHORIZATION: &str = "Basic bm9ydGg6MDEyMzQ1Njc4OWFiY2RlZg==";
 const TIMESTAMP: &str = "2027-01-01T00:00:00Z";
@@ -68,12 +68,32 @@ fn close_returns_what_the_station_did_not_deliver() {
     let tag = station.read_until(|frame| frame[2] == "RemoteStartTransaction")["idTag"].take();
     let start = json!({ "connectorId": 1, "idTag": tag, "meterStart": 1_000, "timestamp": TIMESTAMP });
     let transaction = station.call_action("StartTransaction", start)["transactionId"].take();
+    let spike = json!([{ "timestamp": TIMESTAMP, "sampledValue": [{ "value": "9000000" }] }]);
+    station.call_action("MeterValues", json!({ "connectorId": 1, "transactionId": transaction, "meterValue": spike }));
     station.call_action(
         "StopTransaction",
-        json!({ "transactionId": transaction, "meterStop": 13_500, "timestamp": TIMESTAMP }),
+        json!({ "transactionId": transaction, "meterStop": 2_250, "timestamp": TIMESTAMP }),
     );
     wait_until("the session closes", || cooperative.find_event("a", "session closed"));
+    let status = wait_until("the status shows the close", || {
+        let status = cooperative.run_command("charger status -c a/charger.toml");
+        status.contains("closed, reading_implausible").then_some(status)
+    });
+    assert!(status.contains("Faults:     1 "), "{status}");
     cooperative.carry_news();
     cooperative.assert_final_payments(&[&receipt]);
-    assert!(cooperative.export_ledger("d").contains(",close,0,-7500,12500,"));
+    assert!(cooperative.export_ledger("d").contains(",close,0,-18750,1250,"));
+}
+
+#[test]
+fn system_installation_bills_without_a_meter_only_by_choice() {
+    let cooperative = Cooperative::create();
+    for (name, option) in [("e", ""), ("f", "--no-meter")] {
+        cooperative.run_command(&format!(
+            "office enroll-charger {name} --valley s --output-directory {name} --system {option}"
+        ));
+    }
+    cooperative.assert_failure("charger status -c e/charger.toml", "nothing closes sessions");
+    let config = std::fs::read_to_string(cooperative.get_path("f/charger.toml")).unwrap();
+    assert!(config.contains("\nmeter = \"full\""), "{config}");
 }

@@ -11,6 +11,7 @@ fn errors_name_the_field_and_value() {
         ("36000 }", &second_connector("number = 7, ocpp_id = 2"), "connector number=7 occurs more than once"),
         ("36000 }", &second_connector("number = 8, ocpp_id = 1"), "station north: ocpp_id=1 occurs more than once"),
         ("0123456789abcdef", "short", "has 5 characters"),
+        ("0123456789abcdef", &"p".repeat(41), "has 41 characters, expected 16 to 40"),
         ("north", "north:1", "id=\"north:1\""),
         ("listen", "sample_interval_s = 0\nlisten", "sample_interval_s=0"),
         ("listen", "sample_interval = 5\nlisten", "unknown field `sample_interval`"),

@@ -1,6 +1,7 @@
 //! One station with one connector, which accepts every call unless told otherwise.
 
 use cowbridge_stations::{CentralSystem, Close, Config, Flag, OpenSession, State, Time, Version};
+use cowbridge_storage::MemoryDisk;
 use serde_json::{Value, json};
 
 pub const VERSIONS: [Version; 2] = [Version::V16, Version::V201];
@@ -21,9 +22,12 @@ pub struct Harness {
     pub closes: Vec<Close>,
     pub is_ledger_failing: bool,
     pub rejects_call: fn(&str, &Value) -> bool,
+    pub ignores_call: fn(&str, &Value) -> bool,
     pub transaction_id: Value,
+    /// Unix time at which the test began.
+    pub epoch_s: i64,
+    pub disk: MemoryDisk,
     calls: Vec<(String, Value)>,
-    saved_state: State,
     elapsed_s: u64,
     event_count: u32,
 }
@@ -31,9 +35,9 @@ pub struct Harness {
 impl Harness {
     /// Returns a connected station with an open payment of `paid_wh` that has not been polled yet.
     pub fn new(version: Version, paid_wh: u32) -> Self {
-        let saved_state = State::new(0);
+        let (disk, epoch_s) = (MemoryDisk::default(), 1_800_000_000);
         let mut harness = Self {
-            system: create_system(&saved_state),
+            system: create_system(&disk, epoch_s),
             version,
             open_sessions: Vec::new(),
             closes: Vec::new(),
@@ -41,21 +45,33 @@ impl Harness {
             rejects_call: |_, _| false,
             transaction_id: json!("first"),
             calls: Vec::new(),
-            saved_state,
+            ignores_call: |_, _| false,
+            epoch_s,
+            disk,
             elapsed_s: 0,
             event_count: 0,
         };
         harness.connect();
         harness.send_status("Available");
-        harness.open_sessions.push(OpenSession { sequence: 5, connector: 7, paid_wh, start_time: 0 });
+        harness.open_sessions.push(OpenSession {
+            sequence: 5,
+            connector: 7,
+            paid_wh,
+            start_time: 0,
+            is_stop_requested: false,
+        });
         harness
     }
 
     /// Returns a station whose transaction started with a register of 1,000 Wh.
     pub fn new_started(version: Version, paid_wh: u32) -> Self {
+        Self::new_started_at(version, paid_wh, 1_000)
+    }
+
+    pub fn new_started_at(version: Version, paid_wh: u32, register_wh: u64) -> Self {
         let mut harness = Self::new(version, paid_wh);
         harness.advance_time(1);
-        assert_eq!(harness.send_start(1_000), "Accepted");
+        assert_eq!(harness.send_start(register_wh), "Accepted");
         harness
     }
 
@@ -64,7 +80,7 @@ impl Harness {
     }
 
     pub fn restart(&mut self) {
-        self.system = create_system(&self.saved_state);
+        self.system = create_system(&self.disk, self.get_time().unix_s);
         self.connect();
     }
 
@@ -76,7 +92,7 @@ impl Harness {
     }
 
     pub fn send_call(&mut self, action: &str, payload: Value) -> Value {
-        assert!(self.system.handle_frame("north", &json!([2, "id", action, payload]).to_string(), self.get_time()));
+        self.system.handle_frame("north", &json!([2, "id", action, payload]).to_string(), self.get_time()).unwrap();
         self.exchange_frames().expect("every call gets a CALLRESULT")
     }
 
@@ -85,6 +101,52 @@ impl Harness {
             "StatusNotification",
             json!({"evseId": 1, "connectorId": 1, "status": status, "connectorStatus": status}),
         );
+    }
+
+    /// Reports an OCPP 1.6 status during a transaction, or its equivalent in OCPP 2.0.1.
+    pub fn send_charging_state(&mut self, state: &str) {
+        match self.version {
+            Version::V16 => self.send_status(state),
+            Version::V201 => {
+                self.send_status("Occupied");
+                self.send_event("Updated", json!([]), json!({"transactionInfo": {"chargingState": state}}));
+            }
+        }
+    }
+
+    /// Sends each reading after one sample interval.
+    pub fn send_readings(&mut self, registers_wh: impl IntoIterator<Item = u64>) {
+        for register_wh in registers_wh {
+            self.advance_time(10);
+            self.send_reading(register_wh);
+        }
+    }
+
+    pub fn add_payment(&mut self, sequence: u32, paid_wh: u32) {
+        self.open_sessions.push(OpenSession {
+            sequence,
+            connector: 7,
+            paid_wh,
+            start_time: 0,
+            is_stop_requested: false,
+        });
+        self.advance_time(1);
+    }
+
+    pub fn is_selling(&self) -> bool {
+        self.system.get_status().is_connector_available(7)
+    }
+
+    pub fn has_remote_stop(&self) -> bool {
+        !self.list_calls("Stop").is_empty()
+    }
+
+    /// Returns the time after the start at which the latest profile of OCPP 1.6 cuts the power.
+    pub fn get_cutoff_s(&self) -> u64 {
+        let profile = self.list_calls("SetChargingProfile").pop().unwrap();
+        let period = &profile["csChargingProfiles"]["chargingSchedule"]["chargingSchedulePeriod"][1];
+        assert_eq!(period["limit"], 0);
+        period["startPeriod"].as_u64().unwrap()
     }
 
     /// Returns the authorization status.
@@ -149,7 +211,7 @@ impl Harness {
         loop {
             let output = self.system.poll(&self.open_sessions, self.get_time());
             if let Some(state) = output.state {
-                self.saved_state = state;
+                state.save(&mut self.disk).unwrap();
             }
             for close in output.closes.into_iter().filter(|_| !self.is_ledger_failing) {
                 self.open_sessions.retain(|session| session.sequence != close.sequence);
@@ -166,21 +228,22 @@ impl Harness {
                 }
                 let action = frame[2].as_str().unwrap();
                 let status = if (self.rejects_call)(action, &frame[3]) { "Rejected" } else { "Accepted" };
-                self.system.handle_frame(
-                    "north",
-                    &json!([3, frame[1], {"status": status}]).to_string(),
-                    self.get_time(),
-                );
+                if !(self.ignores_call)(action, &frame[3]) {
+                    let response = json!([3, frame[1], {"status": status}]).to_string();
+                    self.system.handle_frame("north", &response, self.get_time()).unwrap();
+                }
                 self.calls.push((action.to_owned(), frame[3].clone()));
             }
         }
     }
 
-    fn get_time(&self) -> Time {
-        Time { unix_s: 1_800_000_000 + self.elapsed_s as i64, monotonic_s: self.elapsed_s }
+    pub fn get_time(&self) -> Time {
+        Time { unix_s: self.epoch_s + self.elapsed_s as i64, monotonic_s: self.elapsed_s }
     }
 }
 
-fn create_system(state: &State) -> CentralSystem {
-    CentralSystem::new(toml::from_str::<Config>(CONFIG).unwrap(), state.clone()).unwrap()
+fn create_system(disk: &MemoryDisk, unix_s: i64) -> CentralSystem {
+    let config: Config = toml::from_str(CONFIG).unwrap();
+    let state = State::load(disk, &config, unix_s).unwrap();
+    CentralSystem::new(config, state).unwrap()
 }

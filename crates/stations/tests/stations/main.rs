@@ -1,6 +1,13 @@
 //! Tests of the state machine in virtual time. `tests/stations/` at the repository root tests it over real sockets.
 
 mod config;
+mod connectors;
+mod framing;
 mod harness;
+mod metering;
+mod progress;
+mod random_faults;
 mod readings;
 mod sessions;
+mod simulated_station;
+mod store;

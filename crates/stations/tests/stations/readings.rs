@@ -18,6 +18,7 @@ fn converts_units_multipliers_and_phases() {
         (Version::V201, json!([{"value": 250, "unitOfMeasure": {"unit": "kWh", "multiplier": -2}}])),
     ] {
         let mut harness = Harness::new_started(version, 5_000);
+        harness.advance_time(150);
         harness.send_samples(samples.clone());
         assert_eq!(harness.system.get_status().sessions[0].delivered_wh, 1_500, "{samples}");
     }
@@ -33,6 +34,7 @@ fn last_valid_reading_stands_after_an_unusable_stop() {
             (Value::Null, Flag::ReadingMissing),
         ] {
             let mut harness = Harness::new_started(version, 5_000);
+            harness.advance_time(80);
             harness.send_reading(1_800);
             harness.send_stop(register);
             assert_eq!((harness.list_billed_wh(), harness.list_flags()), (vec![800], vec![flag]));
@@ -47,11 +49,12 @@ fn energy_before_authorization_is_not_billed() {
     harness.send_status("Occupied");
     harness.send_event("Started", json!([{"value": 1_000}]), json!({"evse": {"id": 1}}));
     harness.send_reading(1_020);
-    assert!(harness.system.get_status().is_connector_available(7));
+    assert!(harness.is_selling());
     harness.open_sessions.push(payment);
     harness.advance_time(1);
     let remote_start_id = &harness.list_calls("Start")[0]["remoteStartId"];
     harness.send_event("Updated", json!([]), json!({"transactionInfo": {"remoteStartId": remote_start_id}}));
+    harness.advance_time(50);
     harness.send_stop(json!(1_520));
     assert_eq!((harness.list_billed_wh(), harness.system.get_status().unattributed_wh), (vec![500], 20));
     assert_eq!(harness.list_calls("Stop").len(), 0);
@@ -72,7 +75,9 @@ fn metered_energy_is_accounted_once_under_restarts_duplicates_and_timeouts() {
                 3 => harness.send_reading(rng.random_range(0..=register_wh)),
                 4 => harness.is_ledger_failing ^= true,
                 _ => {
-                    register_wh += rng.random_range(0..500);
+                    let rise_wh: u64 = rng.random_range(0..500);
+                    harness.advance_time(rise_wh.div_ceil(10));
+                    register_wh += rise_wh;
                     harness.send_reading(register_wh);
                 }
             }

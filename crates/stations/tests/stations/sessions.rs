@@ -7,6 +7,7 @@ use crate::harness::{Harness, VERSIONS};
 fn remote_stop_precedes_the_payment_by_one_interval_and_the_latency() {
     for version in VERSIONS {
         let mut harness = Harness::new_started(version, 5_000);
+        harness.advance_time(485);
         harness.send_reading(5_849);
         assert_eq!(harness.list_calls("Stop").len(), 0);
         harness.send_reading(5_850);
@@ -33,10 +34,7 @@ fn profile_cutoff_stays_ahead_of_a_slow_car_and_bounds_the_loss() {
     for elapsed_s in (10..4_800).step_by(10) {
         harness.advance_time(10);
         harness.send_reading(1_000 + elapsed_s);
-        let profile = harness.list_calls("SetChargingProfile").pop().unwrap();
-        let period = &profile["csChargingProfiles"]["chargingSchedule"]["chargingSchedulePeriod"][1];
-        assert_eq!(period["limit"], 0);
-        let allowed_wh = (period["startPeriod"].as_u64().unwrap() - elapsed_s) * 10;
+        let allowed_wh = (harness.get_cutoff_s() - elapsed_s) * 10;
         let remaining_wh = 5_000 - elapsed_s;
         assert!((remaining_wh + 100..=remaining_wh + 300).contains(&allowed_wh), "elapsed_s={elapsed_s}");
     }
@@ -83,6 +81,7 @@ fn payment_returns_if_the_station_was_offline_before_the_remote_start() {
 fn offline_timeout_closes_at_the_last_reading_and_late_energy_is_unattributed() {
     for version in VERSIONS {
         let mut harness = Harness::new_started(version, 5_000);
+        harness.advance_time(70);
         harness.send_reading(1_700);
         harness.system.handle_disconnect("north");
         harness.advance_time(86_400);
@@ -101,12 +100,13 @@ fn offline_timeout_closes_at_the_last_reading_and_late_energy_is_unattributed() 
 fn lost_stop_releases_the_connector() {
     for version in VERSIONS {
         let mut harness = Harness::new_started(version, 5_000);
+        harness.advance_time(70);
         harness.send_reading(1_700);
         harness.send_status("Available");
-        assert!(!harness.system.get_status().is_connector_available(7));
+        assert!(!harness.is_selling());
         harness.advance_time(181);
         assert_eq!(harness.list_billed_wh(), [700]);
-        assert!(harness.system.get_status().is_connector_available(7));
+        assert!(harness.is_selling());
     }
 }
 
@@ -114,6 +114,7 @@ fn lost_stop_releases_the_connector() {
 fn session_listed_again_is_closed_again_and_not_restarted() {
     let mut harness = Harness::new_started(Version::V16, 5_000);
     let payment = harness.open_sessions[0];
+    harness.advance_time(40);
     harness.send_stop(json!(1_400));
     harness.open_sessions.push(payment);
     harness.advance_time(5);
@@ -128,6 +129,7 @@ fn stop_with_tag_and_both_readings_closes_a_session_whose_start_was_lost() {
     let tag = harness.list_calls("Start")[0]["idTag"].as_str().unwrap().to_lowercase();
     let begin = json!([{"sampledValue": [{"value": "1000", "context": "Transaction.Begin"}]}]);
     let stop = json!({"transactionId": -1, "idTag": tag, "meterStop": 1_600.4, "transactionData": begin});
+    harness.advance_time(60);
     harness.send_call("StopTransaction", stop);
     assert_eq!(harness.list_billed_wh(), [600]);
 }
@@ -138,6 +140,7 @@ fn history_limit_never_evicts_a_paid_transaction() {
     for index in 0..300 {
         harness.send_call("StartTransaction", json!({"connectorId": 2, "idTag": index.to_string(), "meterStart": 0}));
     }
+    harness.advance_time(40);
     harness.send_stop(json!(1_400));
     assert_eq!(harness.list_billed_wh(), [400]);
 }
@@ -148,6 +151,6 @@ fn fault_of_the_whole_station_blocks_sales() {
     harness.open_sessions.clear();
     for (status, is_available) in [("Faulted", false), ("Available", true)] {
         harness.send_call("StatusNotification", json!({"connectorId": 0, "status": status}));
-        assert_eq!(harness.system.get_status().is_connector_available(7), is_available);
+        assert_eq!(harness.is_selling(), is_available);
     }
 }

@@ -76,11 +76,12 @@ fn print_stations(status: &ChargerStatus) {
     }
     for session in &status.sessions {
         let (delivered, paid) = (format_kwh(session.delivered_wh), format_kwh(session.paid_wh));
-        let flags: String = session.flags.iter().map(|flag| format!(", {flag:?}")).collect();
+        let flags: String = session.flags.iter().map(|flag| format!(", {flag}")).collect();
         let state = if session.is_closed { "closed" } else { "open" };
         let (sequence, connector) = (session.sequence, session.connector);
         println!("Session:    entry {sequence} on connector {connector}: {delivered} of {paid}, {state}{flags}");
     }
     let (excess, unattributed) = (format_kwh(status.excess_wh), format_kwh(status.unattributed_wh));
     println!("Unpaid:     {excess} above payments, {unattributed} outside sessions");
+    println!("Faults:     {} connectors or recent sessions", status.count_faults());
 }

@@ -1,0 +1,127 @@
+//! What stations report about their connectors, and what that implies for the transactions on them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::central_system::Time;
+use crate::config::{Config, ConnectorConfig};
+use crate::message::{Activity, StatusReport};
+use crate::state::{Flag, Phase, State};
+use crate::transactions::Context;
+
+/// Ordered from the most to the least usable.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConnectorState {
+    Plugged,
+    Available,
+    Busy,
+    Unavailable,
+    Faulted,
+    Unknown,
+    Offline,
+}
+
+impl ConnectorState {
+    pub(crate) fn can_start(self) -> bool {
+        self <= Self::Available
+    }
+}
+
+impl State {
+    /// Returns the last reported state, or `Busy` if a transaction is drawing energy.
+    pub(crate) fn get_connector_state(&self, station_id: &str, connector: &ConnectorConfig) -> ConnectorState {
+        let is_drawing = self.transactions.iter().any(|transaction| {
+            transaction.is_running_on(station_id, Some(connector.ocpp_id)) && !transaction.is_standby()
+        });
+        let reported = self.get_reported_state(connector.number);
+        if is_drawing { reported.max(ConnectorState::Busy) } else { reported }
+    }
+
+    /// Returns true if the connector's state changed.
+    pub(crate) fn apply_status(&mut self, context: &Context, report: &StatusReport) -> bool {
+        let Some(connector) = context.station.find_connector(report.ocpp_id) else { return false };
+        let previous = self.get_reported_state(connector.number);
+        let record = self.connectors.entry(connector.number).or_default();
+        record.sockets.insert(report.socket_id, report.state);
+        record.is_suspended = report.activity == Some(Activity::Suspended);
+        let current = self.get_reported_state(connector.number);
+        let activity = match (previous, current) {
+            (ConnectorState::Plugged | ConnectorState::Busy, ConnectorState::Available) => Some(Activity::Departed),
+            (_, ConnectorState::Available | ConnectorState::Unavailable | ConnectorState::Faulted) => {
+                Some(Activity::NoTransaction)
+            }
+            _ => report.activity,
+        };
+        let has_car = matches!(current, ConnectorState::Plugged | ConnectorState::Busy);
+        for index in 0..self.transactions.len() {
+            let transaction = &self.transactions[index];
+            if !transaction.is_running_on(&context.station.id, report.ocpp_id) {
+                continue;
+            }
+            // After an outage the status overtakes the queue, which may still hold the stop.
+            if has_car && transaction.has_departed && !context.may_have_queued(transaction.started_at) {
+                self.expire_transaction(index, context.config, context.now);
+            } else if let Some(activity) = activity {
+                self.apply_activity(index, context, activity);
+            }
+        }
+        previous != current
+    }
+
+    pub(crate) fn apply_activity(&mut self, index: usize, context: &Context, activity: Activity) {
+        let transaction = &mut self.transactions[index];
+        match activity {
+            // Another car must not charge on this payment.
+            Activity::Charging if transaction.has_departed && transaction.phase == Phase::Running => {
+                self.expire_transaction(index, context.config, context.now);
+            }
+            Activity::Charging | Activity::Suspended => {
+                transaction.is_in_doubt = false;
+                transaction.meter.set_charging(activity == Activity::Charging, context.now.monotonic_s);
+            }
+            Activity::NoCar if transaction.meter.get_billable_wh() == 0 => {
+                transaction.is_in_doubt = true;
+                transaction.meter.set_charging(false, context.now.monotonic_s);
+            }
+            Activity::NoTransaction => transaction.is_in_doubt = true,
+            Activity::Deauthorized => (transaction.is_stop_due, transaction.is_deauthorized) = (true, true),
+            Activity::NoCar | Activity::Departed => (transaction.is_stop_due, transaction.has_departed) = (true, true),
+        }
+    }
+
+    /// Settles a transaction whose stop has not arrived, at its last reading.
+    pub(crate) fn expire_transaction(&mut self, index: usize, config: &Config, now: Time) {
+        let transaction = &self.transactions[index];
+        if !transaction.is_deauthorized {
+            self.add_flag(transaction.sequence, Flag::StopMissing);
+        }
+        self.settle_transaction(index, Phase::Expired, now);
+        self.update_connector(index, config, now);
+    }
+
+    /// Applies the phase of a connector's latest transaction to that connector.
+    pub(crate) fn update_connector(&mut self, index: usize, config: &Config, now: Time) {
+        let transaction = &self.transactions[index];
+        let station = config.find_station(&transaction.station_id);
+        let Some(connector) = station.and_then(|station| station.find_connector(transaction.ocpp_id)) else { return };
+        let mut successors = self.transactions[index + 1..].iter();
+        if successors.any(|other| (&other.station_id, other.ocpp_id) == (&transaction.station_id, transaction.ocpp_id))
+        {
+            return;
+        }
+        let record = self.connectors.entry(connector.number).or_default();
+        let is_settled = transaction.phase != Phase::Running;
+        record.idle_meter = transaction.meter.create_successor(now.monotonic_s).filter(|_| is_settled);
+        if transaction.phase == Phase::Stopped {
+            // Not every station reports a status after the stop.
+            record.is_suspended = false;
+            let busy_sockets = record.sockets.values_mut().filter(|state| **state == ConnectorState::Busy);
+            busy_sockets.for_each(|state| *state = ConnectorState::Plugged);
+        }
+    }
+
+    fn get_reported_state(&self, connector: u16) -> ConnectorState {
+        let record = self.connectors.get(&connector);
+        record.and_then(|record| record.sockets.values().copied().min()).unwrap_or(ConnectorState::Unknown)
+    }
+}
