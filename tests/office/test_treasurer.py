@@ -21,7 +21,8 @@ def test_repeated_imports_and_requests_change_nothing(cooperative: Cooperative) 
     ]:
         assert cooperative.run_office(f"import-{kind}", cooperative.write_file("again.csv", text))["changed_count"] == 0
     saved = "\ufeffMarch;;\r\nReference;Member ID;Amount\r\n;;\r\nbank-1;m1;20,00\r\n0077;M1;0,05\r\n"
-    assert cooperative.import_payments(saved) == {"changed_count": 1, "unchanged_count": 1}
+    summary = cooperative.import_payments(saved)
+    assert (summary["changed_count"], summary["unchanged_count"], summary["total_minor"]) == (1, 1, 2_005)
     assert cooperative.import_payments("reference,member_id,amount\n77.0,M1,0.05\n")["changed_count"] == 0
     assert [cooperative.answer_request("phone", "collect")["amount_wh"] for _ in range(2)] == [100, 0]
     assert cooperative.get_terms_wh() == [50_100, 0, 50_100, 0, 0]
@@ -74,7 +75,7 @@ def test_books_late_entries_and_corrections_in_the_next_period(cooperative: Coop
 
     assert cooperative.run_office("reconcile", "--period=1") == closed
     assert cooperative.export_cdrs("--period=1") == cdrs
-    assert [cdr["total_cost"]["incl_vat"] for cdr in cdrs + cooperative.export_cdrs()] == [2.0, 2.7]
+    assert [cdr["total_cost"]["incl_vat"] for cdr in cdrs + cooperative.export_cdrs()] == [2.0, 1.2]
     current = cooperative.run_office("reconcile")
     assert (current["opening"], current["sold_wh"], current["made_good_wh"]) == (closed["closing"], 3_000, 2_000)
     cooperative.run_office("payouts", "--csv=payouts.csv")
@@ -85,7 +86,7 @@ def test_books_late_entries_and_corrections_in_the_next_period(cooperative: Coop
 
 def test_refuses_to_close_a_period_that_does_not_balance(cooperative: Cooperative) -> None:
     with closing(sqlite3.connect(cooperative.directory / "office/treasury/treasury.sqlite")) as database, database:
-        database.execute("INSERT INTO charger_totals VALUES (1, 0, 1, 1, 1)")
+        database.execute("INSERT INTO charger_totals VALUES (1, 0, 1, 1, 1, 1)")
     cooperative.get_office_error("reconcile")
     assert "period=1 does not balance" in cooperative.get_office_error("close-period")
 
@@ -160,6 +161,8 @@ def test_credits_no_payment_twice_after_an_old_or_empty_disk(cooperative: Cooper
     if has_backup:
         cooperative.run_office("restore", "backup")
     else:
+        assert "run `office restore`" in cooperative.get_office_error("reconcile")
+        cooperative.run_office("restore", "--empty-treasury")
         cooperative.set_price(80)
         cooperative.run_office("import-members", "members.csv")
         cooperative.import_payments()
@@ -169,6 +172,7 @@ def test_credits_no_payment_twice_after_an_old_or_empty_disk(cooperative: Cooper
     assert "lacks final entries" in cooperative.run_office("statement", "M1")["status"]["problem"]
     assert cooperative.answer_request("phone", "collect", "--member=M1")["amount_wh"] == 0
     cooperative.spread_news()
+    cooperative.run_office("resume")
     assert cooperative.get_terms_wh() == [50_000, 5_000, 45_000, 0, 0]
 
 

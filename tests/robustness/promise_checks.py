@@ -180,8 +180,11 @@ def check_books_balance(history: History) -> Iterator[str]:
     """The books balance at every moment, never shrink, and end equal to the chargers' ledger."""
     for reconciliation in itertools.chain(*history.reconciliations):
         totals = reconciliation["closing"]
-        if not reconciliation["is_balanced"] or totals["granted_wh"] != sum(totals[term] for term in BALANCE_TERMS):
+        if reconciliation["discrepancies"] or totals["granted_wh"] != sum(totals[term] for term in BALANCE_TERMS):
             yield f"the books do not balance: {reconciliation}"
+    # While its ledger is incomplete, the office does not confirm the books.
+    if not (last_reconciliation := history.reconciliations[-1][-1])["is_balanced"]:
+        yield f"the books are not confirmed after recovery: {last_reconciliation}"
     for reconciliations in history.reconciliations:
         # Every session closes in full, so no close lowers the spending.
         for previous_wh, current_wh in itertools.pairwise(item["closing"]["spent_wh"] for item in reconciliations):

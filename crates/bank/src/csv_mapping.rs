@@ -189,12 +189,17 @@ impl CsvMapping {
     }
 }
 
+/// Returns whether a cell marks its row as a debit, or as not booked.
+pub fn is_non_credit_marker(text: &str) -> bool {
+    NON_CREDIT_MARKERS.contains(&&*normalize_code(text))
+}
+
 /// Rejects a credit if a column that the mapping omits contradicts it.
 fn check_unmapped_cell(row: &Row, title: &str, currency: CurrencyUnit) -> Result<(), TableError> {
     let cell = row.get_cell(title);
     // Unmapped columns may share a title and differ.
     let text = normalize_code(cell.get_text().unwrap_or_default());
-    if NON_CREDIT_MARKERS.contains(&&*text) {
+    if is_non_credit_marker(&text) {
         Err(cell.reject(
             "suggests that the row is not a booked credit; set the mapping's direction_column or status_column",
         ))

@@ -12,7 +12,7 @@ mod statement;
 
 pub use account::{Bic, Iban};
 pub use camt::{is_xml, parse_camt};
-pub use csv_mapping::CsvMapping;
+pub use csv_mapping::{CsvMapping, is_non_credit_marker};
 pub use error::BankError;
 pub use pain::{CreditTransfer, Party, PaymentOrder};
 pub use reference::{ReferenceIndex, format_creditor_reference, format_qr_reference};

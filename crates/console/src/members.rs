@@ -16,7 +16,7 @@ fn parse_receipt(text: &str) -> Option<(&str, u32)> {
 
 fn render_sessions<'a>(sessions: impl Iterator<Item = &'a SessionRow>, currency: Option<&Currency>) -> Markup {
     let describe_session = |session: &SessionRow| {
-        let cost = currency.zip(session.compute_cost_minor()).map(|(currency, minor)| currency.format_amount(minor));
+        let cost = currency.map(|currency| currency.format_amount(session.cost_minor));
         render_cells![
             format_time(session.start_time),
             format!("{}, entry {}", session.charger, session.sequence),

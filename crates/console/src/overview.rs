@@ -13,7 +13,7 @@ const LAG_DAY_COUNT: u32 = 60;
 const MAX_VOTER_COUNT: usize = 6;
 
 pub fn render_overview(treasury: &Treasury, _: &Parameters) -> Result<Page> {
-    let (chargers, books) = (treasury.list_chargers()?, treasury.reconcile(None)?);
+    let (chargers, books) = (treasury.list_chargers()?, treasury.reconcile(None, jiff::Timestamp::now().as_second())?);
     let now = treasury.get_status()?.refresh_time.unwrap_or(0);
     let waiting_count: u64 = chargers.iter().map(|charger| u64::from(charger.count_waiting_entries())).sum();
     let convicted_count = chargers.iter().filter(|charger| charger.standing == Standing::Convicted).count();

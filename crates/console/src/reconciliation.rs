@@ -7,7 +7,7 @@ use crate::layout::{Page, format_kwh, format_time, render_cells, render_table};
 use crate::server::Parameters;
 
 pub fn render_books(treasury: &Treasury, parameters: &Parameters) -> Result<Page> {
-    let books = treasury.reconcile(parameters.period)?;
+    let books = treasury.reconcile(parameters.period, jiff::Timestamp::now().as_second())?;
     let terms = books.opening.list_terms().into_iter().zip(books.closing.list_terms());
     let terms = terms.map(|((name, opening_wh), (_, closing_wh))| {
         render_cells![name, format_kwh(opening_wh), format_kwh(closing_wh - opening_wh), format_kwh(closing_wh)]

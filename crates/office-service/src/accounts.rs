@@ -1,11 +1,12 @@
 //! Members' phones and accounts. A `member` is a member ID, or `#` and a driver number.
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
 use cowbridge_protocol::{DriverId, TopUpRequest, WalletUpdate};
 use cowbridge_runtime::RequestFile;
-use cowbridge_treasury::{AccountChange, Collection};
+use cowbridge_treasury::{AccountChange, Collection, DeskTopUp};
 use serde::{Deserialize, Serialize};
 
+use crate::money::check_text;
 use crate::{Command, Context};
 
 /// A command's result, with what the phone must apply.
@@ -16,9 +17,10 @@ pub struct Answer<T> {
 }
 
 impl Context<'_> {
-    fn check_request(&self, request: RequestFile) -> anyhow::Result<TopUpRequest> {
+    fn receive_request(&mut self, request: RequestFile) -> anyhow::Result<TopUpRequest> {
         let network = self.books.office.get_node().get_identity().network;
         ensure!(request.network == network, "the request is for another cooperative");
+        self.books.receive_request(&request.top_up, self.time)?;
         Ok(request.top_up)
     }
 }
@@ -35,7 +37,7 @@ impl Command for Collect {
     type Output = Answer<Collection>;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
-        let request = context.check_request(self.request)?;
+        let request = context.receive_request(self.request)?;
         let summary = context.books.collect_payments(&request, self.member.as_deref(), context.time)?;
         Ok(Answer { summary, update: context.books.office.build_update(request.key, request.last_record)? })
     }
@@ -51,7 +53,7 @@ impl Command for EnrollDriver {
     type Output = DriverId;
 
     fn run(self, context: &mut Context) -> anyhow::Result<DriverId> {
-        let key = context.check_request(self.request)?.key;
+        let key = context.receive_request(self.request)?.key;
         let driver = context.books.office.enroll_driver(key, context.time)?.driver;
         context.books.refresh_if_complete(context.time)?;
         Ok(driver)
@@ -67,20 +69,13 @@ pub struct TopUp {
     pub reference: String,
 }
 
-#[derive(Debug, Deserialize, Serialize)]
-pub struct TopUpSummary {
-    pub driver: DriverId,
-    pub amount_wh: u32,
-    pub is_repeated: bool,
-}
-
 impl Command for TopUp {
-    type Output = Answer<TopUpSummary>;
+    type Output = Answer<DeskTopUp>;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
         let (amount_wh, reference, request) =
-            (self.amount_wh, self.reference.trim(), context.check_request(self.request)?);
-        ensure!(!reference.is_empty(), "the reference is empty");
+            (self.amount_wh, self.reference.trim(), context.receive_request(self.request)?);
+        check_text("reference", reference)?;
         let requested_wh: u64 = request.parts_wh.iter().map(|&(_, part_wh)| u64::from(part_wh)).sum();
         ensure!(
             requested_wh == u64::from(amount_wh),
@@ -88,14 +83,8 @@ impl Command for TopUp {
             requested_wh as f64 / 1e3,
             f64::from(amount_wh) / 1e3
         );
-        let office = &mut context.books.office;
-        let driver = office.get_registry()?.find_driver(&request.key);
-        let driver =
-            driver.context("this wallet is not enrolled, or was replaced; run `office enroll-driver` for a new one")?;
-        let is_repeated = office.find_top_up(reference)?.is_some();
-        let update = office.top_up(&request, reference, context.time)?;
-        context.books.refresh_if_complete(context.time)?;
-        Ok(Answer { summary: TopUpSummary { driver, amount_wh, is_repeated }, update })
+        let summary = context.books.top_up_at_desk(&request, amount_wh, reference, context.time)?;
+        Ok(Answer { summary, update: context.books.office.build_update(request.key, request.last_record)? })
     }
 }
 
@@ -110,9 +99,9 @@ impl Command for ReplacePhone {
     type Output = Answer<AccountChange>;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
-        let key = context.check_request(self.request)?.key;
-        let (summary, update) = context.books.replace_phone(&self.member, key, context.time)?;
-        Ok(Answer { summary, update })
+        let key = context.receive_request(self.request)?.key;
+        let summary = context.books.describe_account(&self.member, context.time)?;
+        Ok(Answer { update: context.books.office.replace_key(summary.driver, key, context.time)?, summary })
     }
 }
 
@@ -124,9 +113,14 @@ pub struct Block {
 
 impl Command for Block {
     type Output = AccountChange;
+    const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<AccountChange> {
-        Ok(context.books.block_account(&self.member, context.time)?)
+        let change = context.books.describe_account(&self.member, context.time)?;
+        if !context.is_dry_run {
+            context.books.office.block_account(change.driver, context.time)?;
+        }
+        Ok(change)
     }
 }
 
@@ -139,8 +133,15 @@ pub struct CloseAccount {
 
 impl Command for CloseAccount {
     type Output = AccountChange;
+    const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<AccountChange> {
-        Ok(context.books.close_account(&self.member, self.waiting_days, context.time)?)
+        context.books.check_closure(&self.member, self.waiting_days, context.time)?;
+        let change = context.books.describe_account(&self.member, context.time)?;
+        if !context.is_dry_run {
+            context.books.office.close_account(change.driver, context.time)?;
+            context.books.refresh(context.time)?;
+        }
+        Ok(change)
     }
 }

@@ -1,8 +1,6 @@
 //! The layout of the office's directory.
 
-use std::fs::DirBuilder;
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
@@ -79,12 +77,16 @@ impl OfficeDirectory {
         })
     }
 
-    /// Opens or creates the treasury database. It takes no lock.
+    /// Opens the treasury database. It takes no lock.
     pub(crate) fn open_treasury(&self) -> anyhow::Result<Treasury> {
         self.require_office()?;
-        DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(TREASURY_DIRECTORY))?;
         let path = self.get_database_path();
         Treasury::open(&path).with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    pub(crate) fn create_treasury(&self) -> anyhow::Result<Treasury> {
+        FileDisk::open(&self.path.join(TREASURY_DIRECTORY))?;
+        Ok(Treasury::create(&self.get_database_path())?)
     }
 
     pub(crate) fn run_query<Q: Query>(&self, query: Q, time: i64) -> anyhow::Result<Q::Output> {
@@ -97,7 +99,9 @@ impl OfficeDirectory {
     }
 
     pub(crate) fn open_bookkeeper(&self, time: i64) -> anyhow::Result<Bookkeeper> {
-        Ok(Bookkeeper::new(self.open_office(time)?, self.open_treasury()?))
+        let mut books = Bookkeeper::open(self.open_office(time)?, self.open_treasury()?, time)?;
+        books.mirror_path = self.read_mirror_database_path()?;
+        Ok(books)
     }
 
     pub fn get_database_path(&self) -> PathBuf {

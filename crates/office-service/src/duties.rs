@@ -44,7 +44,7 @@ impl Command for RunDuties {
         let &mut Context { directory, actor, is_dry_run, time, .. } = context;
         let (mut report, has_all_records) = (DutyReport::default(), context.books.require_all_records().is_ok());
         for duty in DUTIES.iter().filter(|duty| has_all_records || !duty.needs_all_records) {
-            let result = context.books.run_transaction(false, |books| {
+            let result = context.books.run_transaction(false, time, |books| {
                 (duty.run)(&mut Context { books, directory, actor, is_dry_run, time }, &mut report)
             });
             if let Err(error) = result {

@@ -23,11 +23,13 @@ pub struct ServiceError {
 
 impl From<anyhow::Error> for ServiceError {
     fn from(error: anyhow::Error) -> Self {
-        use TreasuryError::{Database, Office, Row, UnknownCharger, UnknownMember, UnknownPeriod};
+        use TreasuryError::{Database, Mirror, NoStatement, Office, Row, UnknownCharger, UnknownMember, UnknownPeriod};
         let kind = match (error.downcast_ref::<Self>(), error.downcast_ref()) {
             (Some(error), _) => error.kind,
-            (_, Some(UnknownMember(_) | UnknownCharger(_) | UnknownPeriod { .. })) => ErrorKind::NotFound,
-            (_, Some(Database(_) | Row(_) | Office(OfficeError::Node(_)))) => ErrorKind::Internal,
+            (_, Some(UnknownMember(_) | UnknownCharger(_) | UnknownPeriod { .. } | NoStatement { .. })) => {
+                ErrorKind::NotFound
+            }
+            (_, Some(Database(_) | Row(_) | Mirror { .. } | Office(OfficeError::Node(_)))) => ErrorKind::Internal,
             _ if error.chain().any(|cause| cause.is::<std::io::Error>()) => ErrorKind::Internal,
             _ => ErrorKind::Refused,
         };

@@ -70,6 +70,7 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     let (genesis, identity) = create_genesis(office_key, time, infos, habits, &Openings::default());
     directory.publish_genesis(&GenesisFile { genesis, enrolments: Vec::new() })?;
     SharedMemoryLease::new(identity.secret_key.clone()).begin_founding_epoch();
+    directory.create_treasury()?;
     // The identity goes last, so an interrupted run leaves no usable office.
     provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;
     Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance })

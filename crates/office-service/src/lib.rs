@@ -19,9 +19,11 @@ mod epoch_lease;
 mod error;
 pub mod founding;
 pub mod imports;
+pub mod key_backup;
 pub mod money;
 pub mod reports;
 mod request;
+pub mod restore;
 pub mod retirement;
 mod service;
 

@@ -1,14 +1,37 @@
-//! What the treasurer enters in the books: prices, corrections and the close of a period.
+//! What the treasurer enters in the books: prices, corrections, reversals, payouts and the close of a period.
 
-use cowbridge_treasury::{Currency, Reconciliation, Tariff};
+use anyhow::ensure;
+use cowbridge_protocol::MAX_AMOUNT_WH;
+use cowbridge_treasury::{Correction, Currency, Organization, Reconciliation, Reversal, Tariff};
 use serde::{Deserialize, Serialize};
 
 use crate::{Command, Context};
 
+/// Keeps energy times price within 64 bits for up to 90 GWh.
+const MAX_PRICE_MINOR: u32 = 100_000_000;
+const MAX_TEXT_BYTES: usize = 1_000;
+
+pub(crate) fn check_text(field: &str, text: &str) -> anyhow::Result<()> {
+    ensure!((1..=MAX_TEXT_BYTES).contains(&text.trim().len()), "the {field} must have 1 to {MAX_TEXT_BYTES} bytes");
+    Ok(())
+}
+
+fn check_correction(correction: &Correction) -> anyhow::Result<()> {
+    check_text("reference", &correction.reference).and(check_text("reason", &correction.reason))
+}
+
+/// Adds a tariff. Nothing that is booked changes.
 #[derive(Deserialize, Serialize)]
 pub struct SetPrice {
     pub currency: Currency,
-    pub tariff: Tariff,
+    pub price_minor_per_kwh: u32,
+    pub payout_minor_per_kwh: u32,
+    /// `None` keeps the rate in force.
+    pub vat_basis_points: Option<u32>,
+    /// `None` for now.
+    pub effective_time: Option<i64>,
+    /// Confirms a payout rate above the price.
+    pub allows_loss: bool,
 }
 
 impl Command for SetPrice {
@@ -16,37 +39,69 @@ impl Command for SetPrice {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Tariff> {
-        context.books.treasury.set_tariff(&self.currency, self.tariff)?;
-        Ok(self.tariff)
+        let Self { price_minor_per_kwh, payout_minor_per_kwh, vat_basis_points, .. } = self;
+        let Currency { code, decimal_places } = &self.currency;
+        let is_code = code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+        ensure!(is_code, "currency={code:?} must be three capital letters, such as CHF");
+        ensure!(*decimal_places <= 4, "decimal_places={decimal_places} exceeds 4");
+        ensure!(
+            price_minor_per_kwh > 0 && price_minor_per_kwh.max(payout_minor_per_kwh) <= MAX_PRICE_MINOR,
+            "the price must be positive, and price and payout at most {MAX_PRICE_MINOR} minor units"
+        );
+        ensure!(vat_basis_points <= Some(10_000), "the VAT rate exceeds 100%");
+        let [price, payout] =
+            [price_minor_per_kwh, payout_minor_per_kwh].map(|minor| self.currency.format_amount(minor.into()));
+        ensure!(
+            payout_minor_per_kwh <= price_minor_per_kwh || self.allows_loss,
+            "a host would get {payout} for a kWh that costs {price}; if that is intended, confirm it with --allow-loss"
+        );
+        let effective_time = self.effective_time.unwrap_or(context.time);
+        let tariff = Tariff { price_minor_per_kwh, payout_minor_per_kwh, vat_basis_points, effective_time };
+        Ok(context.books.treasury.set_tariff(&self.currency, tariff, context.time)?)
     }
 }
 
-/// Gives a member energy at the cooperative's cost, once per `reference`.
+/// Names the issuer of statements, from the open period on.
 #[derive(Deserialize, Serialize)]
-pub struct MakeGood {
-    pub member: String,
-    pub amount_wh: u32,
-    pub reference: String,
-    pub reason: String,
+pub struct SetOrganization {
+    pub organization: Organization,
 }
 
-impl Command for MakeGood {
+impl Command for SetOrganization {
     type Output = ();
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
-        let Self { member, amount_wh, reference, reason } = self;
-        Ok(context.books.treasury.make_good(&member, amount_wh, (&reference, &reason), context.time)?)
+        check_text("name", &self.organization.name).and(check_text("address", &self.organization.address))?;
+        Ok(context.books.treasury.set_organization(&self.organization)?)
     }
 }
 
-/// Adds to or subtracts from a charger's payout in the open period, once per `reference`.
+/// Gives a member energy at the cooperative's cost. Returns that cost in minor units.
+#[derive(Deserialize, Serialize)]
+pub struct MakeGood {
+    pub member: String,
+    pub amount_wh: u32,
+    pub correction: Correction,
+}
+
+impl Command for MakeGood {
+    type Output = i64;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<i64> {
+        check_correction(&self.correction)?;
+        ensure!((1..=MAX_AMOUNT_WH).contains(&self.amount_wh), "amount_wh={} is out of range", self.amount_wh);
+        Ok(context.books.treasury.make_good(&self.member, self.amount_wh, &self.correction, context.time)?)
+    }
+}
+
+/// Adds to or subtracts from a charger's payout in the open period.
 #[derive(Deserialize, Serialize)]
 pub struct CorrectPayout {
     pub charger: String,
     pub amount_minor: i32,
-    pub reference: String,
-    pub reason: String,
+    pub correction: Correction,
 }
 
 impl Command for CorrectPayout {
@@ -54,33 +109,124 @@ impl Command for CorrectPayout {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
-        Ok(context.books.treasury.correct_payout(&self.charger, self.amount_minor, (&self.reference, &self.reason))?)
+        check_correction(&self.correction)?;
+        context.books.treasury.store_chargers(context.books.office.get_node())?;
+        Ok(context.books.treasury.correct_payout(&self.charger, self.amount_minor, &self.correction, context.time)?)
     }
 }
 
-/// Cancels a payment that has not been collected.
+/// Cancels an uncollected payment that was recorded in error.
 #[derive(Deserialize, Serialize)]
 pub struct VoidPayment {
     pub reference: String,
 }
 
 impl Command for VoidPayment {
-    type Output = ();
+    type Output = Reversal;
     const SUPPORTS_DRY_RUN: bool = true;
 
-    fn run(self, context: &mut Context) -> anyhow::Result<()> {
-        Ok(context.books.void_payment(&self.reference)?)
+    fn run(self, context: &mut Context) -> anyhow::Result<Reversal> {
+        Ok(context.books.treasury.void_payment(&self.reference, context.time)?)
     }
 }
 
+/// Books the bank's reversal of a payment, collected or not.
+#[derive(Deserialize, Serialize)]
+pub struct ChargeBack {
+    pub reference: String,
+}
+
+impl Command for ChargeBack {
+    type Output = Reversal;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Reversal> {
+        Ok(context.books.treasury.charge_back(&self.reference, &self.reference, context.time)?)
+    }
+}
+
+/// Cancels an uncollected payment, and makes it payable to its member.
+#[derive(Deserialize, Serialize)]
+pub struct RefundPayment {
+    pub reference: String,
+}
+
+impl Command for RefundPayment {
+    type Output = Reversal;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Reversal> {
+        context.books.require_all_records()?;
+        Ok(context.books.treasury.refund_payment(&self.reference, context.time)?)
+    }
+}
+
+/// Makes the credit of a closed account payable to its member.
+#[derive(Deserialize, Serialize)]
+pub struct RefundAccount {
+    pub member: String,
+    /// Whether the cooperative keeps it instead.
+    pub is_forfeited: bool,
+}
+
+impl Command for RefundAccount {
+    type Output = Reversal;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Reversal> {
+        context.books.require_all_records()?;
+        context.books.refresh(context.time)?;
+        Ok(context.books.treasury.refund_account(&self.member, self.is_forfeited, context.time)?)
+    }
+}
+
+/// Adds a charger's withheld payouts to the open period. Returns their sum in minor units.
+#[derive(Deserialize, Serialize)]
+pub struct ReleasePayout {
+    pub charger: String,
+    /// Whether the cooperative keeps them instead.
+    pub is_forfeited: bool,
+}
+
+impl Command for ReleasePayout {
+    type Output = i64;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<i64> {
+        context.books.require_all_records()?;
+        Ok(context.books.treasury.release_payout(&self.charger, self.is_forfeited, context.time)?)
+    }
+}
+
+/// Books payables as paid by the bank order `reference`. Returns their sum in minor units.
+#[derive(Deserialize, Serialize)]
+pub struct MarkPaid {
+    pub ids: Vec<i64>,
+    pub reference: String,
+}
+
+impl Command for MarkPaid {
+    type Output = i64;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<i64> {
+        check_text("reference", &self.reference)?;
+        Ok(context.books.treasury.mark_paid(&self.ids, &self.reference, context.time)?)
+    }
+}
+
+/// Fixes the open period for good, and numbers the statements of all members and hosts.
 #[derive(Default, Deserialize, Serialize)]
-pub struct ClosePeriod {}
+pub struct ClosePeriod {
+    /// Confirms the close although the office's ledger is more than a week old.
+    pub allows_stale_ledger: bool,
+}
 
 impl Command for ClosePeriod {
     type Output = Reconciliation;
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Reconciliation> {
-        Ok(context.books.close_period(context.time)?)
+        Ok(context.books.close_period(self.allows_stale_ledger, context.time)?)
     }
 }

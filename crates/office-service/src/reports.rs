@@ -6,20 +6,24 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use cowbridge_runtime::write_atomically;
 use cowbridge_treasury::{
-    CdrOperator, CdrSummary, Currency, Payout, Reconciliation, Statement, Status, StrandedRow, Treasury,
+    CdrOperator, CdrSummary, Currency, Grant, MakeGoodRow, MemberRow, Payable, Payout, Reconciliation, Statement,
+    StatementSummary, Status, StrandedRow, Treasury,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Query;
 
+/// Returns how current a period's figures are.
 #[derive(Deserialize, Serialize)]
-pub struct GetStatus;
+pub struct GetStatus {
+    pub period: Option<u32>,
+}
 
 impl Query for GetStatus {
     type Output = Status;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Status> {
-        Ok(treasury.get_status()?)
+        Ok(treasury.get_period_status(treasury.resolve_period(self.period)?)?)
     }
 }
 
@@ -59,8 +63,8 @@ pub struct Reconcile {
 impl Query for Reconcile {
     type Output = Reconciliation;
 
-    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Reconciliation> {
-        Ok(treasury.reconcile(self.period)?)
+    fn run(self, treasury: &Treasury, time: i64) -> anyhow::Result<Reconciliation> {
+        Ok(treasury.reconcile(self.period, time)?)
     }
 }
 
@@ -87,10 +91,114 @@ impl Query for ExportCdrs {
     type Output = CdrSummary;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<CdrSummary> {
-        let vat_percent = self.operator.vat_percent;
-        ensure!((0.0..=100.0).contains(&vat_percent), "vat_percent={vat_percent} must be between 0 and 100");
         Ok(write_atomically(&self.output, |file| {
             treasury.export_cdrs(self.period, &self.operator, file).map_err(io::Error::other)
         })?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListMakeGoods;
+
+impl Query for ListMakeGoods {
+    type Output = Vec<MakeGoodRow>;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
+        Ok(treasury.list_make_goods()?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListPayables;
+
+impl Query for ListPayables {
+    type Output = Vec<Payable>;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
+        Ok(treasury.list_payables()?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListUnmatchedGrants;
+
+impl Query for ListUnmatchedGrants {
+    type Output = Vec<Grant>;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
+        Ok(treasury.list_unmatched_grants()?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct GetCurrency;
+
+impl Query for GetCurrency {
+    type Output = Currency;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Currency> {
+        Ok(treasury.get_currency()?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct GetMember {
+    pub member: String,
+}
+
+impl Query for GetMember {
+    type Output = MemberRow;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<MemberRow> {
+        Ok(treasury.get_member(&self.member)?)
+    }
+}
+
+/// Writes the journal as CSV. Returns the number of entries.
+#[derive(Deserialize, Serialize)]
+pub struct ExportJournal {
+    /// `None` for all periods.
+    pub period: Option<u32>,
+    pub output: PathBuf,
+}
+
+impl Query for ExportJournal {
+    type Output = u64;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<u64> {
+        Ok(write_atomically(&self.output, |file| treasury.export_journal(self.period, file).map_err(io::Error::other))?)
+    }
+}
+
+/// Writes all statements of a closed period as JSON Lines, in the order of their numbers. Returns their number.
+#[derive(Deserialize, Serialize)]
+pub struct ExportStatements {
+    pub period: u32,
+    pub output: PathBuf,
+}
+
+impl Query for ExportStatements {
+    type Output = usize;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<usize> {
+        let (period, summaries) = (self.period, treasury.list_statements(self.period, 0, u32::MAX)?);
+        ensure!(
+            treasury.find_close_time(period)?.is_some(),
+            "period={period} is open; `office close-period` issues its statements"
+        );
+        let encode_statement = |summary: &StatementSummary| -> anyhow::Result<String> {
+            Ok(match &summary.member {
+                Some(member) => serde_json::to_string(&treasury.build_statement(member, Some(period))?)?,
+                None => serde_json::to_string(
+                    &treasury.build_host_statement(summary.name.as_deref().unwrap_or_default(), period)?,
+                )?,
+            })
+        };
+        write_atomically(&self.output, |file| {
+            summaries
+                .iter()
+                .try_for_each(|summary| writeln!(file, "{}", encode_statement(summary).map_err(io::Error::other)?))
+        })?;
+        Ok(summaries.len())
     }
 }

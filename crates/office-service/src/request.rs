@@ -15,6 +15,8 @@ pub trait Command {
     /// Set this only if `run` signs nothing and writes no file when [`Context::is_dry_run`] is set. The service rolls
     /// the transaction back.
     const SUPPORTS_DRY_RUN: bool = false;
+    /// Only a command that signs nothing may run without the mirror.
+    const NEEDS_MIRROR: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output>;
 }
@@ -145,6 +147,7 @@ define_actions! {
     Command allowance::SignAllowances,
 
     Command backup::BackUp,
+    Command backup::SetMirror,
 
     Command charger_keys::EnrollCharger,
 
@@ -154,18 +157,35 @@ define_actions! {
     Command imports::ImportMembers,
     Command imports::ImportPayments,
 
+    Command key_backup::GetPassphrase,
+
+    Command money::ChargeBack,
     Command money::ClosePeriod,
     Command money::CorrectPayout,
     Command money::MakeGood,
+    Command money::MarkPaid,
+    Command money::RefundAccount,
+    Command money::RefundPayment,
+    Command money::ReleasePayout,
+    Command money::SetOrganization,
     Command money::SetPrice,
     Command money::VoidPayment,
 
     Query reports::ExportCdrs,
+    Query reports::ExportJournal,
+    Query reports::ExportStatements,
+    Query reports::GetCurrency,
+    Query reports::GetMember,
     Query reports::GetStatement,
     Query reports::GetStatus,
+    Query reports::ListMakeGoods,
+    Query reports::ListPayables,
     Query reports::ListPayouts,
     Query reports::ListStrandedCredit,
+    Query reports::ListUnmatchedGrants,
     Query reports::Reconcile,
+
+    Command restore::Resume,
 
     Command retirement::CancelRetirement,
     Command retirement::ScheduleRetirement,

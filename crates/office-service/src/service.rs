@@ -85,10 +85,15 @@ impl Dispatcher for Invocation<'_> {
     fn run_command<C: Command>(&self, command: C) -> anyhow::Result<C::Output> {
         let &Self { service, ref actor, is_dry_run } = self;
         ensure!(C::SUPPORTS_DRY_RUN || !is_dry_run, "this command has no dry run");
-        let result = service.lock_books().run_transaction(is_dry_run, |books| {
-            let (directory, time) = (&service.directory, service.get_time());
+        let mut books = service.lock_books();
+        let (directory, time) = (&service.directory, service.get_time());
+        books.mirror_path.take_if(|_| !C::NEEDS_MIRROR);
+        let result = books.run_transaction(is_dry_run, time, |books| {
             command.run(&mut Context { books, directory, actor, is_dry_run, time })
         });
+        if !C::NEEDS_MIRROR {
+            books.mirror_path = directory.read_mirror_database_path()?;
+        }
         service.has_updates.fetch_or(*actor != Actor::Daemon && !is_dry_run, Ordering::Relaxed);
         result
     }
@@ -105,9 +110,9 @@ struct OfficeResponder<'a> {
 
 impl Endpoint for OfficeResponder<'_> {
     fn receive(&mut self, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
-        let mut books = self.service.lock_books();
-        let office = books.office.commit().map_err(|error| ContactError::Storage(error.to_string()))?;
-        self.contact.receive(office, bytes, self.service.get_time())
+        let (mut books, time) = (self.service.lock_books(), self.service.get_time());
+        let office = books.commit_records(time).map_err(|error| ContactError::Storage(error.to_string()))?;
+        self.contact.receive(office, bytes, time)
     }
 
     fn is_done(&self) -> bool {

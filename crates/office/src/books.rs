@@ -88,6 +88,11 @@ impl Position {
 pub(crate) struct Books {
     /// Indexed by charger: the state after the final entries that have been applied.
     pub states: Vec<LogState>,
+    /// The latest assessment of each driver's credit at a stopped log. It stands while the quorum's statements, which
+    /// the node keeps only in memory, are missing.
+    pub doubts_wh: HashMap<(DriverId, ChargerId), i64>,
+    /// In the grace period before their retirement.
+    pub retiring_chargers: Vec<ChargerId>,
     /// A transfer may name any destination, enrolled or not.
     flows: BTreeMap<ChargerId, HashMap<DriverId, Flows>>,
 }
@@ -104,7 +109,7 @@ impl Office {
     /// Applies the entries that have become final since the last call. Fails if the data directory lacks entries that
     /// were final before; what has been applied is then still a prefix of each final log.
     pub(crate) fn catch_up_books(&mut self) -> Result<(), OfficeError> {
-        let (replica, Books { states, flows }) = (self.node.get_replica(), &mut self.books);
+        let (replica, Books { states, flows, .. }) = (self.node.get_replica(), &mut self.books);
         states.extend((states.len() as ChargerId..replica.count_logs()).map(LogState::new));
         let mut incomplete_count = 0;
         for (log, state) in (0..).zip(states) {

@@ -41,6 +41,21 @@ pub struct Replacement {
 type BranchOutflows = HashMap<DriverId, Outflow>;
 
 impl Office {
+    /// Restores the amounts in doubt that were assessed before a restart, per driver and charger.
+    pub fn restore_doubts(&mut self, doubts_wh: impl Iterator<Item = ((DriverId, ChargerId), i64)>) {
+        self.books.doubts_wh = doubts_wh.collect();
+    }
+
+    pub fn set_retiring_chargers(&mut self, chargers: Vec<ChargerId>) {
+        self.books.retiring_chargers = chargers;
+    }
+
+    /// Returns whether new credit may be placed at `charger`.
+    pub fn can_hold_credit(&self, charger: ChargerId) -> bool {
+        let is_enrolled = self.node.get_replica().get_directory().get_charger(charger).is_some();
+        is_enrolled && self.node.is_in_good_standing(charger) && !self.books.retiring_chargers.contains(&charger)
+    }
+
     /// Signs a replacement grant for all stranded credit that no branch can spend any more. Call it regularly: grants
     /// and transfers that reach a stopped charger later are replaced too.
     pub fn replace_stranded_credit(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
@@ -71,7 +86,9 @@ impl Office {
         if !stopped_logs.is_empty() {
             self.catch_up_books()?;
         }
-        Ok(stopped_logs.into_iter().flat_map(|log| self.assess_log(log)).collect())
+        let credits = Vec::from_iter(stopped_logs.into_iter().flat_map(|log| self.assess_log(log)));
+        self.restore_doubts(credits.iter().map(|credit| ((credit.driver, credit.charger), credit.in_doubt_wh)));
+        Ok(credits)
     }
 
     fn assess_log(&self, charger: ChargerId) -> Vec<StrandedCredit> {
@@ -104,7 +121,10 @@ impl Office {
                 .node
                 .get_federation()
                 .find_quorum_lengths(|member| [find_lowest_escrow(member).map_or(0, |escrow_wh| escrow_wh + 1)]);
-            let (waiting_wh, replaceable_wh) = quorum_value.checked_sub(1).map_or((credit_wh, 0), |wh| (0, wh.into()));
+            let known_doubt_wh =
+                self.books.doubts_wh.get(&(driver, charger)).map_or(0, |&doubt_wh| doubt_wh.min(credit_wh.max(0)));
+            let (waiting_wh, replaceable_wh) =
+                quorum_value.checked_sub(1).map_or((credit_wh - known_doubt_wh, 0), |wh| (0, wh.into()));
             let in_doubt_wh = (credit_wh - waiting_wh - replaceable_wh).max(0);
             Some(StrandedCredit { driver, charger, waiting_wh, replaceable_wh, in_doubt_wh, unclosed_wh })
         };
@@ -126,15 +146,15 @@ impl Office {
 
     /// Returns chargers in good standing with a weight each, heaviest first: those that hold most of the driver's
     /// credit, or else one that the driver has used, or else the busiest in the valley of `stranded_at`.
-    fn choose_destinations(&self, driver: DriverId, stranded_at: ChargerId) -> Vec<(ChargerId, i64)> {
+    pub fn choose_destinations(&self, driver: DriverId, stranded_at: ChargerId) -> Vec<(ChargerId, i64)> {
         let directory = self.node.get_replica().get_directory();
         let mut holdings = self.list_holdings(driver);
-        holdings.retain(|&(charger, _)| self.node.is_in_good_standing(charger));
+        holdings.retain(|&(charger, _)| self.can_hold_credit(charger));
         holdings.sort_by_key(|&(_, amount_wh)| Reverse(amount_wh));
         holdings.truncate(MAX_PART_COUNT);
         if holdings.is_empty() {
             let valley = directory.get_charger(stranded_at).map(|info| &info.valley);
-            let chargers = (0..directory.count_logs() as ChargerId).filter(|&id| self.node.is_in_good_standing(id));
+            let chargers = (0..directory.count_logs() as ChargerId).filter(|&id| self.can_hold_credit(id));
             let ranks = chargers.filter_map(|charger| {
                 let (info, used_wh) = (directory.get_charger(charger)?, self.get_position(driver, charger).funded_wh);
                 Some((used_wh, Some(&info.valley) == valley, info.daily_sessions as u32, charger))

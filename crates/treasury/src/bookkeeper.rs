@@ -1,73 +1,129 @@
 //! The office together with its database.
 
-use cowbridge_ledger::LogState;
-use cowbridge_office::{Office, OfficeError};
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use crate::{ProgressTracker, Reconciliation, Result, Treasury, TreasuryError};
+use cowbridge_ledger::LogState;
+use cowbridge_office::{Committed, Office, OfficeError};
+use cowbridge_protocol::RecordNumber;
+
+use crate::{ProgressTracker, Result, Treasury, TreasuryError};
 
 /// Covers a road that is closed for three weeks, and the two exchanges that follow.
 pub const DEFAULT_WAITING_DAYS: u32 = 30;
 
 /// The office's records are the truth about credit. They are signed first and the database follows, so that a crash in
-/// between, or an old database, is repaired by the next refresh.
+/// between, or an old database, is repaired by the next transaction.
 pub struct Bookkeeper {
     pub office: Office,
     pub treasury: Treasury,
     pub progress: ProgressTracker,
+    /// While this is set, no transaction commits without the database at this path.
+    pub mirror_path: Option<PathBuf>,
+    pub(crate) position: IndexPosition,
     /// Why the last refresh failed, until it has been stored outside the transaction that the failure rolls back.
     refresh_problem: Option<String>,
+}
+
+/// How far the database has followed the office. A rollback restores it.
+#[derive(Clone, Default)]
+pub(crate) struct IndexPosition {
     /// Indexed by charger. None is ahead of its cursor in the database.
-    pub(crate) states: Vec<LogState>,
+    pub states: Vec<Arc<LogState>>,
+    /// The database has this many of the registry's applied records, except for `unstored_records`.
+    pub record_count: usize,
+    pub unstored_records: Arc<[RecordNumber]>,
 }
 
 impl Bookkeeper {
-    pub fn new(office: Office, treasury: Treasury) -> Self {
-        Self { office, treasury, progress: ProgressTracker::default(), refresh_problem: None, states: Vec::new() }
+    pub fn open(office: Office, treasury: Treasury, time: i64) -> Result<Self> {
+        let (progress, position) = Default::default();
+        let mut books = Self { office, treasury, progress, mirror_path: None, position, refresh_problem: None };
+        books.load_database(time)?;
+        Ok(books)
+    }
+
+    /// Gives the office what only the database has kept.
+    fn load_database(&mut self, time: i64) -> Result<()> {
+        let doubts =
+            self.treasury.query_rows::<(_, _, _)>("SELECT driver, charger, in_doubt_wh FROM stranded_credit", [])?;
+        self.office
+            .restore_doubts(doubts.into_iter().map(|(driver, charger, amount_wh)| ((driver, charger), amount_wh)));
+        self.restore_records(time)
     }
 
     /// Runs `run` in a transaction, which is rolled back after an error or if `is_dry_run`. Calls nest.
+    ///
+    /// Records that have arrived before it, and those that `run` signs, are stored and booked.
     pub fn run_transaction<T, E: From<TreasuryError>>(
         &mut self,
         is_dry_run: bool,
+        time: i64,
         run: impl FnOnce(&mut Self) -> std::result::Result<T, E>,
     ) -> std::result::Result<T, E> {
-        let is_outermost = self.treasury.begin_transaction()?;
-        let result = run(self);
-        let is_kept = result.is_ok() && !is_dry_run;
-        if !is_kept {
-            self.states.clear();
-        }
+        self.commit_records(time)?;
+        self.load_retirements()?;
+        let result = self.run_atomically::<_, E>(is_dry_run, |books| {
+            let value = run(books)?;
+            books.store_records(time)?;
+            books.treasury.match_returned_grants(&books.office, time)?;
+            Ok(value)
+        });
         self.progress.clear();
-        self.treasury.end_transaction(is_outermost, is_kept)?;
         if let Some(problem) = self.refresh_problem.take() {
             self.treasury.execute("UPDATE status SET problem = ?", [problem])?;
         }
         result
     }
 
-    /// Fails while records may be lost. Whatever could count credit twice must call it first.
-    pub fn require_all_records(&self) -> Result<()> {
-        Ok(self.office.get_registry().map(drop)?)
+    /// Puts every record that the office holds into the database and its mirror. Call it before any can leave.
+    pub fn commit_records(&mut self, time: i64) -> Result<Committed<'_>> {
+        if self.treasury.depth.get() == 0 {
+            match &self.mirror_path {
+                None => self.treasury.mirror = None,
+                Some(path) if !self.treasury.is_mirrored_to(path) && self.treasury.attach_mirror(path)? => {
+                    self.load_database(time)?
+                }
+                Some(_) => {}
+            }
+        }
+        if self.has_unstored_records()? {
+            self.run_atomically(false, |books| books.store_records(time))?;
+        }
+        Ok(self.office.commit()?)
+    }
+
+    fn run_atomically<T, E: From<TreasuryError>>(
+        &mut self,
+        is_dry_run: bool,
+        run: impl FnOnce(&mut Self) -> std::result::Result<T, E>,
+    ) -> std::result::Result<T, E> {
+        let position = self.position.clone();
+        self.treasury.begin_transaction()?;
+        let result = run(self);
+        let is_kept = result.is_ok() && !is_dry_run;
+        let end_result = self.treasury.end_transaction(is_kept);
+        if !is_kept || end_result.is_err() {
+            self.position = position;
+        }
+        result.and_then(|value| Ok(end_result.map(|()| value)?))
     }
 
     /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures
     /// stay as they were, and the error is also stored for reports to show.
     pub fn refresh(&mut self, time: i64) -> Result<()> {
-        let (office, treasury, mut states) = (&mut self.office, &self.treasury, std::mem::take(&mut self.states));
-        let result = treasury.write_atomically(|| {
-            treasury.store_balances(office, time)?;
-            treasury.store_grants(office)?;
-            treasury.store_sessions(office.get_node().get_replica(), &mut states, time)?;
+        let result = self.run_atomically(false, |books| {
+            books.store_records(time)?;
+            let Self { office, treasury, position, progress, .. } = books;
             treasury.store_chargers(office.get_node())?;
-            treasury.execute("UPDATE status SET refresh_time = ?, problem = NULL", [time])
+            treasury.store_balances(office, time)?;
+            treasury.store_sessions(office.get_node().get_replica(), &mut position.states, progress, time)?;
+            treasury.execute("UPDATE status SET refresh_time = ?, problem = NULL", [time]).map(drop)
         });
-        match &result {
-            // After a rollback the states would be ahead of the cursors.
-            Ok(_) => self.states = states,
-            Err(TreasuryError::Office(error)) => self.refresh_problem = Some(error.to_string()),
-            Err(_) => {}
+        if let Err(TreasuryError::Office(error)) = &result {
+            self.refresh_problem = Some(error.to_string());
         }
-        result.map(drop)
+        result
     }
 
     /// Like [`Self::refresh`], for work that needs the office's records but not its ledger.
@@ -76,19 +132,5 @@ impl Bookkeeper {
             Err(TreasuryError::Office(OfficeError::LedgerIncomplete { .. })) => Ok(()),
             result => result,
         }
-    }
-
-    /// Fixes the figures of the open period for good. What becomes final later falls into the next one.
-    pub fn close_period(&mut self, time: i64) -> Result<Reconciliation> {
-        self.refresh(time)?;
-        let treasury = &self.treasury;
-        treasury.write_atomically(|| {
-            let Reconciliation { period, is_balanced, .. } = treasury.reconcile(None)?;
-            if !is_balanced {
-                return Err(TreasuryError::Unbalanced(period));
-            }
-            treasury.execute("INSERT INTO periods SELECT ?, ?, * FROM totals", (period, time))?;
-            treasury.reconcile(Some(period))
-        })
     }
 }

@@ -19,8 +19,8 @@ pub struct CdrOperator {
     pub party_id: String,
     /// ISO 3166-1 alpha-3, for the locations.
     pub country: String,
-    /// The tax that prices include.
-    pub vat_percent: f64,
+    /// The tax that prices include, for sessions whose tariff has no VAT rate.
+    pub vat_basis_points: Option<u32>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -74,7 +74,7 @@ impl Site {
 }
 
 /// A tampered charger can claim any time.
-fn format_time(time: i64) -> String {
+pub(crate) fn format_time(time: i64) -> String {
     Timestamp::from_second(time).unwrap_or(Timestamp::MAX).strftime("%FT%TZ").to_string()
 }
 
@@ -86,8 +86,9 @@ fn round_number(value: f64) -> f64 {
 fn build_cdr(session: &SessionRow, site: &Site, currency: &Currency, operator: &CdrOperator) -> Result<Value> {
     let (duration_minutes, energy_kwh) = (session.duration_minutes.unwrap_or(0), session.spent_wh as f64 / 1e3);
     let [start, end] = [0, duration_minutes].map(|minutes| format_time(session.start_time + 60 * i64::from(minutes)));
-    let cost_minor = session.compute_cost_minor().ok_or(TreasuryError::NoTariff)?;
-    let cost = cost_minor as f64 / 10_f64.powi(currency.decimal_places as i32);
+    let vat_basis_points = session.vat_basis_points.or(operator.vat_basis_points).ok_or(TreasuryError::NoVatRate)?;
+    let gross_factor = 1.0 + f64::from(vat_basis_points) / 1e4;
+    let cost = session.cost_minor as f64 / 10_f64.powi(currency.decimal_places as i32);
     Ok(json!({
         "country_code": operator.country_code,
         "party_id": operator.party_id,
@@ -105,7 +106,7 @@ fn build_cdr(session: &SessionRow, site: &Site, currency: &Currency, operator: &
         "cdr_location": site.build_location(operator)?,
         "currency": currency.code,
         "charging_periods": [{ "start_date_time": start, "dimensions": [{ "type": "ENERGY", "volume": energy_kwh }] }],
-        "total_cost": { "excl_vat": round_number(cost / (1.0 + operator.vat_percent / 100.0)), "incl_vat": cost },
+        "total_cost": { "excl_vat": round_number(cost / gross_factor), "incl_vat": cost },
         "total_energy": energy_kwh,
         "total_time": round_number(f64::from(duration_minutes) / 60.0),
         "last_updated": end,
@@ -124,10 +125,13 @@ impl Treasury {
         self.read_atomically(|| {
             let (period, currency, mut summary) =
                 (self.resolve_period(period)?, self.get_currency()?, CdrSummary::default());
-            let sites: Vec<Site> = self.query_rows("SELECT * FROM chargers LEFT JOIN sites USING (name)", [])?;
+            let sites: Vec<Site> = self.query_rows("SELECT * FROM chargers JOIN (SELECT * FROM locations WHERE period = ?1 UNION ALL
+                     SELECT ?1, * FROM open_locations WHERE charger NOT IN (SELECT charger FROM locations WHERE period = ?1)
+                 ) USING (charger)", [period])?;
             let sites: HashMap<&str, &Site> = sites.iter().map(|site| (site.name.as_str(), site)).collect();
             write!(output, "[")?;
-            self.visit_rows(&format!("{SESSIONS_SQL} WHERE close_period = ?"), [period], |session: SessionRow| {
+            let sql = format!("{SESSIONS_SQL} WHERE +close_period = ?1 ORDER BY sessions.charger, sequence");
+    self.visit_rows(&sql, [period; 2], |session: SessionRow| {
                 writeln!(output, "{}", if summary.record_count == 0 { "" } else { "," })?;
                 let cdr = build_cdr(&session, sites[session.charger.as_str()], &currency, operator)?;
                 (summary.record_count, summary.energy_wh) =

@@ -12,6 +12,22 @@ pub enum TreasuryError {
     Row(#[from] serde_rusqlite::Error),
     #[error("{path} has schema version {found}, but this release supports version {supported}")]
     SchemaVersion { path: PathBuf, found: u32, supported: u32 },
+    #[error("a value in the treasury database is malformed")]
+    Json(#[from] serde_json::Error),
+    #[error("a record in the treasury database is malformed")]
+    Record(#[from] cowbridge_protocol::DecodeError),
+    #[error("{0} is missing or empty; run `office restore`")]
+    Missing(PathBuf),
+    #[error("{path} is damaged: {reason}")]
+    Damaged { path: PathBuf, reason: String },
+    #[error("a write to the treasury database is outside a transaction, or its transaction has failed")]
+    NoTransaction,
+    #[error("cannot write to the mirror {path}: {reason}; reconnect it, or run `office mirror --stop`")]
+    Mirror { path: PathBuf, reason: String },
+    #[error("{0}; whatever could count credit twice waits for `office resume`")]
+    Held(String),
+    #[error("{0} grants have no payment; import the bank files again, or pass --write-off-unmatched")]
+    UnmatchedGrants(usize),
     #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error(transparent)]
@@ -40,11 +56,35 @@ pub enum TreasuryError {
     UnknownPeriod { period: u32, open_period: u32 },
     #[error("reference={0:?} is already recorded with other values; a correction needs a new reference")]
     ReferenceReused(String),
+    #[error("reference={reference:?} is already recorded as {recorded}")]
+    PaymentConflict { reference: String, recorded: String },
+    #[error("amount_minor={amount_minor} must buy between 1 Wh and 2.1 GWh")]
+    AmountOutOfRange { amount_minor: i64 },
+    #[error("no payment of money has reference={0:?}")]
+    UnknownPayment(String),
+    #[error("the payment with reference={reference:?} is already {state}")]
+    AlreadyReversed { reference: String, state: String },
+    #[error("the account of member={0:?} is closed")]
+    AccountClosed(String),
+    #[error("member={0:?} can still spend their credit; block and close the account first")]
+    NotClosed(String),
+    #[error("this wallet is not enrolled, or was replaced; run `office enroll-driver` for a new one")]
+    UnknownWallet,
+    #[error("no closed period withholds a payout of charger={0:?}")]
+    NothingWithheld(String),
+    #[error("payable={0} does not exist, or is already paid")]
+    UnknownPayable(i64),
+    #[error("period={period} has no statement for {party:?}")]
+    NoStatement { party: String, period: u32 },
+    #[error("period={period} cannot be closed: {caveat}")]
+    Unconfirmed { period: u32, caveat: crate::Caveat },
+    #[error("a session's tariff has no VAT rate; pass --vat-percent")]
+    NoVatRate,
     #[error("no uncollected payment has reference={0:?}")]
     NotVoidable(String),
     #[error("driver={driver} has been blocked for {elapsed_days} of waiting_days={waiting_days}")]
     StillWaiting { driver: DriverId, elapsed_days: i64, waiting_days: u32 },
-    #[error("member={0:?} has uncollected payments; refund them and run `office void-payment`")]
+    #[error("member={0:?} has uncollected payments; run `office refund-payment` for each")]
     UncollectedPayments(String),
     #[error("last_sequence={last_sequence} is not the last entry: the office holds {held_length} entries of that log")]
     NotLastEntry { last_sequence: u32, held_length: u32 },

@@ -1,51 +1,48 @@
-//! Copies the office's final ledger into the database. All of it runs inside one transaction.
+//! Copies the office's accounts, balances and chargers into the database.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
-use cowbridge_ledger::{LogState, Posting, PostingKind};
-use cowbridge_node::{Node, Replica};
-use cowbridge_office::{Balance, Office, OfficeError, StrandedCredit};
-use cowbridge_protocol::{ChargerId, DriverId, GrantKind, RecordNumber};
+use cowbridge_node::Node;
+use cowbridge_office::{Balance, Office, StrandedCredit};
+use cowbridge_protocol::DriverId;
 use rusqlite::params;
 
 use crate::proof::explain_evidence;
-use crate::{DAY_S, Result, Treasury};
-
-/// Bounds the rows that a wrong clock can add to the histogram.
-const MAX_LAG_HOURS: i64 = 30 * 24;
-
-/// Where the postings of one refresh are booked.
-struct Booking {
-    period: u32,
-    tariff: u32,
-    time: i64,
-    /// Sessions and energy, per charger and tariff.
-    totals: BTreeMap<(ChargerId, u32), (u32, i64)>,
-    lag_counts: BTreeMap<i64, u32>,
-}
+use crate::{Result, Treasury};
 
 impl Treasury {
+    /// Stores whether the account is blocked or closed. A new one starts with its opening balance.
+    pub(crate) fn store_account(&self, office: &Office, driver: DriverId, time: i64) -> Result<()> {
+        let member = office.get_member(driver)?;
+        let opening_wh = office.sum_granted_wh(driver) - member.sum_top_ups_wh() as i64;
+        let sql = "INSERT OR IGNORE INTO balances (driver, granted_wh, escrow_wh) VALUES (?1, ?2, ?2)";
+        if self.execute(sql, (driver, opening_wh))? > 0 {
+            self.book_opening_balance(driver, opening_wh, time)?;
+        }
+        let block_time = member.key.is_none().then_some(*self.bound_time(time)?.end());
+        self.execute(
+            "UPDATE balances SET block_time = iif(?1 IS NULL, NULL, coalesce(block_time, ?1)), is_closed = ?2
+             WHERE driver = ?3",
+            (block_time, member.is_closed, driver),
+        )?;
+        Ok(())
+    }
+
     pub(crate) fn store_balances(&self, office: &mut Office, time: i64) -> Result<()> {
-        // SQLite writes no page for a row that an update leaves as it was.
+        let sql = "SELECT driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh FROM balances";
+        let stored: HashMap<_, _> =
+            self.query_rows::<[i64; 6]>(sql, [])?.into_iter().map(|row| (row[0], row)).collect();
         for balance in office.list_balances()? {
-            let Balance { driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh } = balance;
-            let (member, is_balanced) = (office.get_member(driver)?, balance.is_balanced());
-            let (block_time, is_closed) = (member.key.is_none().then_some(time), member.is_closed);
+            let Balance { driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, .. } = balance;
+            match stored.get(&driver.into()) {
+                Some(row) if row[1..] == [granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh] => continue,
+                Some(_) => {}
+                None => self.store_account(office, driver, time)?,
+            }
             self.execute(
-                "INSERT INTO balances VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT DO UPDATE SET
-                 (granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, is_balanced, block_time, is_closed) =
-                 (?2, ?3, ?4, ?5, ?6, ?7, iif(?8 IS NULL, NULL, coalesce(block_time, ?8)), ?9)",
-                (
-                    driver,
-                    granted_wh,
-                    spent_wh,
-                    escrow_wh,
-                    in_transit_wh,
-                    written_off_wh,
-                    is_balanced,
-                    block_time,
-                    is_closed,
-                ),
+                "UPDATE balances SET (granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, is_balanced) =
+                 (?, ?, ?, ?, ?, ?) WHERE driver = ?",
+                (granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, balance.is_balanced(), driver),
             )?;
         }
         self.execute("DELETE FROM stranded_credit", [])?;
@@ -57,118 +54,19 @@ impl Treasury {
         Ok(())
     }
 
-    pub(crate) fn store_grants(&self, office: &Office) -> Result<()> {
-        let (last_record,): (Option<RecordNumber>,) = self.query_row("SELECT max(record) FROM grants", [])?;
-        for (driver, member) in office.get_registry()?.list_members() {
-            for grant in member.grants.iter().rev().take_while(|grant| Some(grant.record) > last_record) {
-                let stranded_at = match grant.kind {
-                    GrantKind::TopUp { .. } | GrantKind::Correction => None,
-                    GrantKind::Replacement { stranded_at } => Some(stranded_at),
-                };
-                let row = (grant.record, driver, grant.sum_amount_wh() as i64, stranded_at);
-                self.execute("INSERT INTO grants VALUES (?, ?, ?, ?)", row)?;
-            }
-        }
-        self.mark_collected_payments(office)
-    }
-
-    /// The grant's amount stands: after a restore, a payment may have been imported again at another price.
-    pub(crate) fn mark_collected_payments(&self, office: &Office) -> Result<()> {
-        let uncollected: Vec<(String, DriverId)> = self.query_rows(
-            "SELECT reference, driver FROM payments JOIN members USING (member_id)
-             WHERE record IS NULL AND void_period IS NULL AND driver IS NOT NULL",
-            [],
-        )?;
-        for (reference, driver) in uncollected {
-            if let Some((_, grant)) = office.find_top_up(&reference)?.filter(|&(credited, _)| credited == driver) {
-                let row = (grant.record, grant.sum_amount_wh() as i64, reference);
-                self.execute("UPDATE payments SET record = ?, amount_wh = ? WHERE reference = ?", row)?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) fn store_sessions(&self, replica: &Replica, states: &mut Vec<LogState>, time: i64) -> Result<()> {
-        let cursors: HashMap<ChargerId, u32> = self.query_rows("SELECT * FROM cursors", [])?.into_iter().collect();
-        let (period, tariff) =
-            self.query_row("SELECT period, (SELECT coalesce(max(id), 1) FROM tariffs) FROM open_period", [])?;
-        let mut booking = Booking { period, tariff, time, totals: BTreeMap::new(), lag_counts: BTreeMap::new() };
-        let start_time = replica.get_directory().get_roster().start_time;
-        states.extend((states.len() as ChargerId..replica.count_logs()).map(LogState::new));
-        for (charger, state) in (0..).zip(states) {
-            let (cursor, mut result) = (cursors.get(&charger).copied().unwrap_or(0), Ok(()));
-            let is_replayed = replica.replay_final_entries(state, |entry| {
-                let (entry_time, postings) = (start_time + 60 * i64::from(entry.state.get_minute()), entry.postings);
-                if entry.sequence >= cursor && result.is_ok() {
-                    let location = (charger, entry.sequence, entry_time);
-                    result = postings.iter().try_for_each(|posting| self.book_posting(location, posting, &mut booking));
-                }
-            });
-            result?;
-            if !is_replayed || state.get_length() < cursor {
-                return Err(OfficeError::LedgerIncomplete { log_count: 1 }.into());
-            }
-            if state.get_length() > cursor {
-                self.execute("REPLACE INTO cursors VALUES (?, ?)", (charger, state.get_length()))?;
-            }
-        }
-        for ((charger, tariff), (session_count, spent_wh)) in booking.totals {
-            self.execute(
-                "INSERT INTO charger_totals VALUES (?1, ?2, ?3, ?4, ?5)
-                 ON CONFLICT DO UPDATE SET session_count = session_count + ?4, spent_wh = spent_wh + ?5",
-                (period, charger, tariff, session_count, spent_wh),
-            )?;
-        }
-        for (lag_hours, session_count) in booking.lag_counts {
-            self.execute(
-                "INSERT INTO lags VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET session_count = session_count + ?3",
-                (time.div_euclid(DAY_S), lag_hours, session_count),
-            )?;
-        }
-        Ok(())
-    }
-
-    fn book_posting(
-        &self,
-        (charger, sequence, entry_time): (ChargerId, u32, i64),
-        Posting { driver, kind }: &Posting,
-        booking: &mut Booking,
-    ) -> Result<()> {
-        let (tariff, session_count) = match *kind {
-            PostingKind::Payment { amount_wh } => {
-                let row = (charger, sequence, driver, entry_time, amount_wh, booking.tariff, booking.period);
-                self.execute("INSERT INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, NULL, NULL, NULL)", row)?;
-                let lag_hours = ((booking.time - entry_time) / 3_600).clamp(0, MAX_LAG_HOURS);
-                *booking.lag_counts.entry(lag_hours).or_default() += 1;
-                (booking.tariff, 1)
-            }
-            PostingKind::Close { payment_sequence, returned_wh, duration_minutes, .. } => {
-                let tariff = self.query_row(
-                    "UPDATE sessions SET returned_wh = ?, duration_minutes = ?, close_period = ?
-                     WHERE charger = ? AND sequence = ? RETURNING tariff",
-                    (returned_wh, duration_minutes, booking.period, charger, payment_sequence),
-                )?;
-                (tariff, 0)
-            }
-            // A charger is paid for an advance once the driver has repaid it.
-            PostingKind::Advance { .. } | PostingKind::Repayment { .. } => {
-                let sql = "INSERT INTO debts VALUES (?1, ?2) ON CONFLICT DO UPDATE SET owed_wh = owed_wh + ?2";
-                self.execute(sql, (driver, -kind.get_debit_wh()))?;
-                (booking.tariff, 0)
-            }
-            _ => return Ok(()),
-        };
-        let total = booking.totals.entry((charger, tariff)).or_default();
-        *total = (total.0 + session_count, total.1 + kind.get_debit_wh());
-        Ok(())
-    }
-
+    /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive.
     pub fn store_chargers(&self, node: &Node) -> Result<()> {
         let (directory, members) = (node.get_replica().get_directory(), node.get_status().members);
+        let stored_times: HashMap<u32, Option<i64>> =
+            self.query_rows("SELECT charger, statement_time FROM chargers", [])?.into_iter().collect();
+        let mut validator_times = Vec::new();
         for charger in 0..node.get_replica().count_logs() {
             let Some((info, log)) = directory.get_charger(charger).zip(node.get_log_status(charger)) else { continue };
             let member = members.iter().find(|member| member.charger == charger);
-            let statement_time = member.and_then(|member| member.statement_time);
+            let statement_time =
+                member.and_then(|member| member.statement_time).or(stored_times.get(&charger).copied().flatten());
+            let update_time = log.last_entry_time.max(statement_time);
+            validator_times.extend(member.filter(|_| node.is_in_good_standing(charger)).map(|_| update_time));
             let proof = node.get_evidence().get(&charger).map(|evidence| explain_evidence(evidence, directory));
             let standing = match (&proof, directory.is_retired(charger)) {
                 (Some(_), _) => "convicted",
@@ -187,12 +85,15 @@ impl Treasury {
                     proof,
                     log.held,
                     log.finalized,
-                    log.last_entry_time.max(statement_time),
+                    update_time,
                     statement_time,
                     member.map(|member| member.unaccepted_entry_count as i64),
                 ],
             )?;
         }
-        Ok(())
+        validator_times.sort();
+        let median_time = validator_times.get(validator_times.len().saturating_sub(1) / 2).copied().flatten();
+        self.execute("UPDATE status SET ledger_time = ?", [median_time.unwrap_or(directory.get_roster().start_time)])
+            .map(drop)
     }
 }

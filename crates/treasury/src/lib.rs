@@ -1,37 +1,66 @@
-//! The treasurer's database, in SQLite. It holds what only the office knows (names, payments, prices and periods) and
+//! The treasurer's database, in SQLite. It holds what only the office knows (names and the books in money) and
 //! an index of the final ledger.
 //!
 //! Reports read the database alone, so they take milliseconds and need no lock on the office. Whoever holds the office
 //! keeps the index current through [`Bookkeeper::refresh`].
 
+mod accounts;
 mod bookkeeper;
 mod cdr;
+mod collection;
+mod credit;
 mod database;
 mod error;
+mod grants;
+mod host_statement;
 mod import;
 mod indexer;
+mod journal;
+mod lots;
 mod members;
+mod migration;
+mod mirror;
 mod money;
 mod network;
+mod opening;
+mod payment_import;
+mod payments;
+mod payouts;
 mod periods;
 mod progress;
 mod proof;
+mod reconciliation;
+mod records;
 mod retirement;
+mod reversals;
+mod sales;
 mod schema;
+mod session_index;
 mod statement;
+mod suspense;
 
+pub use accounts::AccountChange;
 pub use bookkeeper::{Bookkeeper, DEFAULT_WAITING_DAYS};
 pub use cdr::{CdrOperator, CdrSummary};
+pub use collection::{Collection, DeskTopUp};
 pub use database::Treasury;
 pub use error::TreasuryError;
+pub use grants::Grant;
+pub use host_statement::{HostStatement, Organization, StatementSummary};
 pub use import::ImportSummary;
-pub use members::{AccountChange, Collection};
+pub use journal::{Account, AccountBalance};
+pub use members::MemberRow;
+pub use mirror::check_database;
 pub use money::{Currency, Tariff, format_decimal};
 pub use network::{ChargerRow, LagDay, Standing, Status, StrandedRow};
-pub use periods::{Payout, Reconciliation, Totals};
+pub use payments::{Correction, MakeGoodRow, NewPayment};
+pub use payouts::{Payable, PayableKind, Payout};
 pub use progress::{Progress, ProgressTracker};
+pub use reconciliation::{Caveat, Discrepancy, Reconciliation, Totals};
+pub use records::Resumption;
 pub use retirement::{RetirementCause, RetirementNotice};
-pub use statement::{GrantRow, MemberRow, PaymentRow, SessionRow, Statement};
+pub use reversals::Reversal;
+pub use statement::{CreditBalance, GrantRow, PaymentRow, SessionRow, Statement, VatLine};
 
 pub type Result<T> = std::result::Result<T, TreasuryError>;
 

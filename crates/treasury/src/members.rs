@@ -1,121 +1,90 @@
-//! A member's phone and account: collecting payments, replacing a lost phone, blocking and closing.
+//! Finding members.
 
-use cowbridge_office::{OfficeError, normalize_identifier, split_amount};
-use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
+use std::collections::BTreeSet;
+
+use cowbridge_office::{normalize_identifier, normalize_text};
+use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookkeeper, DAY_S, Result, Treasury, TreasuryError};
+use crate::{Result, Treasury, TreasuryError};
 
-const UNCOLLECTED_PAYMENTS_SQL: &str = "SELECT reference, amount_wh FROM payments JOIN members USING (member_id)
-    WHERE driver = ? AND record IS NULL AND void_period IS NULL ORDER BY time, reference";
-
+/// A member may have no phone yet, and a driver may have been enrolled without a name.
 #[derive(Debug, Deserialize, Serialize)]
-pub struct Collection {
-    pub driver: DriverId,
-    pub payment_count: usize,
-    pub amount_wh: u64,
+pub struct MemberRow {
+    pub member_id: Option<String>,
+    pub name: Option<String>,
+    pub driver: Option<DriverId>,
+    pub block_time: Option<i64>,
+    pub is_closed: bool,
 }
 
-#[derive(Debug, Deserialize, Serialize)]
-pub struct AccountChange {
-    pub driver: DriverId,
-    /// The unspent credit according to the final ledger. It bounds what the old key can still spend.
-    pub credit_wh: i64,
+impl MemberRow {
+    /// Returns what [`Treasury::get_member`] takes.
+    pub fn format_key(&self) -> String {
+        self.member_id.clone().unwrap_or_else(|| format!("#{}", self.driver.unwrap_or_default()))
+    }
+
+    /// Ignores case, punctuation and the order of the words.
+    pub fn has_name(&self, name: &str) -> bool {
+        let split_words = |name| -> BTreeSet<String> {
+            let name = normalize_text(name).to_lowercase().replace(|letter: char| !letter.is_alphanumeric(), " ");
+            name.split_whitespace().map(String::from).collect()
+        };
+        self.name.as_deref().is_some_and(|own_name| split_words(own_name) == split_words(name))
+    }
+
+    pub fn format_state(&self) -> &'static str {
+        match self {
+            Self { is_closed: true, .. } => "closed",
+            Self { block_time: Some(_), .. } => "blocked",
+            Self { driver: None, .. } => "no phone yet",
+            _ => "active",
+        }
+    }
 }
+
+const MEMBERS_SQL: &str = "SELECT member_id, name, driver, block_time, coalesce(is_closed, 0) AS is_closed
+    FROM members LEFT JOIN balances USING (driver)";
 
 impl Treasury {
-    fn get_driver(&self, member: &str) -> Result<DriverId> {
+    /// `key` is a member ID, or `#` and a driver number.
+    pub fn find_member(&self, key: &str) -> Result<Option<MemberRow>> {
+        match key.trim().strip_prefix('#') {
+            Some(driver) => self.find_row(
+                "SELECT member_id, name, driver, block_time, is_closed
+                 FROM balances LEFT JOIN members USING (driver) WHERE driver = ?",
+                [driver.parse::<DriverId>().ok()],
+            ),
+            None => self.find_row(&format!("{MEMBERS_SQL} WHERE member_id = ?"), [normalize_identifier(key)]),
+        }
+    }
+
+    pub fn get_member(&self, key: &str) -> Result<MemberRow> {
+        self.find_member(key)?.ok_or_else(|| TreasuryError::UnknownMember(key.into()))
+    }
+
+    /// Returns the member whose key is `text`, then those whose name contains it in any case.
+    pub fn search_members(&self, text: &str, max_count: usize) -> Result<Vec<MemberRow>> {
+        let (mut members, text) = (Vec::from_iter(self.find_member(text)?), normalize_text(text).to_lowercase());
+        // SQLite folds the case of ASCII letters only.
+        self.visit_rows(&format!("{MEMBERS_SQL} ORDER BY member_id"), [], |member: MemberRow| {
+            if members.len() < max_count && member.name.iter().any(|name| name.to_lowercase().contains(&text)) {
+                members.push(member);
+            }
+            Ok(())
+        })?;
+        Ok(members)
+    }
+
+    pub(crate) fn get_driver(&self, member: &str) -> Result<DriverId> {
         self.get_member(member)?.driver.ok_or_else(|| TreasuryError::NoPhone(member.into()))
     }
-}
 
-impl Bookkeeper {
-    /// Credits all uncollected payments of the phone's member, split in the proportions of `request`. With `member`, a
-    /// member's first phone is enrolled. Repeating a request credits nothing and returns the same update.
-    pub fn collect_payments(&mut self, request: &TopUpRequest, member: Option<&str>, time: i64) -> Result<Collection> {
-        if let Some(member) = member {
-            self.link_phone(member, request.key, time)?;
-        }
-        let driver = self.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownPhone)?;
-        self.treasury.write_atomically(|| self.treasury.mark_collected_payments(&self.office))?;
-        let payments: Vec<(String, u32)> = self.treasury.query_rows(UNCOLLECTED_PAYMENTS_SQL, [driver])?;
-        let parts_wh = request.parts_wh.iter().map(|&(charger, amount_wh)| (charger, i64::from(amount_wh)));
-        let node = self.office.get_node();
-        let weights =
-            Vec::from_iter(parts_wh.filter(|&(charger, weight)| weight > 0 && node.is_in_good_standing(charger)));
-        if weights.is_empty() && !payments.is_empty() {
-            return Err(TreasuryError::NoUsableCharger);
-        }
-        for (reference, amount_wh) in &payments {
-            let request = TopUpRequest { parts_wh: split_amount(*amount_wh, &weights), ..request.clone() };
-            self.office.top_up(&request, reference, time)?;
-        }
-        self.refresh_if_complete(time)?;
-        Ok(Collection {
-            driver,
-            payment_count: payments.len(),
-            amount_wh: payments.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum(),
-        })
+    pub(crate) fn get_owner(&self, driver: DriverId) -> Result<MemberRow> {
+        self.get_member(&format!("#{driver}"))
     }
 
-    fn link_phone(&mut self, member: &str, key: PublicKey, time: i64) -> Result<()> {
-        let (row, key_driver) = (self.treasury.get_member(member)?, self.office.get_registry()?.find_driver(&key));
-        if row.driver.is_some() {
-            return if row.driver == key_driver { Ok(()) } else { Err(TreasuryError::OtherPhone(member.into())) };
-        }
-        if let Some(owner) = self.treasury.find_row("SELECT member_id FROM members WHERE driver = ?", [key_driver])? {
-            return Err(TreasuryError::OtherMember(owner));
-        }
-        let driver = self.office.enroll_driver(key, time)?.driver;
-        self.treasury.execute("UPDATE members SET driver = ? WHERE member_id = ?", (driver, row.member_id)).map(drop)
-    }
-
-    /// Moves the account to a new wallet, and unblocks it.
-    pub fn replace_phone(&mut self, member: &str, key: PublicKey, time: i64) -> Result<(AccountChange, WalletUpdate)> {
-        let update = self.office.replace_key(self.treasury.get_driver(member)?, key, time)?;
-        Ok((self.describe_change(update.driver, time)?, update))
-    }
-
-    pub fn block_account(&mut self, member: &str, time: i64) -> Result<AccountChange> {
-        let driver = self.treasury.get_driver(member)?;
-        self.office.block_account(driver, time)?;
-        self.describe_change(driver, time)
-    }
-
-    /// Closes an account that has been blocked for `waiting_days`, so that its last payments have become final.
-    pub fn close_account(&mut self, member: &str, waiting_days: u32, time: i64) -> Result<AccountChange> {
-        let driver = self.treasury.get_driver(member)?;
-        self.refresh(time)?;
-        let block_time = self.treasury.get_member(member)?.block_time.ok_or(OfficeError::NotBlocked(driver))?;
-        let elapsed_days = (time - block_time) / DAY_S;
-        if elapsed_days < waiting_days.into() {
-            return Err(TreasuryError::StillWaiting { driver, elapsed_days, waiting_days });
-        }
-        if self.treasury.find_row::<(String, u32)>(UNCOLLECTED_PAYMENTS_SQL, [driver])?.is_some() {
-            return Err(TreasuryError::UncollectedPayments(member.into()));
-        }
-        self.office.close_account(driver, time)?;
-        self.describe_change(driver, time)
-    }
-
-    /// Cancels a payment that has not been collected. It stays on the statement, and importing it again changes
-    /// nothing.
-    pub fn void_payment(&mut self, reference: &str) -> Result<()> {
-        let change_count = self.treasury.write_atomically(|| {
-            self.treasury.mark_collected_payments(&self.office)?;
-            self.treasury.execute(
-                "UPDATE payments SET void_period = coalesce(void_period, (SELECT period FROM open_period))
-                 WHERE reference = ? AND record IS NULL",
-                [normalize_identifier(reference)],
-            )
-        })?;
-        if change_count == 0 { Err(TreasuryError::NotVoidable(reference.into())) } else { Ok(()) }
-    }
-
-    fn describe_change(&mut self, driver: DriverId, time: i64) -> Result<AccountChange> {
-        self.refresh_if_complete(time)?;
-        // Grants come from the records, because the stored balance is old while the ledger is incomplete.
-        let spent_wh = self.treasury.find_row("SELECT spent_wh FROM balances WHERE driver = ?", [driver])?.unwrap_or(0);
-        Ok(AccountChange { driver, credit_wh: self.office.sum_granted_wh(driver) - spent_wh })
+    pub(crate) fn find_member_id(&self, driver: DriverId) -> Result<Option<String>> {
+        self.find_row("SELECT member_id FROM members WHERE driver = ?", [driver])
     }
 }

@@ -1,5 +1,7 @@
 //! The state of the chargers and of finality, as of the last refresh.
 
+use std::ops::RangeInclusive;
+
 use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +73,14 @@ pub struct StrandedRow {
 impl Treasury {
     pub fn get_status(&self) -> Result<Status> {
         self.query_row("SELECT * FROM status", [])
+    }
+
+    /// Returns the span between the office's clock, which shows `time`, and that of a majority of its validators. A
+    /// waiting time starts at the end of one such span and is over at the start of another, so that neither a wrong
+    /// clock nor a lack of updates can shorten it.
+    pub fn bound_time(&self, time: i64) -> Result<RangeInclusive<i64>> {
+        let ledger_time: i64 = self.query_row("SELECT coalesce(ledger_time, 0) FROM status", [])?;
+        Ok(time.min(ledger_time)..=time.max(ledger_time))
     }
 
     pub fn list_chargers(&self) -> Result<Vec<ChargerRow>> {

@@ -1,63 +1,6 @@
-//! Reconciliation and payouts. A closed period never changes: a late entry or a correction is booked in the open one.
+//! Closing a period. A closed period never changes: a late entry or a correction is booked in the open one.
 
-use cowbridge_office::normalize_identifier;
-use serde::{Deserialize, Serialize};
-
-use crate::money::round_to_minor;
-use crate::{Currency, Result, Standing, Treasury, TreasuryError};
-
-/// Running totals over one driver or all.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Totals {
-    pub granted_wh: i64,
-    pub spent_wh: i64,
-    pub escrow_wh: i64,
-    pub in_transit_wh: i64,
-    pub written_off_wh: i64,
-    pub unbalanced_driver_count: u32,
-}
-
-impl Totals {
-    pub fn list_terms(&self) -> [(&'static str, i64); 5] {
-        [
-            ("Granted", self.granted_wh),
-            ("Spent", self.spent_wh),
-            ("In escrow", self.escrow_wh),
-            ("In transit", self.in_transit_wh),
-            ("Written off", self.written_off_wh),
-        ]
-    }
-}
-
-#[derive(Debug, Deserialize, Serialize)]
-pub struct Reconciliation {
-    pub period: u32,
-    /// `None` for the open period.
-    pub close_time: Option<i64>,
-    pub opening: Totals,
-    pub closing: Totals,
-    /// The sum of the period's per-charger totals, which must equal the change in spending.
-    pub sold_wh: i64,
-    pub currency: Option<Currency>,
-    /// Payments imported in the period, less those voided in it.
-    pub received_minor: i64,
-    /// Credit recorded at the cooperative's cost.
-    pub made_good_wh: i64,
-    pub is_balanced: bool,
-}
-
-#[derive(Debug, Deserialize, Serialize)]
-pub struct Payout {
-    pub charger: String,
-    pub payee: Option<String>,
-    pub session_count: u32,
-    pub sold_wh: i64,
-    pub correction_minor: i64,
-    /// Sales and corrections.
-    pub payable_minor: i64,
-    /// What would be payable if the charger were not convicted.
-    pub withheld_minor: i64,
-}
+use crate::{Account, Bookkeeper, Caveat, Reconciliation, Result, Status, Treasury, TreasuryError};
 
 impl Treasury {
     /// Returns `period` if it exists, or for `None` the open period.
@@ -69,64 +12,64 @@ impl Treasury {
         }
     }
 
-    pub fn reconcile(&self, period: Option<u32>) -> Result<Reconciliation> {
-        self.read_atomically(|| {
-            let period = self.resolve_period(period)?;
-            let find_totals = |period| self.find_row::<Totals>("SELECT * FROM periods WHERE period = ?", [period]);
-            let opening = find_totals(period - 1)?.unwrap_or_default();
-            let closing = find_totals(period)?.map_or_else(|| self.query_row("SELECT * FROM totals", []), Ok)?;
-            let sold_wh =
-                self.query_row("SELECT coalesce(sum(spent_wh), 0) FROM charger_totals WHERE period = ?", [period])?;
-            let (received_minor, made_good_wh) = self.query_row(
-                "SELECT coalesce(sum(sign * amount_minor), 0), coalesce(sum(sign * amount_wh * (reason IS NOT NULL)), 0)
-                 FROM (SELECT *, (period = ?1) - (void_period IS ?1) AS sign FROM payments
-                       WHERE period = ?1 OR void_period = ?1)",
-                [period],
-            )?;
-            Ok(Reconciliation {
-                period,
-                close_time: self.find_row("SELECT close_time FROM periods WHERE period = ?", [period])?,
-                opening,
-                closing,
-                sold_wh,
-                currency: self.find_currency()?,
-                received_minor,
-                made_good_wh,
-                is_balanced: closing.unbalanced_driver_count == 0 && closing.spent_wh - opening.spent_wh == sold_wh,
-            })
-        })
+    /// Returns `None` for the open period.
+    pub fn find_close_time(&self, period: u32) -> Result<Option<i64>> {
+        self.find_row("SELECT close_time FROM periods WHERE period = ?", [period])
     }
 
-    /// Returns the totals of the chargers with sales or corrections in `period`. Money is rounded once per charger.
-    pub fn list_payouts(&self, period: Option<u32>) -> Result<(Currency, Vec<Payout>)> {
-        let currency = self.get_currency()?;
-        let rows = self.query_rows::<(String, Option<String>, Standing, u32, i64, i64, i64)>(
-            "SELECT name, payee, standing, sum(session_count), sum(spent_wh), sum(thousandths), sum(correction_minor)
-             FROM (SELECT charger, session_count, spent_wh, spent_wh * payout_minor_per_kwh AS thousandths,
-                          0 AS correction_minor
-                   FROM charger_totals JOIN tariffs ON id = tariff WHERE period = ?1
-                   UNION ALL SELECT charger, 0, 0, 0, amount_minor FROM payout_corrections WHERE period = ?1)
-             JOIN chargers USING (charger) LEFT JOIN sites USING (name) GROUP BY charger ORDER BY name",
-            [self.resolve_period(period)?],
-        )?;
-        let build_payout = |(charger, payee, standing, session_count, sold_wh, thousandths, correction_minor)| {
-            let total_minor = round_to_minor(thousandths) + correction_minor;
-            let withheld_minor = if standing == Standing::Convicted { total_minor } else { 0 };
-            let payable_minor = total_minor - withheld_minor;
-            Payout { charger, payee, session_count, sold_wh, correction_minor, payable_minor, withheld_minor }
-        };
-        Ok((currency, rows.into_iter().map(build_payout).collect()))
+    /// The figures of a closed period are as of its close.
+    pub fn get_period_status(&self, period: u32) -> Result<Status> {
+        match self.find_close_time(period)? {
+            None => self.get_status(),
+            refresh_time => Ok(Status { refresh_time, problem: None }),
+        }
     }
 
-    /// Adds `amount_minor`, which may be negative, to a charger's payout in the open period, once per `reference`.
-    pub fn correct_payout(&self, name: &str, amount_minor: i32, (reference, reason): (&str, &str)) -> Result<()> {
-        let charger: Option<u32> = self.find_row("SELECT charger FROM chargers WHERE name = ?", [name])?;
-        let charger = charger.ok_or_else(|| TreasuryError::UnknownCharger(name.into()))?;
-        let change_count = self.execute(
-            "INSERT INTO payout_corrections SELECT ?1, period, ?2, ?3, ?4 FROM open_period WHERE true
-             ON CONFLICT DO UPDATE SET reason = reason WHERE (charger, amount_minor) = (?2, ?3)",
-            (normalize_identifier(reference), charger, amount_minor, reason),
+    /// Copies the open period's payouts, and numbers its members' statements.
+    pub(crate) fn freeze_open_period(&self) -> Result<()> {
+        self.execute_batch(
+            "INSERT INTO payouts SELECT * FROM open_payouts;
+             INSERT INTO statements SELECT number + row_number() OVER (ORDER BY member_id, driver), open_statements.*
+             FROM last_statement, open_statements",
+        )
+    }
+
+    /// Gives each closed period the complete sites that it lacks.
+    pub(crate) fn freeze_locations(&self) -> Result<()> {
+        self.execute_batch(
+            "INSERT OR IGNORE INTO locations SELECT period, open_locations.* FROM periods, open_locations
+             WHERE address || city || evse_id || connector_standard || connector_format || connector_power_type NOT NULL",
+        )
+    }
+}
+
+impl Bookkeeper {
+    /// Fixes the open period for good: its journal, statements, payouts and charge detail records.
+    pub fn close_period(&mut self, allows_stale_ledger: bool, time: i64) -> Result<Reconciliation> {
+        self.refresh(time)?;
+        let treasury = &self.treasury;
+        let Reconciliation { period, discrepancies, mut caveats, .. } = treasury.reconcile(None, time)?;
+        if !discrepancies.is_empty() {
+            return Err(TreasuryError::Unbalanced(period));
+        }
+        caveats.retain(|caveat| !(allows_stale_ledger && matches!(caveat, Caveat::StaleLedger { .. })));
+        if let Some(caveat) = caveats.pop() {
+            return Err(TreasuryError::Unconfirmed { period, caveat });
+        }
+        self.progress.set_progress("numbering statements", 0, 1);
+        for payout in treasury.list_payouts(None)?.1 {
+            let entry = treasury.begin_entry("payout withheld", time).with_party(&payout.charger);
+            entry.post(Account::OwedToHosts, Account::WithheldPayouts, payout.withheld_minor)?;
+        }
+        treasury.freeze_open_period()?;
+        treasury.issue_host_statements(period, time)?;
+        treasury.execute(
+            "INSERT INTO payables SELECT NULL, 'payout', period, charger, payee, NULL, NULL, payable_minor, NULL
+             FROM payouts WHERE period = ? AND payable_minor != 0 ORDER BY charger",
+            [period],
         )?;
-        if change_count == 0 { Err(TreasuryError::ReferenceReused(reference.into())) } else { Ok(()) }
+        treasury.execute("INSERT INTO periods SELECT ?, ?, * FROM totals", (period, time))?;
+        treasury.freeze_locations()?;
+        treasury.reconcile(Some(period), time)
     }
 }

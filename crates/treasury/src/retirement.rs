@@ -43,8 +43,13 @@ impl Bookkeeper {
             RetirementCause::LastEntry(last_sequence) => Some(last_sequence),
             RetirementCause::Destroyed => None,
         };
-        let (due_time, credit_wh) = (time + i64::from(grace_days) * DAY_S, self.office.sum_credit_at(charger)?);
-        self.treasury.execute("REPLACE INTO retirements VALUES (?, ?, ?)", (charger, due_time, last_sequence))?;
+        self.treasury.store_chargers(self.office.get_node())?;
+        let due_time = self.treasury.bound_time(time)?.end() + i64::from(grace_days) * DAY_S;
+        let credit_wh = self.office.sum_credit_at(charger)?;
+        self.treasury.execute(
+            "REPLACE INTO retirements VALUES (?, ?, ?, ?)",
+            (charger, due_time, last_sequence, grace_days > 0),
+        )?;
         Ok(RetirementNotice { due_time, credit_wh })
     }
 
@@ -55,10 +60,18 @@ impl Bookkeeper {
         }
     }
 
+    /// Tells the office which chargers must get no more credit.
+    pub(crate) fn load_retirements(&mut self) -> Result<()> {
+        self.office.set_retiring_chargers(self.treasury.query_rows("SELECT charger FROM retirements", [])?);
+        Ok(())
+    }
+
     /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
     pub fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
-        let (sql, mut names) = ("SELECT charger, last_sequence FROM retirements WHERE due_time <= ?", Vec::new());
-        for (charger, last_sequence) in self.treasury.query_rows::<(ChargerId, Option<u32>)>(sql, [time])? {
+        self.treasury.store_chargers(self.office.get_node())?;
+        let sql = "SELECT charger, last_sequence FROM retirements WHERE due_time <= ? OR NOT has_grace_period";
+        let (earliest_time, mut names) = (*self.treasury.bound_time(time)?.start(), Vec::new());
+        for (charger, last_sequence) in self.treasury.query_rows::<(ChargerId, Option<u32>)>(sql, [earliest_time])? {
             let replica = self.office.get_node().get_replica();
             let lengths = [replica.get_final_length(charger), replica.get_held_length(charger)];
             if last_sequence.is_none_or(|sequence| lengths == [sequence.saturating_add(1); 2]) {

@@ -1,53 +1,32 @@
-//! Finding members and receipts, and a member's statement.
+//! A member's statement. That of a closed period shows everything as it stood at the close.
 
-use cowbridge_office::{normalize_identifier, normalize_text};
+use std::collections::BTreeMap;
+
 use cowbridge_protocol::{DriverId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::money::round_to_minor;
-use crate::{Currency, Result, Status, Totals, Treasury, TreasuryError};
-
-/// A member may have no phone yet, and a driver may have been enrolled without a name.
-#[derive(Debug, Deserialize, Serialize)]
-pub struct MemberRow {
-    pub member_id: Option<String>,
-    pub name: Option<String>,
-    pub driver: Option<DriverId>,
-    pub block_time: Option<i64>,
-    pub is_closed: bool,
-}
-
-impl MemberRow {
-    /// Returns what [`Treasury::get_member`] takes.
-    pub fn format_key(&self) -> String {
-        self.member_id.clone().unwrap_or_else(|| format!("#{}", self.driver.unwrap_or_default()))
-    }
-
-    pub fn format_state(&self) -> &'static str {
-        match self {
-            Self { is_closed: true, .. } => "closed",
-            Self { block_time: Some(_), .. } => "blocked",
-            Self { driver: None, .. } => "no phone yet",
-            _ => "active",
-        }
-    }
-}
+use crate::{Currency, MemberRow, Organization, Result, Status, Totals, Treasury, TreasuryError};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct PaymentRow {
     pub reference: String,
+    /// `bank`, `desk`, `make_good`, or `opening` for a top-up from before the journal.
+    pub kind: String,
     pub time: i64,
+    /// What was received.
     pub amount_minor: i64,
     pub amount_wh: i64,
     /// Set for credit at the cooperative's cost.
     pub reason: Option<String>,
-    /// `uncollected`, `collected` or `void`.
+    /// `uncollected`, `collected`, `void`, `charged back`, `refunded` or `repaid a debt`.
     pub state: String,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct GrantRow {
     pub record: RecordNumber,
+    /// `top-up`, or a kind that only moves credit.
+    pub kind: String,
     pub amount_wh: i64,
     /// For a replacement grant, the name of the charger at which it cancels as much credit.
     pub stranded_at: Option<String>,
@@ -63,30 +42,63 @@ pub struct SessionRow {
     pub paid_wh: i64,
     /// The payment, less what a final close has returned.
     pub spent_wh: i64,
+    /// What the energy was bought for. `None` until a price is set.
     pub price_minor_per_kwh: Option<i64>,
+    /// The cost of `spent_wh`, with the VAT that it includes.
+    pub cost_minor: i64,
+    pub vat_minor: i64,
+    pub vat_basis_points: Option<u32>,
+    /// What the statement of an earlier period has billed, if only the close belongs to this one.
+    pub billed_minor: i64,
+    pub billed_vat_minor: i64,
     /// `None` until the close is final.
     pub duration_minutes: Option<u32>,
     pub period: u32,
 }
 
-impl SessionRow {
-    pub fn compute_cost_minor(&self) -> Option<i64> {
-        Some(round_to_minor(self.spent_wh * self.price_minor_per_kwh?))
-    }
+/// The sum of what is billed at one rate.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct VatLine {
+    pub vat_basis_points: u32,
+    pub net_minor: i64,
+    pub vat_minor: i64,
+    pub gross_minor: i64,
+}
+
+/// A member's position in money.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct CreditBalance {
+    /// Collected and not used by a final session, and what it was bought for.
+    pub credit_wh: i64,
+    pub credit_minor: i64,
+    pub uncollected_minor: i64,
+    /// In doubt, or left in a closed account.
+    pub written_off_minor: i64,
+    /// Owed for chargebacks, and for energy used beyond all credit.
+    pub debt_minor: i64,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Statement {
+    /// Only the statement of a closed period has one.
+    pub number: Option<u32>,
+    /// `None` for all periods.
+    pub period: Option<u32>,
+    pub organization: Organization,
     pub member: MemberRow,
+    /// For a closed period, its `refresh_time` is the time of the close.
     pub status: Status,
     pub currency: Option<Currency>,
-    /// Over all periods.
+    /// Running totals, up to the end of the period.
     pub balance: Totals,
-    /// Advanced and not repaid. The sessions add up to this plus the balance's `spent_wh`.
+    /// Advanced and not repaid. All sessions so far add up to this plus the balance's `spent_wh`.
     pub owed_wh: i64,
+    pub opening: CreditBalance,
+    pub closing: CreditBalance,
     pub payments: Vec<PaymentRow>,
     pub grants: Vec<GrantRow>,
     pub sessions: Vec<SessionRow>,
+    pub vat_lines: Vec<VatLine>,
 }
 
 impl Statement {
@@ -96,80 +108,96 @@ impl Statement {
     }
 }
 
-const MEMBERS_SQL: &str = "SELECT member_id, name, driver, block_time, coalesce(is_closed, 0) AS is_closed
-    FROM members LEFT JOIN balances USING (driver)";
-
+/// Selects [`SessionRow`]s for a report on the periods from `?1` to `?2`, which knows of no later close.
 pub(crate) const SESSIONS_SQL: &str = "SELECT name AS charger, sequence, driver, start_time, paid_wh,
-    paid_wh - coalesce(returned_wh, 0) AS spent_wh, price_minor_per_kwh, duration_minutes, period
+    paid_wh - iif(close_period <= ?2, returned_wh, 0) AS spent_wh, sessions.price_minor_per_kwh,
+    cost_minor - iif(close_period <= ?2, returned_minor, 0) AS cost_minor,
+    vat_minor - iif(close_period <= ?2, returned_vat_minor, 0) AS vat_minor, vat_basis_points,
+    iif(period < ?1, cost_minor, 0) AS billed_minor, iif(period < ?1, vat_minor, 0) AS billed_vat_minor,
+    iif(close_period <= ?2, duration_minutes, NULL) AS duration_minutes, period
     FROM sessions JOIN chargers USING (charger) LEFT JOIN tariffs ON id = tariff";
 
+fn sum_vat_lines(sessions: &[SessionRow]) -> Vec<VatLine> {
+    let mut lines = BTreeMap::new();
+    for session in sessions {
+        let vat_basis_points = session.vat_basis_points.unwrap_or(0);
+        let line = lines.entry(vat_basis_points).or_insert(VatLine { vat_basis_points, ..VatLine::default() });
+        line.gross_minor += session.cost_minor - session.billed_minor;
+        line.vat_minor += session.vat_minor - session.billed_vat_minor;
+        line.net_minor = line.gross_minor - line.vat_minor;
+    }
+    lines.into_values().collect()
+}
+
 impl Treasury {
-    /// `key` is a member ID, or `#` and a driver number.
-    pub fn find_member(&self, key: &str) -> Result<Option<MemberRow>> {
-        match key.trim().strip_prefix('#') {
-            Some(driver) => self.find_row(
-                "SELECT member_id, name, driver, block_time, is_closed
-                 FROM balances LEFT JOIN members USING (driver) WHERE driver = ?",
-                [driver.parse::<DriverId>().ok()],
-            ),
-            None => self.find_row(&format!("{MEMBERS_SQL} WHERE member_id = ?"), [normalize_identifier(key)]),
-        }
-    }
-
-    pub fn get_member(&self, key: &str) -> Result<MemberRow> {
-        self.find_member(key)?.ok_or_else(|| TreasuryError::UnknownMember(key.into()))
-    }
-
-    /// Returns the member whose key is `text`, then those whose name contains it in any case.
-    pub fn search_members(&self, text: &str, max_count: usize) -> Result<Vec<MemberRow>> {
-        let (mut members, text) = (Vec::from_iter(self.find_member(text)?), normalize_text(text).to_lowercase());
-        // SQLite folds the case of ASCII letters only.
-        self.visit_rows(&format!("{MEMBERS_SQL} ORDER BY member_id"), [], |member: MemberRow| {
-            if members.len() < max_count && member.name.iter().any(|name| name.to_lowercase().contains(&text)) {
-                members.push(member);
-            }
-            Ok(())
-        })?;
-        Ok(members)
-    }
-
     /// Returns the final payment that a receipt names.
     pub fn find_session(&self, charger: &str, sequence: u32) -> Result<Option<SessionRow>> {
-        let condition = "sessions.charger = (SELECT charger FROM chargers WHERE name = ?) AND sequence = ?";
-        self.find_row(&format!("{SESSIONS_SQL} WHERE {condition}"), (charger, sequence))
+        let condition = "sessions.charger = (SELECT charger FROM chargers WHERE name = ?3) AND sequence = ?4";
+        self.find_row(&format!("{SESSIONS_SQL} WHERE {condition}"), (0, u32::MAX, charger, sequence))
     }
 
-    /// With `period`, lists only the payments and sessions that were booked or changed in it.
+    /// With `period`, lists only the payments, grants and sessions that were booked or changed in it.
     pub fn build_statement(&self, key: &str, period: Option<u32>) -> Result<Statement> {
         self.read_atomically(|| {
-            let member = self.get_member(key)?;
-            self.resolve_period(period)?;
-            let balance_sql = "SELECT *, NOT is_balanced AS unbalanced_driver_count FROM balances WHERE driver = ?";
+            let (current, first, last) = (self.get_member(key)?, period.unwrap_or(0), self.resolve_period(period)?);
+            let close_time = self.find_close_time(last)?;
+            // The driver comes first: a member who got this driver later had no sessions of their own.
+            let select_summary = |columns, table| {
+                format!(
+                    "SELECT {columns} FROM {table} WHERE period = ?1 AND driver = ?2
+                     UNION ALL SELECT {columns} FROM {table} WHERE period = ?1 AND member_id = ?3 LIMIT 1"
+                )
+            };
+            let (table, columns) = if close_time.is_some() { ("statements", "number, owed_wh") } else { ("open_statements", "NULL, owed_wh") };
+            let (summary_sql, keys) = (select_summary("*", table), (last, current.driver, &current.member_id));
+            let (number, owed_wh) = self
+                .find_row(&select_summary(columns, table), keys)?
+                .ok_or_else(|| TreasuryError::NoStatement { party: key.into(), period: last })?;
+            let member: MemberRow = self.query_row(&summary_sql, keys)?;
+            let previous_keys = (first.saturating_sub(1), member.driver, &member.member_id);
+            let sessions = self.list_sessions(member.driver, first, last)?;
             Ok(Statement {
-                status: self.get_status()?,
-                currency: self.find_currency()?,
-                balance: self.find_row(balance_sql, [member.driver])?.unwrap_or_default(),
-                owed_wh: self.find_row("SELECT owed_wh FROM debts WHERE driver = ?", [member.driver])?.unwrap_or(0),
-                payments: self.query_rows(
-                    "SELECT *, iif(void_period, 'void', iif(record IS NULL, 'uncollected', 'collected')) AS state
-                     FROM payments WHERE member_id = ?1 AND (?2 IS NULL OR ?2 IN (period, void_period))
-                     ORDER BY time, reference",
-                    (&member.member_id, period),
-                )?,
+                number,
+                period,
+                organization: self.get_organization_in(last)?,
+                status: self.get_period_status(last)?,
+currency: self.find_currency()?,
+                balance: self.query_row(&summary_sql, keys)?,
+                owed_wh,
+                opening: self.find_row(&select_summary("*", "statements"), previous_keys)?.unwrap_or_default(),
+                closing: self.query_row(&summary_sql, keys)?,
+                payments: self.list_payment_rows(&member, first, last)?,
                 grants: self.query_rows(
-                    "SELECT record, amount_wh, name AS stranded_at
-                     FROM grants LEFT JOIN chargers ON charger = grants.stranded_at WHERE driver = ? ORDER BY record",
-                    [member.driver],
+                    "SELECT record, kind, amount_wh, name AS stranded_at FROM grants LEFT JOIN chargers ON charger = grants.stranded_at
+                     WHERE period BETWEEN ? AND ? AND driver = ? ORDER BY record",
+                    (first, last, member.driver),
                 )?,
-                sessions: self.query_rows(
-                    &format!(
-                        "{SESSIONS_SQL} WHERE driver = ?1 AND (?2 IS NULL OR ?2 IN (period, close_period))
-                         ORDER BY start_time, sequence"
-                    ),
-                    (member.driver, period),
-                )?,
+                vat_lines: sum_vat_lines(&sessions),
+                sessions,
                 member,
             })
         })
+    }
+
+    fn list_sessions(&self, driver: Option<DriverId>, first_period: u32, last_period: u32) -> Result<Vec<SessionRow>> {
+        let sql = format!(
+            "{SESSIONS_SQL} WHERE driver = ?3 AND period IN (SELECT period FROM all_periods WHERE period BETWEEN ?1 AND ?2)
+             UNION ALL {SESSIONS_SQL} WHERE driver = ?3 AND close_period = ?1 AND close_period > period
+             ORDER BY start_time, sequence, charger"
+        );
+        self.query_rows(&sql, (first_period, last_period, driver))
+    }
+
+    fn list_payment_rows(&self, member: &MemberRow, first_period: u32, last_period: u32) -> Result<Vec<PaymentRow>> {
+        self.query_rows(
+            "SELECT reference, kind, time, amount_minor, reason,
+                    coalesce((SELECT amount_wh FROM grants WHERE record = payments.record AND collect_period <= ?2), amount_wh)
+                        AS amount_wh,
+                    CASE WHEN void_period <= ?2 THEN void_kind WHEN collect_period <= ?2 THEN 'collected'
+                         WHEN amount_wh = 0 THEN 'repaid a debt' ELSE 'uncollected' END AS state
+             FROM payments WHERE (member_id = ?3 OR driver = ?4) AND (+period BETWEEN ?1 AND ?2 OR +void_period = ?1)
+             ORDER BY time, reference, id",
+            (first_period, last_period, &member.member_id, member.driver),
+        )
     }
 }

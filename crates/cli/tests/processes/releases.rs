@@ -10,6 +10,20 @@ fn count_final_payments(cooperative: &Cooperative, name: &str) -> usize {
     cooperative.export_ledger(name).matches(",payment,").count()
 }
 
+/// A later release may add fields to an object.
+fn contains_fields(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(actual), Value::Object(expected)) => {
+            expected.iter().all(|(key, value)| actual.get(key).is_some_and(|actual| contains_fields(actual, value)))
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual.iter().zip(expected).all(|(actual, value)| contains_fields(actual, value))
+        }
+        _ => actual == expected,
+    }
+}
+
 fn assert_release_opens(version: &str) {
     let mut cooperative =
         Cooperative::extract(&format!("{}/tests/releases/{version}.tar.gz", env!("CARGO_MANIFEST_DIR")));
@@ -22,7 +36,7 @@ fn assert_release_opens(version: &str) {
         [("phone receipts", "expected-receipts.json"), ("office statement M1", "expected-statement.json")]
     {
         let expected: Value = serde_json::from_str(&read_expected(file)).unwrap();
-        assert!(cooperative.run_json(command) == expected, "command={command}");
+        assert!(contains_fields(&cooperative.run_json(command), &expected), "command={command}");
     }
     let payment_count = count_final_payments(&cooperative, "a");
     assert!(payment_count > 64, "payment_count={payment_count}");

@@ -1,9 +1,11 @@
 //! Commands on one member's phone and account.
 
+use std::io::{IsTerminal, stderr, stdin};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use cowbridge_office_service::accounts::{Answer, Block, CloseAccount, Collect, EnrollDriver, ReplacePhone, TopUp};
+use cowbridge_office_service::reports::GetMember;
 use cowbridge_runtime::{FileFormat, RequestFile};
 use cowbridge_treasury::DEFAULT_WAITING_DAYS;
 use serde_json::json;
@@ -21,6 +23,9 @@ pub enum Command {
         /// The member_id of the phone's owner. Required the first time
         #[arg(long)]
         member: Option<String>,
+        /// The member's name, as a check on --member. Without it, a terminal asks before a first phone is enrolled
+        #[arg(long, requires = "member")]
+        name: Option<String>,
     },
     /// Enrol the wallet that wrote a request file, without a member
     EnrollDriver {
@@ -77,6 +82,20 @@ fn write_answer<T>(answer: Answer<T>, path: &Path) -> anyhow::Result<T> {
     Ok(answer.summary)
 }
 
+/// A mistyped member ID would give one member's account to another's phone.
+fn confirm_member(client: &Client, member: &str, expected_name: Option<&str>) -> anyhow::Result<()> {
+    let row = client.call(GetMember { member: member.into() })?;
+    let name = row.name.as_deref().unwrap_or_default();
+    if let Some(expected_name) = expected_name {
+        ensure!(row.has_name(expected_name), "member={member:?} is {name:?}, not --name={expected_name:?}");
+    } else if row.driver.is_none() && stdin().is_terminal() && stderr().is_terminal() {
+        eprint!("Is this the phone of {name}? [y/N] ");
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "the phone was not enrolled");
+    }
+    Ok(())
+}
+
 fn describe_exposure(credit_wh: i64) -> String {
     format!(
         "The old phone works at a charger until this record arrives there, and can spend at most {} kWh.",
@@ -86,13 +105,20 @@ fn describe_exposure(credit_wh: i64) -> String {
 
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     Ok(match command {
-        Command::Collect { files: PhoneFiles { request, output }, member } => {
+        Command::Collect { files: PhoneFiles { request, output }, member, name } => {
+            member.iter().try_for_each(|member| confirm_member(client, member, name.as_deref()))?;
             let answer = client.call(Collect { request: RequestFile::read(&request)?, member })?;
             let collection = write_answer(answer, &output)?;
-            let (amount, count, driver) =
-                (format_kwh(collection.amount_wh), collection.payment_count, collection.driver);
-            let text =
-                format!("Credited {amount} from {count} payments to driver {driver}; wrote {}", output.display());
+            let (amount, count) = (format_kwh(collection.amount_wh), collection.payment_count);
+            let owner = collection.name.iter().map(|name| format!("{name}, ")).collect::<String>();
+            let mut text = format!(
+                "Credited {amount} from {count} payments to {owner}driver {}; wrote {}",
+                collection.driver,
+                output.display()
+            );
+            if let count @ 1.. = collection.held_payment_count {
+                text += &format!("\n{count} payments from before the restore wait for `office resume`");
+            }
             Output::new(&collection, text)
         }
         Command::EnrollDriver { request } => {
@@ -119,8 +145,8 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::CloseAccount { account: MemberArgument { member }, waiting_days } => {
             let change = client.call(CloseAccount { member, waiting_days })?;
             let text = format!(
-                "Closed the account of driver {} and wrote off {} kWh. If you refund it, a payment that becomes final \
-                 later is the cooperative's loss, up to that amount.",
+                "Closed the account of driver {} and wrote off {} kWh. `office refund` makes it payable; a payment \
+                 that becomes final after that is the cooperative's loss, up to that amount.",
                 change.driver,
                 format_energy(change.credit_wh)
             );

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use cowbridge_office_service::imports::{ImportChargers, ImportMembers, ImportPayments, InputFile};
+use cowbridge_office_service::reports::GetCurrency;
 
 use super::Client;
 use super::output::Output;
@@ -25,7 +26,8 @@ pub enum Command {
     /// Import payments, once each. Phones get them through `collect`
     #[command(name = "import-payments")]
     Payments {
-        /// A CSV file with the columns reference, member_id and amount, and optionally date and currency
+        /// A CSV file with the columns reference, member_id and amount, and optionally transaction_id, date, currency,
+        /// direction and status
         file: PathBuf,
     },
 }
@@ -36,6 +38,20 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::Chargers { file } => client.call(ImportChargers(InputFile::read(&file)?))?,
         Command::Payments { file } => client.call(ImportPayments(InputFile::read(&file)?))?,
     };
-    let text = format!("{} rows new or changed, {} unchanged", summary.changed_count, summary.unchanged_count);
+    let mut text = format!(
+        "{} rows: {} new or changed, {} unchanged",
+        summary.row_count, summary.changed_count, summary.unchanged_count
+    );
+    if let Some((total_minor, new_minor)) = summary.total_minor.zip(summary.new_minor) {
+        let currency = client.call(GetCurrency)?;
+        text += &format!(
+            "\nTotal: {}, of that new: {}",
+            currency.format_amount(total_minor),
+            currency.format_amount(new_minor)
+        );
+    }
+    if !summary.ignored_columns.is_empty() {
+        text += &format!("\nIgnored columns: {}", summary.ignored_columns.join(", "));
+    }
     Ok(Output::new(&summary, text))
 }

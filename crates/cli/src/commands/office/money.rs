@@ -1,44 +1,47 @@
-//! What the treasurer enters in the books: prices, corrections and the close of a period.
+//! What the treasurer enters in the books: prices, corrections, reversals, payouts and the close of a period.
 
-use anyhow::ensure;
-use clap::builder::NonEmptyStringValueParser;
-use cowbridge_office_service::money::{ClosePeriod, CorrectPayout, MakeGood, SetPrice, VoidPayment};
-use cowbridge_treasury::{Currency, Tariff};
+use anyhow::{Context, ensure};
+use cowbridge_office_service::money::{
+    ChargeBack, ClosePeriod, CorrectPayout, MakeGood, MarkPaid, RefundAccount, RefundPayment, ReleasePayout,
+    SetOrganization, SetPrice, VoidPayment,
+};
+use cowbridge_office_service::reports::GetCurrency;
+use cowbridge_treasury::{Correction, Currency, Organization, Reversal, format_decimal};
 use serde_json::json;
 
 use super::Client;
 use super::account::MemberArgument;
-use super::output::Output;
+use super::output::{Output, format_energy};
 use super::report::describe_reconciliation;
-use crate::units::{format_kwh, parse_kwh};
-
-/// Keeps energy times price within 64 bits for up to 90 GWh.
-const MAX_PRICE_MINOR: i64 = 100_000_000;
+use crate::units::{format_kwh, format_time, parse_kwh, parse_time};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Set the price of a kWh, for payments imported and sessions that become final from now on
-    SetPrice {
-        /// What drivers pay, tax included, in minor units: 42 for 0.42
-        #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u32).range(1..=MAX_PRICE_MINOR))]
-        price_minor_per_kwh: u32,
-        /// What a charger's payee gets, in minor units
-        #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u32).range(0..=MAX_PRICE_MINOR))]
-        payout_minor_per_kwh: u32,
-        /// The ISO 4217 code, such as CHF. It cannot change later
-        #[arg(long, value_name = "CODE", value_parser = parse_code::<3>)]
-        currency: String,
-        /// The decimal places of the currency's minor unit. They cannot change later
-        #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(0..=4))]
-        decimal_places: u32,
+    /// Set the price for payments, and the payout rate for sessions, from now or from a date on
+    SetPrice(PriceArguments),
+    /// Set the name, address and VAT number on statements
+    SetOrganization {
+        #[arg(long)]
+        name: String,
+        #[arg(long)]
+        address: String,
+        #[arg(long)]
+        vat_number: Option<String>,
     },
-    /// Cancel an imported payment that has not been collected
-    VoidPayment {
-        /// The payment's reference
-        reference: String,
+    /// Cancel an uncollected payment that was recorded in error. A corrected row may reuse its reference
+    VoidPayment(PaymentArgument),
+    /// Book the bank's reversal of a payment. Collected credit becomes a debt, which the next payments repay
+    ChargeBack(PaymentArgument),
+    /// Cancel an uncollected payment, and make it payable to its member
+    RefundPayment(PaymentArgument),
+    /// Make the credit of a closed account payable to its member, at the price at which it was bought
+    Refund {
+        #[command(flatten)]
+        account: MemberArgument,
+        /// Book it as the cooperative's income instead
+        #[arg(long)]
+        forfeit: bool,
     },
-    /// Fix the figures of the open period for good, and start the next one
-    ClosePeriod,
     /// Give a member energy at the cooperative's cost, such as credit that stays in doubt
     MakeGood {
         #[command(flatten)]
@@ -47,7 +50,7 @@ pub enum Command {
         #[arg(long = "kwh", value_name = "KWH", value_parser = parse_kwh)]
         amount_wh: u32,
         #[command(flatten)]
-        correction: Correction,
+        correction: CorrectionOptions,
     },
     /// Add to or subtract from a charger's payout in the open period
     CorrectPayout {
@@ -57,17 +60,71 @@ pub enum Command {
         #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
         amount_minor: i32,
         #[command(flatten)]
-        correction: Correction,
+        correction: CorrectionOptions,
+    },
+    /// Add what closed periods have withheld from a convicted charger to its payout in the open period
+    ReleasePayout {
+        /// The charger's name
+        charger: String,
+        /// Set it against the cooperative's losses instead
+        #[arg(long)]
+        forfeit: bool,
+    },
+    /// Book payouts and refunds as paid
+    MarkPaid {
+        /// IDs from `office payables`
+        #[arg(required = true)]
+        ids: Vec<i64>,
+        /// The bank order that paid them
+        #[arg(long)]
+        reference: String,
+    },
+    /// Fix the open period for good, number its statements, and start the next one
+    ClosePeriod {
+        /// Close it although the office's latest updates are more than a week old
+        #[arg(long)]
+        allow_stale: bool,
     },
 }
 
 #[derive(clap::Args)]
-pub struct Correction {
+pub struct PriceArguments {
+    /// What drivers pay, VAT included, in minor units: 42 for 0.42
+    #[arg(long, value_name = "AMOUNT")]
+    price_minor_per_kwh: u32,
+    /// What a charger's payee gets, in minor units
+    #[arg(long, value_name = "AMOUNT")]
+    payout_minor_per_kwh: u32,
+    /// The ISO 4217 code, such as CHF. It cannot change later
+    #[arg(long, value_name = "CODE", value_parser = parse_code::<3>)]
+    currency: String,
+    /// The decimal places of the currency's minor unit. They cannot change later
+    #[arg(long, default_value_t = 2)]
+    decimal_places: u32,
+    /// The VAT rate that the price includes, such as 8.1 [default: the rate in force]
+    #[arg(long = "vat-percent", value_name = "PERCENT", value_parser = parse_percent)]
+    vat_basis_points: Option<u32>,
+    /// When it takes effect, such as 2027-04-01 [default: now]
+    #[arg(long, value_name = "DATE", value_parser = parse_time)]
+    effective: Option<i64>,
+    /// Confirm a payout rate above the price
+    #[arg(long)]
+    allow_loss: bool,
+}
+
+#[derive(clap::Args)]
+pub struct PaymentArgument {
+    /// The payment's reference, or its transaction_id if it has one
+    reference: String,
+}
+
+#[derive(clap::Args)]
+pub struct CorrectionOptions {
     /// A unique reference. Repeating it changes nothing
-    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long)]
     reference: String,
     /// Why, for the books
-    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long)]
     reason: String,
 }
 
@@ -77,29 +134,98 @@ pub fn parse_code<const N: usize>(text: &str) -> anyhow::Result<String> {
     Ok(text.to_uppercase())
 }
 
+/// Returns basis points.
+pub fn parse_percent(text: &str) -> anyhow::Result<u32> {
+    let basis_points = text.trim_end_matches('%').parse::<f64>().ok().map(|percent| 100.0 * percent);
+    let basis_points = basis_points.filter(|value| (0.0..=1e4).contains(value) && (value - value.round()).abs() < 1e-6);
+    Ok(basis_points.context("expected 0 to 100, with at most two decimal places")?.round() as u32)
+}
+
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
-    Ok(match command {
-        Command::SetPrice { price_minor_per_kwh, payout_minor_per_kwh, currency, decimal_places } => {
-            let (currency, tariff) =
-                (Currency { code: currency, decimal_places }, Tariff { price_minor_per_kwh, payout_minor_per_kwh });
-            client.call(SetPrice { currency: currency.clone(), tariff })?;
-            let [price, payout] =
-                [price_minor_per_kwh, payout_minor_per_kwh].map(|minor| currency.format_amount(minor.into()));
-            Output::new(&tariff, format!("A kWh costs {price}, and a charger's payee gets {payout}"))
+    match command {
+        Command::SetPrice(arguments) => set_price(client, arguments),
+        Command::SetOrganization { name, address, vat_number } => {
+            let organization = Organization { name, address, vat_number };
+            client.call(SetOrganization { organization: organization.clone() })?;
+            Ok(Output::new(&organization, format!("Statements are issued by {}", organization.name)))
         }
-        Command::VoidPayment { reference } => {
-            client.call(VoidPayment { reference: reference.clone() })?;
-            Output::new(&json!({ "reference": reference }), format!("Voided payment {reference}"))
+        Command::VoidPayment(PaymentArgument { reference }) => {
+            let mut output =
+                describe_reversal(client, "Voided", client.call(VoidPayment { reference: reference.clone() })?)?;
+            output.json["reference"] = reference.into();
+            Ok(output)
         }
-        Command::ClosePeriod => describe_reconciliation(&client.call(ClosePeriod::default())?),
-        Command::MakeGood { account, amount_wh, correction: Correction { reference, reason } } => {
-            client.call(MakeGood { member: account.member.clone(), amount_wh, reference, reason })?;
-            let text = format!("Recorded {} for {}, to be collected", format_kwh(amount_wh), account.member);
-            Output::new(&json!({ "amount_wh": amount_wh }), text)
+        Command::ChargeBack(PaymentArgument { reference }) => {
+            describe_reversal(client, "Charged back", client.call(ChargeBack { reference })?)
         }
-        Command::CorrectPayout { charger, amount_minor, correction: Correction { reference, reason } } => {
-            client.call(CorrectPayout { charger: charger.clone(), amount_minor, reference, reason })?;
-            Output::new(&json!({ "amount_minor": amount_minor }), format!("Recorded the correction for {charger}"))
+        Command::RefundPayment(PaymentArgument { reference }) => {
+            describe_reversal(client, "Payable", client.call(RefundPayment { reference })?)
         }
-    })
+        Command::Refund { account: MemberArgument { member }, forfeit } => {
+            let reversal = client.call(RefundAccount { member, is_forfeited: forfeit })?;
+            describe_reversal(client, if forfeit { "Forfeited" } else { "Payable" }, reversal)
+        }
+        Command::MakeGood {
+            account: MemberArgument { member },
+            amount_wh,
+            correction: CorrectionOptions { reference, reason },
+        } => {
+            let text = format!("Recorded {} for {member}, to be collected", format_kwh(amount_wh));
+            let cost_minor =
+                client.call(MakeGood { member, amount_wh, correction: Correction { reference, reason } })?;
+            Ok(Output::new(&json!({ "amount_wh": amount_wh, "cost_minor": cost_minor }), text))
+        }
+        Command::CorrectPayout { charger, amount_minor, correction: CorrectionOptions { reference, reason } } => {
+            let text = format!("Recorded the correction for {charger}");
+            client.call(CorrectPayout { charger, amount_minor, correction: Correction { reference, reason } })?;
+            Ok(Output::new(&json!({ "amount_minor": amount_minor }), text))
+        }
+        Command::ReleasePayout { charger, forfeit } => {
+            let amount_minor = client.call(ReleasePayout { charger, is_forfeited: forfeit })?;
+            describe_amount(client, if forfeit { "Forfeited" } else { "Released" }, amount_minor)
+        }
+        Command::MarkPaid { ids, reference } => {
+            describe_amount(client, "Paid", client.call(MarkPaid { ids, reference })?)
+        }
+        Command::ClosePeriod { allow_stale } => {
+            Ok(describe_reconciliation(&client.call(ClosePeriod { allows_stale_ledger: allow_stale })?))
+        }
+    }
+}
+
+fn set_price(client: &Client, arguments: PriceArguments) -> anyhow::Result<Output> {
+    let PriceArguments { price_minor_per_kwh, payout_minor_per_kwh, vat_basis_points, decimal_places, .. } = arguments;
+    let currency = Currency { code: arguments.currency, decimal_places };
+    let [price, payout] = [price_minor_per_kwh, payout_minor_per_kwh].map(|minor| currency.format_amount(minor.into()));
+    let (effective_time, allows_loss) = (arguments.effective, arguments.allow_loss);
+    let tariff = client.call(SetPrice {
+        currency,
+        price_minor_per_kwh,
+        payout_minor_per_kwh,
+        vat_basis_points,
+        effective_time,
+        allows_loss,
+    })?;
+    let (time, vat) =
+        (format_time(tariff.effective_time), format_decimal(tariff.vat_basis_points.unwrap_or(0).into(), 2));
+    Ok(Output::new(
+        &tariff,
+        format!("A kWh costs {price}, and a charger's payee gets {payout}, from {time} on. VAT: {vat}%"),
+    ))
+}
+
+fn describe_amount(client: &Client, verb: &str, amount_minor: i64) -> anyhow::Result<Output> {
+    let amount = client.call(GetCurrency)?.format_amount(amount_minor);
+    Ok(Output::new(&json!({ "amount_minor": amount_minor }), format!("{verb} {amount}")))
+}
+
+fn describe_reversal(client: &Client, verb: &str, reversal: Reversal) -> anyhow::Result<Output> {
+    let (name, energy) = (reversal.name.as_deref().unwrap_or("driver"), format_energy(reversal.amount_wh));
+    let mut text = format!("Cancelled {energy} kWh of {name} ({}).", reversal.member);
+    for (label, amount_minor) in [(verb, reversal.amount_minor), ("Owed by the member", reversal.debt_minor)] {
+        if amount_minor != 0 {
+            text += &format!(" {label}: {}.", client.call(GetCurrency)?.format_amount(amount_minor));
+        }
+    }
+    Ok(Output::new(&reversal, text))
 }

@@ -4,17 +4,20 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use cowbridge_office_service::reports::{
-    ExportCdrs, GetStatement, GetStatus, ListPayouts, ListStrandedCredit, Reconcile,
+    ExportCdrs, ExportJournal, ExportStatements, GetCurrency, GetStatement, GetStatus, ListMakeGoods, ListPayables,
+    ListPayouts, ListStrandedCredit, ListUnmatchedGrants, Reconcile,
 };
 use cowbridge_runtime::write_atomically;
 use cowbridge_tables::TableWriter;
 use cowbridge_treasury::{
-    CdrOperator, PaymentRow, Payout, Reconciliation, SessionRow, Statement, StrandedRow, format_decimal,
+    CdrOperator, Grant, MakeGoodRow, Payable, PaymentRow, Payout, Reconciliation, SessionRow, Statement, StrandedRow,
+    format_decimal,
 };
+use serde_json::json;
 
 use super::Client;
 use super::account::MemberArgument;
-use super::money::parse_code;
+use super::money::{parse_code, parse_percent};
 use super::output::{Output, Table, format_energy};
 use crate::units::format_time;
 
@@ -37,12 +40,31 @@ pub enum Command {
         #[command(flatten)]
         csv: CsvOption,
     },
-    /// Check that granted = spent + in escrow + in transit + written off. Exits with 1 if not
+    /// Check energy and money. Exits with 1 if they do not balance, or the office's view is stale or incomplete
     Reconcile(PeriodOption),
     /// List the credit at convicted and retired chargers that has not been replaced
     Stranded(CsvOption),
     /// Write OCPI 2.2.1 charge detail records for the sessions whose close became final in a period
     ExportCdrs(CdrArguments),
+    /// List the payouts and refunds that have not been paid
+    Payables(CsvOption),
+    /// List all credit given at the cooperative's cost, including payments that were credited twice
+    MakeGoods(CsvOption),
+    /// List the grants that came back after a restore, and whose payments have not been recorded again
+    UnmatchedGrants(CsvOption),
+    /// Write the double-entry journal as CSV
+    ExportJournal {
+        output: PathBuf,
+        /// Only this period
+        #[arg(long)]
+        period: Option<u32>,
+    },
+    /// Write the numbered statements of all members and hosts for a closed period, as JSON Lines
+    ExportStatements {
+        output: PathBuf,
+        #[arg(long)]
+        period: u32,
+    },
 }
 
 #[derive(clap::Args)]
@@ -74,9 +96,9 @@ pub struct CdrArguments {
     /// The chargers' country, such as CHE
     #[arg(long, value_name = "CODE", value_parser = parse_code::<3>)]
     country: String,
-    /// The tax that the price includes, such as 8.1
-    #[arg(long, value_name = "PERCENT")]
-    vat_percent: f64,
+    /// The VAT rate for sessions whose price was set without one, such as 8.1
+    #[arg(long = "vat-percent", value_name = "PERCENT", value_parser = parse_percent)]
+    vat_basis_points: Option<u32>,
 }
 
 impl CsvOption {
@@ -96,7 +118,13 @@ impl CsvOption {
 }
 
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
-    let status = client.call(GetStatus)?;
+    let period = match &command {
+        Command::Statement { period, .. }
+        | Command::Payouts { period: PeriodOption { period }, .. }
+        | Command::Reconcile(PeriodOption { period }) => *period,
+        _ => None,
+    };
+    let status = client.call(GetStatus { period })?;
     if let Some(problem) = status.problem {
         eprintln!("warning: these figures are not being updated: {problem}");
     }
@@ -108,6 +136,20 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::Reconcile(period) => describe_reconciliation(&client.call(Reconcile { period: period.period })?),
         Command::Stranded(csv) => describe_stranded_credit(&client.call(ListStrandedCredit)?, &csv)?,
         Command::ExportCdrs(arguments) => export_cdrs(client, arguments)?,
+        Command::Payables(csv) => describe_payables(client, &csv)?,
+        Command::MakeGoods(csv) => describe_make_goods(client, &csv)?,
+        Command::UnmatchedGrants(csv) => describe_unmatched_grants(&client.call(ListUnmatchedGrants)?, &csv)?,
+        Command::ExportJournal { output, period } => {
+            let count = client.call(ExportJournal { period, output: output.clone() })?;
+            Output::new(&json!({ "entry_count": count }), format!("Wrote {count} entries to {}", output.display()))
+        }
+        Command::ExportStatements { output, period } => {
+            let count = client.call(ExportStatements { period, output: output.clone() })?;
+            Output::new(
+                &json!({ "statement_count": count }),
+                format!("Wrote {count} statements to {}", output.display()),
+            )
+        }
     };
     output.text += &match status.refresh_time {
         Some(time) => format!("\n\nFinal entries as of {}", format_time(time)),
@@ -128,9 +170,17 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
         (payment.time, [kind, payment.reference.clone(), format_energy(payment.amount_wh), amount])
     };
     let describe_session = |session: &SessionRow| {
-        let kind = if session.duration_minutes.is_some() { "session" } else { "session, no final close yet" };
-        let (receipt, cost_minor) =
-            (format!("{}, entry {}", session.charger, session.sequence), session.compute_cost_minor());
+        let kind = if session.billed_minor != 0 {
+            "session, less what was billed earlier"
+        } else if session.duration_minutes.is_some() {
+            "session"
+        } else {
+            "session, no final close yet"
+        };
+        let (receipt, cost_minor) = (
+            format!("{}, entry {}", session.charger, session.sequence),
+            Some(session.cost_minor - session.billed_minor),
+        );
         let cost = format_money(cost_minor.map(|minor| -minor));
         (session.start_time, [kind.into(), receipt, format_energy(-session.spent_wh), cost])
     };
@@ -142,12 +192,24 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
     let table = csv.emit_table(&Table { columns: &["time", "kind", "reference", "kwh", "amount"], rows })?;
     let terms = statement.list_terms().map(|(name, amount_wh)| format!("{name}: {} kWh", format_energy(amount_wh)));
     let name = member.name.as_deref().unwrap_or("Driver");
-    let text = format!(
-        "{name} ({}, {})\n{}\n\n{table}",
-        member.format_key(),
-        member.format_state(),
-        Vec::from_iter(terms).join("\n")
-    );
+    let mut lines = Vec::from_iter(statement.number.map(|number| format!("Statement {number}")));
+    lines.push(format!("{name} ({}, {})", member.format_key(), member.format_state()));
+    lines.extend(terms);
+    if let Some(currency) = currency {
+        let balance = &statement.closing;
+        let amounts = [
+            ("Credit left", balance.credit_minor),
+            ("Not collected yet", balance.uncollected_minor),
+            ("Debt", balance.debt_minor),
+        ];
+        let amounts = amounts.into_iter().filter(|&(_, minor)| minor != 0);
+        lines.extend(amounts.map(|(label, minor)| format!("{label}: {}", currency.format_amount(minor))));
+        lines.extend(statement.vat_lines.iter().map(|line| {
+            let [gross, vat] = [line.gross_minor, line.vat_minor].map(|minor| currency.format_amount(minor));
+            format!("Sessions: {gross}, including {vat} of VAT at {}%", format_decimal(line.vat_basis_points.into(), 2))
+        }));
+    }
+    let text = format!("{}\n\n{table}", lines.join("\n"));
     Ok(Output::new(statement, text))
 }
 
@@ -155,12 +217,13 @@ fn describe_payouts(client: &Client, period: Option<u32>, csv: &CsvOption) -> an
     let (currency, payouts) = client.call(ListPayouts { period })?;
     let describe_payout = |payout: &Payout| {
         let (payee, count) = (payout.payee.clone().unwrap_or_default(), payout.session_count.to_string());
-        let amounts = [payout.correction_minor, payout.payable_minor, payout.withheld_minor]
+        let amounts = [payout.correction_minor, payout.payable_minor, payout.withheld_minor, payout.released_minor]
             .map(|minor| format_decimal(minor, currency.decimal_places));
         let cells = [payout.charger.clone(), payee, count, format_energy(payout.sold_wh), currency.code.clone()];
         cells.into_iter().chain(amounts).collect()
     };
-    let columns = &["charger_id", "payee", "sessions", "kwh", "currency", "corrections", "payable", "withheld"];
+    let columns =
+        &["charger_id", "payee", "sessions", "kwh", "currency", "corrections", "payable", "withheld", "released"];
     Ok(Output::new(&payouts, csv.emit_table(&Table { columns, rows: payouts.iter().map(describe_payout).collect() })?))
 }
 
@@ -176,15 +239,24 @@ pub fn describe_reconciliation(books: &Reconciliation) -> Output {
         format!("Sold by chargers: {} kWh", format_energy(books.sold_wh)),
         format!("Made good: {} kWh", format_energy(books.made_good_wh)),
     ];
-    let currency = books.currency.iter();
-    lines.extend(
-        currency.map(|currency| format!("Payments received: {}", currency.format_amount(books.received_minor))),
-    );
-    lines.push(match (books.is_balanced, books.closing.unbalanced_driver_count) {
-        (true, _) => "The books balance".into(),
-        (false, 0) => "The books DO NOT balance: chargers' sales differ from drivers' spending".into(),
-        (false, count) => format!("The books DO NOT balance for {count} drivers"),
-    });
+    if let Some(currency) = &books.currency {
+        lines.push(format!("Payments received: {}\n", currency.format_amount(books.received_minor)));
+        let accounts = books.accounts.iter().filter(|row| (row.opening_minor, row.closing_minor) != (0, 0));
+        let rows = accounts.map(|row| {
+            let amounts = [row.opening_minor, row.closing_minor - row.opening_minor, row.closing_minor];
+            [row.account.get_name().into()]
+                .into_iter()
+                .chain(amounts.map(|minor| format_decimal(minor, currency.decimal_places)))
+                .collect()
+        });
+        lines.push(
+            Table { columns: &["debit (+), credit (-)", "opening", "change", "closing"], rows: rows.collect() }
+                .format_text(),
+        );
+    }
+    lines.extend(books.is_balanced.then(|| "The books balance".into()));
+    lines.extend(books.discrepancies.iter().map(|discrepancy| format!("The books DO NOT balance: {discrepancy}")));
+    lines.extend(books.caveats.iter().map(|caveat| format!("The books are NOT confirmed: {caveat}")));
     Output { is_failure: !books.is_balanced, ..Output::new(books, lines.join("\n")) }
 }
 
@@ -200,9 +272,45 @@ fn describe_stranded_credit(credits: &[StrandedRow], csv: &CsvOption) -> anyhow:
     Ok(Output::new(&credits, csv.emit_table(&Table { columns, rows: credits.iter().map(describe_credit).collect() })?))
 }
 
+fn describe_payables(client: &Client, csv: &CsvOption) -> anyhow::Result<Output> {
+    let (currency, payables) = (client.call(GetCurrency)?, client.call(ListPayables)?);
+    let describe_payable = |row: &Payable| {
+        let subject = row.charger.as_ref().or(row.member_id.as_ref()).or(row.reference.as_ref());
+        let [payee, subject] = [row.payee.as_ref(), subject].map(|text| text.cloned().unwrap_or_default());
+        let (kind, amount) =
+            (format!("{:?}", row.kind).to_lowercase(), format_decimal(row.amount_minor, currency.decimal_places));
+        vec![row.id.to_string(), kind, row.period.to_string(), payee, subject, amount]
+    };
+    let columns = &["id", "kind", "period", "payee", "for", "amount"];
+    Ok(Output::new(
+        &payables,
+        csv.emit_table(&Table { columns, rows: payables.iter().map(describe_payable).collect() })?,
+    ))
+}
+
+fn describe_make_goods(client: &Client, csv: &CsvOption) -> anyhow::Result<Output> {
+    let (currency, make_goods) = (client.call(GetCurrency)?, client.call(ListMakeGoods)?);
+    let describe_row = |row: &MakeGoodRow| {
+        let (energy, cost) = (format_energy(row.amount_wh), format_decimal(row.value_minor, currency.decimal_places));
+        vec![format_time(row.time), row.member.clone(), row.reference.clone(), energy, cost, row.reason.clone()]
+    };
+    let columns = &["time", "member_id", "reference", "kwh", "cost", "reason"];
+    Ok(Output::new(
+        &make_goods,
+        csv.emit_table(&Table { columns, rows: make_goods.iter().map(describe_row).collect() })?,
+    ))
+}
+
+fn describe_unmatched_grants(grants: &[Grant], csv: &CsvOption) -> anyhow::Result<Output> {
+    let describe_grant =
+        |grant: &Grant| vec![grant.record.to_string(), grant.driver.to_string(), format_energy(grant.amount_wh)];
+    let table = Table { columns: &["record", "driver", "kwh"], rows: grants.iter().map(describe_grant).collect() };
+    Ok(Output::new(&grants, csv.emit_table(&table)?))
+}
+
 fn export_cdrs(client: &Client, arguments: CdrArguments) -> anyhow::Result<Output> {
-    let CdrArguments { output, period, country_code, party_id, country, vat_percent } = arguments;
-    let operator = CdrOperator { country_code, party_id, country, vat_percent };
+    let CdrArguments { output, period, country_code, party_id, country, vat_basis_points } = arguments;
+    let operator = CdrOperator { country_code, party_id, country, vat_basis_points };
     let summary = client.call(ExportCdrs { period: period.period, operator, output: output.clone() })?;
     let energy = format_energy(summary.energy_wh);
     Ok(Output::new(

@@ -1,0 +1,157 @@
+//! Restores an office, on its own machine or a new one. It is no request, because it replaces the service's files.
+
+use std::fs;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use cowbridge_node::{load_identity, provision_identity};
+use cowbridge_runtime::FileFormat;
+use cowbridge_storage::FileDisk;
+use cowbridge_treasury::{Resumption, Treasury, check_database};
+use serde::{Deserialize, Serialize};
+
+use crate::backup::{KEY_FILE, MANIFEST_FILE, Manifest, copy_file, get_database_file, hash_file};
+use crate::directory::{DATA_DIRECTORY, DATABASE_FILE, SECURE_DIRECTORY, TREASURY_DIRECTORY, UNISSUED_DIRECTORY};
+use crate::key_backup::decrypt_identity;
+use crate::{Command, Context, OfficeDirectory};
+
+#[derive(Default)]
+pub struct Restore {
+    /// Backups and mirrors. The newest ledger and the newest database among them are restored.
+    pub sources: Vec<PathBuf>,
+    /// Required if the secure directory is lost.
+    pub passphrase: Option<String>,
+    pub replaces_damaged_treasury: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RestoreReport {
+    /// When the restored ledger was copied.
+    pub time: i64,
+    pub is_key_restored: bool,
+    pub is_treasury_restored: bool,
+    /// Whether changes may be lost, so that some work waits for [`Resume`].
+    pub is_held: bool,
+    pub mirror: Option<PathBuf>,
+    pub replaced_directory: PathBuf,
+}
+
+struct Source<'a> {
+    path: &'a Path,
+    manifest: Manifest,
+    commit_count: i64,
+    is_mirror: bool,
+}
+
+fn verify_source(path: &Path) -> anyhow::Result<Source<'_>> {
+    let manifest = Manifest::read(&path.join(MANIFEST_FILE)).context("this is not a complete backup")?;
+    for (file, hash) in &manifest.files {
+        let is_inside = file.components().all(|component| matches!(component, Component::Normal(_)));
+        let file = path.join(file);
+        ensure!(is_inside && hash_file(&file)? == *hash, "{} is damaged; nothing was restored", file.display());
+    }
+    let commit_count = check_database(&path.join(get_database_file()))
+        .with_context(|| format!("the database in {} is damaged, or in use by a running office", path.display()))?;
+    let is_mirror = manifest.files.iter().all(|(file, _)| *file != get_database_file());
+    Ok(Source { path, manifest, commit_count, is_mirror })
+}
+
+/// Deletes nothing: what it replaces moves to a new directory. It never replaces a database by an older one, unless that
+/// database is damaged. An interrupted run can be repeated.
+pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow::Result<RestoreReport> {
+    let (target, secure_path) = (&directory.path, directory.path.join(SECURE_DIRECTORY));
+    let locked_disk = secure_path.is_dir().then(|| directory.lock_secure_directory()).transpose()?;
+    let sources = request.sources.iter().map(|path| verify_source(path)).collect::<Result<Vec<_>, _>>()?;
+    let ledger = sources.iter().max_by_key(|source| source.manifest.time).context("no backup is given")?;
+    let (identity, is_key_restored) = match locked_disk.as_ref().map(|disk| load_identity(disk)) {
+        Some(Ok(identity)) => (identity, false),
+        _ => {
+            let key = fs::read(ledger.path.join(KEY_FILE)).context("neither the office nor this backup has the key")?;
+            let passphrase = request.passphrase.as_ref().context("the office's key is lost; pass --passphrase-file")?;
+            (decrypt_identity(&key, passphrase)?, true)
+        }
+    };
+    for source in &sources {
+        ensure!(source.manifest.network == identity.network, "{} is from another cooperative", source.path.display());
+    }
+    let database_path = directory.get_database_path();
+    let own_commit_count = match database_path.exists().then(|| check_database(&database_path)).transpose() {
+        Err(_) if request.replaces_damaged_treasury => None,
+        result => result.context("the office's treasury database is damaged; pass --replace-treasury")?,
+    };
+    let newest = sources.iter().max_by_key(|source| (source.commit_count, source.is_mirror));
+    let database = newest.filter(|source| Some(source.commit_count) > own_commit_count);
+
+    FileDisk::open(&target.join(UNISSUED_DIRECTORY))?;
+    let replaced_directory = tempfile::Builder::new().prefix("replaced-").tempdir_in(target)?.keep();
+    let move_aside = |name| match target.join(name).exists() {
+        true => fs::rename(target.join(name), replaced_directory.join(name)),
+        false => Ok(()),
+    };
+    move_aside(DATA_DIRECTORY)?;
+    FileDisk::open(&target.join(DATA_DIRECTORY))?;
+    for (file, _) in &ledger.manifest.files {
+        if file != Path::new(KEY_FILE) && *file != get_database_file() && !target.join(file).exists() {
+            copy_file(&ledger.path.join(file), &target.join(file))?;
+        }
+    }
+    if let Some(source) = database {
+        let staging_directory = replaced_directory.join("staging");
+        stage_database(source, &staging_directory)?;
+        if source.is_mirror {
+            directory.write_mirror_directory(Some(source.path))?;
+        }
+        move_aside(TREASURY_DIRECTORY)?;
+        fs::rename(staging_directory, target.join(TREASURY_DIRECTORY))?;
+    }
+    if is_key_restored {
+        move_aside(SECURE_DIRECTORY)?;
+        provision_identity(&mut FileDisk::open(&secure_path)?, &identity)?;
+    }
+    fs::File::open(target)?.sync_all()?;
+    Ok(RestoreReport {
+        time: ledger.manifest.time,
+        is_key_restored,
+        is_treasury_restored: database.is_some(),
+        is_held: database.is_some_and(|source| !source.is_mirror),
+        mirror: directory.read_mirror_directory()?,
+        replaced_directory,
+    })
+}
+
+/// The hold is set before the database moves into place, so that no crash leaves an old one without it.
+fn stage_database(source: &Source, staging_directory: &Path) -> anyhow::Result<()> {
+    let (_lock, path) = (FileDisk::open(staging_directory)?, staging_directory.join(DATABASE_FILE));
+    copy_file(&source.path.join(get_database_file()), &path)?;
+    if !source.is_mirror {
+        Treasury::open(&path)?.begin_hold()?;
+    }
+    Ok(())
+}
+
+/// Starts again with an empty database, after the office has lost its own and has no backup.
+pub fn create_empty_treasury(directory: &OfficeDirectory) -> anyhow::Result<()> {
+    let (_lock, path) = (directory.lock_secure_directory()?, directory.get_database_path());
+    ensure!(!path.exists(), "{} exists; move it away first", path.display());
+    Ok(directory.create_treasury()?.begin_hold()?)
+}
+
+/// Ends the hold that follows a restore.
+#[derive(Default, Deserialize, Serialize)]
+pub struct Resume {
+    /// Whether grants that still have no payment become make-goods. Otherwise they are an error.
+    pub writes_off_unmatched: bool,
+}
+
+impl Command for Resume {
+    type Output = Resumption;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Resumption> {
+        let resumption = context.books.end_hold(self.writes_off_unmatched, context.time)?;
+        if !context.is_dry_run {
+            context.books.office.accept_records(context.time)?;
+        }
+        Ok(resumption)
+    }
+}

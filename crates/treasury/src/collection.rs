@@ -1,0 +1,145 @@
+//! Turns payments into grants.
+
+use cowbridge_office::{OfficeError, split_amount};
+use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, PublicKey, TopUpRequest};
+use serde::{Deserialize, Serialize};
+
+use crate::payments::{Payment, PaymentKind, compute_match_key};
+use crate::{Account, Bookkeeper, Result, TreasuryError};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Collection {
+    pub driver: DriverId,
+    pub member_id: Option<String>,
+    pub name: Option<String>,
+    pub payment_count: usize,
+    pub amount_wh: u64,
+    /// Payments from before a restore. They may have been collected or voided since, so they wait for the treasurer.
+    pub held_payment_count: usize,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct DeskTopUp {
+    pub driver: DriverId,
+    pub amount_wh: u32,
+    pub is_repeated: bool,
+}
+
+impl Bookkeeper {
+    /// Credits all uncollected payments of the phone's member, split in the proportions of `request`. With `member`, a
+    /// member's first phone is enrolled. Repeating a request credits nothing, and neither does one without parts.
+    pub fn collect_payments(&mut self, request: &TopUpRequest, member: Option<&str>, time: i64) -> Result<Collection> {
+        if let Some(member) = member {
+            if !request.parts_wh.is_empty() {
+                self.list_usable_parts(request)?;
+            }
+            self.link_phone(member, request.key, time)?;
+        }
+        let driver = self.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownPhone)?;
+        let (owner, held_id) = (self.treasury.get_owner(driver)?, self.treasury.find_held_payment_id()?);
+        let (mut payments, held): (Vec<_>, _) = self
+            .treasury
+            .list_uncollected_payments(driver)?
+            .into_iter()
+            .partition(|payment| Some(payment.id) > held_id);
+        if request.parts_wh.is_empty() {
+            payments.clear();
+        }
+        payments.iter().try_for_each(|payment| self.sign_top_up(request, payment, time))?;
+        Ok(Collection {
+            driver,
+            member_id: owner.member_id,
+            name: owner.name,
+            payment_count: payments.len(),
+            amount_wh: payments.iter().map(|payment| payment.amount_wh as u64).sum(),
+            held_payment_count: held.len(),
+        })
+    }
+
+    /// Records a payment at the desk for `amount_wh` at the current price, and credits it. If `reference` is already
+    /// recorded, it must be this driver's and for this energy.
+    pub fn top_up_at_desk(
+        &mut self,
+        request: &TopUpRequest,
+        amount_wh: u32,
+        reference: &str,
+        time: i64,
+    ) -> Result<DeskTopUp> {
+        let driver = self.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownWallet)?;
+        let credited =
+            self.office.find_top_up(&compute_match_key(reference))?.or(self.office.find_top_up(reference)?);
+        let (treasury, owner) = (&self.treasury, self.treasury.get_owner(driver)?);
+        let stored = treasury.list_payments(reference)?.pop();
+        let record_payment = || {
+            let value_minor = treasury.load_tariffs()?.get_at(time).compute_value_minor(amount_wh.into());
+            let payment = Payment::new(PaymentKind::Desk, reference, &owner, time);
+            let payment = Payment { amount_minor: value_minor, value_minor, amount_wh: amount_wh.into(), ..payment };
+            treasury.insert_payment(payment, Account::Cash, time)
+        };
+        if let Some((credited_driver, grant)) = credited {
+            if (credited_driver, grant.sum_amount_wh()) != (driver, amount_wh.into()) {
+                let (driver, amount_wh) = (credited_driver, grant.sum_amount_wh());
+                return Err(OfficeError::ReferenceReused { reference: reference.into(), driver, amount_wh }.into());
+            }
+            // A crash after the signature, or a restore, has lost the payment.
+            if stored.is_none() && treasury.list_unmatched_grants()?.iter().any(|row| row.record == grant.record) {
+                record_payment()?;
+            }
+            return Ok(DeskTopUp { driver, amount_wh, is_repeated: true });
+        }
+        let is_same = |stored: &Payment| stored.belongs_to(&owner) && stored.amount_wh == i64::from(amount_wh);
+        let payment = match stored {
+            Some(stored) if is_same(&stored) && stored.void_kind.is_none() => stored,
+            Some(stored) => return Err(treasury.describe_conflict(&stored)?),
+            None => record_payment()?,
+        };
+        // The driver has paid, so if the request names only stopped chargers, the office chooses others.
+        let mut request = request.clone();
+        if let (Err(TreasuryError::NoUsableCharger), Some(&(charger, _))) =
+            (self.list_usable_parts(&request), request.parts_wh.first())
+        {
+            request.parts_wh = split_amount(amount_wh, &self.office.choose_destinations(driver, charger));
+        }
+        self.sign_top_up(&request, &payment, time)?;
+        Ok(DeskTopUp { driver, amount_wh, is_repeated: false })
+    }
+
+    /// Leaves out the chargers that cannot sell any more, which the phone may not know yet.
+    fn list_usable_parts(&self, request: &TopUpRequest) -> Result<Vec<(ChargerId, u32)>> {
+        let mut parts_wh = request.parts_wh.clone();
+        parts_wh.retain(|&(charger, part_wh)| part_wh > 0 && self.office.can_hold_credit(charger));
+        match parts_wh.len() {
+            0 => Err(TreasuryError::NoUsableCharger),
+            1..=MAX_GRANT_PART_COUNT => Ok(parts_wh),
+            _ => Err(OfficeError::InvalidGrant("it must have 1 to 64 parts").into()),
+        }
+    }
+
+    fn sign_top_up(&mut self, request: &TopUpRequest, payment: &Payment, time: i64) -> Result<()> {
+        let mut parts_wh = self.list_usable_parts(request)?;
+        let weights = Vec::from_iter(parts_wh.iter().map(|&(charger, part_wh)| (charger, i64::from(part_wh))));
+        if weights.iter().map(|&(_, weight)| weight).sum::<i64>() != payment.amount_wh {
+            parts_wh = split_amount(payment.amount_wh as u32, &weights);
+        }
+        let reference = compute_match_key(&payment.reference);
+        if let Some((driver, grant)) = self.office.find_top_up(&reference)? {
+            return Err(OfficeError::ReferenceReused { reference, driver, amount_wh: grant.sum_amount_wh() }.into());
+        }
+        self.office.top_up(&TopUpRequest { parts_wh, ..request.clone() }, &reference, time)?;
+        self.store_records(time)
+    }
+
+    /// Enrols `key` as the member's first phone. Repeating it changes nothing.
+    pub fn link_phone(&mut self, member: &str, key: PublicKey, time: i64) -> Result<()> {
+        let (row, key_driver) = (self.treasury.get_member(member)?, self.office.get_registry()?.find_driver(&key));
+        if row.driver.is_some() {
+            return if row.driver == key_driver { Ok(()) } else { Err(TreasuryError::OtherPhone(member.into())) };
+        }
+        if let Some(owner) = key_driver.map_or(Ok(None), |driver| self.treasury.find_member_id(driver))? {
+            return Err(TreasuryError::OtherMember(owner));
+        }
+        let driver = self.office.enroll_driver(key, time)?.driver;
+        self.treasury.execute("UPDATE members SET driver = ? WHERE member_id = ?", (driver, row.member_id))?;
+        self.store_records(time)
+    }
+}

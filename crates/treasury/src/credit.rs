@@ -1,0 +1,108 @@
+//! What one driver's credit is worth, wherever the energy is held.
+
+use cowbridge_protocol::DriverId;
+use serde::{Deserialize, Serialize};
+
+use crate::lots::{Lot, Lots};
+use crate::{Account, Result, Tariff, Treasury};
+
+#[derive(Default, Deserialize, Serialize)]
+pub(crate) struct DriverCredit {
+    pub lots: Lots,
+    /// In doubt, or left in a closed account.
+    pub written_off: Lots,
+    /// Used beyond all credit, at the price of its time. Once stored, a driver has either lots or an overdraft.
+    pub overdraft: Lots,
+    /// Refunded or forfeited, less overdrafts that were written off.
+    pub removed_wh: i64,
+    /// Owed for reversed payments.
+    pub chargeback_minor: i64,
+}
+
+impl DriverCredit {
+    /// Removes `energy_wh`, overdrawing at `tariff` if necessary. Returns it, and the value of the overdrawn part.
+    pub fn spend(&mut self, energy_wh: i64, tariff: Tariff) -> (Lots, i64) {
+        let mut spent = self.lots.take_oldest(energy_wh);
+        let overdrawn_wh = energy_wh - spent.sum_energy_wh();
+        let overdrawn = Lot::new(overdrawn_wh, tariff.compute_value_minor(overdrawn_wh), false);
+        spent.append([overdrawn]);
+        self.overdraft.append([overdrawn]);
+        (spent, overdrawn.value_minor)
+    }
+
+    /// Returns what was granted less what sessions have used.
+    fn sum_undelivered_wh(&self) -> i64 {
+        self.lots.sum_energy_wh() + self.written_off.sum_energy_wh() + self.removed_wh - self.overdraft.sum_energy_wh()
+    }
+}
+
+impl Treasury {
+    pub(crate) fn load_credit(&self, driver: DriverId) -> Result<DriverCredit> {
+        let state: Option<String> = self.find_row("SELECT state FROM credit WHERE driver = ?", [driver])?;
+        Ok(state.map(|state| serde_json::from_str(&state)).transpose()?.unwrap_or_default())
+    }
+
+    /// First repays any overdraft, energy for energy. A difference in price is the cooperative's loss or gain.
+    pub(crate) fn store_credit(&self, driver: DriverId, mut credit: DriverCredit, time: i64) -> Result<()> {
+        let repayment = credit.lots.take_oldest(credit.overdraft.sum_energy_wh());
+        if let energy_wh @ 1.. = repayment.sum_energy_wh() {
+            let owed_minor = credit.overdraft.take_oldest(energy_wh).sum_value_minor();
+            let entry = self.begin_entry("overdraft repaid", time).with_driver(driver)?;
+            entry.post(Account::PrepaidCredit, Account::Losses, repayment.sum_value_minor() - owed_minor)?;
+            entry.with_energy(energy_wh).post(Account::PrepaidCredit, Account::Overdrafts, owed_minor)?;
+        }
+        let DriverCredit { lots, written_off, overdraft, .. } = &credit;
+        let row = (
+            driver,
+            lots.sum_energy_wh(),
+            lots.sum_value_minor(),
+            written_off.sum_value_minor(),
+            overdraft.sum_energy_wh(),
+            overdraft.sum_value_minor(),
+            credit.chargeback_minor,
+            credit.sum_undelivered_wh(),
+            serde_json::to_string(&credit)?,
+        );
+        self.execute("REPLACE INTO credit VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", row).map(drop)
+    }
+
+    pub(crate) fn change_credit<T>(
+        &self,
+        driver: DriverId,
+        time: i64,
+        change: impl FnOnce(&mut DriverCredit) -> T,
+    ) -> Result<T> {
+        let mut credit = self.load_credit(driver)?;
+        let value = change(&mut credit);
+        self.store_credit(driver, credit, time).map(|()| value)
+    }
+
+    /// Makes the money follow the energy that the balances show as written off. A closed account's overdraft is a loss.
+    pub(crate) fn book_write_offs(&self, time: i64) -> Result<()> {
+        let sql = "SELECT driver, written_off_wh, is_closed FROM balances JOIN credit USING (driver)
+                   WHERE iif(is_closed, credit_wh + overdraft_wh, written_off_wh + written_off_minor) != 0";
+        for (driver, target_wh, is_closed) in self.query_rows::<(DriverId, i64, bool)>(sql, [])? {
+            let entry = self.begin_entry("write-off", time).with_driver(driver)?;
+            let post = |lots: &Lots, debit, credit| {
+                entry.clone().with_energy(lots.sum_energy_wh()).post(debit, credit, lots.sum_value_minor())
+            };
+            let mut credit = self.load_credit(driver)?;
+            let (previous_wh, overdraft_wh) = (credit.written_off.sum_energy_wh(), credit.overdraft.sum_energy_wh());
+            let change_wh =
+                if is_closed { credit.lots.sum_energy_wh() - overdraft_wh } else { target_wh - previous_wh };
+            if change_wh == 0 {
+                continue;
+            }
+            let (added, released) = (credit.lots.take_oldest(change_wh), credit.written_off.take_oldest(-change_wh));
+            let lost = credit.overdraft.take_newest(if is_closed { overdraft_wh - previous_wh } else { 0 });
+            post(&added, Account::PrepaidCredit, Account::WrittenOffCredit)?;
+            post(&released, Account::WrittenOffCredit, Account::PrepaidCredit)?;
+            post(&lost, Account::Losses, Account::Overdrafts)?;
+            credit.written_off.append(added.0);
+            credit.lots.prepend(released);
+            credit.removed_wh -= lost.sum_energy_wh();
+            self.store_credit(driver, credit, time)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! Books grants. The signed records are the truth about credit: a payment is collected when a grant holds the hash of
+//! its reference, whichever of the two reaches the database first.
+
+use std::collections::HashMap;
+
+use cowbridge_office::{IssuedGrant, Office};
+use cowbridge_protocol::{DriverId, GrantKind, RecordNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::lots::Lot;
+use crate::payments::{Payment, PaymentKind, compute_match_key};
+use crate::{Account, Correction, Result, Treasury};
+
+/// A top-up.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Grant {
+    pub record: RecordNumber,
+    pub driver: DriverId,
+    pub amount_wh: i64,
+    reference_hash: Option<i64>,
+    /// Its value at the price of the day on which it came back, while its payment is unknown.
+    pub unmatched_minor: Option<i64>,
+}
+
+/// Returns the hashes that a grant for the payment can hold. Release 0.1.0 hashed a reference with its spaces.
+fn hash_references(office: &Office, payment: &Payment) -> [i64; 2] {
+    [&compute_match_key(&payment.reference), &payment.reference]
+        .map(|text| i64::from_le_bytes(office.hash_reference(text)))
+}
+
+impl Treasury {
+    pub(crate) fn list_uncollected_payments(&self, driver: DriverId) -> Result<Vec<Payment>> {
+        let sql =
+            "SELECT * FROM uncollected_payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
+                   UNION ALL SELECT * FROM uncollected_payments WHERE driver = ?1 ORDER BY time, id";
+        self.query_rows(sql, [driver])
+    }
+
+    /// Returns the top-ups whose payment is not in the database.
+    pub fn list_unmatched_grants(&self) -> Result<Vec<Grant>> {
+        self.query_rows("SELECT * FROM grants INDEXED BY unmatched_grants WHERE unmatched_minor IS NOT NULL", [])
+    }
+
+    /// Books a grant of any kind, once.
+    pub(crate) fn book_grant(&self, office: &Office, driver: DriverId, issued: &IssuedGrant, time: i64) -> Result<()> {
+        let (record, amount_wh) = (issued.record, issued.sum_amount_wh() as i64);
+        let (kind, stranded_at, reference_hash) = match issued.kind {
+            GrantKind::TopUp { reference } => ("top-up", None, Some(i64::from_le_bytes(reference))),
+            GrantKind::Replacement { stranded_at } => ("replacement", Some(stranded_at), None),
+            GrantKind::Correction => ("correction", None, None),
+        };
+        let sql = "INSERT OR IGNORE INTO grants VALUES (?, ?, ?, ?, ?, (SELECT period FROM open_period), ?, NULL)";
+        if self.execute(sql, (record, driver, amount_wh, stranded_at, kind, reference_hash))? == 0 {
+            return Ok(());
+        }
+        let Some(hash) = reference_hash else {
+            // It moves credit between chargers, at the price at which that was bought.
+            let reference = format!("record {record}");
+            let entry = self.begin_entry(kind, time).with_driver(driver)?.with_reference(&reference);
+            return entry.with_energy(amount_wh).post(Account::PrepaidCredit, Account::PrepaidCredit, 0);
+        };
+        let sql = "UPDATE balances SET granted_wh = granted_wh + ?1, escrow_wh = escrow_wh + ?1 WHERE driver = ?2";
+        self.execute(sql, (amount_wh, driver))?;
+        let grant = Grant { record, driver, amount_wh, reference_hash, unmatched_minor: None };
+        let sql = "SELECT record FROM grants WHERE reference_hash = ? AND record != ?";
+        if let Some(first) = self.find_row::<RecordNumber>(sql, (hash, record))? {
+            let sql = "SELECT reference FROM payments WHERE record = ?1
+                       AND (driver = ?2 OR member_id = (SELECT member_id FROM members WHERE driver = ?2))";
+            let payment: String = self.find_row(sql, (first, driver))?.unwrap_or_else(|| format!("of record {first}"));
+            return self.make_good_grant(&grant, &format!("payment {payment} was credited twice"), time);
+        }
+        match self
+            .list_uncollected_payments(driver)?
+            .iter()
+            .find(|payment| hash_references(office, payment).contains(&hash))
+        {
+            Some(payment) => self.match_grant(&grant, payment, time),
+            None => self.credit_unmatched_grant(&grant, time),
+        }
+    }
+
+    fn add_lot(&self, grant: &Grant, lot: Lot, source: Account, time: i64) -> Result<()> {
+        let reference = format!("record {}", grant.record);
+        let entry = self.begin_entry("top-up", time).with_driver(grant.driver)?.with_reference(&reference);
+        entry.with_energy(lot.energy_wh).post(source, Account::PrepaidCredit, lot.value_minor)?;
+        self.change_credit(grant.driver, time, |credit| credit.lots.append([lot]))
+    }
+
+    pub(crate) fn credit_payment(&self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
+        self.add_lot(grant, build_lot(grant, payment), Account::UncollectedCredit, time)
+    }
+
+    pub(crate) fn credit_unmatched_grant(&self, grant: &Grant, time: i64) -> Result<()> {
+        let value_minor = self.load_tariffs()?.get_at(time).compute_value_minor(grant.amount_wh);
+        self.execute("UPDATE grants SET unmatched_minor = ? WHERE record = ?", (value_minor, grant.record))?;
+        self.add_lot(grant, Lot::new(grant.amount_wh, value_minor, false), Account::UnmatchedGrants, time)
+    }
+
+    fn match_grant(&self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
+        let sql = "UPDATE payments SET record = ?, collect_period = (SELECT period FROM open_period) WHERE id = ?";
+        self.execute(sql, (grant.record, payment.id))?;
+        let Some(provisional_minor) = grant.unmatched_minor else { return self.credit_payment(grant, payment, time) };
+        self.execute("UPDATE grants SET unmatched_minor = NULL WHERE record = ?", [grant.record])?;
+        // The grant shows whose phone the member has, if that was lost too.
+        let sql = "UPDATE OR IGNORE members SET driver = ? WHERE member_id = ? AND driver IS NULL";
+        self.execute(sql, (grant.driver, &payment.member_id))?;
+        // What is left of the provisional lot gets the payment's price. Sessions that are booked keep their cost.
+        let (provisional, lot) = (Lot::new(grant.amount_wh, provisional_minor, false), build_lot(grant, payment));
+        let gain_minor = self.change_credit(grant.driver, time, |credit| credit.lots.revalue(provisional, lot))?;
+        let entry =
+            self.begin_entry("grant matched", time).with_driver(grant.driver)?.with_reference(&payment.reference);
+        entry.post(Account::UncollectedCredit, Account::UnmatchedGrants, provisional_minor)?;
+        entry.post(Account::UncollectedCredit, Account::PrepaidCredit, gain_minor)?;
+        entry.post(Account::UncollectedCredit, Account::Losses, payment.value_minor - provisional_minor - gain_minor)
+    }
+
+    /// Matches grants that came back before their payments were recorded again.
+    pub(crate) fn match_returned_grants(&self, office: &Office, time: i64) -> Result<()> {
+        let mut grants: HashMap<_, _> =
+            self.list_unmatched_grants()?.into_iter().map(|grant| (grant.reference_hash, grant)).collect();
+        if grants.is_empty() {
+            return Ok(());
+        }
+        for payment in self.query_rows::<Payment>("SELECT * FROM uncollected_payments", [])? {
+            if let Some(grant) = hash_references(office, &payment).iter().find_map(|&hash| grants.remove(&Some(hash))) {
+                self.match_grant(&grant, &payment, time)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Books a grant that no payment covers at the cooperative's cost.
+    pub(crate) fn make_good_grant(&self, grant: &Grant, reason: &str, time: i64) -> Result<()> {
+        let correction = Correction { reference: format!("RECORD-{}", grant.record), reason: reason.into() };
+        let owner = self.get_owner(grant.driver)?;
+        self.match_grant(grant, &self.insert_make_good(&owner, grant.amount_wh, &correction, time)?, time)
+    }
+}
+
+/// The grant's energy stands: after a restore, a payment may have been imported again at another price.
+fn build_lot(grant: &Grant, payment: &Payment) -> Lot {
+    Lot::new(grant.amount_wh, payment.value_minor, payment.kind == PaymentKind::MakeGood)
+}

@@ -1,0 +1,115 @@
+//! Energy that keeps the price at which it was bought. Lots are spent first in, first out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::money::scale_rounded;
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Lot {
+    pub energy_wh: i64,
+    pub value_minor: i64,
+    /// For display. Costs are shares of `value_minor`, so that they add up to it exactly.
+    price_minor_per_kwh: i64,
+    /// Given at the cooperative's cost, and so never refunded.
+    pub is_gift: bool,
+}
+
+impl Lot {
+    pub fn new(energy_wh: i64, value_minor: i64, is_gift: bool) -> Self {
+        Self { energy_wh, value_minor, price_minor_per_kwh: scale_rounded(value_minor, 1_000, energy_wh), is_gift }
+    }
+
+    /// Removes up to `max_wh`, with its share of the value.
+    pub fn split_off(&mut self, max_wh: i64) -> Self {
+        let energy_wh = max_wh.min(self.energy_wh);
+        let part = Self { energy_wh, value_minor: scale_rounded(self.value_minor, energy_wh, self.energy_wh), ..*self };
+        self.energy_wh -= part.energy_wh;
+        self.value_minor -= part.value_minor;
+        part
+    }
+}
+
+/// Oldest first. No lot is empty.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Lots(pub Vec<Lot>);
+
+impl Lots {
+    pub fn sum_energy_wh(&self) -> i64 {
+        self.0.iter().map(|lot| lot.energy_wh).sum()
+    }
+
+    pub fn sum_value_minor(&self) -> i64 {
+        self.0.iter().map(|lot| lot.value_minor).sum()
+    }
+
+    /// Returns the mean price, weighted by energy, unless it is 0.
+    pub fn compute_price(&self) -> Option<i64> {
+        let thousandths = self.0.iter().map(|lot| lot.energy_wh * lot.price_minor_per_kwh).sum();
+        Some(scale_rounded(thousandths, 1, self.sum_energy_wh())).filter(|&price| price > 0)
+    }
+
+    /// Removes up to `max_wh`.
+    pub fn take_oldest(&mut self, mut max_wh: i64) -> Self {
+        let mut taken = Vec::new();
+        self.0.retain_mut(|lot| {
+            if max_wh > 0 {
+                let part = lot.split_off(max_wh);
+                max_wh -= part.energy_wh;
+                taken.push(part);
+            }
+            lot.energy_wh > 0
+        });
+        Self(taken)
+    }
+
+    /// Removes up to `max_wh`.
+    pub fn take_newest(&mut self, max_wh: i64) -> Self {
+        let kept = self.take_oldest(self.sum_energy_wh() - max_wh);
+        std::mem::replace(self, kept)
+    }
+
+    /// Adds lots that are spent last. The two parts of a split lot become one again.
+    pub fn append(&mut self, lots: impl IntoIterator<Item = Lot>) {
+        for lot in lots.into_iter().filter(|lot| lot.energy_wh > 0) {
+            match self.0.last_mut() {
+                Some(last) if (last.price_minor_per_kwh, last.is_gift) == (lot.price_minor_per_kwh, lot.is_gift) => {
+                    last.energy_wh += lot.energy_wh;
+                    last.value_minor += lot.value_minor;
+                }
+                _ => self.0.push(lot),
+            }
+        }
+    }
+
+    /// Gives what is left of the lot `old` the price of `new`, which has the same energy. Returns the change in value.
+    pub fn revalue(&mut self, old: Lot, mut new: Lot) -> i64 {
+        let previous_minor = self.sum_value_minor();
+        if old != new
+            && let Some(index) = self.0.iter().rposition(|lot| lot.price_minor_per_kwh == old.price_minor_per_kwh)
+        {
+            let part = new.split_off(self.0[index].split_off(old.energy_wh).energy_wh);
+            self.0.insert(index + 1, part);
+            self.0.retain(|lot| lot.energy_wh > 0);
+        }
+        self.sum_value_minor() - previous_minor
+    }
+
+    /// Adds lots that are spent first.
+    pub fn prepend(&mut self, lots: Self) {
+        let later = std::mem::replace(self, lots);
+        self.append(later.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn costs_of_many_small_sessions_add_up_to_the_payment() {
+        let mut lots = Lots(vec![Lot::new(27_027, 1_000, false), Lot::new(16_666, 1_000, false)]);
+        let costs_minor = Vec::from_iter((0..4_000).map(|_| lots.take_oldest(11).sum_value_minor()));
+        assert_eq!((costs_minor.iter().sum::<i64>(), lots), (2_000, Lots::default()));
+        assert!(costs_minor.iter().all(|cost_minor| (0..=1).contains(cost_minor)));
+    }
+}

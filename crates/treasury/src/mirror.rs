@@ -1,0 +1,100 @@
+//! A second database that runs every write of the first, and commits before it.
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rusqlite::Connection;
+use rusqlite::backup::Backup;
+
+use crate::database::open_connection;
+use crate::{Result, Treasury, TreasuryError};
+
+const COPY_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+pub(crate) struct Mirror {
+    connection: Connection,
+    path: PathBuf,
+    /// After one failure the two databases may differ, so every later write fails too.
+    has_failed: Cell<bool>,
+}
+
+impl Mirror {
+    fn write(&self, write: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> Result<()> {
+        let reason = match (!self.has_failed.get()).then(|| write(&self.connection)) {
+            Some(Ok(())) => return Ok(()),
+            Some(Err(error)) => error.to_string(),
+            None => "an earlier write failed".into(),
+        };
+        self.has_failed.set(true);
+        Err(TreasuryError::Mirror { path: self.path.clone(), reason })
+    }
+
+    pub fn commit(&self) -> Result<()> {
+        // Writes to a deleted file succeed.
+        self.write(|mirror| match self.path.exists() {
+            true => mirror.execute_batch("COMMIT"),
+            false => Err(rusqlite::Error::InvalidPath(self.path.clone())),
+        })
+    }
+}
+
+/// Schema version 1 had no count.
+fn read_commit_count(connection: &Connection) -> rusqlite::Result<i64> {
+    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        1 => Ok(0),
+        _ => connection.query_row("SELECT commit_count FROM status", [], |row| row.get(0)),
+    }
+}
+
+/// Checks the structure of the database at `path` without migrating it. Of two copies, the newer has the higher result.
+pub fn check_database(path: &Path) -> Result<i64> {
+    let connection = open_connection(path)?;
+    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0))?.as_str() {
+        "ok" => Ok(read_commit_count(&connection)?),
+        reason => Err(TreasuryError::Damaged { path: path.into(), reason: reason.into() }),
+    }
+}
+
+impl Treasury {
+    pub(crate) fn write_mirror(&self, write: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> Result<()> {
+        self.mirror.as_ref().map_or(Ok(()), |mirror| mirror.write(write))
+    }
+
+    /// Returns whether writes reach the mirror at `path`.
+    pub(crate) fn is_mirrored_to(&self, path: &Path) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| mirror.path == path && !mirror.has_failed.get() && path.exists())
+    }
+
+    /// Starts to mirror to the existing database at `path`, and locks it. The older of the two becomes a copy of the
+    /// newer. Returns whether that was this one.
+    pub(crate) fn attach_mirror(&mut self, path: &Path) -> Result<bool> {
+        assert_eq!(self.depth.get(), 0, "a mirror is attached between transactions");
+        self.mirror = None;
+        let mut connect = || {
+            let mut mirror = open_connection(path)?;
+            let [own_count, mirror_count] = [read_commit_count(&self.connection)?, read_commit_count(&mirror)?];
+            // A restored copy differs from an equally new mirror only by its hold, which the mirror makes unnecessary.
+            let is_held = |connection: &Connection| {
+                connection.prepare("SELECT 1 FROM status WHERE held_payment_id NOT NULL")?.exists([])
+            };
+            if own_count != mirror_count || is_held(&self.connection)? != is_held(&mirror)? {
+                let (source, target) = if own_count > mirror_count {
+                    (&self.connection, &mut mirror)
+                } else {
+                    (&mirror, &mut self.connection)
+                };
+                Backup::new(source, target)?.run_to_completion(i32::MAX, COPY_RETRY_DELAY, None)?;
+            }
+            // A write-ahead log needs shared memory, which a network file system lacks.
+            mirror.pragma_update(None, "journal_mode", "truncate")?;
+            mirror.pragma_update(None, "locking_mode", "exclusive")?;
+            mirror.execute_batch("BEGIN EXCLUSIVE; COMMIT")?;
+            Ok((mirror, mirror_count > own_count))
+        };
+        let (connection, is_replaced) = connect()
+            .map_err(|error: rusqlite::Error| TreasuryError::Mirror { path: path.into(), reason: error.to_string() })?;
+        self.mirror = Some(Mirror { connection, path: path.into(), has_failed: false.into() });
+        Ok(is_replaced)
+    }
+}

@@ -1,0 +1,262 @@
+//! Everything that entitles a member to credit: bank payments, payments at the desk, and make-goods.
+
+use cowbridge_office::normalize_identifier;
+use cowbridge_protocol::{DriverId, MAX_AMOUNT_WH, RecordNumber};
+use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
+
+use crate::cdr::format_time;
+use crate::journal::EntryBuilder;
+use crate::{Account, DAY_S, MemberRow, Result, Treasury, TreasuryError};
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, IntoStaticStr, PartialEq)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum PaymentKind {
+    #[default]
+    Bank,
+    Desk,
+    MakeGood,
+    /// A top-up from before the journal.
+    Opening,
+}
+
+impl PaymentKind {
+    pub fn get_source(self) -> Account {
+        match self {
+            Self::Bank => Account::Bank,
+            Self::Desk => Account::Cash,
+            Self::MakeGood => Account::MakeGoods,
+            Self::Opening => Account::OpeningBalance,
+        }
+    }
+}
+
+/// A row of the table `payments`.
+#[derive(Debug, Default, Deserialize)]
+pub(crate) struct Payment {
+    pub id: i64,
+    pub kind: PaymentKind,
+    pub reference: String,
+    pub text: Option<String>,
+    pub member_id: Option<String>,
+    pub driver: Option<DriverId>,
+    pub time: i64,
+    pub is_dated: bool,
+    pub amount_minor: i64,
+    pub value_minor: i64,
+    pub amount_wh: i64,
+    pub reason: Option<String>,
+    pub record: Option<RecordNumber>,
+    pub void_kind: Option<String>,
+}
+
+impl Payment {
+    pub fn new(kind: PaymentKind, reference: &str, owner: &MemberRow, time: i64) -> Self {
+        let (member_id, driver) = (owner.member_id.clone(), owner.driver.filter(|_| owner.member_id.is_none()));
+        Self { kind, reference: normalize_identifier(reference), member_id, driver, time, ..Self::default() }
+    }
+
+    /// Returns what [`Treasury::get_member`] takes.
+    pub fn format_owner(&self) -> String {
+        self.member_id.clone().unwrap_or_else(|| format!("#{}", self.driver.unwrap_or_default()))
+    }
+
+    pub fn belongs_to(&self, owner: &MemberRow) -> bool {
+        if self.member_id.is_some() { self.member_id == owner.member_id } else { self.driver == owner.driver }
+    }
+
+    /// Returns the part that has repaid a chargeback instead of buying energy.
+    pub fn compute_repaid_minor(&self) -> i64 {
+        if self.kind == PaymentKind::Bank { self.amount_minor - self.value_minor } else { 0 }
+    }
+
+    /// Returns whether a bank can have booked this payment at `booking_time`.
+    fn matches_date(&self, booking_time: Option<i64>) -> bool {
+        booking_time.is_none_or(|time| match self.is_dated {
+            true => time.div_euclid(DAY_S) == self.time.div_euclid(DAY_S),
+            false => time <= self.time + MAX_BOOKING_DELAY_S,
+        })
+    }
+}
+
+/// A bank may book a payment on the next working day after it was recorded without a date.
+const MAX_BOOKING_DELAY_S: i64 = 5 * DAY_S;
+
+/// Money that has arrived at the bank for a member.
+#[derive(Clone, Debug)]
+pub struct NewPayment {
+    /// Identifies the payment: the bank's transaction ID, or else a unique reference.
+    pub id: String,
+    pub member_id: String,
+    pub amount_minor: i64,
+    /// Selects the price. Without it, the price at the time of recording applies.
+    pub booking_time: Option<i64>,
+    /// The payer's own reference, if `id` is a transaction ID.
+    pub text: Option<String>,
+}
+
+/// Returns what identifies a payment, and what its grant holds a hash of. Banks print references in groups.
+pub(crate) fn compute_match_key(reference: &str) -> String {
+    normalize_identifier(&String::from_iter(reference.split_whitespace()))
+}
+
+impl Treasury {
+    /// Returns the payments with `reference`: any void ones, and last the one that counts.
+    pub(crate) fn list_payments(&self, reference: &str) -> Result<Vec<Payment>> {
+        // A migrated key keeps the leading zeros of a number that is printed in groups.
+        let keys = (compute_match_key(reference), normalize_identifier(reference).replace(' ', ""));
+        self.query_rows("SELECT * FROM payments WHERE match_key IN (?, ?) ORDER BY void_kind IS NOT 'void', id", keys)
+    }
+
+    pub(crate) fn get_open_member(&self, key: &str) -> Result<MemberRow> {
+        let member = self.get_member(key)?;
+        if member.is_closed { Err(TreasuryError::AccountClosed(key.into())) } else { Ok(member) }
+    }
+
+    /// Converts a bank payment into energy, rounding down. Returns false if it was already recorded.
+    pub fn record_payment(&self, payment: &NewPayment, time: i64) -> Result<bool> {
+        self.record_payment_from(Account::Bank, payment, time)
+    }
+
+    /// Every refusal comes before the first write, so a caller may go on in the same transaction.
+    pub(crate) fn record_payment_from(&self, source: Account, new: &NewPayment, time: i64) -> Result<bool> {
+        let &NewPayment { amount_minor, booking_time, .. } = new;
+        let owner = self.get_member(&new.member_id)?;
+        let is_same = |stored: &Payment| {
+            stored.belongs_to(&owner) && stored.amount_minor == amount_minor && stored.matches_date(booking_time)
+        };
+        let stored = self.list_payments(&new.id)?;
+        // An earlier file without transaction IDs has identified the payment by the payer's reference.
+        let stored_by_text = new.text.as_ref().map_or(Ok(Vec::new()), |text| self.list_payments(text))?;
+        if stored.iter().chain(stored_by_text.iter().filter(|payment| payment.text.is_none())).any(is_same) {
+            return Ok(false);
+        }
+        if let Some(stored) = stored.last().filter(|payment| payment.void_kind.as_deref() != Some("void")) {
+            return Err(self.describe_conflict(stored)?);
+        }
+        if owner.is_closed {
+            return Err(TreasuryError::AccountClosed(new.member_id.clone()));
+        }
+        let price = i64::from(self.get_tariff_at(booking_time.unwrap_or(time).min(time))?.price_minor_per_kwh);
+        if !(1..=MAX_AMOUNT_WH.into()).contains(&(amount_minor.saturating_mul(1_000) / price)) {
+            return Err(TreasuryError::AmountOutOfRange { amount_minor });
+        }
+        let debt_minor =
+            owner.driver.map_or(Ok(0), |driver| self.load_credit(driver).map(|credit| credit.chargeback_minor))?;
+        let remainder_minor = amount_minor - debt_minor.clamp(0, amount_minor);
+        let amount_wh = remainder_minor * 1_000 / price;
+        let payment = Payment {
+            text: new.text.clone(),
+            is_dated: booking_time.is_some(),
+            amount_minor,
+            value_minor: if amount_wh > 0 { remainder_minor } else { 0 },
+            amount_wh,
+            ..Payment::new(PaymentKind::Bank, &new.id, &owner, booking_time.unwrap_or(time))
+        };
+        self.insert_payment(payment, source, time).map(|_| true)
+    }
+
+    pub(crate) fn describe_conflict(&self, stored: &Payment) -> Result<TreasuryError> {
+        let amount = self.find_currency()?.map(|currency| currency.format_amount(stored.amount_minor) + " for ");
+        let (energy_kwh, owner) = (stored.amount_wh as f64 / 1e3, stored.format_owner());
+        let date = &format_time(stored.time)[..10];
+        let recorded = format!("{}{energy_kwh} kWh from member_id={owner} on {date}", amount.unwrap_or_default());
+        Ok(TreasuryError::PaymentConflict { reference: stored.reference.clone(), recorded })
+    }
+
+    /// Returns the payment with its ID.
+    pub(crate) fn insert_payment(&self, payment: Payment, source: Account, time: i64) -> Result<Payment> {
+        let Payment {
+            reference, text, member_id, driver, is_dated, amount_minor, value_minor, amount_wh, reason, ..
+        } = &payment;
+        let (kind, match_key) = (<&str>::from(payment.kind), compute_match_key(reference));
+        self.execute(
+            "INSERT INTO payments
+             VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, (SELECT period FROM open_period), NULL, NULL, NULL, NULL)",
+            (kind, reference, match_key, text, member_id, driver, payment.time, is_dated, amount_minor, value_minor, amount_wh, reason),
+        )?;
+        let payment = Payment { id: self.connection.last_insert_rowid(), ..payment };
+        self.post_payment(&payment, source, time).map(|()| payment)
+    }
+
+    pub(crate) fn post_payment(&self, payment: &Payment, source: Account, time: i64) -> Result<()> {
+        let kind = if payment.kind == PaymentKind::MakeGood { "make-good" } else { "payment" };
+        let entry = self.begin_entry(kind, time).with_party(&payment.format_owner()).with_reference(&payment.reference);
+        self.add_chargeback_debt(payment, (&entry, source), -payment.compute_repaid_minor(), time)?;
+        entry.with_energy(payment.amount_wh).post(source, Account::UncollectedCredit, payment.value_minor)
+    }
+
+    /// Changes what the payment's owner owes, against `account`.
+    pub(crate) fn add_chargeback_debt(
+        &self,
+        payment: &Payment,
+        (entry, account): (&EntryBuilder, Account),
+        amount_minor: i64,
+        time: i64,
+    ) -> Result<()> {
+        if amount_minor == 0 {
+            return Ok(());
+        }
+        let driver = self.get_driver(&payment.format_owner())?;
+        self.change_credit(driver, time, |credit| credit.chargeback_minor += amount_minor)?;
+        entry.post(Account::Chargebacks, account, amount_minor)
+    }
+
+    /// Records credit at the cooperative's cost, once per `reference`, and returns that cost. The phone collects it like
+    /// a payment.
+    pub fn make_good(&self, member: &str, amount_wh: u32, correction: &Correction, time: i64) -> Result<i64> {
+        let (owner, amount_wh) = (self.get_open_member(member)?, i64::from(amount_wh));
+        match self.list_payments(&correction.reference)?.pop() {
+            None => Ok(self.insert_make_good(&owner, amount_wh, correction, time)?.value_minor),
+            Some(stored)
+                if stored.belongs_to(&owner)
+                    && (stored.kind, stored.amount_wh) == (PaymentKind::MakeGood, amount_wh) =>
+            {
+                Ok(stored.value_minor)
+            }
+            Some(_) => Err(TreasuryError::ReferenceReused(correction.reference.clone())),
+        }
+    }
+
+    pub(crate) fn insert_make_good(
+        &self,
+        owner: &MemberRow,
+        amount_wh: i64,
+        correction: &Correction,
+        time: i64,
+    ) -> Result<Payment> {
+        let payment = Payment {
+            value_minor: self.load_tariffs()?.get_at(time).compute_value_minor(amount_wh),
+            amount_wh,
+            reason: Some(correction.reason.clone()),
+            ..Payment::new(PaymentKind::MakeGood, &correction.reference, owner, time)
+        };
+        self.insert_payment(payment, Account::MakeGoods, time)
+    }
+
+    /// Returns all credit given at the cooperative's cost, oldest first.
+    pub fn list_make_goods(&self) -> Result<Vec<MakeGoodRow>> {
+        let sql = "SELECT *, coalesce(member_id, '#' || driver) AS member FROM payments
+                   WHERE kind = 'make_good' AND void_period IS NULL ORDER BY id";
+        self.query_rows(sql, [])
+    }
+}
+
+/// What identifies and explains an entry that the treasurer makes by hand.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Correction {
+    /// Unique. Repeating an entry changes nothing.
+    pub reference: String,
+    pub reason: String,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct MakeGoodRow {
+    pub member: String,
+    pub reference: String,
+    pub time: i64,
+    pub amount_wh: i64,
+    pub value_minor: i64,
+    pub reason: String,
+}

@@ -1,0 +1,140 @@
+//! What the cooperative owes: hosts' payouts, and the payables that a bank order settles.
+
+use cowbridge_office::normalize_identifier;
+use cowbridge_protocol::ChargerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Account, Correction, Currency, Result, Treasury, TreasuryError};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Payout {
+    pub charger: String,
+    pub payee: Option<String>,
+    pub session_count: u32,
+    pub sold_wh: i64,
+    pub correction_minor: i64,
+    /// Withheld in earlier periods, and released in this one.
+    pub released_minor: i64,
+    /// Sales, corrections and releases.
+    pub payable_minor: i64,
+    /// What would be payable too if the charger were not convicted.
+    pub withheld_minor: i64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PayableKind {
+    /// One charger's payout for a closed period. Corrections can make it negative.
+    Payout,
+    Refund,
+    /// A payment that matched no member. Its `reference` is the bank's transaction ID.
+    Return,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Payable {
+    pub id: i64,
+    pub kind: PayableKind,
+    pub period: u32,
+    pub charger: Option<String>,
+    /// The host, or the member's name.
+    pub payee: Option<String>,
+    pub member_id: Option<String>,
+    pub reference: Option<String>,
+    pub amount_minor: i64,
+}
+
+pub(crate) const PAYOUT_COLUMNS_SQL: &str = "SELECT name AS charger, payee, session_count, sold_wh, correction_minor,
+    released_minor, payable_minor, withheld_minor";
+
+/// A charger that had no payee at the close gets the one that is imported later.
+const PAYABLES_SQL: &str = "SELECT id, kind, period, name AS charger, coalesce(payables.payee, sites.payee) AS payee,
+    member_id, reference, amount_minor
+    FROM payables LEFT JOIN chargers USING (charger) LEFT JOIN sites USING (name) WHERE file_id IS NULL";
+
+impl Treasury {
+    fn get_charger(&self, name: &str) -> Result<ChargerId> {
+        let charger = self.find_row("SELECT charger FROM chargers WHERE name = ?", [name])?;
+        charger.ok_or_else(|| TreasuryError::UnknownCharger(name.into()))
+    }
+
+    /// Returns the totals of the chargers with sales, corrections or releases in `period`.
+    pub fn list_payouts(&self, period: Option<u32>) -> Result<(Currency, Vec<Payout>)> {
+        let sql = format!(
+            "{PAYOUT_COLUMNS_SQL} FROM (SELECT * FROM payouts UNION ALL SELECT * FROM open_payouts)
+             WHERE period = ? ORDER BY name"
+        );
+        Ok((self.get_currency()?, self.query_rows(&sql, [self.resolve_period(period)?])?))
+    }
+
+    /// Books what hosts have earned since the last call.
+    pub(crate) fn accrue_payouts(&self, time: i64) -> Result<()> {
+        let amount_minor = self.query_row(
+            "SELECT (SELECT coalesce(sum(payable_minor + withheld_minor - released_minor), 0) FROM open_payouts)
+                  - (SELECT coalesce(sum(change_minor), 0) FROM account_totals WHERE account = ? AND period IN open_period)",
+            [Account::HostCosts.get_name()],
+        )?;
+        self.begin_entry("sessions", time).post(Account::HostCosts, Account::OwedToHosts, amount_minor)
+    }
+
+    /// Adds `amount_minor`, which may be negative, to a charger's payout in the open period.
+    pub fn correct_payout(&self, name: &str, amount_minor: i32, correction: &Correction, time: i64) -> Result<()> {
+        let (charger, reference) = (self.get_charger(name)?, normalize_identifier(&correction.reference));
+        let sql = "SELECT charger, amount_minor FROM payout_corrections WHERE reference = ?";
+        match self.find_row::<(ChargerId, i32)>(sql, [&reference])? {
+            Some(stored) if stored == (charger, amount_minor) => Ok(()),
+            Some(_) => Err(TreasuryError::ReferenceReused(reference)),
+            None => {
+                let sql = "INSERT INTO payout_corrections SELECT ?, period, ?, ?, ? FROM open_period";
+                self.execute(sql, (&reference, charger, amount_minor, &correction.reason))?;
+                let entry = self.begin_entry("payout correction", time).with_party(name).with_reference(&reference);
+                entry.post(Account::HostCosts, Account::OwedToHosts, amount_minor.into())
+            }
+        }
+    }
+
+    /// Adds all that closed periods have withheld from a charger to its payout in the open period, or if `is_forfeited`
+    /// sets it against the cooperative's losses. Returns the amount.
+    pub fn release_payout(&self, name: &str, is_forfeited: bool, time: i64) -> Result<i64> {
+        let charger = self.get_charger(name)?;
+        let amount_minor = self.query_row(
+            "SELECT (SELECT coalesce(sum(withheld_minor), 0) FROM payouts WHERE charger = ?1)
+                  - (SELECT coalesce(sum(amount_minor), 0) FROM payout_releases WHERE charger = ?1)",
+            [charger],
+        )?;
+        if amount_minor == 0 {
+            return Err(TreasuryError::NothingWithheld(name.into()));
+        }
+        self.execute(
+            "INSERT INTO payout_releases SELECT period, ?, ?, ? FROM open_period",
+            (charger, amount_minor, is_forfeited),
+        )?;
+        let (kind, account) = if is_forfeited {
+            ("payout forfeited", Account::Losses)
+        } else {
+            ("payout released", Account::OwedToHosts)
+        };
+        self.begin_entry(kind, time).with_party(name).post(Account::WithheldPayouts, account, amount_minor)?;
+        Ok(amount_minor)
+    }
+
+    /// Returns what has not been paid yet, oldest first.
+    pub fn list_payables(&self) -> Result<Vec<Payable>> {
+        self.query_rows(&format!("{PAYABLES_SQL} ORDER BY id"), [])
+    }
+
+    /// Books the payment of payables by the bank order `file_id`, and returns their sum.
+    pub fn mark_paid(&self, ids: &[i64], file_id: &str, time: i64) -> Result<i64> {
+        let pay = |&id| {
+            let payable: Option<Payable> = self.find_row(&format!("{PAYABLES_SQL} AND id = ?"), [id])?;
+            let Payable { kind, charger, member_id, reference, amount_minor, .. } =
+                payable.ok_or(TreasuryError::UnknownPayable(id))?;
+            self.execute("UPDATE payables SET file_id = ? WHERE id = ?", (file_id, id))?;
+            let account = if kind == PayableKind::Payout { Account::OwedToHosts } else { Account::RefundsOwed };
+            let entry =
+                self.begin_entry("paid out", time).with_party(&charger.or(member_id).or(reference).unwrap_or_default());
+            entry.with_reference(file_id).post(account, Account::Bank, amount_minor).map(|()| amount_minor)
+        };
+        self.write_atomically(|| ids.iter().map(pay).sum())
+    }
+}

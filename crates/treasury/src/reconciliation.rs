@@ -1,0 +1,185 @@
+//! Checks the books: energy against the ledger, money against energy, and each account against its subledger.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Account, AccountBalance, Currency, DAY_S, Result, Treasury};
+
+/// An entry takes about three days to become final at the office.
+const MAX_LEDGER_AGE_DAYS: i64 = 7;
+
+/// Each account with the sum of its subledger, debits positive.
+const SUBLEDGERS: [(Account, &str); 10] = [
+    (Account::Overdrafts, "SELECT sum(overdraft_minor) FROM credit"),
+    (Account::Chargebacks, "SELECT sum(chargeback_minor) FROM credit"),
+    (Account::UnmatchedGrants, "SELECT sum(unmatched_minor) FROM grants WHERE unmatched_minor IS NOT NULL"),
+    (Account::Suspense, "SELECT -sum(amount_minor) FROM suspense_items WHERE outcome IS NULL"),
+    (Account::UncollectedCredit, "SELECT -sum(value_minor) FROM uncollected_payments"),
+    (Account::PrepaidCredit, "SELECT -sum(credit_minor) FROM credit"),
+    (Account::WrittenOffCredit, "SELECT -sum(written_off_minor) FROM credit"),
+    (Account::RefundsOwed, "SELECT -sum(amount_minor) FROM payables WHERE file_id IS NULL AND kind != 'payout'"),
+    (
+        Account::OwedToHosts,
+        "SELECT -sum(amount_minor) FROM (SELECT amount_minor FROM payables WHERE file_id IS NULL AND kind = 'payout'
+         UNION ALL SELECT payable_minor + withheld_minor FROM open_payouts)",
+    ),
+    (
+        Account::WithheldPayouts,
+        "SELECT sum(amount_minor)
+         FROM (SELECT amount_minor FROM payout_releases UNION ALL SELECT -withheld_minor FROM payouts)",
+    ),
+];
+
+/// Running totals over one driver or all.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Totals {
+    pub granted_wh: i64,
+    pub spent_wh: i64,
+    pub escrow_wh: i64,
+    pub in_transit_wh: i64,
+    pub written_off_wh: i64,
+    pub unbalanced_driver_count: u32,
+}
+
+impl Totals {
+    pub fn list_terms(&self) -> [(&'static str, i64); 5] {
+        [
+            ("Granted", self.granted_wh),
+            ("Spent", self.spent_wh),
+            ("In escrow", self.escrow_wh),
+            ("In transit", self.in_transit_wh),
+            ("Written off", self.written_off_wh),
+        ]
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Reconciliation {
+    pub period: u32,
+    /// `None` for the open period.
+    pub close_time: Option<i64>,
+    pub opening: Totals,
+    pub closing: Totals,
+    /// The sum of the period's per-charger totals, which must equal the change in spending.
+    pub sold_wh: i64,
+    pub currency: Option<Currency>,
+    /// Payments imported in the period, less those voided in it.
+    pub received_minor: i64,
+    /// Credit recorded at the cooperative's cost.
+    pub made_good_wh: i64,
+    pub accounts: Vec<AccountBalance>,
+    /// The checks that fail.
+    pub discrepancies: Vec<Discrepancy>,
+    /// Why the checks may not have seen everything.
+    pub caveats: Vec<Caveat>,
+    /// Whether there is neither a discrepancy nor a caveat.
+    pub is_balanced: bool,
+}
+
+#[derive(Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Discrepancy {
+    #[error("for {driver_count} drivers, the energy granted differs from the energy spent and held")]
+    DriverEnergy { driver_count: u32 },
+    #[error("chargers have sold_wh={sold_wh}, but drivers have spent_wh={spent_wh}")]
+    Sales { sold_wh: i64, spent_wh: i64 },
+    #[error(
+        "for {driver_count} drivers, the credit that is valued in money differs from the energy that they have left"
+    )]
+    DriverMoney { driver_count: u32 },
+    #[error("account {} has journal_minor={journal_minor}, but subledger_minor={subledger_minor}", account.get_name())]
+    Account { account: Account, journal_minor: i64, subledger_minor: i64 },
+}
+
+#[derive(Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Caveat {
+    #[error("the office's latest updates from its validators are {age_days} days old; let a phone bring newer ones")]
+    StaleLedger { age_days: i64 },
+    #[error("{problem}")]
+    IncompleteLedger { problem: String },
+    #[error("{problem}")]
+    IncompleteRecords { problem: String },
+    #[error("{grant_count} grants have no payment; import the bank files again, and see `office unmatched-grants`")]
+    UnmatchedGrants { grant_count: u32 },
+}
+
+impl Treasury {
+    /// The result for a closed period never changes. It was checked when it was closed.
+    pub fn reconcile(&self, period: Option<u32>, time: i64) -> Result<Reconciliation> {
+        self.read_atomically(|| {
+            let period = self.resolve_period(period)?;
+            let find_totals = |period| self.find_row::<Totals>("SELECT * FROM periods WHERE period = ?", [period]);
+            let (received_minor, made_good_wh) = self.query_row(
+                "SELECT coalesce(sum(sign * amount_minor), 0), coalesce(sum(sign * amount_wh * (kind = 'make_good')), 0)
+                 FROM (SELECT *, (period = ?1) - (void_period IS ?1) AS sign FROM payments
+                       WHERE period = ?1 OR void_period = ?1)",
+                [period],
+            )?;
+            let mut books = Reconciliation {
+                period,
+                close_time: self.find_close_time(period)?,
+                opening: find_totals(period - 1)?.unwrap_or_default(),
+                closing: find_totals(period)?.map_or_else(|| self.query_row("SELECT * FROM totals", []), Ok)?,
+                sold_wh: self
+                    .query_row("SELECT coalesce(sum(spent_wh), 0) FROM charger_totals WHERE period = ?", [period])?,
+                currency: self.find_currency()?,
+                received_minor,
+                made_good_wh,
+                accounts: self.list_account_balances(period)?,
+                discrepancies: Vec::new(),
+                caveats: Vec::new(),
+                is_balanced: true,
+            };
+            if books.close_time.is_none() {
+                (books.discrepancies, books.caveats) = (self.list_discrepancies(&books)?, self.list_caveats(time)?);
+                books.is_balanced = books.discrepancies.is_empty() && books.caveats.is_empty();
+            }
+            Ok(books)
+        })
+    }
+
+    fn list_discrepancies(&self, books: &Reconciliation) -> Result<Vec<Discrepancy>> {
+        let mut discrepancies = Vec::new();
+        if let driver_count @ 1.. = books.closing.unbalanced_driver_count {
+            discrepancies.push(Discrepancy::DriverEnergy { driver_count });
+        }
+        let (sold_wh, spent_wh) = (books.sold_wh, books.closing.spent_wh - books.opening.spent_wh);
+        discrepancies.extend((sold_wh != spent_wh).then_some(Discrepancy::Sales { sold_wh, spent_wh }));
+        if books.currency.is_none() {
+            return Ok(discrepancies);
+        }
+        let sql = "SELECT count(*) FROM balances LEFT JOIN debts USING (driver) LEFT JOIN credit USING (driver)
+                   WHERE granted_wh - spent_wh - coalesce(owed_wh, 0) != coalesce(undelivered_wh, 0)";
+        if let driver_count @ 1.. = self.query_row(sql, [])? {
+            discrepancies.push(Discrepancy::DriverMoney { driver_count });
+        }
+        let get_balance = |account: Account| &books.accounts[account as usize];
+        let revenue = get_balance(Account::Revenue);
+        let revenue_sql = "SELECT sum(vat_minor - cost_minor) FROM driver_totals WHERE period IN open_period";
+        let checks = SUBLEDGERS.iter().map(|&(account, sql)| (account, get_balance(account).closing_minor, sql));
+        for (account, journal_minor, sql) in
+            checks.chain([(Account::Revenue, revenue.closing_minor - revenue.opening_minor, revenue_sql)])
+        {
+            let subledger_minor = self.query_row::<(Option<i64>,)>(sql, [])?.0.unwrap_or(0);
+            if journal_minor != subledger_minor {
+                discrepancies.push(Discrepancy::Account { account, journal_minor, subledger_minor });
+            }
+        }
+        Ok(discrepancies)
+    }
+
+    /// Returns why the office's view may be stale or incomplete.
+    pub fn list_caveats(&self, time: i64) -> Result<Vec<Caveat>> {
+        let (ledger_time, problem, record_problem): (Option<i64>, Option<String>, Option<String>) =
+            self.query_row("SELECT ledger_time, problem, record_problem FROM status", [])?;
+        let age_days = ledger_time.map_or(0, |ledger_time| (time - ledger_time) / DAY_S);
+        let grant_count = self.query_row("SELECT count(*) FROM grants WHERE unmatched_minor IS NOT NULL", [])?;
+        let caveats = [
+            (age_days > MAX_LEDGER_AGE_DAYS).then_some(Caveat::StaleLedger { age_days }),
+            problem.map(|problem| Caveat::IncompleteLedger { problem }),
+            record_problem.map(|problem| Caveat::IncompleteRecords { problem }),
+            (grant_count > 0).then_some(Caveat::UnmatchedGrants { grant_count }),
+        ];
+        Ok(caveats.into_iter().flatten().collect())
+    }
+}
