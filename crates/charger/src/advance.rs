@@ -1,87 +1,67 @@
-//! The rescue allowance: whom a charger lends to.
+//! The rescue allowance: whom a charger lends to, and how it collects.
 //!
-//! The ledger enforces the signed cap. Everything here is policy that keeps the loss far below it: a driver must have
-//! credit elsewhere and sign orders that move it here, and their debts at all chargers share one limit.
+//! The ledger enforces the signed cap. Everything here is policy that keeps the loss far below it: a driver's credit
+//! must exceed their debts, and their debts at all chargers share one limit.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use cowbridge_ledger::Citations;
-use cowbridge_protocol::{ChargerId, DriverId, Operation, Signed, TransferOrder};
-use cowbridge_sync::{AdvanceOffer, OrderResult, Refusal};
+use cowbridge_protocol::{DriverId, GrantTotals, Operation, PrivateRecord};
 
 use crate::Charger;
 
-/// Bounds the size of an offer.
-const MAX_LISTED_COUNT: usize = 32;
-
-/// Keeps the largest non-zero amounts.
-fn select_largest(amounts_wh: impl Iterator<Item = (ChargerId, u32)>) -> Vec<(ChargerId, u32)> {
-    let mut amounts_wh = Vec::from_iter(amounts_wh.filter(|&(_, amount_wh)| amount_wh > 0));
-    amounts_wh.sort_by_key(|&(_, amount_wh)| std::cmp::Reverse(amount_wh));
-    amounts_wh.truncate(MAX_LISTED_COUNT);
-    amounts_wh
-}
+/// Bounds the records that one offer reads. Credit from older grants has mostly been deposited, which shows it in a log.
+const MAX_COUNTED_GRANT_COUNT: usize = 32;
 
 impl Charger {
-    /// Returns `None` while this charger knows of no allowance anywhere.
-    pub(crate) fn make_advance_offer(&self, driver: DriverId) -> Option<AdvanceOffer> {
+    /// Returns the most that this charger would sell to `driver` beyond `escrow_wh`, their escrow here.
+    pub(crate) fn compute_advance_limit_wh(&self, driver: DriverId, escrow_wh: u32) -> u32 {
         let replica = self.node.get_replica();
-        replica.find_allowance()?;
-        // A debt to a stopped log can never be repaid, and is no fault of the driver's.
-        let logs = (0..replica.count_logs()).filter(|&log| self.node.is_in_good_standing(log));
-        let get_debt = |log| Some((log, replica.get_checked_state(log)?.get_advances().get_debt_wh(driver)));
-        let debts_wh = Vec::from_iter(logs.filter_map(get_debt));
-        let total_debt_wh = debts_wh.iter().fold(0_u32, |sum_wh, debt| sum_wh.saturating_add(debt.1));
-        let advances = self.node.get_own_state().ok()?.get_advances();
-        let limit_wh = replica.find_allowance().map_or(0, |(_, terms)| {
-            advances.compute_headroom_wh(driver, &terms).min(terms.driver_limit_wh.saturating_sub(total_debt_wh))
-        });
-        let sources_wh = if limit_wh > 0 { self.list_credit_elsewhere(driver) } else { Vec::new() };
-        Some(AdvanceOffer { limit_wh, sources_wh, debts_wh: select_largest(debts_wh.into_iter()) })
-    }
-
-    /// Returns the driver's escrow at other chargers as far as the replica shows it, undeposited grants included.
-    fn list_credit_elsewhere(&self, driver: DriverId) -> Vec<(ChargerId, u32)> {
-        let replica = self.node.get_replica();
+        let (Some((_, terms)), Ok(state)) = (replica.find_allowance(), self.node.get_own_state()) else { return 0 };
+        let cap_headroom_wh = terms.cap_wh.saturating_sub(state.get_advances().sum_outstanding_wh());
+        if cap_headroom_wh == 0 {
+            return 0;
+        }
+        let mut totals = GrantTotals::default();
+        let grants = Vec::from_iter(replica.list_recent_grants(driver).take(MAX_COUNTED_GRANT_COUNT));
+        grants.iter().rev().for_each(|(_, grant)| totals.add_grant(grant));
+        let has_debt =
+            |&log: &_| replica.get_checked_state(log).is_some_and(|state| state.get_advances().get_debt_wh(driver) > 0);
         let openings = replica.get_openings().get_member(driver).into_iter().flat_map(|member| &member.openings);
-        let mut totals_wh = BTreeMap::from_iter(openings.map(|opening| (opening.charger, opening.amount_wh)));
-        let grants = Vec::from_iter(replica.list_recent_grants(driver).take(4));
-        totals_wh.extend(grants.into_iter().rev().flat_map(|(_, grant)| grant.totals_wh));
-        let compute_credit = |log| {
-            let (state, total_wh) = (replica.get_checked_state(log)?, totals_wh.get(&log).copied().unwrap_or(0));
-            let credit_wh = state.find_account(driver).map_or(total_wh, |index| {
-                let account = &state.list_accounts()[index as usize];
-                account.escrow_wh.saturating_add(total_wh.saturating_sub(account.deposited_wh))
-            });
-            Some((log, credit_wh.saturating_sub(state.get_advances().get_debt_wh(driver))))
-        };
-        let logs = (0..replica.count_logs()).filter(|&log| log != self.id && self.node.is_in_good_standing(log));
-        select_largest(logs.filter_map(compute_credit))
+        let mut logs = BTreeSet::from_iter((0..replica.count_logs()).filter(has_debt));
+        logs.extend(openings.map(|opening| opening.charger).chain(totals.totals_wh.keys().copied()).chain([self.id]));
+        let (mut net_wh, mut debt_wh) = (-i64::from(escrow_wh), 0);
+        for (log, row) in self.node.describe_accounts(driver, logs, &[]) {
+            // A debt to a stopped log can never be repaid, and is no fault of the driver's.
+            if self.node.is_in_good_standing(log) {
+                let position_wh = row.compute_net_wh(totals.get_total_wh(log));
+                net_wh += position_wh + row.sum_incoming_wh();
+                debt_wh += (-position_wh).max(0);
+            }
+        }
+        net_wh.min(i64::from(terms.driver_limit_wh) - debt_wh).clamp(0, cap_headroom_wh.into()) as u32
     }
 
-    /// Checks that `orders` cover `advanced_wh`, puts them into the log, and returns the payment's operation.
-    pub(crate) fn admit_advance(
-        &mut self,
-        (driver, account): (DriverId, u32),
-        (amount_wh, advanced_wh): (u32, u32),
-        orders: &[Signed<TransferOrder>],
-        time: i64,
-    ) -> Result<Operation, Refusal> {
-        let (record, _) = self.node.get_replica().find_allowance().ok_or(Refusal::NoEscrow)?;
-        let offer = self.make_advance_offer(driver).ok_or(Refusal::NoEscrow)?;
-        let mut sources_wh = BTreeMap::from_iter(offer.sources_wh);
-        let count_covered_wh = |order: &Signed<TransferOrder>| {
-            let credit_wh = sources_wh.remove(&order.value.source)?;
-            ((order.value.driver, order.value.destination) == (driver, self.id))
-                .then_some(u64::from(order.value.limit_wh.min(credit_wh)))
-        };
-        let covered_wh = orders.iter().map(count_covered_wh).sum::<Option<u64>>().unwrap_or(0);
-        if advanced_wh > offer.limit_wh || covered_wh < advanced_wh.into() {
-            return Err(Refusal::NoEscrow);
+    /// Returns a deposit for each debtor for whom a grant has arrived. A debtor may never come back, so unlike other
+    /// credit this does not wait for their next visit.
+    pub(crate) fn draft_collections(&mut self) -> Vec<Operation> {
+        let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return Vec::new() };
+        if self.find_outage().is_some() {
+            return Vec::new();
         }
-        if !orders.iter().all(|order| self.take_order(order, time) == OrderResult::Forwarded) {
-            return Err(Refusal::InvalidPayment);
+        let (previous, mut deposits) = (std::mem::take(&mut self.deposited_grants), Vec::new());
+        for (driver, _) in state.get_advances().list_debts() {
+            let Some(record) = replica.find_grant_record(driver) else { continue };
+            if !previous.contains(&record)
+                && let Some(PrivateRecord::Grant(grant)) = replica.read_private_record(record)
+                && let Some(account) = state.find_account(driver)
+                && grant.find_total(self.id) > Some(state.list_accounts()[account as usize].deposited_wh)
+            {
+                deposits.push(Operation::Deposit { account, record });
+            } else {
+                self.deposited_grants.insert(record);
+            }
         }
-        Ok(Operation::AdvancedPayment { account, amount_wh, advanced_wh, record })
+        deposits
     }
 }

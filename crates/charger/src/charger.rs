@@ -1,25 +1,17 @@
 //! The charger's state, and its sessions between payment and close.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_ledger::WRITE_BUDGET_CAPACITY;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable};
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_sync::{Peer, Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
 use crate::Tuning;
 use crate::machine::Scheduler;
-
-const DAY_S: i64 = 86_400;
-/// Below this write budget, each driver's writes per day are limited in proportion to it, so that one driver cannot use
-/// it up with empty sessions.
-const LOW_WRITE_BUDGET: u32 = WRITE_BUDGET_CAPACITY / 2;
-const MAX_DAILY_WRITE_COUNT: u32 = 16;
-/// One session with delivered energy earns more than these cost.
-const MIN_DAILY_WRITE_COUNT: u32 = 2;
+use crate::write_limit::WriteDeficits;
 
 /// A payment whose close is not in the log yet.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -45,8 +37,10 @@ pub struct Charger {
     pub(crate) sessions: Vec<Session>,
     pub(crate) scheduler: Scheduler,
     pub tuning: Tuning,
-    day: i64,
-    daily_write_counts: HashMap<DriverId, u32>,
+    /// Computed once the write budget is low.
+    pub(crate) write_deficits: Option<WriteDeficits>,
+    /// The debtors' latest grants that are known to be deposited. This spares each purchase from reading them.
+    pub(crate) deposited_grants: HashSet<RecordNumber>,
 }
 
 impl Charger {
@@ -63,8 +57,8 @@ impl Charger {
             sessions,
             scheduler: Scheduler::default(),
             tuning: Tuning::default(),
-            day: 0,
-            daily_write_counts: HashMap::new(),
+            write_deficits: None,
+            deposited_grants: HashSet::new(),
         })
     }
 
@@ -112,17 +106,5 @@ impl Charger {
             self.sessions.retain(|session| open_sessions.iter().any(|open| open.sequence == session.sequence));
         }
         self.node.set_guarded_data(encode(&self.sessions));
-    }
-
-    /// Counts a write on behalf of `driver`, or refuses it.
-    pub(crate) fn admit_write(&mut self, driver: DriverId, time: i64) -> Result<(), Refusal> {
-        if std::mem::replace(&mut self.day, time / DAY_S) != time / DAY_S {
-            self.daily_write_counts.clear();
-        }
-        let budget = self.node.get_own_state().map_or(WRITE_BUDGET_CAPACITY, |state| state.get_write_budget());
-        let daily_limit = (MAX_DAILY_WRITE_COUNT * budget).div_ceil(LOW_WRITE_BUDGET).max(MIN_DAILY_WRITE_COUNT);
-        let write_count = self.daily_write_counts.entry(driver).or_default();
-        *write_count += 1;
-        if budget < LOW_WRITE_BUDGET && *write_count > daily_limit { Err(Refusal::RateLimited) } else { Ok(()) }
     }
 }

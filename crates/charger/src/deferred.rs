@@ -27,9 +27,9 @@ struct OrderFilter {
 }
 
 impl OrderFilter {
-    /// An order's `nonce` is the minute at which the wallet signed it.
+    /// An order's `nonce` is the minute at which the wallet signed it, or a later one after a wrong clock.
     fn is_due(self, nonce: u32, timeout_minutes: u32) -> bool {
-        self.is_purchase || self.minute.abs_diff(nonce) <= timeout_minutes
+        self.is_purchase || self.minute.saturating_sub(nonce) <= timeout_minutes
     }
 }
 
@@ -44,11 +44,18 @@ impl Charger {
         let filter = OrderFilter { is_purchase, minute };
         self.execute_requests(filter, time);
         self.collect_repayments(filter, time);
-        let closes = self.node.get_own_state().map(|state| self.draft_closes(state)).unwrap_or_default();
+        let deposits = if is_purchase { self.draft_collections() } else { Vec::new() };
+        self.write_closes(deposits, time);
+    }
+
+    /// Appends the closes of stopped sessions, and then `operations`.
+    pub(crate) fn write_closes(&mut self, operations: Vec<Operation>, time: i64) {
+        let mut closes = self.node.get_own_state().map(|state| self.draft_closes(state)).unwrap_or_default();
+        closes.extend(operations);
         if !closes.is_empty()
             && let Err(error) = self.append_operations(closes, Vec::new(), &[], time)
         {
-            tracing::error!(%error, "cannot write the closes of stopped sessions");
+            tracing::error!(%error, "cannot write closes or collections");
         }
     }
 

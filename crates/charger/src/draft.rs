@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_ledger::{Account, Channel, Citations, LogState};
 use cowbridge_node::{NodeError, NoticeKind};
-use cowbridge_protocol::{Claim, DriverId, Operation, PrivateRecord, PublicKey};
+use cowbridge_protocol::{Claim, DriverId, Operation, PrivateRecord, PublicKey, RecordNumber};
 use cowbridge_sync::Refusal;
 
 use crate::Charger;
@@ -24,6 +24,10 @@ pub(crate) struct Draft {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.operations.is_empty()
+    }
+
+    pub fn has_deposit(&self) -> bool {
+        self.operations.iter().any(|operation| matches!(operation, Operation::Deposit { .. }))
     }
 }
 
@@ -49,8 +53,17 @@ impl AccountIndexes<'_> {
 impl Charger {
     /// Returns the newest key that this charger knows for `driver`.
     pub(crate) fn find_driver_key(&self, driver: DriverId) -> Result<PublicKey, Refusal> {
+        self.read_driver_key(driver, self.node.get_replica().find_key_record(driver))
+    }
+
+    /// Returns the key in `key_record`, or else in the genesis file.
+    pub(crate) fn read_driver_key(
+        &self,
+        driver: DriverId,
+        key_record: Option<RecordNumber>,
+    ) -> Result<PublicKey, Refusal> {
         let replica = self.node.get_replica();
-        match replica.find_key_record(driver).map(|record| replica.read_private_record(record)) {
+        match key_record.map(|record| replica.read_private_record(record)) {
             None => replica.get_openings().get_member(driver).map(|member| member.key).ok_or(Refusal::UnknownKey),
             Some(Some(PrivateRecord::DriverKey { key, .. })) => key.ok_or(Refusal::AccountBlocked),
             Some(_) => Err(Refusal::Recovering),

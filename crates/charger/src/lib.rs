@@ -10,11 +10,13 @@ mod contact;
 mod deferred;
 mod draft;
 mod machine;
+mod report;
 mod sale;
 mod sale_exchange;
 mod session_control;
 mod transfer;
 mod tuning;
+mod write_limit;
 
 pub use admission::{MAX_ACTIVE_CONTACT_COUNT, MAX_OPENING_CONTACT_COUNT};
 pub use blocking::BlockingContact;

@@ -2,15 +2,15 @@
 
 use cowbridge_ledger::{Account, Rejection, Violation};
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{
-    CHANNEL_STEP_COUNT, DriverId, Operation, Receipt, ReceiptTerms, Signed, TransferOrder, count_steps,
-};
-use cowbridge_sync::{ChannelOffer, Offer, Payment, Refusal};
+use cowbridge_protocol::{CHANNEL_STEP_COUNT, DriverId, Operation, PublicKey, Receipt, ReceiptTerms, count_steps};
+use cowbridge_sync::{ChannelOffer, Customer, Offer, Payment, Refusal};
 
+use crate::write_limit::WriteKind;
 use crate::{Charger, Session};
 
 impl Charger {
-    pub(crate) fn make_offer(&self, driver: DriverId, lacks_receipt: bool) -> Result<Offer, Refusal> {
+    pub(crate) fn make_offer(&self, customer: &Customer) -> Result<Offer, Refusal> {
+        let Customer { driver, purchase, lacks_receipt, .. } = *customer;
         let draft = self.draft_account(driver)?;
         let channel = Some(draft.account.channel).filter(|channel| channel.number > 0).map(|channel| ChannelOffer {
             number: channel.number,
@@ -18,10 +18,36 @@ impl Charger {
             link: channel.has_current_link().then_some(channel.verified_link),
         });
         let last_receipt = lacks_receipt.then(|| self.reissue_receipt(&draft.account)).flatten().map(|receipt| {
-            let is_running = self.list_open_sessions().any(|session| session.sequence == receipt.terms.sequence);
+            let is_running = self.list_open_sessions().any(|session| {
+                session.sequence == receipt.terms.sequence
+                    && purchase.is_some_and(|it| it.connector == session.connector)
+            });
             (receipt, is_running)
         });
-        Ok(Offer { escrow_wh: draft.account.escrow_wh, incoming_wh: draft.incoming_wh, channel, last_receipt })
+        let Account { escrow_wh, order_nonce, .. } = draft.account;
+        let needs_advance = purchase.is_some_and(|purchase| purchase.requested_wh > escrow_wh);
+        Ok(Offer {
+            escrow_wh,
+            incoming_wh: draft.incoming_wh,
+            advance_limit_wh: if needs_advance { self.compute_advance_limit_wh(driver, escrow_wh) } else { 0 },
+            order_nonce,
+            payment_end: draft.account.get_last_payment().map_or(0, |sequence| sequence + 1),
+            channel,
+            last_receipt,
+        })
+    }
+
+    /// Returns the last receipt of an account that is bound to the customer's key, even if that key is revoked or this
+    /// charger is retired: every debit has a receipt that its payer can obtain.
+    pub(crate) fn reissue_refused_customers_receipt(
+        &self,
+        customer: &Customer,
+        is_signer: impl Fn(PublicKey) -> bool,
+    ) -> Option<Receipt> {
+        let state = self.node.get_own_state().ok()?;
+        let account = &state.list_accounts()[state.find_account(customer.driver)? as usize];
+        let key = self.read_driver_key(customer.driver, account.get_key_record()).ok()?;
+        is_signer(key).then(|| self.reissue_receipt(account))?
     }
 
     /// Returns the receipt of the account's last payment again.
@@ -33,7 +59,7 @@ impl Charger {
         Some(self.sign_receipt(ReceiptTerms { charger: self.id, sequence, entry_hash, driver, paid_wh, advanced_wh }))
     }
 
-    fn sign_receipt(&self, terms: ReceiptTerms) -> Receipt {
+    pub(crate) fn sign_receipt(&self, terms: ReceiptTerms) -> Receipt {
         let identity = self.node.get_identity();
         Receipt::sign(&identity.network, &identity.secret_key, terms)
     }
@@ -42,7 +68,7 @@ impl Charger {
     pub(crate) fn take_payment(
         &mut self,
         (driver, connector): (DriverId, u16),
-        (payment, repayment_orders): (&Payment, &[Signed<TransferOrder>]),
+        payment: &Payment,
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,
     ) -> Result<Result<Receipt, Refusal>, NodeError> {
@@ -65,16 +91,18 @@ impl Charger {
             || !(payment.opening.is_some() || channel.has_current_link())
         {
             Err(Refusal::InvalidPayment)
-        } else if payment.amount_wh > draft.account.escrow_wh && repayment_orders.is_empty() {
-            Err(Refusal::NoEscrow)
         } else {
-            self.check_connector(connector, is_connector_available).and_then(|()| self.admit_write(driver, time))
+            self.check_connector(connector, is_connector_available)
+                .and_then(|()| if draft.has_deposit() { Ok(()) } else { self.admit_write(driver, WriteKind::Payment) })
         };
         let (account, amount_wh) = (draft.account_index, payment.amount_wh);
         let advanced_wh = amount_wh.saturating_sub(draft.account.escrow_wh);
         let payment_operation = match admission.and_then(|()| match advanced_wh {
             0 => Ok(Operation::Payment { account, amount_wh }),
-            _ => self.admit_advance((driver, account), (amount_wh, advanced_wh), repayment_orders, time),
+            _ => (self.node.get_replica().find_allowance())
+                .filter(|_| advanced_wh <= self.compute_advance_limit_wh(driver, draft.account.escrow_wh))
+                .map(|(record, _)| Operation::AdvancedPayment { account, amount_wh, advanced_wh, record })
+                .ok_or(Refusal::NoEscrow),
         }) {
             Ok(operation) => operation,
             Err(refusal) => return Ok(Err(refusal)),

@@ -1,9 +1,9 @@
 //! The messages of the sale in one contact.
 
 use cowbridge_node::Outbox;
-use cowbridge_protocol::{DriverId, Signed, TransferOrder};
+use cowbridge_protocol::{DriverId, PublicKey};
 use cowbridge_sync::{
-    ContactError, Customer, Link, LinkBinding, MAX_REPAYMENT_ORDER_COUNT, Message, Offer, Peer, Refusal,
+    ContactError, Customer, LinkBinding, MAX_QUERIED_ENTRY_COUNT, Message, Offer, OrderResult, Peer, Refusal,
 };
 
 use crate::Charger;
@@ -14,21 +14,18 @@ const MAX_ORDER_COUNT: usize = 8;
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 enum Step {
     #[default]
-    EarlierRepayments,
     Customer,
-    Repayment,
     Payment,
     Orders,
+    Query,
     Done,
 }
 
 #[derive(Default)]
 pub(crate) struct SaleExchange {
     next_step: Step,
-    /// The authenticated driver, and the connector at which they want to charge.
+    /// The authenticated driver, and the available connector at which they want to charge.
     customer: Option<(DriverId, Option<u16>)>,
-    /// The orders that repay the advance in the coming payment.
-    repayment_orders: Vec<Signed<TransferOrder>>,
 }
 
 impl SaleExchange {
@@ -58,30 +55,23 @@ impl SaleExchange {
     ) -> Result<(), ContactError> {
         let reply = match (message, self.customer) {
             (Message::Customer(customer), _) => {
-                self.advance_step(Step::Customer, Step::Repayment)?;
-                let offer = self.greet_customer(charger, link, &customer, is_connector_available);
-                if let Some((driver, Some(_))) = self.customer
-                    && let Some(advance_offer) = charger.make_advance_offer(driver)
+                self.advance_step(Step::Customer, Step::Payment)?;
+                let handshake_hash = *link.get_handshake_hash().expect("messages follow the handshake");
+                let binding = LinkBinding { handshake_hash, peer: Peer::Charger(charger.id) };
+                let network = &charger.node.get_identity().network;
+                let is_signer = |key: PublicKey| key.verify(network, &binding, &customer.signature);
+                let offer = self.greet_customer(charger, &customer, is_signer, is_connector_available);
+                if offer.is_err()
+                    && customer.lacks_receipt
+                    && let Some(receipt) = charger.reissue_refused_customers_receipt(&customer, is_signer)
                 {
-                    link.send(&Message::AdvanceOffer(advance_offer))?;
+                    link.send(&Message::Receipt(receipt))?;
                 }
                 offer.map_or_else(Message::Refusal, Message::Offer)
             }
-            (Message::RepaymentOrders(orders), customer) if orders.len() <= MAX_REPAYMENT_ORDER_COUNT => {
-                if customer.is_some() {
-                    self.repayment_orders = orders;
-                    return self.advance_step(Step::Repayment, Step::Payment);
-                }
-                self.advance_step(Step::EarlierRepayments, Step::Customer)?;
-                let own_id = charger.id;
-                let own_orders = orders.iter().filter(|order| order.value.source == own_id);
-                own_orders.for_each(|order| _ = charger.take_order(order, time));
-                return Ok(charger.node.persist_own_log()?);
-            }
             (Message::Payment(payment), Some((driver, Some(connector)))) => {
                 self.advance_step(Step::Payment, Step::Orders)?;
-                let payment = (&payment, &self.repayment_orders[..]);
-                match charger.take_payment((driver, connector), payment, is_connector_available, time)? {
+                match charger.take_payment((driver, connector), &payment, is_connector_available, time)? {
                     Ok(receipt) => {
                         // If this charger is destroyed next, the receipt is worth something only with the entries
                         // before it.
@@ -91,13 +81,23 @@ impl SaleExchange {
                     Err(refusal) => Message::Refusal(refusal),
                 }
             }
-            (Message::Orders(orders), Some(_)) if orders.len() <= MAX_ORDER_COUNT => {
-                self.advance_step(Step::Orders, Step::Done)?;
-                let results = orders.iter().map(|order| charger.take_order(order, time)).collect();
-                charger.node.persist_own_log()?;
-                Message::OrderResults(results)
+            (Message::Orders(orders), Some((driver, _))) if orders.len() <= MAX_ORDER_COUNT => {
+                self.advance_step(Step::Orders, Step::Query)?;
+                let results = orders.iter().map(|order| match order.value.driver == driver {
+                    true => charger.take_order(order, time),
+                    false => OrderResult::Declined,
+                });
+                Message::OrderResults(results.collect())
             }
-            _ => return Err(ContactError::Protocol("a payment or an order comes from no authenticated customer")),
+            (Message::AccountQuery(query), Some((driver, _)))
+                if query.transfers.len().max(query.payments.len()) <= MAX_QUERIED_ENTRY_COUNT =>
+            {
+                self.advance_step(Step::Query, Step::Done)?;
+                let report = charger.build_report(driver, *query, time);
+                link.try_send(&Message::AccountReport(report.into()), link.count_remaining_bytes() / 2);
+                return Ok(());
+            }
+            _ => return Err(ContactError::Protocol("a request is oversized, or comes from no authenticated customer")),
         };
         link.send(&reply)
     }
@@ -105,23 +105,22 @@ impl SaleExchange {
     fn greet_customer(
         &mut self,
         charger: &Charger,
-        link: &Link,
         customer: &Customer,
+        is_signer: impl Fn(PublicKey) -> bool,
         is_connector_available: &dyn Fn(u16) -> bool,
     ) -> Result<Offer, Refusal> {
-        let handshake_hash = *link.get_handshake_hash().expect("messages follow the handshake");
-        let binding = LinkBinding { handshake_hash, peer: Peer::Charger(charger.id) };
-        let network = &charger.node.get_identity().network;
         charger.find_outage().map_or(Ok(()), Err)?;
-        if !charger.find_driver_key(customer.driver)?.verify(network, &binding, &customer.signature) {
+        if !is_signer(charger.find_driver_key(customer.driver)?) {
             return Err(Refusal::UnknownKey);
         }
-        let offer = charger.make_offer(customer.driver, customer.lacks_receipt)?;
+        let offer = charger.make_offer(customer)?;
+        self.customer = Some((customer.driver, None));
+        let connector = customer.purchase.map(|purchase| purchase.connector);
         // Refuse before the wallet reveals a link. A retry is exempt: its own session occupies the connector.
-        if let Some(connector) = customer.connector.filter(|_| !matches!(offer.last_receipt, Some((_, true)))) {
+        if let Some(connector) = connector.filter(|_| !matches!(offer.last_receipt, Some((_, true)))) {
             charger.check_connector(connector, is_connector_available)?;
         }
-        self.customer = Some((customer.driver, customer.connector));
+        self.customer = Some((customer.driver, connector));
         Ok(offer)
     }
 }

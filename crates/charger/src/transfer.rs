@@ -5,6 +5,7 @@ use cowbridge_protocol::{ChargerId, Operation, Signed, TransferOrder};
 use cowbridge_sync::OrderResult;
 
 use crate::Charger;
+use crate::write_limit::WriteKind;
 
 /// Orders leave this much of the write budget to payments. Delivered energy refills the budget, so a log that could not
 /// pay for a payment could not recover.
@@ -19,14 +20,23 @@ impl Charger {
         self.try_order(order, time).unwrap_or(OrderResult::Declined)
     }
 
-    /// Returns whether a request can do without its signature in the final ledger. A busy source gets entries with their
-    /// authorizations unless it is cut off for days, and the credit then merely stays there. An order that may repay an
-    /// advance has to arrive in any case.
+    /// Returns whether a request can do without its signature in the final ledger. A busy source in this valley gets
+    /// entries with their authorizations unless it is cut off for days, and the credit then merely stays there.
     fn may_expire(&self, order: &TransferOrder) -> bool {
+        let directory = self.node.get_replica().get_directory();
+        let chargers = directory.get_charger(order.source).zip(directory.get_charger(self.id));
+        chargers
+            .is_some_and(|(source, own)| source.valley == own.valley && source.daily_sessions >= BUSY_DAILY_SESSIONS)
+    }
+
+    /// Returns whether the replica shows that the source can no longer execute `order`.
+    fn is_order_void(&self, order: &TransferOrder) -> bool {
         let replica = self.node.get_replica();
-        let source = replica.get_directory().get_charger(order.source);
-        let may_repay = order.destination == self.id && replica.find_allowance().is_some();
-        !may_repay && source.is_some_and(|source| source.daily_sessions >= BUSY_DAILY_SESSIONS)
+        let state = replica.get_checked_state(order.source);
+        let account = state.and_then(|state| state.list_accounts().get(state.find_account(order.driver)? as usize));
+        account.is_some_and(|account| {
+            order.nonce <= account.order_nonce && account.get_key_record() == replica.find_key_record(order.driver)
+        })
     }
 
     fn try_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> Option<OrderResult> {
@@ -40,8 +50,9 @@ impl Charger {
         };
         (is_usable(source) && is_usable(destination) && self.find_outage().is_none() && is_signed()).then_some(())?;
         self.node.get_own_state().ok().filter(|state| state.get_write_budget() > PAYMENT_BUDGET_RESERVE)?;
-        self.admit_write(driver, time).ok()?;
+        self.admit_write(driver, WriteKind::Order).ok()?;
         if source != self.id {
+            (!self.is_order_void(&order.value)).then_some(())?;
             let (request, authorizations) = match self.may_expire(&order.value) {
                 true => (Operation::ExpiringRequest(order.value), order.signature.as_bytes()),
                 false => (Operation::TransferRequest(order.clone().into()), &[][..]),
@@ -52,7 +63,7 @@ impl Charger {
         let draft = self.draft_account(driver).ok().filter(|draft| nonce > draft.account.order_nonce)?;
         let amount_wh = Some(limit_wh.min(draft.account.escrow_wh)).filter(|&amount_wh| amount_wh > 0)?;
         let transfer = Operation::TransferOut { account: draft.account_index, destination, amount_wh, limit_wh, nonce };
-        self.append_draft(draft, vec![transfer], order.signature.as_bytes(), time).ok()?;
-        Some(OrderResult::Executed { amount_wh })
+        let claim = self.append_draft(draft, vec![transfer], order.signature.as_bytes(), time).ok()?;
+        Some(OrderResult::Executed { sequence: claim.length - 1, amount_wh })
     }
 }

@@ -117,6 +117,14 @@ impl Cooperative {
         exchange.outcome.sale.unwrap()
     }
 
+    /// Buys credit, split as the driver's wallet asks.
+    pub fn top_up(&mut self, driver: DriverId, amount_wh: u32) {
+        self.time += 60;
+        let phone = &mut self.phones[driver as usize];
+        let update = self.office.top_up(&phone.request_top_up(amount_wh, self.time), &self.time.to_string(), self.time);
+        phone.apply_update(&update.unwrap()).unwrap();
+    }
+
     pub fn send_courier(&mut self, charger: ChargerId) -> Exchange {
         let plug_in = self.plan_plug_in(0);
         run_contact(&mut self.courier, &mut self.machines[charger as usize].charger, plug_in, usize::MAX)

@@ -4,7 +4,7 @@ use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_ledger::Citations;
 use cowbridge_phone::{Phone, PhoneContact, PlugIn};
 use cowbridge_protocol::{ChargerId, DriverId, SecretKey, Signature};
-use cowbridge_sync::{ContactError, Customer, Hello, Link, LinkBinding, Message, Peer, Salt};
+use cowbridge_sync::{ContactError, Customer, Hello, Link, LinkBinding, Message, Peer, Purchase, Salt};
 
 use crate::{Founding, derive_key};
 
@@ -43,7 +43,12 @@ impl ScriptedPhone {
     /// Returns the message with which the founding key of `driver` starts a purchase.
     pub fn build_customer(&self, driver: DriverId, lacks_receipt: bool) -> Message {
         let signature = sign_binding(&self.link, self.founding, &derive_key("driver", driver), self.peer);
-        Message::Customer(Customer { driver, signature, connector: Some(0), lacks_receipt })
+        Message::Customer(Customer {
+            driver,
+            signature,
+            purchase: Some(Purchase { connector: 0, requested_wh: u32::MAX }),
+            lacks_receipt,
+        })
     }
 
     /// Sends `messages`, and returns the charger's answers.
@@ -68,6 +73,8 @@ impl ScriptedPhone {
 pub struct ScriptedCharger {
     link: Link,
     pub contact: PhoneContact,
+    /// What the last successful exchange has returned.
+    pub last_answers: Vec<Message>,
 }
 
 impl ScriptedCharger {
@@ -83,7 +90,7 @@ impl ScriptedCharger {
         link.push(&bytes)?;
         let signature = sign_binding(&link, founding, &derive_key("charger", charger), peer);
         let hello = Hello { peer, enrolment: None, signature, salt: Salt([plug_in.time as u8; 16]) };
-        let mut scripted = Self { link, contact };
+        let mut scripted = Self { link, contact, last_answers: Vec::new() };
         scripted.exchange(phone, &[Message::Hello(hello)]).map(|answers| (scripted, answers))
     }
 
@@ -91,6 +98,7 @@ impl ScriptedCharger {
     pub fn exchange(&mut self, phone: &mut Phone, messages: &[Message]) -> Result<Vec<Message>, ContactError> {
         messages.iter().try_for_each(|message| self.link.send(message))?;
         let bytes = self.contact.receive(phone, &self.link.take_output())?;
-        read_messages(&mut self.link, &bytes)
+        self.last_answers = read_messages(&mut self.link, &bytes)?;
+        Ok(self.last_answers.clone())
     }
 }

@@ -129,12 +129,14 @@ fn build_vectors() -> Vec<Value> {
     vectors.add_vector("message: summary of a charger", &summary, encode(&Message::Summary(summary.encode(None))));
 
     let signature = driver_key.sign(network, LinkBinding { handshake_hash: [6; 32], peer: Peer::Charger(0) }).signature;
-    let customer = Customer { driver: 7, signature, connector: Some(0), lacks_receipt: false };
+    let customer = Customer {
+        driver: 7,
+        signature,
+        purchase: Some(cowbridge_sync::Purchase { connector: 0, requested_wh: 20_000 }),
+        lacks_receipt: false,
+    };
     vectors.add_message("customer, for a handshake hash of 32 times the byte 6", Message::Customer(customer));
-    vectors.add_message(
-        "offer",
-        Message::Offer(Offer { escrow_wh: 20_000, incoming_wh: 0, channel: None, last_receipt: None }),
-    );
+    vectors.add_message("offer", Message::Offer(Offer { escrow_wh: 20_000, ..Offer::default() }));
     let payment = Payment { amount_wh: 7_500, opening: Some(opening), channel_number: 1, position: 75, link };
     vectors.add_message("payment", Message::Payment(payment));
     vectors.add_message("refusal", Message::Refusal(Refusal::NoEscrow));

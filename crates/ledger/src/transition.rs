@@ -31,6 +31,27 @@ const REPORT_COST: u32 = 16;
 const PAYMENT_COST: u32 = 32;
 const SIGNED_OPERATION_COST: u32 = 96;
 
+fn compute_session_earnings(delivered_wh: u32) -> u32 {
+    (delivered_wh / DELIVERED_WH_PER_BUDGET_UNIT).min(MAX_SESSION_EARNINGS)
+}
+
+impl PostingKind {
+    /// Returns what the operation adds to a write budget that is below its capacity.
+    pub fn get_budget_change(&self) -> i32 {
+        match *self {
+            Self::OpenAccount { .. } => -(ACCOUNT_COST as i32),
+            Self::Payment { .. } => -(PAYMENT_COST as i32),
+            Self::OpenChannel { .. }
+            | Self::TransferOut { .. }
+            | Self::TransferRequest(_)
+            | Self::ExpiringRequest(_) => -(SIGNED_OPERATION_COST as i32),
+            Self::Deposit { .. } => SIGNED_OPERATION_COST as i32,
+            Self::Close { paid_wh, returned_wh, .. } => compute_session_earnings(paid_wh - returned_wh) as i32,
+            _ => 0,
+        }
+    }
+}
+
 enum Undo {
     OpenAccount,
     ChangeAccount(usize, Account),
@@ -195,7 +216,7 @@ impl<'a, C: Citations> Transition<'a, C> {
                 self.state.open_sessions.remove(session_index as usize);
                 self.undo_log.push(Undo::CloseSession(session_index as usize, session));
                 let OpenSession { sequence: payment_sequence, account, paid_wh } = session;
-                self.earn_budget(((paid_wh - returned_wh) / DELIVERED_WH_PER_BUDGET_UNIT).min(MAX_SESSION_EARNINGS));
+                self.earn_budget(compute_session_earnings(paid_wh - returned_wh));
                 self.change_account(account, |_, account| {
                     // This cannot fail: an honest charger must always be able to close.
                     account.escrow_wh = account.escrow_wh.saturating_add(returned_wh);

@@ -10,7 +10,15 @@ use cowbridge_sync::ReceiptStatus;
 use crate::Node;
 
 impl Node {
-    pub fn get_receipt_status(&self, terms: &ReceiptTerms) -> ReceiptStatus {
+    /// A receipt without a valid signature stays pending. Any other answer would tell a phone whether it has guessed the
+    /// driver and the amount of an entry.
+    pub fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {
+        let terms = &receipt.terms;
+        if terms.sequence >= self.replica.get_held_length(terms.charger)
+            || receipt.verify(&self.replica.directory).is_err()
+        {
+            return ReceiptStatus::Pending;
+        }
         match self.compare_receipt(terms, self.replica.get_checked_state(terms.charger)) {
             Some(false) => ReceiptStatus::Disputed,
             Some(true) if terms.sequence < self.replica.get_final_length(terms.charger) => ReceiptStatus::Final,
@@ -52,10 +60,10 @@ impl Node {
             proof.into_iter().for_each(|proof| self.convict(charger, Evidence::Proof(proof)));
             return Ok(());
         }
+        receipt.verify(&self.replica.directory)?;
         if !self.is_receipt_false(&receipt.terms) {
             return Ok(());
         }
-        receipt.verify(&self.replica.directory)?;
         let length = sequence + 1;
         let evidence = match self.replica.holds_claim(charger, &Claim { length, hash: entry_hash }) {
             true => Some(Evidence::Accusation(Accusation::seal_receipt(receipt, &self.identity.ledger_key))),

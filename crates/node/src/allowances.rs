@@ -131,9 +131,7 @@ impl Replica {
                         continue;
                     }
                     unindexed_count += usize::from(found == UNINDEXED_TAG);
-                    let is_within_limits = list.grants.len() < MAX_LISTED_GRANT_COUNT
-                        && (found == tag || unindexed_count <= MAX_UNINDEXED_READ_COUNT);
-                    if is_within_limits {
+                    if found == tag || unindexed_count <= MAX_UNINDEXED_READ_COUNT {
                         list.grants.extend(self.read_grant(driver, number));
                         continue;
                     }
@@ -143,6 +141,11 @@ impl Replica {
                     }
                 }
             }
+        }
+        while list.grants.len() > MAX_LISTED_GRANT_COUNT
+            && let Some((number, _)) = list.grants.pop_first()
+        {
+            (list.record_end, list.is_exhaustive) = (list.record_end.min(number), false);
         }
         list
     }

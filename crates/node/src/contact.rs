@@ -144,7 +144,7 @@ impl Contact {
             (Phase::Sale, Message::Begin { accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
                 self.accused = accused;
                 self.accused.sort_unstable();
-                let statuses = receipts.iter().map(|terms| node.get_receipt_status(terms)).collect();
+                let statuses = receipts.iter().map(|receipt| node.get_receipt_status(receipt)).collect();
                 self.link.send(&Message::ReceiptStatuses(statuses))?;
                 let reserved_bytes = self.link.count_remaining_bytes() / 4;
                 let mut sender = Sender::new(&mut self.link, reserved_bytes);

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
-    ChargerId, DriverId, GrantKind, GrantSlip, PrivateRecord, PublicKey, RecordNumber, WalletUpdate,
+    DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, RecordNumber, RecordSummary, WalletUpdate,
 };
 
 use crate::{IssuedGrant, Member, Office, OfficeError};
@@ -57,59 +58,45 @@ impl Office {
         self.build_update(key, None)
     }
 
-    /// Returns what the wallet with `key` lacks after `last_record`: its key record, and later grants of any kind.
+    /// Returns what the wallet with `key` lacks after `last_record`: its key record and later grants of any kind,
+    /// with the state of its account.
     pub fn build_update(
         &mut self,
         key: PublicKey,
         last_record: Option<RecordNumber>,
     ) -> Result<WalletUpdate, OfficeError> {
         let driver = self.get_registry()?.find_driver(&key).ok_or(OfficeError::UnknownKey)?;
-        let key_record = self.registry.members[&driver].key_record;
-        let holdings_wh = if last_record < key_record { self.list_inherited_credit(driver) } else { Vec::new() };
-        let member = &self.registry.members[&driver];
-        let build_slip = |grant: &IssuedGrant| {
-            let stranded_at = match grant.kind {
-                GrantKind::TopUp { .. } | GrantKind::Correction => None,
-                GrantKind::Replacement { stranded_at } => Some(stranded_at),
-            };
-            Some(GrantSlip {
-                record: self.read_signed_record(grant.record)?,
-                parts_wh: grant.parts_wh.clone(),
-                stranded_at,
-            })
-        };
-        let grants = member.grants.iter().filter(|grant| Some(grant.record) > last_record.max(key_record));
-        // A grant may have reached no charger before the old phone was lost. Its amounts are already in the holdings.
-        let mut unseen_chargers = BTreeSet::from_iter(holdings_wh.iter().map(|&(charger, _)| charger));
-        let hand_over = |grant: &IssuedGrant| {
-            let chargers = grant.parts_wh.iter().map(|part| part.0).filter(|charger| unseen_chargers.remove(charger));
-            let parts_wh =
-                Some(Vec::from_iter(chargers.map(|charger| (charger, 0)))).filter(|parts| !parts.is_empty())?;
-            Some(GrantSlip { record: self.read_signed_record(grant.record)?, parts_wh, stranded_at: None })
-        };
-        let earlier_grants = member.grants.iter().rev().filter(|grant| Some(grant.record) < key_record);
-        let mut slips = Vec::from_iter(earlier_grants.filter_map(hand_over));
-        slips.reverse();
-        slips.extend(grants.filter_map(build_slip));
-        let key_record = key_record.and_then(|record| self.read_signed_record(record));
-        Ok(WalletUpdate { driver, key, key_record, holdings_wh, grants: slips })
-    }
-
-    /// Returns the driver's credit without the grants after the current key, which the wallet adds itself.
-    fn list_inherited_credit(&mut self, driver: DriverId) -> Vec<(ChargerId, u32)> {
-        if self.registry.members[&driver].totals_wh.is_empty() {
-            return Vec::new();
+        let (member, replica) = (&self.registry.members[&driver], self.node.get_replica());
+        let key_record = member.key_record;
+        let is_founder = replica.get_openings().get_member(driver).is_some();
+        let is_replacement =
+            key_record.is_some_and(|number| is_founder || member.grants.iter().any(|it| it.record < number));
+        let is_first_answer = last_record < key_record;
+        let mut logs = BTreeSet::from_iter(member.totals_wh.keys().copied());
+        if is_replacement && is_first_answer {
+            logs.extend(replica.list_logs_with_account(driver));
         }
-        // Holdings are advice that the next offer corrects, so older ones do while the ledger is incomplete.
-        _ = self.catch_up_books();
-        let member = &self.registry.members[&driver];
-        let later_grants = member.grants.iter().filter(|grant| Some(grant.record) > member.key_record);
-        let later_parts_wh: Vec<_> = later_grants.flat_map(|grant| &grant.parts_wh).collect();
-        let subtract_later_parts = |(charger, credit_wh): (ChargerId, i64)| {
-            let parts_wh = later_parts_wh.iter().filter(|part| part.0 == charger);
-            let inherited_wh = credit_wh - parts_wh.map(|part| i64::from(part.1)).sum::<i64>();
-            Some((charger, u32::try_from(inherited_wh).ok().filter(|&amount_wh| amount_wh > 0)?))
+        let rows = self.node.describe_accounts(driver, logs, &[]);
+        let build_slip = |grant: &IssuedGrant| {
+            let record = self.read_signed_record(grant.record)?;
+            Some(GrantSlip { record, parts_wh: grant.parts_wh.clone(), stranded_at: grant.kind.get_source() })
         };
-        self.list_holdings(driver).into_iter().filter_map(subtract_later_parts).collect()
+        // A grant may have reached no charger before the old phone was lost.
+        let undeposited =
+            rows.iter().filter(|&(log, row)| is_first_answer && member.totals_wh.get(log) > Some(&row.deposited_wh));
+        let mut unseen_chargers = BTreeSet::from_iter(undeposited.map(|(&log, _)| log));
+        let is_needed = |grant: &&IssuedGrant| {
+            let unseen_count = grant.parts_wh.iter().filter(|(charger, _)| unseen_chargers.remove(charger)).count();
+            unseen_count > 0 || Some(grant.record) > last_record.max(key_record)
+        };
+        let mut grants = Vec::from_iter(member.grants.iter().rev().filter(is_needed).filter_map(build_slip));
+        grants.reverse();
+        let summary = Some(RecordSummary {
+            record_end: replica.get_held_records().last().map_or(0, |run| run.end),
+            totals: GrantTotals { totals_wh: member.totals_wh.clone(), cancelled_wh: member.replaced_wh.clone() },
+            allowances: self.list_allowance_slips(),
+        });
+        let key_record = key_record.and_then(|record| self.read_signed_record(record));
+        Ok(WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary })
     }
 }

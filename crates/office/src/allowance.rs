@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use cowbridge_protocol::{Allowance, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{Allowance, AllowanceSlip, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
 
 /// Debts take a week to clear, so a lower limit refuses honest drivers. See `journal/rescue-allowance.md`.
 pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
-/// Keeps each record under 2 kB, so that it fits a short contact.
-const MAX_CHARGERS_PER_RECORD: usize = 256;
+/// Keeps each record near 200 bytes, because a wallet hands one over before each purchase.
+const MAX_CHARGERS_PER_RECORD: usize = 64;
 
 /// One charger's allowance according to the final ledger.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -50,6 +50,18 @@ impl Office {
             self.sign_private(&PrivateRecord::Allowance(Allowance { driver_limit_wh, caps_wh: caps_wh.into() }), time)?;
         }
         Ok(())
+    }
+
+    /// Returns the allowances in force. Wallets carry them to chargers that have not heard of theirs.
+    pub fn list_allowance_slips(&self) -> Vec<AllowanceSlip> {
+        let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
+        for row in self.registry.allowances.values().filter(|row| row.cap_wh > 0) {
+            chargers_by_record.entry(row.record).or_default().push(row.charger);
+        }
+        let build_slip = |(number, chargers): (_, Vec<_>)| {
+            Some(AllowanceSlip { record: self.read_signed_record(number)?, chargers: chargers.into() })
+        };
+        chargers_by_record.into_iter().filter_map(build_slip).collect()
     }
 
     /// Returns `cap_wh` for every charger in good standing. Caps in proportion to traffic serve less for the same

@@ -179,6 +179,19 @@ impl Office {
         openings_wh.map(i64::from).sum::<i64>() + top_ups_wh as i64
     }
 
+    /// Returns what the driver's wallet shows once it has heard of every final entry: their credit less their debts,
+    /// at chargers in good standing.
+    pub fn sum_usable_wh(&mut self, driver: DriverId) -> Result<i64, OfficeError> {
+        self.get_member(driver)?;
+        self.catch_up_books()?;
+        let states = self.books.states.iter().filter(|state| self.node.is_in_good_standing(state.get_log()));
+        let compute_net_wh = |state: &LogState| {
+            self.get_position(driver, state.get_log()).sum_credit_wh()
+                - i64::from(state.get_advances().get_debt_wh(driver))
+        };
+        Ok(states.map(compute_net_wh).sum())
+    }
+
     /// Returns the credit of all drivers at `charger`, in escrow or on its way there.
     pub fn sum_credit_at(&mut self, charger: ChargerId) -> Result<i64, OfficeError> {
         self.get_registry()?;

@@ -7,7 +7,7 @@ use cowbridge_sync::Peer;
 use parking_lot::Mutex;
 
 use crate::error::WalletError;
-use crate::types::{Outcome, Receipt, name_credits};
+use crate::types::{Outcome, Receipt, StopRequest, name_credits};
 use crate::wallet::Wallet;
 
 /// The phone's end of a contact. The app moves its bytes over any reliable, ordered stream.
@@ -35,6 +35,16 @@ impl Contact {
 
 #[uniffi::export]
 impl Contact {
+    /// Asks for a report even at a charger where the phone would stay anonymous. Call it before `receive_bytes`.
+    pub fn request_report(&self) {
+        self.state.lock().contact.request_report();
+    }
+
+    /// Asks the charger to stop sessions that this driver has paid for. Call it before `receive_bytes`.
+    pub fn request_stop(&self, stop: StopRequest) {
+        self.state.lock().contact.request_stop(stop);
+    }
+
     /// Removes and returns the bytes to send, which may be none.
     pub fn take_output(&self) -> Vec<u8> {
         std::mem::take(&mut self.state.lock().output)
@@ -72,6 +82,8 @@ impl Contact {
             receipt: outcome.sale.as_ref().and_then(|sale| Some(Receipt::new(&phone, sale.as_ref().ok()?))),
             refusal: outcome.sale.as_ref().and_then(|sale| sale.as_ref().err().copied()),
             nearest_credit: name_credits(&phone, &nearest_credit),
+            has_report: outcome.has_report,
+            sessions: outcome.sessions.clone(),
             is_synced: outcome.is_synced,
         }
     }

@@ -2,9 +2,9 @@
 //! differ.
 
 use cowbridge_phone::Phone;
-pub use cowbridge_phone::{PlanOutlook, PlugIn};
+pub use cowbridge_phone::{Delivery, PlanOutlook, PlugIn};
 use cowbridge_protocol::codec::encode;
-pub use cowbridge_sync::{ReceiptStatus, Refusal};
+pub use cowbridge_sync::{ReceiptStatus, Refusal, SessionPhase, SessionProgress, SessionStatus, StopRequest};
 
 #[uniffi::remote(Record)]
 pub struct PlugIn {
@@ -30,6 +30,7 @@ pub enum Refusal {
     Untrusted,
     RateLimited,
     InvalidPayment,
+    CreditExhausted,
 }
 
 #[uniffi::export]
@@ -51,6 +52,10 @@ pub enum PlanOutlook {
     Funded,
     /// By transfers, if the driver plugs in somewhere today. A top-up funds it at once.
     Expected {
+        arrival_time: i64,
+    },
+    /// Transfers would arrive after the stop, so the wallet orders none.
+    Late {
         arrival_time: i64,
     },
     Unfunded {
@@ -91,6 +96,53 @@ pub struct StoredReceipt {
     pub receipt: Receipt,
     pub time: i64,
     pub status: ReceiptStatus,
+    /// Unset until a charger has reported the end of the session.
+    pub delivery: Option<Delivery>,
+}
+
+#[uniffi::remote(Record)]
+pub struct Delivery {
+    pub delivered_wh: u32,
+    pub returned_wh: u32,
+}
+
+#[derive(uniffi::Record)]
+pub struct PlannedStop {
+    pub charger: String,
+    pub amount_wh: u32,
+    pub stop_time: Option<i64>,
+    pub expiry_time: i64,
+    pub outlook: PlanOutlook,
+}
+
+#[uniffi::remote(Enum)]
+pub enum SessionPhase {
+    WaitingForCar,
+    Charging,
+    Stopping,
+    Ended,
+}
+
+#[uniffi::remote(Record)]
+pub struct SessionProgress {
+    pub phase: SessionPhase,
+    pub delivered_wh: u32,
+    pub power_w: Option<u32>,
+}
+
+#[uniffi::remote(Record)]
+pub struct SessionStatus {
+    /// As on the receipt.
+    pub sequence: u32,
+    pub connector: u16,
+    pub paid_wh: u32,
+    pub progress: SessionProgress,
+}
+
+#[uniffi::remote(Enum)]
+pub enum StopRequest {
+    All,
+    Session { sequence: u32 },
 }
 
 #[derive(uniffi::Record)]
@@ -111,12 +163,18 @@ pub struct Transit {
     pub arrival_time: i64,
 }
 
-/// The wallet's estimate. Each charger corrects it at the next purchase.
+/// The account according to the chargers' last reports, and to what the wallet has done since.
 #[derive(uniffi::Record)]
 pub struct Balance {
     /// Largest first.
     pub available: Vec<Credit>,
     pub in_transit: Vec<Transit>,
+    /// Held at the office, to repay advances.
+    pub reserve_wh: u32,
+    /// Advances that have not been repaid.
+    pub debts: Vec<Credit>,
+    /// All credit that is not stranded, less the debts.
+    pub total_wh: i64,
     /// At convicted or retired chargers, until the office replaces it.
     pub stranded: Vec<Credit>,
 }
@@ -131,6 +189,10 @@ pub struct Outcome {
     pub refusal: Option<Refusal>,
     /// The other chargers that hold the driver's credit, nearest first.
     pub nearest_credit: Vec<Credit>,
+    /// The charger has reported on the account: the balance and the receipts are up to date, and `sessions` is set.
+    pub has_report: bool,
+    /// The driver's sessions at this charger that are running or have just ended.
+    pub sessions: Vec<SessionStatus>,
     /// The exchange of news is complete.
     pub is_synced: bool,
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::contact::Contact;
 use crate::error::WalletError;
-use crate::types::{Balance, PlanOutlook, PlugIn, Receipt, StoredReceipt, Transit, name_credits};
+use crate::types::{Balance, PlanOutlook, PlannedStop, PlugIn, Receipt, StoredReceipt, Transit, name_credits};
 
 /// The same name as in a directory of `cowbridge phone`, so that either opens the other's wallet.
 const ROSTER_FILE: &str = "roster";
@@ -115,16 +115,47 @@ impl Wallet {
         Balance {
             available: name_credits(&phone, &balance.available),
             in_transit: balance.in_transit.iter().map(name_transit).collect(),
+            reserve_wh: balance.reserve_wh,
+            debts: name_credits(&phone, &balance.debts),
+            total_wh: balance.get_total_wh(),
             stranded: name_credits(&phone, &balance.stranded),
         }
     }
 
-    /// Notes an intended stop. The wallet moves credit there at the next plug-in or top-up.
-    pub fn plan_stop(&self, charger: String, amount_wh: u32, time: i64) -> Result<PlanOutlook, WalletError> {
+    /// Notes an intended stop. The wallet moves credit there at the next top-up, and at the next plug-in if it can
+    /// arrive by `stop_time`.
+    #[uniffi::method(default(stop_time = None))]
+    pub fn plan_stop(
+        &self,
+        charger: String,
+        amount_wh: u32,
+        time: i64,
+        stop_time: Option<i64>,
+    ) -> Result<PlanOutlook, WalletError> {
         check_amount(amount_wh)?;
         let mut phone = self.phone.lock();
         let id = phone.get_directory().find_charger(&charger).filter(|&id| phone.is_usable(id));
-        Ok(phone.plan_stop(id.ok_or(WalletError::UnusableCharger { charger })?, amount_wh, time)?)
+        Ok(phone.plan_stop(id.ok_or(WalletError::UnusableCharger { charger })?, amount_wh, stop_time, time)?)
+    }
+
+    /// Returns the plans that have not expired, oldest first.
+    pub fn list_plans(&self, time: i64) -> Vec<PlannedStop> {
+        let phone = self.phone.lock();
+        let name_plan =
+            |cowbridge_phone::PlannedStop { charger, amount_wh, stop_time, expiry_time, outlook }| PlannedStop {
+                charger: phone.get_directory().format_charger(charger),
+                amount_wh,
+                stop_time,
+                expiry_time,
+                outlook,
+            };
+        phone.list_plans(time).into_iter().map(name_plan).collect()
+    }
+
+    /// Removes the plans for `charger`, and returns whether there was one.
+    pub fn cancel_plan(&self, charger: String) -> Result<bool, WalletError> {
+        let mut phone = self.phone.lock();
+        Ok(phone.get_directory().find_charger(&charger).map_or(Ok(false), |id| phone.cancel_plan(id))?)
     }
 
     /// Returns every receipt, oldest first.
@@ -134,6 +165,7 @@ impl Wallet {
             receipt: Receipt::new(&phone, &stored.receipt),
             time: stored.time,
             status: stored.status,
+            delivery: stored.delivery,
         };
         Ok(phone.list_receipts()?.into_iter().map(convert_receipt).collect())
     }

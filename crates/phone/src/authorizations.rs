@@ -33,7 +33,7 @@ impl Relay {
 
     /// Estimates whether voters can do without the authorizations of `segment`. A phone knows no quorum sets, so it
     /// takes more than a third of its statements for a blocking set. An error only delays entries.
-    fn is_settled(&self, segment: &Segment) -> bool {
+    pub(crate) fn is_settled(&self, segment: &Segment) -> bool {
         let (mut statement_count, mut accepted_count) = (0, 0);
         for statement in self.board.list_statements() {
             statement_count += 1;

@@ -1,10 +1,12 @@
 //! Where the driver can charge, now and soon.
 
 use cowbridge_protocol::ChargerId;
+use cowbridge_sync::Offer;
 use serde::Serialize;
 
-use crate::wallet::REQUEST_DURATION_S;
-use crate::{Phone, PhoneError};
+use crate::Phone;
+use crate::account_view::Basis;
+use crate::positions::{Positions, clamp_amount};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct Credit {
@@ -19,45 +21,67 @@ pub struct Transit {
     pub arrival_time: i64,
 }
 
-/// The wallet's estimate. Energy that a session did not deliver appears at the next visit to that charger.
+/// The account according to the last reports, and to what the wallet has done since.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct Balance {
     /// Largest first.
     pub available: Vec<Credit>,
     pub in_transit: Vec<Transit>,
+    /// Held at the office, to repay advances.
+    pub reserve_wh: u32,
+    /// Advances that have not been repaid.
+    pub debts: Vec<Credit>,
     /// At convicted or retired chargers, until the office replaces it.
     pub stranded: Vec<Credit>,
 }
 
-/// Whether a planned stop can be funded.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case", tag = "outlook")]
-pub enum PlanOutlook {
-    Funded,
-    /// By transfers, if the driver plugs in somewhere today. A top-up funds it at once.
-    Expected {
-        arrival_time: i64,
-    },
-    /// The driver has this much too little credit in all.
-    Unfunded {
-        shortfall_wh: u32,
-    },
+impl Balance {
+    /// Returns all credit that is not stranded, less the debts.
+    pub fn get_total_wh(&self) -> i64 {
+        let sum_credits = |credits: &[Credit]| credits.iter().map(|credit| i64::from(credit.amount_wh)).sum::<i64>();
+        let in_transit_wh: i64 = self.in_transit.iter().map(|transit| i64::from(transit.amount_wh)).sum();
+        sum_credits(&self.available) + in_transit_wh + i64::from(self.reserve_wh) - sum_credits(&self.debts)
+    }
 }
 
 impl Phone {
+    pub(crate) fn compute_positions(&self, basis: Basis, time: i64) -> Positions {
+        self.wallet.compute_positions(basis, time, |charger| self.is_usable(charger))
+    }
+
+    fn build_balance(&self, positions: Positions) -> Balance {
+        let mut balance = Balance::default();
+        for (charger, position) in positions {
+            let build_credit = |net_wh| (net_wh > 0).then(|| Credit { charger, amount_wh: clamp_amount(net_wh) });
+            if self.is_usable(charger) {
+                balance.available.extend(build_credit(position.net_wh));
+                balance.debts.extend(build_credit(-position.net_wh));
+                balance.in_transit.extend(position.incoming);
+            } else {
+                balance.stranded.extend(build_credit(position.net_wh + position.sum_incoming_wh()));
+            }
+        }
+        balance.available.sort_by_key(|credit| std::cmp::Reverse(credit.amount_wh));
+        balance
+    }
+
     pub fn get_balance(&self, time: i64) -> Balance {
-        let mut wallet = self.wallet.clone();
-        wallet.settle_transfers(time);
-        let credits = wallet.sites.iter().map(|(&charger, site)| Credit { charger, amount_wh: site.available_wh });
-        let (mut available, stranded): (Vec<_>, _) =
-            credits.filter(|credit| credit.amount_wh > 0).partition(|credit| self.is_usable(credit.charger));
-        available.sort_by_key(|credit| std::cmp::Reverse(credit.amount_wh));
-        let in_transit = wallet.transfers.iter().map(|transfer| Transit {
-            destination: transfer.destination,
-            amount_wh: transfer.amount_wh,
-            arrival_time: transfer.arrival_time,
-        });
-        Balance { available, in_transit: in_transit.collect(), stranded }
+        self.build_balance(self.compute_positions(Basis::Shown, time))
+    }
+
+    /// Returns the driver's credit less their debts, given the `offer` of `charger`. A debt counts only if it is the
+    /// wallet's own or confirmed, so that one charger cannot keep the driver from paying at another.
+    pub(crate) fn compute_spendable_wh(&self, charger: ChargerId, offer: &Offer, time: i64) -> u32 {
+        let compute_total_wh = |basis| {
+            let mut positions = self.compute_positions(basis, time);
+            let position = positions.entry(charger).or_default();
+            if offer.escrow_wh > 0 || position.net_wh > 0 {
+                let in_transit_wh = (position.net_wh + position.sum_incoming_wh() - i64::from(offer.escrow_wh)).max(0);
+                (position.net_wh, position.incoming) = (i64::from(offer.escrow_wh) + in_transit_wh, Vec::new());
+            }
+            self.build_balance(positions).get_total_wh()
+        };
+        clamp_amount(compute_total_wh(Basis::Shown).max(compute_total_wh(Basis::Confirmed)))
     }
 
     /// Returns the other chargers that hold the driver's credit, nearest to `charger` first.
@@ -69,38 +93,5 @@ impl Phone {
             .into_iter()
             .filter_map(|other| available.iter().find(|credit| credit.charger == other).copied())
             .collect()
-    }
-
-    /// Notes an intended stop. The wallet moves credit there at the next plug-in or top-up.
-    pub fn plan_stop(&mut self, charger: ChargerId, amount_wh: u32, time: i64) -> Result<PlanOutlook, PhoneError> {
-        if !self.is_usable(charger) {
-            return Err(PhoneError::UnusableCharger(charger));
-        }
-        self.wallet.settle_transfers(time);
-        self.wallet.forecast.add_plan(self.convert_time(time), charger, amount_wh);
-        self.save_wallet()?;
-        let balance = self.get_balance(time);
-        let sum_available = |is_counted: &dyn Fn(ChargerId) -> bool| -> u64 {
-            balance
-                .available
-                .iter()
-                .filter(|credit| is_counted(credit.charger))
-                .map(|credit| u64::from(credit.amount_wh))
-                .sum()
-        };
-        let Some(missing_wh @ 1..) = u64::from(amount_wh).checked_sub(sum_available(&|held| held == charger)) else {
-            return Ok(PlanOutlook::Funded);
-        };
-        let missing_wh = missing_wh.saturating_sub(self.wallet.sum_incoming_wh(charger).into());
-        let incoming = balance.in_transit.iter().filter(|transit| transit.destination == charger);
-        Ok(match missing_wh.saturating_sub(sum_available(&|held| held != charger)) {
-            0 if missing_wh == 0 => PlanOutlook::Expected {
-                arrival_time: incoming.fold(time, |latest, transit| latest.max(transit.arrival_time)),
-            },
-            0 => PlanOutlook::Expected {
-                arrival_time: time + REQUEST_DURATION_S + self.wallet.estimate_transfer_duration_s(time),
-            },
-            shortfall_wh => PlanOutlook::Unfunded { shortfall_wh: shortfall_wh as u32 },
-        })
     }
 }

@@ -1,11 +1,11 @@
 //! The phone's end of one contact: the handshake, then the sale, then the gossip.
 
 use cowbridge_protocol::{Receipt, VerifyError};
-use cowbridge_sync::{ContactError, Hello, Link, LinkBinding, Message, Peer, Refusal};
+use cowbridge_sync::{ContactError, Hello, Link, LinkBinding, Message, Peer, Refusal, SessionStatus, StopRequest};
 
 use crate::Phone;
 use crate::gossip::PhoneGossip;
-use crate::sale::PhoneSale;
+use crate::sale::{PhoneSale, Requests};
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlugIn {
@@ -23,13 +23,20 @@ pub struct Outcome {
     pub peer: Option<Peer>,
     /// A receipt is on the phone's disk by the time it appears here.
     pub sale: Option<Result<Receipt, Refusal>>,
+    /// The charger has reported on the account: the balance and the receipts are up to date, and `sessions` is set.
+    pub has_report: bool,
+    /// The driver's sessions at this charger that are running or have just ended.
+    pub sessions: Vec<SessionStatus>,
+    /// All but `is_synced` is final.
+    pub is_sale_done: bool,
     pub is_synced: bool,
 }
 
 pub struct PhoneContact {
     link: Link,
     plug_in: PlugIn,
-    /// `None` before the hello, and where the phone only relays.
+    requests: Requests,
+    /// `None` before the hello, after the sale, and where the phone only relays.
     sale: Option<PhoneSale>,
     gossip: PhoneGossip,
     outcome: Outcome,
@@ -41,7 +48,20 @@ impl PhoneContact {
         let gossip = PhoneGossip::new(phone, plug_in.time);
         let mut link = Link::initiate(&phone.wallet.network, plug_in.window_bytes)?;
         let output = link.take_output();
-        Ok((Self { link, plug_in, sale: None, gossip, outcome: Outcome::default() }, output))
+        Ok((
+            Self { link, plug_in, requests: Requests::default(), sale: None, gossip, outcome: Outcome::default() },
+            output,
+        ))
+    }
+
+    /// Asks for a report even at a charger where the phone would stay anonymous. Call it before [`Self::receive`].
+    pub fn request_report(&mut self) {
+        self.requests.needs_report = true;
+    }
+
+    /// Asks the charger to stop sessions that this driver has paid for. Call it before [`Self::receive`].
+    pub fn request_stop(&mut self, stop: StopRequest) {
+        self.requests = Requests { needs_report: true, stop: Some(stop) };
     }
 
     pub fn get_link(&mut self) -> &mut Link {
@@ -59,8 +79,25 @@ impl PhoneContact {
     /// Takes bytes from the charger, in any fragmentation, and returns the bytes to send back. An error ends the
     /// contact; the phone keeps what it had verified.
     pub fn receive(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
+        self.receive_until(phone, bytes, |_| false)
+    }
+
+    /// Like [`Self::receive`], but leaves the messages after the sale for the next call of that. The caller can thus show
+    /// the outcome, or hang up, before the gossip touches the relay cache.
+    pub fn receive_sale(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
+        self.receive_until(phone, bytes, |outcome| outcome.is_sale_done)
+    }
+
+    fn receive_until(
+        &mut self,
+        phone: &mut Phone,
+        bytes: &[u8],
+        is_done: fn(&Outcome) -> bool,
+    ) -> Result<Vec<u8>, ContactError> {
         self.link.push(bytes)?;
-        while let Some(message) = self.link.receive()? {
+        while !is_done(&self.outcome)
+            && let Some(message) = self.link.receive()?
+        {
             self.handle_message(phone, message)?;
         }
         Ok(self.link.take_output())
@@ -73,15 +110,17 @@ impl PhoneContact {
             (Some(sale), Message::Segments(bytes)) if sale.is_awaiting_receipt() => {
                 self.gossip.receive_segments(phone, &bytes)?;
             }
-            (Some(sale), message) if !sale.is_done() => {
+            (Some(sale), message) if sale.expects_message(&message) => {
                 let was_sending = sale.is_sending();
                 sale.handle_message(phone, &mut self.link, &mut self.outcome, message)?;
+                self.outcome.is_sale_done = sale.is_done();
                 // The gossip shares a flight with the sale's last request.
                 if was_sending && !sale.is_sending() {
                     self.gossip.send_begin(phone, &mut self.link)?;
                 }
             }
             (_, message) => {
+                (self.sale, self.outcome.is_sale_done) = (None, true);
                 self.gossip.handle_message(phone, &mut self.link, message)?;
                 self.outcome.is_synced = self.gossip.is_done();
             }
@@ -103,7 +142,8 @@ impl PhoneContact {
         }
         self.outcome.peer = Some(hello.peer);
         self.gossip.set_peer(hello.peer, hello.salt);
-        self.sale = PhoneSale::begin(phone, &mut self.link, &mut self.outcome, self.plug_in, binding)?;
+        self.sale = PhoneSale::begin(phone, &mut self.link, &mut self.outcome, (self.plug_in, self.requests), binding)?;
+        self.outcome.is_sale_done = self.sale.is_none();
         if self.sale.is_none() { self.gossip.send_begin(phone, &mut self.link) } else { Ok(()) }
     }
 }

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Phone;
+use crate::wallet::v1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -86,7 +87,11 @@ impl PortableFile for RequestFile {
 
 impl PortableFile for WalletUpdate {
     const KIND: &'static str = "answer";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
+
+    fn decode_payload(version: u16, payload: &[u8]) -> Result<Self, DecodeError> {
+        if version == 1 { decode::<v1::WalletUpdate>(payload).map(Self::from) } else { decode(payload) }
+    }
 }
 
 impl PortableFile for BackupFile {

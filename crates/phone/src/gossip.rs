@@ -25,7 +25,7 @@ pub(crate) struct PhoneGossip {
     /// `None` at the office.
     charger: Option<ChargerId>,
     salt: Salt,
-    queries: Vec<ReceiptTerms>,
+    queries: Vec<Receipt>,
     disputed_receipts: Vec<Receipt>,
     invalid_signature_count: usize,
 }
@@ -61,12 +61,11 @@ impl PhoneGossip {
     pub fn send_begin(&mut self, phone: &Phone, link: &mut Link) -> Result<(), ContactError> {
         self.phase = Phase::Summary;
         // The newest receipts, and a rotating share of any older ones that are stuck.
-        let mut terms = Vec::from_iter(phone.wallet.watched_receipts.iter().rev().map(|watched| watched.receipt.terms));
-        if let Some(older) = terms.get_mut(MAX_RECEIPT_QUERY_COUNT / 2..) {
+        let mut receipts = Vec::from_iter(phone.wallet.watched_receipts.iter().rev().map(|watched| &watched.receipt));
+        if let Some(older) = receipts.get_mut(MAX_RECEIPT_QUERY_COUNT / 2..) {
             older.rotate_left(self.salt.select_index(older.len()));
         }
-        terms.truncate(MAX_RECEIPT_QUERY_COUNT);
-        self.queries = terms;
+        self.queries = receipts.into_iter().take(MAX_RECEIPT_QUERY_COUNT).cloned().collect();
         link.send(&Message::Begin {
             accused: phone.relay.evidence.keys().copied().collect(),
             receipts: self.queries.clone(),
@@ -135,7 +134,7 @@ impl PhoneGossip {
         let answers = Vec::from_iter(std::mem::take(&mut self.queries).into_iter().zip(statuses));
         phone.wallet.watched_receipts.retain_mut(|watched| {
             let terms = watched.receipt.terms;
-            match answers.iter().find(|(asked, _)| *asked == terms).map(|(_, status)| **status) {
+            match answers.iter().find(|(asked, _)| asked.terms == terms).map(|(_, status)| **status) {
                 Some(ReceiptStatus::Final) => (watched.is_final, watched.is_disputed) = (true, false),
                 Some(ReceiptStatus::Disputed) => {
                     watched.is_disputed = true;

@@ -1,7 +1,7 @@
 //! A driver's phone: a wallet, and a bounded cache of other people's news. It performs no I/O on the link: bytes go in
 //! and bytes come out.
 
-mod advance;
+mod account_view;
 mod authorizations;
 mod balance;
 mod contact;
@@ -9,11 +9,17 @@ mod download;
 mod error;
 mod files;
 mod gossip;
+mod grant_view;
+mod orders;
 mod phone;
+mod plans;
+mod positions;
+mod receipts;
 mod record_cache;
 mod region;
 mod relay;
 mod relay_store;
+mod report;
 mod sale;
 mod segment_upload;
 mod upload;
@@ -21,11 +27,13 @@ mod upload_plan;
 mod visits;
 mod wallet;
 
-pub use balance::{Balance, Credit, PlanOutlook, Transit};
+pub use balance::{Balance, Credit, Transit};
 pub use contact::{Outcome, PhoneContact, PlugIn};
 pub use cowbridge_placement::PLAN_LIFETIME_S;
 pub use error::PhoneError;
 pub use files::{BackupFile, FileError, PortableFile, RequestFile, RosterFile};
-pub use phone::{Phone, StoredReceipt};
+pub use phone::Phone;
+pub use plans::{PlanOutlook, PlannedStop};
+pub use receipts::{Delivery, StoredReceipt, UnansweredPayment};
 pub use region::{Region, fit_driver_habits};
 pub use relay::DEFAULT_CACHE_BYTES;

@@ -1,29 +1,23 @@
 //! The phone's state and everything that happens away from a charger.
 
-use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{
-    ChannelId, ChargerId, Directory, DriverId, Evidence, Opening, OpeningMember, PublicKey, Receipt, ReceiptTerms,
-    SecretKey, TopUpRequest, WalletUpdate,
-};
-use cowbridge_storage::frames::{encode_frame, salvage_frames};
-use cowbridge_storage::{Disk, StorageError, load_value, save_value};
-use cowbridge_sync::ReceiptStatus;
+use std::collections::BTreeMap;
 
+use cowbridge_protocol::codec::{Reader, encode};
+use cowbridge_protocol::{
+    AccountRow, ChannelId, ChargerId, Directory, DriverId, Evidence, Opening, OpeningMember, PublicKey, SecretKey,
+    TopUpRequest, WalletUpdate, merge_parts,
+};
+use cowbridge_storage::{Disk, StorageError, decode_migrated, load_migrated, save_value};
+
+use crate::account_view::Basis;
+use crate::positions::{Positions, clamp_amount, list_holdings};
 use crate::relay::Relay;
-use crate::wallet::{Wallet, WatchedReceipt};
+use crate::report::Recovery;
+use crate::wallet::{Wallet, v1};
 use crate::{PhoneError, Region};
 
-const WALLET_VERSION: u16 = 1;
+const WALLET_VERSION: u16 = 2;
 const WALLET_FILE: &str = "wallet";
-const RECEIPTS_FILE: &str = "receipts";
-
-#[derive(Clone, Debug)]
-pub struct StoredReceipt {
-    pub receipt: Receipt,
-    pub time: i64,
-    /// On the word of the chargers visited since.
-    pub status: ReceiptStatus,
-}
 
 pub struct Phone {
     pub(crate) region: Region,
@@ -32,13 +26,13 @@ pub struct Phone {
     pub(crate) disk: Box<dyn Disk>,
 }
 
-fn name_receipts_file(error: std::io::Error) -> StorageError {
-    StorageError::from_io(RECEIPTS_FILE, error)
+fn load_wallet(disk: &dyn Disk) -> Result<Option<Wallet>, StorageError> {
+    load_migrated::<Wallet, v1::Wallet>(disk, WALLET_FILE)
 }
 
 impl Phone {
     pub fn is_installed(disk: &dyn Disk) -> Result<bool, PhoneError> {
-        Ok(load_value::<Wallet>(disk, WALLET_FILE, WALLET_VERSION)?.is_some())
+        Ok(load_wallet(disk)?.is_some())
     }
 
     /// Creates a wallet with a fresh `key` on an empty disk.
@@ -52,7 +46,7 @@ impl Phone {
     }
 
     pub fn open(region: Region, disk: Box<dyn Disk>) -> Result<Self, PhoneError> {
-        let wallet: Wallet = load_value(&*disk, WALLET_FILE, WALLET_VERSION)?.ok_or(PhoneError::NoWallet)?;
+        let wallet = load_wallet(&*disk)?.ok_or(PhoneError::NoWallet)?;
         if wallet.network != *region.directory.get_network() {
             return Err(PhoneError::ForeignNetwork);
         }
@@ -64,25 +58,28 @@ impl Phone {
         Ok(save_value(&mut *self.disk, WALLET_FILE, WALLET_VERSION, &self.wallet)?)
     }
 
-    /// Returns a copy of the wallet, secret key included. It omits the receipts.
+    /// Returns a copy of the wallet, secret key included. It omits the receipts, which chargers issue again.
     pub fn back_up_wallet(&self) -> Vec<u8> {
         encode(&(WALLET_VERSION, &self.wallet))
     }
 
     /// Replaces the wallet by a backup. Chargers tell it what has happened since.
     pub fn restore_wallet(&mut self, backup: &[u8]) -> Result<(), PhoneError> {
-        let corrupt = || StorageError::Corrupt { file: "wallet backup".into() };
-        let (_, mut wallet) = decode::<(u16, Wallet)>(backup)
-            .ok()
-            .filter(|(version, _)| *version == WALLET_VERSION)
-            .ok_or_else(corrupt)?;
+        let (file, mut reader) = ("wallet backup", Reader::new(backup));
+        let version = reader.read_value().map_err(|_| StorageError::Corrupt { file: file.into() })?;
+        let mut wallet = decode_migrated::<Wallet, v1::Wallet>(file, version, reader.get_rest())?;
         if wallet.network != self.wallet.network {
             return Err(PhoneError::ForeignNetwork);
         }
         // The file of receipts outlives the wallet, and a receipt in it that is not watched counts as final.
         wallet.watched_receipts.retain(|watched| !self.wallet.is_watching(&watched.receipt));
         wallet.watched_receipts.append(&mut self.wallet.watched_receipts);
-        self.wallet = wallet;
+        wallet.awaited_closes = std::mem::take(&mut self.wallet.awaited_closes);
+        wallet.sites.values_mut().for_each(|site| site.receipt_end = 0);
+        for (&charger, site) in &self.wallet.sites {
+            wallet.sites.entry(charger).or_default().receipt_end = site.receipt_end;
+        }
+        self.wallet = Wallet { recovery: Some(Recovery::default()), ..wallet };
         self.save_wallet()
     }
 
@@ -132,20 +129,33 @@ impl Phone {
         self.save_wallet().map(|()| true)
     }
 
-    fn split_grant(&self, amount_wh: u32, forecast_time: i64) -> Vec<(ChargerId, u32)> {
-        let is_usable = |charger| self.is_advisable(charger);
-        self.wallet.forecast.split_grant(
-            &self.region.atlas,
-            forecast_time,
-            amount_wh,
-            &self.wallet.list_holdings(),
-            &is_usable,
-        )
+    fn split_grant(&self, amount_wh: u32, positions: &Positions, forecast_time: i64) -> Vec<(ChargerId, u32)> {
+        let is_usable = |charger| self.is_advisable(charger) && positions.get(&charger).is_none_or(|it| it.net_wh >= 0);
+        let holdings = list_holdings(positions);
+        self.build_forecast(|_| true).split_grant(&self.region.atlas, forecast_time, amount_wh, &holdings, &is_usable)
     }
 
-    /// Splits a purchase among the chargers where the driver is likely to need it.
+    /// Splits a purchase: first among the advances that this wallet has taken, and then among the chargers where the
+    /// driver is likely to need it.
     pub fn request_top_up(&self, amount_wh: u32, time: i64) -> TopUpRequest {
-        let parts_wh = self.split_grant(amount_wh, self.convert_time(time).max(1));
+        // As with orders, no single charger's word decides where credit goes. It can only lower a repayment.
+        let [shown_positions, mut positions] =
+            [Basis::Shown, Basis::Confirmed].map(|basis| self.compute_positions(basis, time));
+        let (mut parts_wh, mut rest_wh) = (BTreeMap::new(), amount_wh);
+        for (&charger, position) in positions.iter_mut().filter(|(_, position)| position.net_wh < 0) {
+            position.net_wh = shown_positions.get(&charger).map_or(0, |shown| shown.net_wh).clamp(position.net_wh, 0);
+            let borrowed_wh = self.wallet.sites.get(&charger).map_or(0, |site| site.borrowed_wh);
+            let part_wh = borrowed_wh.min(clamp_amount(-position.net_wh)).min(rest_wh);
+            if part_wh > 0 && self.is_usable(charger) {
+                parts_wh.insert(charger, part_wh);
+                (position.net_wh, rest_wh) = (position.net_wh + i64::from(part_wh), rest_wh - part_wh);
+            }
+        }
+        let mut placed_parts_wh = self.split_grant(rest_wh, &positions, self.convert_time(time).max(1));
+        if placed_parts_wh.is_empty() {
+            placed_parts_wh = self.split_grant(rest_wh, &Positions::new(), self.convert_time(time).max(1));
+        }
+        let parts_wh = merge_parts(parts_wh.into_iter().chain(placed_parts_wh));
         let records = self.wallet.key_record.iter().chain(self.wallet.grants.values()).cloned().collect();
         TopUpRequest { key: self.get_public_key(), parts_wh, last_record: self.wallet.last_record, records }
     }
@@ -168,7 +178,7 @@ impl Phone {
         };
         OpeningMember {
             key: self.get_public_key(),
-            openings: self.split_grant(amount_wh, 0).into_iter().map(open_channel).collect(),
+            openings: self.split_grant(amount_wh, &Positions::new(), 0).into_iter().map(open_channel).collect(),
         }
     }
 
@@ -182,44 +192,10 @@ impl Phone {
     ) -> Result<(), PhoneError> {
         (self.wallet.network, self.wallet.driver, self.region) =
             (*region.directory.get_network(), Some(driver), region);
-        member.openings.iter().for_each(|opening| _ = self.wallet.add_credit(opening.charger, opening.amount_wh));
-        self.save_wallet()
-    }
-
-    /// Appends a verified receipt to the file of receipts, unless it is there already.
-    pub(crate) fn store_receipt(&mut self, receipt: &Receipt, time: i64) -> Result<(), PhoneError> {
-        let ReceiptTerms { charger, sequence, .. } = receipt.terms;
-        let is_watched = self.wallet.is_watching(receipt);
-        let may_be_stored = is_watched || self.wallet.sites.entry(charger).or_default().last_sequence == Some(sequence);
-        if !(may_be_stored && self.list_receipts()?.iter().any(|stored| stored.receipt == *receipt)) {
-            // The wallet goes first: a receipt in the file that the wallet does not watch counts as final.
-            if !is_watched {
-                let watched = WatchedReceipt { receipt: receipt.clone(), time, is_final: false, is_disputed: false };
-                self.wallet.watched_receipts.push(watched);
-            }
-            self.save_wallet()?;
-            let frame = encode_frame(&encode(&(WALLET_VERSION, time, receipt)));
-            self.disk.append(RECEIPTS_FILE, &frame).map_err(name_receipts_file)?;
-        }
-        self.disk.sync(RECEIPTS_FILE).map_err(name_receipts_file)?;
-        // Only now: after a crash up to here the driver has seen no receipt, and a retry must not buy a second time.
-        self.wallet.sites.entry(charger).or_default().last_sequence = Some(sequence);
-        Ok(())
-    }
-
-    /// Returns every intact receipt, oldest first. A torn or damaged one hides no other.
-    pub fn list_receipts(&self) -> Result<Vec<StoredReceipt>, PhoneError> {
-        let bytes = self.disk.read(RECEIPTS_FILE).map_err(name_receipts_file)?;
-        let decode_receipt = |payload| {
-            let (_, time, receipt): (u16, i64, Receipt) =
-                decode(payload).map_err(|_| StorageError::Corrupt { file: RECEIPTS_FILE.into() })?;
-            let status = match self.wallet.watched_receipts.iter().find(|watched| watched.receipt == receipt) {
-                Some(watched) if watched.is_disputed => ReceiptStatus::Disputed,
-                Some(watched) if !watched.is_final => ReceiptStatus::Pending,
-                _ => ReceiptStatus::Final,
-            };
-            Ok(StoredReceipt { receipt, time, status })
+        let build_row = |&Opening { charger, amount_wh, .. }: &Opening| {
+            (charger, AccountRow { escrow_wh: amount_wh, deposited_wh: amount_wh, ..AccountRow::default() })
         };
-        salvage_frames(&bytes).map(decode_receipt).collect()
+        self.wallet.accounts.apply_trusted_rows(&member.openings.iter().map(build_row).collect());
+        self.save_wallet()
     }
 }

@@ -1,33 +1,35 @@
-//! The phone's end of a sale.
+//! The phone's end of a sale: the payment, the orders, and the query about the account.
 
-use cowbridge_protocol::{ChargerId, DriverId, Receipt, RecordRun, Signed, TransferOrder};
-use cowbridge_sync::{
-    AdvanceOffer, ContactError, Customer, Link, LinkBinding, Message, Offer, OrderResult, Peer, Refusal,
-};
+use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms, RecordRun, Signed, TransferOrder};
+use cowbridge_sync::{ContactError, Customer, Link, LinkBinding, Message, Offer, Peer, Purchase, Refusal, StopRequest};
 
-use crate::wallet::TRANSFER_DURATION_S;
-use crate::{Outcome, Phone, PlugIn};
+use crate::orders::Stop;
+use crate::wallet::{OwnPayment, RECENT_GRANT_COUNT};
+use crate::{Outcome, Phone, PlugIn, UnansweredPayment};
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Phase {
     Offer,
-    Receipt { amount_wh: u32 },
+    Receipt { amount_wh: u32, payment_end: u32 },
     OrderResults,
+    Report,
     Done,
+}
+
+/// What the driver asks of a charger besides energy.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Requests {
+    pub needs_report: bool,
+    pub stop: Option<StopRequest>,
 }
 
 pub(crate) struct PhoneSale {
     plug_in: PlugIn,
-    driver: DriverId,
-    charger: ChargerId,
+    stop: Stop,
+    stop_request: Option<StopRequest>,
     phase: Phase,
-    /// A contact that only fetches a lost receipt hands over no orders, and so causes no entry.
-    may_send_orders: bool,
-    /// The orders sent, each with whether it was already in transit.
-    orders: Vec<(Signed<TransferOrder>, bool)>,
-    advance_offer: Option<AdvanceOffer>,
-    /// The orders sent to repay an advance: first that of this sale, and after its receipt an overdue one.
-    repayment_orders: Vec<Signed<TransferOrder>>,
+    /// Those that await their results.
+    orders: Vec<Signed<TransferOrder>>,
 }
 
 impl PlugIn {
@@ -44,55 +46,54 @@ impl PhoneSale {
         phone: &mut Phone,
         link: &mut Link,
         outcome: &mut Outcome,
-        plug_in: PlugIn,
+        (mut plug_in, requests): (PlugIn, Requests),
         binding: LinkBinding,
     ) -> Result<Option<Self>, ContactError> {
-        phone.wallet.settle_transfers(plug_in.time);
         let (Some(driver), Peer::Charger(charger)) = (phone.wallet.driver, binding.peer) else {
             plug_in.refuse_sale(outcome, Refusal::UnknownKey);
             return Ok(None);
         };
-        let mut sale = Self {
-            plug_in,
-            driver,
-            charger,
-            phase: Phase::Offer,
-            may_send_orders: false,
-            orders: Vec::new(),
-            advance_offer: None,
-            repayment_orders: Vec::new(),
-        };
-        let (is_purchase, forecast_time) = (plug_in.requested_wh > 0, phone.convert_time(plug_in.time));
-        if is_purchase {
-            phone.wallet.forecast.record_visit(forecast_time, charger, plug_in.requested_wh);
+        let PlugIn { time, requested_wh, connector, .. } = plug_in;
+        if requested_wh > 0 {
+            phone.wallet.forecast.record_visit(phone.convert_time(time), charger, requested_wh);
+            phone.wallet.plans.retain(|plan| plan.charger != charger);
         }
         let site = phone.wallet.sites.get(&charger).cloned().unwrap_or_default();
-        sale.may_send_orders = is_purchase || !sale.propose_transfers(phone, charger).is_empty();
-        // A phone that only relays signs nothing.
-        if !(sale.may_send_orders || site.lacks_receipt) || !phone.is_usable(charger) {
+        let (lacks_receipt, is_usable) = (site.unanswered_payment.is_some(), phone.is_usable(charger));
+        if !is_usable {
             plug_in.refuse_sale(outcome, Refusal::Untrusted);
+            plug_in.requested_wh = 0;
+        }
+        let is_purchase = plug_in.requested_wh > 0;
+        let stop = Stop { driver, charger, time, is_purchase, escrow_wh: None, order_nonce: 0 };
+        let has_business = || {
+            is_purchase
+                || requests.needs_report
+                || phone.needs_report(charger, time)
+                || !phone.propose_transfers(stop).is_empty()
+        };
+        // A phone that only relays signs nothing.
+        if !(lacks_receipt || is_usable && has_business()) {
             return Ok(None);
         }
-        let repayment_orders =
-            if sale.may_send_orders { phone.wallet.take_repayment_orders(charger) } else { Vec::new() };
         let wallet = &phone.wallet;
-        let records = Vec::from_iter(
-            wallet
-                .key_record
-                .iter()
-                .chain(site.unseen_grant.and_then(|number| wallet.grants.get(&number)))
-                .map(|record| RecordRun::from_record(record)),
-        );
-        if !records.is_empty() {
-            link.send(&Message::Records(records))?;
+        let allowance = wallet.allowances.iter().find(|slip| is_purchase && slip.chargers.contains(&charger));
+        let grants = wallet.grants.iter().rev().enumerate().filter(|&(age, (&number, _))| {
+            site.latest_grant == Some(number) && !site.has_seen_grant || allowance.is_some() && age < RECENT_GRANT_COUNT
+        });
+        let records = wallet.key_record.iter().chain(allowance.map(|slip| &slip.record));
+        let records = records.chain(grants.map(|(_, (_, record))| record));
+        let runs = Vec::from_iter(records.map(|record| RecordRun::from_record(record)));
+        if !runs.is_empty() {
+            link.send(&Message::Records(runs))?;
         }
-        if !repayment_orders.is_empty() {
-            link.send(&Message::RepaymentOrders(repayment_orders))?;
-        }
-        let signature = wallet.key.sign(&wallet.network, binding).signature;
-        let connector = is_purchase.then_some(plug_in.connector);
-        link.send(&Message::Customer(Customer { driver, signature, connector, lacks_receipt: site.lacks_receipt }))?;
-        Ok(Some(sale))
+        link.send(&Message::Customer(Customer {
+            driver,
+            signature: wallet.key.sign(&wallet.network, binding).signature,
+            purchase: is_purchase.then_some(Purchase { connector, requested_wh }),
+            lacks_receipt,
+        }))?;
+        Ok(Some(Self { plug_in, stop, stop_request: requests.stop, phase: Phase::Offer, orders: Vec::new() }))
     }
 
     pub fn is_awaiting_receipt(&self) -> bool {
@@ -101,11 +102,23 @@ impl PhoneSale {
 
     /// Returns whether the phone may still send a message of the sale.
     pub fn is_sending(&self) -> bool {
-        !matches!(self.phase, Phase::OrderResults | Phase::Done)
+        matches!(self.phase, Phase::Offer | Phase::Receipt { .. })
+    }
+
+    /// Returns whether `message` belongs to the sale. A charger omits a report that does not fit into the window.
+    pub fn expects_message(&self, message: &Message) -> bool {
+        match self.phase {
+            Phase::Report => matches!(message, Message::AccountReport(_)),
+            phase => phase != Phase::Done,
+        }
     }
 
     pub fn is_done(&self) -> bool {
         self.phase == Phase::Done
+    }
+
+    fn get_parties(&self) -> (DriverId, ChargerId) {
+        (self.stop.driver, self.stop.charger)
     }
 
     pub fn handle_message(
@@ -115,40 +128,46 @@ impl PhoneSale {
         outcome: &mut Outcome,
         message: Message,
     ) -> Result<(), ContactError> {
-        let time = self.plug_in.time;
         match (self.phase, message) {
-            (Phase::Offer, Message::AdvanceOffer(offer)) => self.advance_offer = Some(offer),
             (Phase::Offer, Message::Offer(offer)) => self.handle_offer(phone, link, outcome, &offer)?,
+            // Precedes a refusal.
+            (Phase::Offer, Message::Receipt(receipt)) => self.keep_lost_receipt(phone, &receipt)?,
+            (Phase::Offer, Message::Refusal(refusal)) if refusal != Refusal::ConnectorUnavailable => {
+                self.plug_in.refuse_sale(outcome, refusal);
+                self.phase = Phase::Done;
+            }
             (Phase::Offer | Phase::Receipt { .. }, Message::Refusal(refusal)) => {
                 self.plug_in.refuse_sale(outcome, refusal);
-                self.may_send_orders &= self.phase != Phase::Offer;
-                self.send_orders(phone, link)?;
+                phone.wallet.sites.entry(self.stop.charger).or_default().unanswered_payment = None;
+                self.send_last_requests(phone, link)?;
             }
-            (Phase::Receipt { amount_wh }, Message::Receipt(receipt)) => {
+            (Phase::Receipt { amount_wh, payment_end }, Message::Receipt(receipt)) => {
                 if receipt.terms.paid_wh != amount_wh {
                     return Err(ContactError::Protocol("the receipt is for another amount"));
                 }
-                self.keep_receipt(phone, &receipt)?;
-                let site = phone.wallet.sites.entry(receipt.terms.charger).or_default();
-                (site.available_wh, site.lacks_receipt) = (site.available_wh.saturating_sub(amount_wh), false);
-                site.unseen_grant = None;
-                if receipt.terms.advanced_wh > 0 {
-                    self.repayment_orders.iter().for_each(|order| phone.wallet.add_repayment(order, time));
+                phone.verify_receipt(&receipt, self.get_parties())?;
+                let is_repeated = receipt.terms.sequence < payment_end;
+                phone.store_receipts(vec![(self.stop.time, receipt.clone())], is_repeated)?;
+                self.count_payment(phone, &receipt.terms, amount_wh);
+                let site = phone.wallet.sites.entry(self.stop.charger).or_default();
+                site.has_seen_grant = true;
+                if site.receipt_end >= payment_end {
+                    site.receipt_end = receipt.terms.sequence.saturating_add(1);
                 }
-                outcome.sale = Some(Ok(receipt));
-                self.send_orders(phone, link)?;
+                self.stop.escrow_wh = self.stop.escrow_wh.map(|escrow_wh| escrow_wh.saturating_sub(amount_wh));
+                self.finish_purchase(phone, link, outcome, receipt)?;
             }
             (Phase::OrderResults, Message::OrderResults(results)) => {
+                self.phase = Phase::Report;
+                for (order, result) in std::mem::take(&mut self.orders).into_iter().zip(results) {
+                    phone.apply_order_result(order, result, self.stop);
+                }
+            }
+            (Phase::Report, Message::AccountReport(mut report)) => {
                 self.phase = Phase::Done;
-                let mut results = results.into_iter();
-                for (order, result) in std::mem::take(&mut self.repayment_orders).iter().zip(&mut results) {
-                    if result != OrderResult::Declined {
-                        phone.wallet.add_repayment(order, time);
-                    }
-                }
-                for ((order, is_repeated), result) in std::mem::take(&mut self.orders).into_iter().zip(results) {
-                    phone.wallet.apply_order_result(&order, result, is_repeated, time);
-                }
+                outcome.sessions = std::mem::take(&mut report.sessions);
+                phone.apply_report(self.get_parties(), *report, self.stop.time)?;
+                outcome.has_report = true;
             }
             _ => return Err(ContactError::Protocol("a message is out of order")),
         }
@@ -162,90 +181,100 @@ impl PhoneSale {
         outcome: &mut Outcome,
         offer: &Offer,
     ) -> Result<(), ContactError> {
-        let (driver, charger) = (self.driver, self.charger);
-        let is_expecting_credit = offer.incoming_wh > 0 || phone.wallet.sum_incoming_wh(charger) > 0;
-        phone.wallet.apply_offer(charger, offer, self.plug_in.time);
+        let (PlugIn { time, requested_wh, connector, .. }, charger) = (self.plug_in, self.stop.charger);
+        (self.stop.escrow_wh, self.stop.order_nonce) = (Some(offer.escrow_wh), offer.order_nonce);
         let site = phone.wallet.sites.entry(charger).or_default();
-        // A running session whose receipt never arrived is the one that the driver is retrying.
-        let is_unseen = |receipt: &Receipt| site.lacks_receipt && site.last_sequence != Some(receipt.terms.sequence);
-        let retried = offer.last_receipt.clone().filter(|(receipt, is_running)| *is_running && is_unseen(receipt));
-        if let Some((receipt, _)) = &offer.last_receipt {
-            self.keep_receipt(phone, receipt)?;
+        if let Some(unanswered) = site.unanswered_payment
+            && let Some((receipt, is_running)) = &offer.last_receipt
+        {
+            // Without connectors, only the amount tells a retry from a second purchase.
+            let is_retry = *is_running
+                && receipt.terms.sequence >= unanswered.min_sequence
+                && requested_wh > 0
+                && (connector != 0 || requested_wh == unanswered.requested_wh);
+            self.keep_lost_receipt(phone, receipt)?;
+            if is_retry {
+                return self.finish_purchase(phone, link, outcome, receipt.clone());
+            }
         }
-        phone.wallet.sites.entry(charger).or_default().lacks_receipt = false;
-        if let Some((receipt, _)) = retried.filter(|_| self.plug_in.requested_wh > 0) {
-            outcome.sale = Some(Ok(receipt));
-            return self.send_orders(phone, link);
-        }
-        let requested_wh = self.plug_in.requested_wh;
-        if let Some(advance) = self.advance_offer.as_ref().filter(|_| requested_wh > offer.escrow_wh) {
-            let debt = (charger, (requested_wh - offer.escrow_wh).min(advance.limit_wh));
-            self.repayment_orders = phone.sign_repayment_orders(driver, debt, &advance.sources_wh, self.plug_in.time);
-        }
-        let advance_wh = self.repayment_orders.iter().map(|order| order.value.limit_wh).sum();
-        let Some(payment) = phone.wallet.authorize_payment((driver, charger), offer, requested_wh, advance_wh) else {
-            self.plug_in
-                .refuse_sale(outcome, if is_expecting_credit { Refusal::CreditInTransit } else { Refusal::NoEscrow });
-            return self.send_orders(phone, link);
+        phone.wallet.sites.entry(charger).or_default().unanswered_payment = None;
+        let offered_wh = requested_wh.min(offer.escrow_wh.saturating_add(offer.advance_limit_wh));
+        let amount_wh =
+            if offered_wh > 0 { offered_wh.min(phone.compute_spendable_wh(charger, offer, time)) } else { 0 };
+        let Some(payment) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh) else {
+            let is_expecting_credit =
+                || phone.get_balance(time).in_transit.iter().any(|transit| transit.destination == charger);
+            let refusal = match offered_wh {
+                1.. => Refusal::CreditExhausted,
+                0 if offer.incoming_wh > 0 || requested_wh > 0 && is_expecting_credit() => Refusal::CreditInTransit,
+                0 => Refusal::NoEscrow,
+            };
+            self.plug_in.refuse_sale(outcome, refusal);
+            return self.send_last_requests(phone, link);
         };
+        phone.wallet.sites.entry(charger).or_default().unanswered_payment =
+            Some(UnansweredPayment { charger, connector, requested_wh, time, min_sequence: offer.payment_end });
         phone.save_wallet()?;
-        self.phase = Phase::Receipt { amount_wh: payment.amount_wh };
-        if advance_wh > 0 {
-            link.send(&Message::RepaymentOrders(self.repayment_orders.clone()))?;
-        }
+        self.phase = Phase::Receipt { amount_wh: payment.amount_wh, payment_end: offer.payment_end };
         link.send(&Message::Payment(payment))
     }
 
-    fn keep_receipt(&self, phone: &mut Phone, receipt: &Receipt) -> Result<(), ContactError> {
-        if (receipt.terms.driver, receipt.terms.charger) != (self.driver, self.charger) {
-            return Err(ContactError::Protocol("the receipt is for another driver or charger"));
+    /// Stores the receipt of the driver's last payment here, which the unanswered payment may or may not be.
+    fn keep_lost_receipt(&self, phone: &mut Phone, receipt: &Receipt) -> Result<(), ContactError> {
+        let unanswered = phone.wallet.sites.get(&self.stop.charger).and_then(|site| site.unanswered_payment);
+        let unanswered = unanswered.ok_or(ContactError::Protocol("the wallet has asked for no receipt"))?;
+        phone.verify_receipt(receipt, self.get_parties())?;
+        if receipt.terms.sequence >= unanswered.min_sequence {
+            // Format version 1 did not store the time.
+            let time = if unanswered.time == 0 { self.stop.time } else { unanswered.time };
+            phone.store_receipts(vec![(time, receipt.clone())], true)?;
+            self.count_payment(phone, &receipt.terms, unanswered.requested_wh);
         }
-        receipt.verify(&phone.region.directory)?;
-        Ok(phone.store_receipt(receipt, self.plug_in.time)?)
+        phone.wallet.sites.entry(self.stop.charger).or_default().unanswered_payment = None;
+        Ok(())
     }
 
-    fn propose_transfers(&self, phone: &Phone, charger: ChargerId) -> Vec<cowbridge_placement::Transfer> {
-        // Where news is slow, surplus would spend longer in transit than it could gain by moving. Plans still move it.
-        let is_news_fast = phone.wallet.estimate_transfer_duration_s(self.plug_in.time) <= 2 * TRANSFER_DURATION_S;
-        let (time, moves_surplus) =
-            (phone.convert_time(self.plug_in.time), self.plug_in.requested_wh > 0 && is_news_fast);
-        let (holdings, is_usable) = (phone.wallet.list_holdings(), |charger| phone.is_advisable(charger));
-        phone.wallet.forecast.propose_transfers(
-            &phone.region.atlas,
-            time,
-            charger,
-            moves_surplus,
-            &holdings,
-            &is_usable,
-        )
+    fn count_payment(&self, phone: &mut Phone, terms: &ReceiptTerms, authorized_wh: u32) {
+        let (paid_wh, advanced_wh) = (terms.paid_wh, terms.advanced_wh.min(authorized_wh));
+        let site = phone.wallet.sites.entry(terms.charger).or_default();
+        (site.unanswered_payment, site.borrowed_wh) = (None, site.borrowed_wh.saturating_add(advanced_wh));
+        phone.wallet.payments.push(OwnPayment {
+            entry: terms.get_entry_id(),
+            paid_wh,
+            advanced_wh,
+            time: self.stop.time,
+        });
     }
 
-    fn send_orders(&mut self, phone: &mut Phone, link: &mut Link) -> Result<(), ContactError> {
-        self.phase = Phase::Done;
-        if !self.may_send_orders {
+    /// Shows a stored receipt, and only then saves that the payment is answered. After a crash in between the driver
+    /// has seen no receipt, and a retry must not buy a second time; once they have, a purchase must be a new one.
+    fn finish_purchase(
+        &mut self,
+        phone: &mut Phone,
+        link: &mut Link,
+        outcome: &mut Outcome,
+        receipt: Receipt,
+    ) -> Result<(), ContactError> {
+        outcome.sale = Some(Ok(receipt));
+        phone.save_wallet()?;
+        self.send_last_requests(phone, link)
+    }
+
+    fn send_last_requests(&mut self, phone: &mut Phone, link: &mut Link) -> Result<(), ContactError> {
+        if !phone.is_usable(self.stop.charger) {
+            self.phase = Phase::Done;
             return Ok(());
         }
-        let (driver, charger) = (self.driver, self.charger);
-        let minute = phone.region.directory.get_roster().count_minutes(self.plug_in.time);
-        self.orders = phone.wallet.take_requests(charger).into_iter().take(4).map(|order| (order, true)).collect();
-        // The offer has not deducted a travelling order that is only now handed over, so new ones wait for the next
-        // stop.
-        let advance_offer = self.advance_offer.take().filter(|_| self.orders.is_empty());
-        self.repayment_orders =
-            advance_offer.map(|offer| phone.renew_repayment(driver, &offer, self.plug_in.time)).unwrap_or_default();
-        let is_idle = self.orders.is_empty() && self.repayment_orders.is_empty();
-        for transfer in is_idle.then(|| self.propose_transfers(phone, charger)).into_iter().flatten() {
-            let (source, destination, limit_wh) = (transfer.source, transfer.destination, transfer.amount_wh);
-            let order =
-                phone.wallet.sign_order(TransferOrder { driver, source, destination, limit_wh, nonce: 0 }, minute);
-            self.orders.push((order, false));
+        self.phase = Phase::Report;
+        if self.stop.escrow_wh.is_some() {
+            self.orders = phone.prepare_orders(self.stop);
         }
-        let orders =
-            Vec::from_iter(self.repayment_orders.iter().chain(self.orders.iter().map(|(order, _)| order)).cloned());
-        if orders.is_empty() {
-            return Ok(());
+        if !self.orders.is_empty() {
+            self.phase = Phase::OrderResults;
+            link.send(&Message::Orders(self.orders.clone()))?;
         }
-        self.phase = Phase::OrderResults;
-        link.send(&Message::Orders(orders))
+        link.send(&Message::AccountQuery(
+            phone.build_query(self.stop.charger, self.stop_request, self.stop.time).into(),
+        ))
     }
 }

@@ -250,8 +250,12 @@ impl Relay {
     /// Asks again for the entries that other chargers have refused. A liar can hand a phone unsettled entries without
     /// their authorizations; no voter takes those, and no charger would otherwise send what the phone already lists.
     fn list_authorization_needs(&self, charger: Option<ChargerId>, summary: &Summary) -> impl Iterator<Item = Need> {
-        let refused = BTreeSet::from_iter(self.visits.list_others(charger).flat_map(|visit| &visit.refused_entries));
-        refused.into_iter().filter_map(|&(log, start)| {
+        let refused = self.visits.list_others(charger).flat_map(|visit| &visit.refused_entries).copied();
+        // Chargers that take stripped entries refuse none, so the origin is asked in any case.
+        let tip = charger.and_then(|log| self.get_chain(log).get_tip());
+        let withheld = tip.filter(|tip| tip.get_authorized_start() >= tip.get_end() && !self.is_settled(tip));
+        let refused = BTreeSet::from_iter(refused.chain(withheld.map(|tip| (tip.get_log(), tip.get_start()))));
+        refused.into_iter().filter_map(|(log, start)| {
             let end = self.get_chain(log).get_end().min(summary.get_log(log).end);
             (start < end && self.is_stripped(log, start)).then(|| Need { log, start, entry_count: end - start })
         })

@@ -1,50 +1,99 @@
 //! The driver's key, channels and view of their own credit.
 //!
-//! The view is advice for placing credit. Chargers enforce the real escrow, so a stale or rolled-back wallet can lose
-//! no credit and spend none twice.
+//! Chargers enforce the real escrow, so a stale or rolled-back wallet can lose no credit and spend none twice.
+
+pub(crate) mod v1;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_placement::{Forecast, Holding};
+use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
-    CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Hash, Receipt, Record, RecordNumber, STEP_WH,
-    SecretKey, Signed, TransferOrder, WalletUpdate, count_steps,
+    AccountRows, AllowanceSlip, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId, Hash,
+    Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, TransferOrder, WalletUpdate, count_steps,
 };
-use cowbridge_sync::{Offer, OrderResult, Payment};
+use cowbridge_sync::{Offer, Payment};
 use serde::{Deserialize, Serialize};
 
-use crate::advance::Repayment;
+use crate::account_view::{AccountView, Basis, get_log_length};
+use crate::grant_view::GrantView;
+use crate::plans::Plan;
+use crate::positions::clamp_amount;
+use crate::receipts::{AwaitedClose, UnansweredPayment};
+use crate::report::Recovery;
 
 const HOUR_S: i64 = 3_600;
 /// Two quorum exchanges at their 99th percentile.
 pub(crate) const TRANSFER_DURATION_S: i64 = 100 * HOUR_S;
 /// The delivery of a request to its source.
 pub(crate) const REQUEST_DURATION_S: i64 = 36 * HOUR_S;
+/// The newest grants show a charger that has not heard of them that the driver can repay an advance.
+pub(crate) const RECENT_GRANT_COUNT: usize = 3;
 
 /// The wallet's dealings with one charger.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Site {
-    pub available_wh: u32,
     channel_number: u32,
     /// The furthest position whose link has left this wallet. It counts as spent from then on.
     revealed_position: u32,
-    /// A payment has left, and no receipt or refusal has come back.
-    pub lacks_receipt: bool,
-    /// The latest grant that names this charger, until a receipt shows that the charger has stored it. An offer does
-    /// not: the charger may crash before its next write.
-    pub unseen_grant: Option<RecordNumber>,
-    /// The last receipt from here, to recognize one that is issued again.
-    pub last_sequence: Option<u32>,
+    pub unanswered_payment: Option<UnansweredPayment>,
+    /// The latest grant that names this charger. An office that has lost it gets it back with the next request.
+    pub latest_grant: Option<RecordNumber>,
+    /// A receipt shows that the charger has stored `latest_grant`. An offer does not: the charger may crash before its
+    /// next write.
+    pub has_seen_grant: bool,
+    /// The file of receipts has every receipt from here below this sequence number.
+    pub receipt_end: u32,
+    /// What this wallet has borrowed here and no top-up has covered. It repays no more than this by itself.
+    pub borrowed_wh: u32,
+    /// The nonce of the last order with this source that the wallet has signed.
+    pub order_nonce: u32,
 }
 
+/// A payment that the confirmed rows do not include yet.
 #[derive(Clone, Deserialize, Serialize)]
-pub(crate) struct PendingTransfer {
-    pub destination: ChargerId,
-    pub amount_wh: u32,
+pub(crate) struct OwnPayment {
+    pub entry: EntryId,
+    pub paid_wh: u32,
+    pub advanced_wh: u32,
+    pub time: i64,
+}
+
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum TransferState {
+    /// The order is on its way to its source. The wallet hands it over itself if it gets there first.
+    Travelling,
+    Executed {
+        sequence: u32,
+        amount_wh: u32,
+    },
+}
+
+/// An order that a charger has accepted.
+#[derive(Clone, Deserialize, Serialize)]
+pub(crate) struct OwnTransfer {
+    pub order: Signed<TransferOrder>,
+    pub state: TransferState,
+    pub time: i64,
     pub arrival_time: i64,
-    /// An order that travels to its source. The wallet hands it over itself if it gets there first.
-    pub request: Option<Signed<TransferOrder>>,
+}
+
+impl OwnTransfer {
+    pub fn get_entry(&self) -> Option<EntryId> {
+        match self.state {
+            TransferState::Travelling => None,
+            TransferState::Executed { sequence, .. } => Some(EntryId { log: self.order.value.source, sequence }),
+        }
+    }
+
+    /// Returns whether `rows` show what has become of the order.
+    pub fn is_reported(&self, rows: &AccountRows) -> bool {
+        let TransferOrder { source, nonce, .. } = self.order.value;
+        match self.state {
+            TransferState::Travelling => rows.get(&source).is_some_and(|row| row.order_nonce >= nonce),
+            TransferState::Executed { sequence, .. } => sequence < get_log_length(rows, source),
+        }
+    }
 }
 
 /// A receipt that no charger other than its issuer has reported final.
@@ -64,14 +113,22 @@ pub(crate) struct Wallet {
     pub driver: Option<DriverId>,
     pub key_record: Option<Arc<Record>>,
     pub last_record: Option<RecordNumber>,
-    /// The grants that some site has not seen.
+    /// The recent grants, and the latest one of each site.
     pub grants: BTreeMap<RecordNumber, Arc<Record>>,
+    pub allowances: Vec<AllowanceSlip>,
     pub sites: BTreeMap<ChargerId, Site>,
-    pub transfers: Vec<PendingTransfer>,
-    pub repayments: Vec<Repayment>,
+    pub accounts: AccountView,
+    pub grant_view: GrantView,
+    /// Credit according to files of format version 1, until a complete report replaces it.
+    pub estimates_wh: BTreeMap<ChargerId, u32>,
+    pub recovery: Option<Recovery>,
+    pub payments: Vec<OwnPayment>,
+    pub transfers: Vec<OwnTransfer>,
     pub watched_receipts: Vec<WatchedReceipt>,
+    pub awaited_closes: Vec<AwaitedClose>,
+    /// Holds no plans.
     pub forecast: Forecast,
-    order_nonce: u32,
+    pub plans: Vec<Plan>,
 }
 
 impl Wallet {
@@ -83,12 +140,18 @@ impl Wallet {
             key_record: None,
             last_record: None,
             grants: BTreeMap::new(),
+            allowances: Vec::new(),
             sites: BTreeMap::new(),
+            accounts: AccountView::default(),
+            grant_view: GrantView::default(),
+            estimates_wh: BTreeMap::new(),
+            recovery: None,
+            payments: Vec::new(),
             transfers: Vec::new(),
-            repayments: Vec::new(),
             watched_receipts: Vec::new(),
+            awaited_closes: Vec::new(),
             forecast: Forecast::default(),
-            order_nonce: 0,
+            plans: Vec::new(),
         }
     }
 
@@ -96,18 +159,13 @@ impl Wallet {
         self.watched_receipts.iter().any(|watched| watched.receipt == *receipt)
     }
 
-    pub fn add_credit(&mut self, charger: ChargerId, amount_wh: u32) -> &mut Site {
-        let site = self.sites.entry(charger).or_default();
-        site.available_wh = site.available_wh.saturating_add(amount_wh);
-        site
-    }
-
     /// Applies the parts of a verified update that are newer than the last one.
     pub fn apply_update(&mut self, update: &WalletUpdate) {
+        let mut new_parts_wh = Vec::new();
         self.driver = Some(update.driver);
         if let Some(record) = update.key_record.as_ref().filter(|_| self.key_record.is_none()) {
             self.key_record = Some(record.clone());
-            update.holdings_wh.iter().for_each(|&(charger, amount_wh)| _ = self.add_credit(charger, amount_wh));
+            self.recovery = update.is_replacement.then(Recovery::default);
         }
         for slip in &update.grants {
             let number = slip.record.value.number;
@@ -117,15 +175,28 @@ impl Wallet {
             self.last_record = Some(number);
             self.grants.insert(number, slip.record.clone());
             for &(charger, amount_wh) in &slip.parts_wh {
-                self.add_credit(charger, amount_wh).unseen_grant = Some(number);
-            }
-            if let Some(site) = slip.stranded_at.and_then(|charger| self.sites.get_mut(&charger)) {
-                site.available_wh = site.available_wh.saturating_sub(slip.parts_wh.iter().map(|part| part.1).sum());
+                let site = self.sites.entry(charger).or_default();
+                (site.latest_grant, site.borrowed_wh) = (Some(number), site.borrowed_wh.saturating_sub(amount_wh));
+                site.has_seen_grant = false;
+                new_parts_wh.push((charger, amount_wh));
             }
         }
         // Only now, because a replacement phone also gets grants from before its key record.
         self.last_record = self.last_record.max(self.key_record.as_ref().map(|record| record.value.number));
-        self.grants.retain(|&number, _| self.sites.values().any(|site| site.unseen_grant == Some(number)));
+        let oldest_recent = self.grants.keys().rev().take(RECENT_GRANT_COUNT).min().copied();
+        self.grants.retain(|&number, _| {
+            Some(number) >= oldest_recent || self.sites.values().any(|site| site.latest_grant == Some(number))
+        });
+        self.accounts.apply_trusted_rows(&update.rows);
+        if let Some(summary) = &update.summary {
+            self.grant_view.apply_office_totals(&summary.totals, summary.record_end);
+            self.allowances.clone_from(&summary.allowances);
+            return self.estimates_wh.clear();
+        }
+        for (charger, amount_wh) in new_parts_wh {
+            let position = self.compute_positions(Basis::Shown, 0, |_| true).remove(&charger).unwrap_or_default();
+            self.estimates_wh.insert(charger, clamp_amount(position.net_wh + i64::from(amount_wh)));
+        }
     }
 
     /// Estimates how long a transfer takes where this driver travels, from how long their own receipts stay pending.
@@ -136,66 +207,14 @@ impl Wallet {
         pending.get(pending.len() / 2).map_or(0, |median| 2 * (time - median.time)).max(TRANSFER_DURATION_S)
     }
 
-    /// Counts transfers as arrived once they are due. The next offer from the destination corrects that if need be.
-    pub fn settle_transfers(&mut self, time: i64) {
-        for transfer in Vec::from_iter(self.transfers.extract_if(.., |transfer| transfer.arrival_time <= time)) {
-            self.add_credit(transfer.destination, transfer.amount_wh);
-        }
-    }
-
-    pub fn list_holdings(&self) -> Vec<Holding> {
-        let describe_site = |(&charger, site): (&ChargerId, &Site)| Holding {
-            charger,
-            available_wh: site.available_wh,
-            incoming_wh: self.sum_incoming_wh(charger),
-        };
-        self.sites
-            .iter()
-            .map(describe_site)
-            .filter(|holding| holding.available_wh > 0 || holding.incoming_wh > 0)
-            .collect()
-    }
-
-    pub fn sum_incoming_wh(&self, charger: ChargerId) -> u32 {
-        let incoming = self.transfers.iter().filter(|transfer| transfer.destination == charger);
-        incoming.fold(0, |sum_wh, transfer| sum_wh.saturating_add(transfer.amount_wh))
-    }
-
-    /// Replaces the wallet's estimate for a charger by what the charger says.
-    pub fn apply_offer(&mut self, charger: ChargerId, offer: &Offer, time: i64) {
-        let expected_wh = self.sum_incoming_wh(charger);
-        let site = self.sites.entry(charger).or_default();
-        let mut arrived_wh = offer.escrow_wh.saturating_sub(site.available_wh).min(expected_wh);
-        site.available_wh = offer.escrow_wh;
-        let unexpected_wh = offer.incoming_wh.saturating_sub(expected_wh - arrived_wh);
-        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.destination == charger) {
-            // A small rise is energy that a close has returned.
-            if let Some(rest_wh) = arrived_wh.checked_sub(transfer.amount_wh) {
-                (arrived_wh, transfer.amount_wh) = (rest_wh, 0);
-            }
-        }
-        self.transfers.retain(|transfer| transfer.amount_wh > 0);
-        if unexpected_wh > 0 {
-            let arrival_time = time + TRANSFER_DURATION_S / 4;
-            self.transfers.push(PendingTransfer {
-                destination: charger,
-                amount_wh: unexpected_wh,
-                arrival_time,
-                request: None,
-            });
-        }
-    }
-
-    /// Authorizes as much of `requested_wh` as the offer and `advance_wh` cover. Save the wallet before the payment
-    /// leaves.
+    /// Authorizes `amount_wh`, or as much of it as one channel holds. Save the wallet before the payment leaves.
     pub fn authorize_payment(
         &mut self,
         (driver, charger): (DriverId, ChargerId),
         offer: &Offer,
-        requested_wh: u32,
-        advance_wh: u32,
+        amount_wh: u32,
     ) -> Option<Payment> {
-        let amount_wh = requested_wh.min(offer.escrow_wh.saturating_add(advance_wh)).min(CHANNEL_STEP_COUNT * STEP_WH);
+        let amount_wh = amount_wh.min(CHANNEL_STEP_COUNT * STEP_WH);
         let (site, step_count) = (self.sites.entry(charger).or_default(), count_steps(amount_wh));
         if amount_wh == 0 {
             return None;
@@ -217,44 +236,7 @@ impl Wallet {
             || self.key.sign(&self.network, ChannelOpening { channel, root: channel.rewind_link(link, position, 0) });
         let opening = open_channel.is_none().then(sign_opening);
         let revealed_before = if site.channel_number == number { site.revealed_position } else { 0 };
-        (site.channel_number, site.revealed_position, site.lacks_receipt) =
-            (number, position.max(revealed_before), true);
+        (site.channel_number, site.revealed_position) = (number, position.max(revealed_before));
         Some(Payment { amount_wh, opening, channel_number: number, position, link })
-    }
-
-    /// Nonces follow the clock in minutes, so that a wallet restored from a backup soon issues fresh ones.
-    pub fn sign_order(&mut self, mut order: TransferOrder, minute: u32) -> Signed<TransferOrder> {
-        self.order_nonce = minute.max(self.order_nonce + 1);
-        order.nonce = self.order_nonce;
-        self.key.sign(&self.network, order)
-    }
-
-    /// Removes and returns the travelling orders whose source is `charger`.
-    pub fn take_requests(&mut self, charger: ChargerId) -> Vec<Signed<TransferOrder>> {
-        let is_source = |order: &mut Signed<TransferOrder>| order.value.source == charger;
-        self.transfers.iter_mut().filter_map(|transfer| transfer.request.take_if(is_source)).collect()
-    }
-
-    /// `is_repeated` marks an order that already counts as in transit.
-    pub fn apply_order_result(
-        &mut self,
-        order: &Signed<TransferOrder>,
-        result: OrderResult,
-        is_repeated: bool,
-        time: i64,
-    ) {
-        let TransferOrder { source, destination, limit_wh, .. } = order.value;
-        let duration_s = self.estimate_transfer_duration_s(time);
-        let (amount_wh, duration_s, request) = match result {
-            OrderResult::Executed { amount_wh } => (amount_wh.min(limit_wh), duration_s, None),
-            OrderResult::Forwarded => (limit_wh, REQUEST_DURATION_S + duration_s, Some(order.clone())),
-            OrderResult::Declined => return,
-        };
-        let site = self.sites.entry(source).or_default();
-        site.available_wh = site.available_wh.saturating_sub(amount_wh);
-        self.sites.entry(destination).or_default();
-        if !is_repeated {
-            self.transfers.push(PendingTransfer { destination, amount_wh, arrival_time: time + duration_s, request });
-        }
     }
 }

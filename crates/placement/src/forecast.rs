@@ -108,6 +108,11 @@ impl Forecast {
         self.plans.push(Plan { time, charger, amount_wh: round_up_to_step(amount_wh) });
     }
 
+    /// Removes the plans, and returns the arguments of [`Self::add_plan`] for each.
+    pub fn take_plans(&mut self) -> impl Iterator<Item = (i64, u32, u32)> {
+        self.plans.drain(..).map(|plan| (plan.time, plan.charger, plan.amount_wh))
+    }
+
     /// Names the valley where a driver with little history is expected to charge.
     pub fn set_home_valley(&mut self, valley: u32) {
         self.home_valley = Some(valley);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ChargerId, Grant, GrantKind, RecordNumber};
 
 /// Names one entry of the ledger.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct EntryId {
     pub log: ChargerId,
     pub sequence: u32,

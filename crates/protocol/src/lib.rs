@@ -53,7 +53,9 @@ pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
 pub use statement_wire::{StatementDecoder, StatementEncoder};
 pub use stream_item::estimate_authorizations_item;
-pub use top_up::{GrantSlip, MAX_GRANT_PART_COUNT, TopUpRequest, WalletUpdate};
+pub use top_up::{
+    AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, WalletUpdate, merge_parts,
+};
 
 /// Index of a charger in the roster. It also names the charger's log.
 pub type ChargerId = u32;

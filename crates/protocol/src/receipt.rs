@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
-use crate::{ChargerId, Directory, DriverId, Hash, SecretKey, Signable, Signature, Signed, VerifyError};
+use crate::{ChargerId, Directory, DriverId, EntryId, Hash, SecretKey, Signable, Signature, Signed, VerifyError};
 
 /// What a receipt says about an entry.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -17,6 +17,12 @@ pub struct ReceiptTerms {
     pub paid_wh: u32,
     /// The part of `paid_wh` that the charger advanced from its rescue allowance; 0 for an ordinary sale.
     pub advanced_wh: u32,
+}
+
+impl ReceiptTerms {
+    pub fn get_entry_id(&self) -> EntryId {
+        EntryId { log: self.charger, sequence: self.sequence }
+    }
 }
 
 /// The encoding of [`ReceiptTerms`]. Both amounts share one varint, so that an ordinary sale spends no byte on

@@ -1,13 +1,28 @@
 //! What passes between the office and a wallet. It carries the driver's own credit and no ledger news.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChargerId, DriverId, PublicKey, Record, RecordNumber};
+use crate::{AccountRows, ChargerId, DriverId, GrantTotals, PublicKey, Record, RecordNumber};
 
 /// The most chargers that one grant names.
 pub const MAX_GRANT_PART_COUNT: usize = 64;
+
+/// Returns `parts_wh` as one grant can name them: by ascending charger, each once, none empty, and with the smallest
+/// beyond [`MAX_GRANT_PART_COUNT`] added to the largest. Their sum must fit into a `u32`.
+pub fn merge_parts(parts_wh: impl IntoIterator<Item = (ChargerId, u32)>) -> Vec<(ChargerId, u32)> {
+    let mut sums_wh = BTreeMap::<ChargerId, u32>::new();
+    parts_wh.into_iter().for_each(|(charger, part_wh)| *sums_wh.entry(charger).or_default() += part_wh);
+    let mut parts_wh = Vec::from_iter(sums_wh.into_iter().filter(|&(_, part_wh)| part_wh > 0));
+    if parts_wh.len() > MAX_GRANT_PART_COUNT {
+        parts_wh.sort_by_key(|&(_, part_wh)| std::cmp::Reverse(part_wh));
+        parts_wh[0].1 += parts_wh.split_off(MAX_GRANT_PART_COUNT).iter().map(|&(_, part_wh)| part_wh).sum::<u32>();
+        parts_wh.sort_unstable();
+    }
+    parts_wh
+}
 
 /// How a wallet wants a purchase split.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -29,6 +44,21 @@ pub struct GrantSlip {
     pub stranded_at: Option<ChargerId>,
 }
 
+/// A sealed allowance, and the chargers for which it is the newest.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct AllowanceSlip {
+    pub record: Arc<Record>,
+    pub chargers: Arc<[ChargerId]>,
+}
+
+/// What the office's records below `record_end` mean for one driver.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct RecordSummary {
+    pub record_end: RecordNumber,
+    pub totals: GrantTotals,
+    pub allowances: Vec<AllowanceSlip>,
+}
+
 /// The office's answer to an enrolment or a top-up. Applying one twice changes nothing.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct WalletUpdate {
@@ -36,8 +66,12 @@ pub struct WalletUpdate {
     pub key: PublicKey,
     /// The record that enrols `key`; `None` for a founding member's first key.
     pub key_record: Option<Arc<Record>>,
-    /// For a replacement phone, where the office last saw the driver's credit, as of `key_record`.
-    pub holdings_wh: Vec<(ChargerId, u32)>,
+    /// Whether the account has had another key before.
+    pub is_replacement: bool,
     /// In ascending order of record number.
     pub grants: Vec<GrantSlip>,
+    /// The driver's accounts in the office's replica.
+    pub rows: AccountRows,
+    /// `None` only in an answer of format version 1.
+    pub summary: Option<RecordSummary>,
 }

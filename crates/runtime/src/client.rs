@@ -28,11 +28,23 @@ pub fn connect(address: SocketAddr) -> io::Result<TcpStream> {
 
 /// Runs one plug-in over `stream`. The caller then saves the relay cache with [`Phone::save_relay`].
 pub fn run_plug_in(stream: &TcpStream, phone: &mut Phone, plug_in: PlugIn, timeout: Duration) -> PlugInReport {
+    run_prepared_plug_in(stream, phone, plug_in, timeout, |_| {})
+}
+
+/// Like [`run_plug_in`]. `prepare` gets the contact before its first byte leaves.
+pub fn run_prepared_plug_in(
+    stream: &TcpStream,
+    phone: &mut Phone,
+    plug_in: PlugIn,
+    timeout: Duration,
+    prepare: impl FnOnce(&mut PhoneContact),
+) -> PlugInReport {
     let start = Instant::now();
-    let (contact, first_output) = match PhoneContact::begin(phone, plug_in) {
+    let (mut contact, first_output) = match PhoneContact::begin(phone, plug_in) {
         Ok(begun) => begun,
         Err(error) => return PlugInReport { error: Some(error.into()), ..PlugInReport::default() },
     };
+    prepare(&mut contact);
     let mut endpoint = PhoneEndpoint { phone, contact, receipt_instant: None };
     let limits = Limits { timeout, window_bytes: plug_in.window_bytes };
     let (link, result) = run_contact(stream, &mut endpoint, first_output, limits);

@@ -21,7 +21,7 @@ mod status_socket;
 mod transport;
 
 pub use bundle::{ExportSummary, ImportSummary, export_bundle, import_bundle};
-pub use client::{PlugInReport, connect, run_plug_in};
+pub use client::{PlugInReport, connect, run_plug_in, run_prepared_plug_in};
 pub use config::{ChargerConfig, DEFAULT_LISTEN_ADDRESS, Meter, read_toml, resolve_quorum_set};
 pub use contact_history::ContactStatus;
 pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};

@@ -125,7 +125,7 @@ impl Cooperative {
 #[test]
 fn long_history_restores_an_empty_disk_and_starts_a_new_charger() {
     let (mut cooperative, directory) = (Cooperative::create(), TempDir::new().unwrap());
-    cooperative.phone.plan_stop(1, 20_000, 0).unwrap();
+    cooperative.phone.plan_stop(1, 20_000, None, 0).unwrap();
     for payment_index in 0..PAYMENT_COUNT {
         assert_eq!(cooperative.plug_in(0, 1_000), 1_000, "payment_index={payment_index}");
         if payment_index % 50 == 0 {

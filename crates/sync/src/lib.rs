@@ -6,13 +6,12 @@
 //! | --- | --- |
 //! | `Records`, `Customer` | `Offer` or `Refusal` |
 //! | `Payment` | `Segments` and `Receipt`, or `Refusal` |
-//! | `Orders`, `Begin` | `OrderResults`, `Evidence`, `ReceiptStatuses`, `Summary` |
+//! | `Orders`, `AccountQuery`, `Begin` | `OrderResults`, `AccountReport`, `Evidence`, `ReceiptStatuses`, `Summary` |
 //! | `Evidence`, `Receipts`, `Records`, `Statement`, `Branches`, `Segments`, `Summary` | the same, then `End` |
 //!
-//! A phone that buys nothing starts at `Begin`. Under a rescue allowance, `AdvanceOffer` precedes `Offer`, and
-//! `RepaymentOrders` may precede `Customer` and `Payment`.
+//! A phone that has no business at the charger starts at `Begin`.
 
-mod advance;
+mod account;
 mod board;
 mod branch;
 mod link;
@@ -26,13 +25,15 @@ mod tolerance;
 mod traffic;
 mod wire_version;
 
-pub use advance::{AdvanceOffer, MAX_REPAYMENT_ORDER_COUNT};
+pub use account::{
+    AccountQuery, AccountReport, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, ReissuedReceipts, ReportedClose,
+};
 pub use board::{Board, Insertion, StatementPosition};
 pub use branch::{MAX_WANTED_HEAD_COUNT, WantedHead, trace_branch};
 pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link};
 pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};
 pub use record_packer::pack_records;
-pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Refusal};
+pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Purchase, Refusal};
 pub use sender::Sender;
 pub use session::{SessionPhase, SessionProgress, SessionStatus, StopRequest};
 pub use summary::{

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DecodeError, Evidence, Hash, Receipt, ReceiptTerms, Record, RecordRun, Signable, Signature, Signed,
-    StatementDecoder, TransferOrder,
+    ChargerId, DecodeError, Evidence, Hash, Receipt, Record, RecordRun, Signable, Signature, Signed, StatementDecoder,
+    TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{AdvanceOffer, Customer, Item, Offer, OrderResult, Payment, Refusal, Salt, WireSummary};
+use crate::{AccountQuery, AccountReport, Customer, Item, Offer, OrderResult, Payment, Refusal, Salt, WireSummary};
 
 pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
 
@@ -61,7 +61,7 @@ pub enum Message {
     /// Starts the gossip. `accused` are the chargers against which the phone has evidence.
     Begin {
         accused: Vec<ChargerId>,
-        receipts: Vec<ReceiptTerms>,
+        receipts: Vec<Receipt>,
     },
     ReceiptStatuses(Vec<ReceiptStatus>),
     Receipts(Vec<Receipt>),
@@ -74,10 +74,8 @@ pub enum Message {
     /// Segments that answer a [`WantedHead`](crate::WantedHead).
     Branches(#[serde(with = "serde_bytes")] Vec<u8>),
     End,
-    AdvanceOffer(AdvanceOffer),
-    /// Before `Customer`: travelling orders whose source is this charger. Before `Payment`: those that repay its
-    /// advance.
-    RepaymentOrders(Vec<Signed<TransferOrder>>),
+    AccountQuery(Box<AccountQuery>),
+    AccountReport(Box<AccountReport>),
     /// A statement coded against the earlier ones of its flight. The link delivers it as a `Statement`.
     CodedStatement(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
@@ -96,7 +94,7 @@ impl Message {
 
     /// Returns whether a phone sends this message during the sale.
     pub fn is_sale_request(&self) -> bool {
-        matches!(self, Self::Customer(_) | Self::Payment(_) | Self::Orders(_) | Self::RepaymentOrders(_))
+        matches!(self, Self::Customer(_) | Self::Payment(_) | Self::Orders(_) | Self::AccountQuery(_))
     }
 
     pub fn get_item(&self) -> Item {
@@ -107,8 +105,8 @@ impl Message {
             | Self::Payment(_)
             | Self::Receipt(_)
             | Self::Refusal(_)
-            | Self::AdvanceOffer(_)
-            | Self::RepaymentOrders(_)
+            | Self::AccountReport(_)
+            | Self::AccountQuery(_)
             | Self::Orders(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,

@@ -9,10 +9,16 @@ pub struct Customer {
     pub driver: DriverId,
     /// The driver's signature of the [`LinkBinding`](crate::LinkBinding).
     pub signature: Signature,
-    /// The site-wide connector at which the driver wants to charge; `None` if they buy nothing.
-    pub connector: Option<u16>,
+    pub purchase: Option<Purchase>,
     /// The wallet has sent a payment here and has no receipt for it.
     pub lacks_receipt: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Purchase {
+    /// The site-wide connector number; 0 at a charger that controls no station.
+    pub connector: u16,
+    pub requested_wh: u32,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -23,14 +29,21 @@ pub struct ChannelOffer {
     pub link: Option<ChannelLink>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Offer {
     /// What the charger would sell to this driver now.
     pub escrow_wh: u32,
     /// Transfers to here that the charger has seen but cannot count yet.
     pub incoming_wh: u32,
+    /// If the request exceeds the escrow: the most that the charger would lend from its rescue allowance.
+    pub advance_limit_wh: u32,
+    /// The nonce of the last order that this charger has executed for the wallet's key.
+    pub order_nonce: u32,
+    /// One more than the sequence number of the driver's last payment here; 0 if there is none.
+    pub payment_end: u32,
     pub channel: Option<ChannelOffer>,
-    /// If the customer lacks a receipt: that of their last payment, and whether its session is still running.
+    /// If the customer lacks a receipt: that of their last payment, and whether its session is running at the
+    /// requested connector.
     pub last_receipt: Option<(Receipt, bool)>,
 }
 
@@ -63,10 +76,12 @@ pub enum Refusal {
     OutOfService,
     #[error("the charger has been convicted of misbehaviour or retired")]
     Untrusted,
-    #[error("the driver has plugged in here too often today")]
+    #[error("the driver has too many open or empty sessions at this charger")]
     RateLimited,
     #[error("the payment is not authorized by this driver's channel")]
     InvalidPayment,
+    #[error("the driver's debts use up all their credit")]
+    CreditExhausted,
 }
 
 /// What a charger did with a transfer order.
@@ -74,6 +89,7 @@ pub enum Refusal {
 pub enum OrderResult {
     /// The charger is the source, and has written the transfer.
     Executed {
+        sequence: u32,
         amount_wh: u32,
     },
     /// The order is in the charger's log, on its way to the source.

@@ -122,7 +122,7 @@ impl Driver {
     /// A plan for a charger that the phone knows to be convicted is dropped, as a driver would.
     pub fn plan_stop(&mut self, plan: &Plan) -> anyhow::Result<()> {
         if let Some(phone) = self.phone.as_mut().filter(|phone| phone.is_usable(plan.charger)) {
-            phone.plan_stop(plan.charger, plan.amount_wh, plan.time)?;
+            phone.plan_stop(plan.charger, plan.amount_wh, None, plan.time)?;
         }
         Ok(())
     }

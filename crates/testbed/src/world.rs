@@ -95,7 +95,7 @@ impl World {
                 Phone::create(region.clone(), derive_key(seed, "phone", driver, 0), Box::new(MemoryDisk::new()))?;
             phone.learn_history(histories.list_visits(driver))?;
             for plan in scenario.plans.iter().take_while(|plan| plan.time <= 0).filter(|plan| plan.driver == driver) {
-                phone.plan_stop(plan.charger, plan.amount_wh, plan.time)?;
+                phone.plan_stop(plan.charger, plan.amount_wh, None, plan.time)?;
             }
             Ok(phone.plan_openings(driver, balance_wh))
         };

@@ -4,7 +4,7 @@ use arbitrary::{Result, Unstructured};
 use cowbridge_fba::QuorumSet;
 use cowbridge_ledger::Citations;
 use cowbridge_node::Unavailable;
-use cowbridge_protocol::{ChannelId, ChannelOpening, Claim, TransferOrder, count_steps};
+use cowbridge_protocol::{ChannelId, ChannelOpening, Claim, count_steps};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
 
@@ -66,11 +66,8 @@ impl Run {
         let (founding, charger, driver) = (Founding::get_default(), &mut self.machine.charger, generate_number(input)?);
         let generate_orders =
             |input: &mut Unstructured| generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)));
-        let messages = [
-            Message::Records(generate_record_runs(input)?),
-            Message::RepaymentOrders(generate_orders(input)?),
-            phone.build_customer(driver, input.arbitrary()?),
-        ];
+        let messages =
+            [Message::Records(generate_record_runs(input)?), phone.build_customer(driver, input.arbitrary()?)];
         let Some(Message::Offer(offer)) = phone.exchange(charger, &messages).unwrap_or_default().pop() else {
             return Ok(());
         };
@@ -87,15 +84,8 @@ impl Run {
         let position = position + if input.arbitrary()? { input.int_in_range(0..=2)? } else { count_steps(amount_wh) };
         let (opening, link) = (is_opening.then(sign_opening), channel.compute_link(&key, position));
         let payment = Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link });
-        let repayment = TransferOrder {
-            driver,
-            source: input.int_in_range(0..=4)?,
-            destination: 0,
-            limit_wh: amount_wh,
-            nonce: generate_number(input)?,
-        };
-        let repayments = Message::RepaymentOrders(vec![founding.sign_order(repayment); *input.choose(&[1, 1, 0, 2])?]);
-        _ = phone.exchange(charger, &[repayments, payment, Message::Orders(generate_orders(input)?)]);
+        let query = Message::AccountQuery(super::account_values::generate_query(input)?.into());
+        _ = phone.exchange(charger, &[payment, Message::Orders(generate_orders(input)?), query]);
         Ok(())
     }
 
@@ -103,7 +93,7 @@ impl Run {
         let (charger, adversary) = (&mut self.machine.charger, &mut self.adversary);
         let receipts = generate_list(input, 2, |input| adversary.generate_receipt(input))?;
         let accused = generate_list(input, 2, generate_number)?;
-        let begin = Message::Begin { accused, receipts: receipts.iter().map(|receipt| receipt.terms).collect() };
+        let begin = Message::Begin { accused, receipts: receipts.clone() };
         let Some(Message::Summary(wire)) = phone.exchange(charger, &[begin]).unwrap_or_default().pop() else {
             return Ok(());
         };

@@ -1,5 +1,6 @@
 //! The bodies of the fuzz targets. Each takes arbitrary bytes, and panics if a promise breaks.
 
+mod account_values;
 mod adversary;
 mod charger_contact;
 mod decoders;

@@ -8,8 +8,7 @@ use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{ChannelLink, ChargerId, Receipt, ReceiptTerms, count_steps};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{
-    AdvanceOffer, ChannelOffer, ContactError, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus,
-    Refusal, Summary,
+    ChannelOffer, ContactError, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus, Refusal, Summary,
 };
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
@@ -40,7 +39,7 @@ pub fn fuzz_phone_contact(bytes: &[u8]) {
         // These read every estimate that the charger has influenced.
         run.phone.find_nearest_credit(0, run.time);
         run.phone.request_top_up(100_000, run.time);
-        run.phone.plan_stop(1, 70_000, run.time).unwrap();
+        run.phone.plan_stop(1, 70_000, None, run.time).unwrap();
     }
 }
 
@@ -103,16 +102,14 @@ impl Run {
         let offer = Offer {
             escrow_wh: generate_number(input)?.saturating_mul(1_000),
             incoming_wh: generate_number(input)?,
+            advance_limit_wh: generate_number(input)?,
+            order_nonce: generate_number(input)?,
+            payment_end: generate_number(input)?,
             channel: (!input.arbitrary::<bool>()?).then_some(ChannelOffer { number, position, link }),
             last_receipt: last_receipt.filter(|_| input.arbitrary().unwrap_or(false)),
         };
-        let generate_amounts = |input: &mut Unstructured| {
-            generate_list(input, 3, |input| Ok((generate_number(input)?, generate_number(input)?)))
-        };
-        let (limit_wh, sources_wh, debts_wh) =
-            (generate_number(input)?, generate_amounts(input)?, generate_amounts(input)?);
         let (offered_channel, step_count) = (offer.channel, count_steps(requested_wh));
-        let messages = [Message::AdvanceOffer(AdvanceOffer { limit_wh, sources_wh, debts_wh }), Message::Offer(offer)];
+        let messages = [Message::Offer(offer)];
         let result = charger.exchange(&mut self.phone, &messages);
         if matches!(result, Err(ContactError::WindowExhausted(_))) {
             self.record_undelivered_payment(id, offered_channel, step_count);
@@ -147,14 +144,22 @@ impl Run {
 
     fn run_gossip(&mut self, charger: &mut ScriptedCharger, input: &mut Unstructured) -> Result<()> {
         let results = generate_list(input, 4, |input| {
-            let executed = OrderResult::Executed { amount_wh: generate_number(input)? };
+            let executed =
+                OrderResult::Executed { sequence: generate_number(input)?, amount_wh: generate_number(input)? };
             input.choose(&[executed, OrderResult::Forwarded, OrderResult::Declined]).copied()
         })?;
         let statuses = generate_list(input, 3, |input| {
             input.choose(&[ReceiptStatus::Pending, ReceiptStatus::Final, ReceiptStatus::Disputed]).copied()
         })?;
         let summary = self.adversary.generate_summary(input, None)?;
-        let messages = [Message::OrderResults(results), Message::ReceiptStatuses(statuses), summary.clone()];
+        let report = super::account_values::generate_report(input)?;
+        let answer_request = |request: &Message| match request {
+            Message::Orders(_) => Some(Message::OrderResults(results.clone())),
+            Message::AccountQuery(_) => Some(Message::AccountReport(report.clone().into())),
+            _ => None,
+        };
+        let mut messages = Vec::from_iter(charger.last_answers.iter().filter_map(answer_request));
+        messages.extend([Message::ReceiptStatuses(statuses), summary.clone()]);
         let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };
         if let (Message::Summary(sent), Some(Message::Summary(answer))) = (summary, answers.pop()) {
             let reference = Summary::decode(*sent, None).expect("the phone has decoded it");

@@ -44,7 +44,7 @@ fn cloned_wallet_at_six_chargers_spends_no_more_than_its_cap() {
 fn transfer_counts_only_once_it_is_final_and_only_once() {
     let mut cooperative = Cooperative::default();
     let results = hand_over(&mut cooperative, 0, &[ORDER, ORDER]).1;
-    assert_eq!(results, [OrderResult::Executed { amount_wh: 20_000 }, OrderResult::Declined]);
+    assert_eq!(results, [OrderResult::Executed { sequence: 0, amount_wh: 20_000 }, OrderResult::Declined]);
     cooperative.gossip_among(&[0, 1]);
     assert_eq!(request_offer(&mut cooperative, 1), (OPENING_WH, 20_000));
     cooperative.converge();
@@ -116,14 +116,13 @@ fn request_that_arrives_after_its_timeout_is_executed_at_the_next_purchase_also_
 #[test]
 fn empty_sessions_of_one_driver_cannot_stop_a_charger_with_one_sale_a_day() {
     let mut cooperative = Cooperative::default();
-    // Orders use up the write budget down to the reserve for payments.
+    // Orders use up the write budget as far as they may.
     for _ in 0..180 {
         hand_over(&mut cooperative, 2, &[ORDER; 8]);
         cooperative.time += 86_400;
     }
     let get_budget =
         |cooperative: &Cooperative| cooperative.machines[2].get_node().get_own_state().unwrap().get_write_budget();
-    let initial_budget = get_budget(&cooperative);
     for _ in 0..20 {
         while let Some(Ok(receipt)) = cooperative.plug_in(0, 2, 100, usize::MAX).outcome.sale {
             cooperative.machines[2].charger.close_session(receipt.terms.sequence, 0, cooperative.time).unwrap();
@@ -132,13 +131,13 @@ fn empty_sessions_of_one_driver_cannot_stop_a_charger_with_one_sale_a_day() {
         cooperative.time += 86_400;
     }
     let final_budget = get_budget(&cooperative);
-    assert!(final_budget + 1_000 > initial_budget, "initial_budget={initial_budget} final_budget={final_budget}");
+    assert!(final_budget + 1_000 > cowbridge_ledger::WRITE_BUDGET_CAPACITY / 2, "final_budget={final_budget}");
 }
 
 #[test]
 fn flood_of_orders_cannot_stop_a_charger_from_selling() {
     let mut cooperative = Cooperative::default();
-    // Each day resets the driver's own limit, and no sale refills the write budget in between.
+    // No sale refills the write budget in between.
     for _ in 0..180 {
         hand_over(&mut cooperative, 2, &[ORDER; 8]);
         cooperative.time += 86_400;

@@ -1,3 +1,4 @@
+mod account_reports;
 mod accusations;
 mod agreement;
 mod archive;
@@ -25,3 +26,4 @@ mod urgent_entries;
 mod validity;
 mod wallet;
 mod wide_quorum_sets;
+mod write_limit;

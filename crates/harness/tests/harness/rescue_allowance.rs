@@ -3,15 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone};
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, derive_key};
 use cowbridge_ledger::{Authorizations, Citations, Dependency, LogState, Rejection, Transfer, Violation};
 use cowbridge_protocol::{
-    Allowance, ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, ReceiptTerms, RecordNumber,
-    TransferOrder, count_steps,
+    Allowance, ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, Receipt, ReceiptTerms,
+    RecordNumber, count_steps,
 };
-use cowbridge_sync::{Message, Payment, ReceiptStatus, Refusal};
-
-const DAY_S: i64 = 86_400;
+use cowbridge_sync::{ReceiptStatus, Refusal};
 
 fn sign_allowances(cooperative: &mut Cooperative, cap_wh: u32, driver_limit_wh: u32) {
     let caps_wh = BTreeMap::from_iter((0..4).map(|charger| (charger, cap_wh)));
@@ -32,13 +30,21 @@ fn buy_energy(cooperative: &mut Cooperative, driver: DriverId, charger: ChargerI
     (terms.paid_wh, terms.advanced_wh)
 }
 
+/// Charger 0 collects at its next request for energy, which it may refuse.
+fn repay_by_top_up(cooperative: &mut Cooperative, driver: DriverId, amount_wh: u32) {
+    cooperative.top_up(driver, amount_wh);
+    cooperative.send_courier_to_office();
+    cooperative.converge();
+    _ = cooperative.buy_energy(2, 0, 100);
+}
+
 /// Returns driver 0's spending, and what is outstanding and lost at all chargers, by the office's balanced books.
 fn read_books(cooperative: &mut Cooperative) -> (i64, u32, u32) {
     cooperative.converge();
     query_office(cooperative)
 }
 
-/// Charger 0 hands its news over and hears nothing more, while the others make that news and the transfer final.
+/// Charger 0 hands its news over and hears nothing more, while the others make that news final.
 fn read_books_before_collection(cooperative: &mut Cooperative) -> (i64, u32, u32) {
     cooperative.send_courier(0);
     cooperative.gossip_among(&[1, 2, 3]);
@@ -69,18 +75,7 @@ fn debits_an_advance_only_once_its_repayment_is_final_also_across_a_restart() {
     assert_eq!(buy_energy(&mut cooperative, 0, 0, 60_000), (60_000, 10_000));
     cooperative.machines[0].restart(1);
     assert_eq!(read_books_before_collection(&mut cooperative), (50_000, 10_000, 0));
-    cooperative.converge();
-    assert_eq!(read_books(&mut cooperative), (60_000, 0, 0));
-}
-
-#[test]
-fn repayment_that_arrives_after_its_timeout_is_collected_at_the_next_purchase() {
-    let mut cooperative = create_cooperative(30_000, 30_000);
-    assert_eq!(buy_energy(&mut cooperative, 0, 0, 60_000), (60_000, 10_000));
-    assert_eq!(read_books_before_collection(&mut cooperative), (50_000, 10_000, 0));
-    cooperative.time += 14 * DAY_S;
-    assert_eq!(read_books(&mut cooperative), (50_000, 10_000, 0));
-    buy_energy(&mut cooperative, 1, 0, 1_000);
+    repay_by_top_up(&mut cooperative, 0, 10_000);
     assert_eq!(read_books(&mut cooperative), (60_000, 0, 0));
 }
 
@@ -90,7 +85,7 @@ fn undelivered_energy_is_not_owed() {
     let receipt = cooperative.plug_in(0, 0, 60_000, usize::MAX).outcome.sale.unwrap().unwrap();
     cooperative.machines[0].charger.close_session(receipt.terms.sequence, 53_000, cooperative.time).unwrap();
     assert_eq!(read_books_before_collection(&mut cooperative), (50_000, 3_000, 0));
-    cooperative.converge();
+    repay_by_top_up(&mut cooperative, 0, 10_000);
     assert_eq!(read_books(&mut cooperative), (53_000, 0, 0));
 }
 
@@ -100,7 +95,7 @@ fn drivers_share_the_cap_and_a_repayment_frees_it() {
     assert_eq!(buy_energy(&mut cooperative, 0, 0, 90_000), (70_000, 20_000));
     assert_eq!(buy_energy(&mut cooperative, 1, 0, 90_000), (60_000, 10_000));
     assert_eq!(buy_energy(&mut cooperative, 2, 0, 90_000), (OPENING_WH, 0));
-    cooperative.converge();
+    repay_by_top_up(&mut cooperative, 0, 10_000);
     assert_eq!(buy_energy(&mut cooperative, 2, 0, 5_000), (5_000, 5_000));
 }
 
@@ -113,7 +108,7 @@ fn a_cloned_wallet_gets_no_advance_once_the_news_has_spread() {
         cooperative.phones[0].restore_wallet(&backup).unwrap();
         buy_energy(cooperative, 0, charger, 70_000)
     };
-    // No charger has heard of the others, and the orders name credit that the clone then spends.
+    // No charger has heard of the others.
     for charger in 0..4 {
         assert_eq!(buy_with_clone(&mut cooperative, charger), (70_000, 20_000));
     }
@@ -132,62 +127,16 @@ fn the_driver_limit_covers_debts_at_other_chargers() {
 }
 
 #[test]
-fn the_wallet_orders_a_failed_repayment_again() {
-    let mut cooperative = create_cooperative(30_000, 30_000);
-    // A later order reaches every possible source first, which voids the repayment order.
-    let minute = (cooperative.time / 60) as u32 + 10;
-    for source in 1..4 {
-        let (charger, founding) = (&mut cooperative.machines[source as usize].charger, cooperative.founding);
-        let order = TransferOrder { driver: 0, source, destination: source % 3 + 1, limit_wh: 100, nonce: minute };
-        let mut phone = ScriptedPhone::connect(founding, charger, 100_000, cooperative.time).unwrap();
-        phone.exchange(charger, &[Message::RepaymentOrders(vec![founding.sign_order(order)])]).unwrap();
-    }
-    buy_energy(&mut cooperative, 0, 0, 60_000);
-    cooperative.converge();
-    assert_eq!(read_books(&mut cooperative), (50_000, 10_000, 0));
-    cooperative.time += 10 * DAY_S;
-    buy_energy(&mut cooperative, 0, 1, 1_000);
-    cooperative.converge();
-    assert_eq!(read_books(&mut cooperative), (61_000, 0, 0));
-}
-
-#[test]
-fn refuses_an_advance_whose_orders_do_not_repay_it() {
-    let mut cooperative = create_cooperative(30_000, 30_000);
-    let (founding, charger) = (cooperative.founding, &mut cooperative.machines[0].charger);
-    let order = TransferOrder { driver: 0, source: 1, destination: 0, limit_wh: 10_000, nonce: 1 };
-    let half = founding.sign_order(TransferOrder { limit_wh: 5_000, ..order });
-    let mut forged = founding.sign_order(order);
-    forged.value.nonce += 1;
-    for (orders, is_accepted) in [
-        (vec![], false),
-        (vec![half.clone()], false),
-        (vec![half.clone(), half], false),
-        (vec![founding.sign_order(TransferOrder { destination: 2, ..order })], false),
-        (vec![founding.sign_order(TransferOrder { source: 0, ..order })], false),
-        (vec![founding.sign_order(TransferOrder { driver: 1, ..order })], false),
-        (vec![forged], false),
-        (vec![founding.sign_order(order)], true),
-    ] {
-        let mut phone = ScriptedPhone::connect(founding, charger, 100_000, cooperative.time).unwrap();
-        let link = Founding::compute_link(0, 0, 600);
-        let payment = Payment { amount_wh: 60_000, opening: None, channel_number: 1, position: 600, link };
-        let messages = [phone.build_customer(0, false), Message::RepaymentOrders(orders), Message::Payment(payment)];
-        let answers = phone.exchange(charger, &messages).unwrap();
-        assert_eq!(matches!(answers.last(), Some(Message::Receipt(_))), is_accepted, "{messages:?}: {answers:?}");
-    }
-}
-
-#[test]
 fn a_receipt_that_misstates_the_advance_is_disputed() {
     let mut cooperative = create_cooperative(30_000, 30_000);
     let mut receipt = cooperative.buy_energy(0, 0, 60_000).unwrap();
     cooperative.converge();
     let node = cooperative.machines[1].get_node();
-    assert_eq!(node.get_receipt_status(&receipt.terms), ReceiptStatus::Final);
+    assert_eq!(node.get_receipt_status(&receipt), ReceiptStatus::Final);
     receipt.terms = ReceiptTerms { advanced_wh: 0, ..receipt.terms };
-    assert_eq!(node.get_receipt_status(&receipt.terms), ReceiptStatus::Disputed);
     assert!(receipt.verify(cooperative.founding.get_directory()).is_err());
+    let signed = Receipt::sign(cooperative.founding.get_network(), &derive_key("charger", 0), receipt.terms);
+    assert_eq!(node.get_receipt_status(&signed), ReceiptStatus::Disputed);
 }
 
 /// Records 0 and 1 give charger 0 a cap of 30 kWh and 20 kWh per driver. Record 2 names only charger 1.

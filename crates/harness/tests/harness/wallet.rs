@@ -15,7 +15,7 @@ fn lying_offer_cannot_make_the_wallet_authorize_more_than_the_request() {
         let (plug_in, phone) = (cooperative.plan_plug_in(1_000), &mut cooperative.phones[0]);
         let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, 3, phone, plug_in).unwrap();
         let channel = Some(ChannelOffer { number, position, link });
-        let offer = Offer { escrow_wh: CHANNEL_STEP_COUNT * 100, incoming_wh: 0, channel, last_receipt: None };
+        let offer = Offer { escrow_wh: CHANNEL_STEP_COUNT * 100, channel, ..Offer::default() };
         let answers = charger.exchange(phone, &[Message::Offer(offer)]).unwrap();
         let [Message::Payment(payment)] = &answers[..] else { panic!("{answers:?}") };
         assert_eq!((payment.amount_wh, payment.position), (1_000, count_steps(1_000)), "{channel:?}");

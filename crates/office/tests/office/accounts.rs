@@ -13,7 +13,7 @@ fn tells_a_replacement_phone_where_the_credit_is() {
     cooperative.spread_news(&ALL_CHARGERS);
     let mut phone = cooperative.create_phone();
     let update = cooperative.office.replace_key(0, phone.get_public_key(), cooperative.time).unwrap();
-    assert_eq!(update.holdings_wh, [(4, 7_000), (5, 1_000)]);
+    assert_eq!((update.rows[&4].escrow_wh, update.rows[&5].sum_incoming_wh()), (7_000, 1_000));
     // The first answer is lost, and the next one carries a grant too.
     cooperative.top_up(&mut phone, &[(5, 500)]);
     let available = phone.get_balance(cooperative.time).available;

@@ -28,6 +28,9 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
             "driver": phone.get_driver(),
             "available": describe_credits(&phone, &balance.available),
             "in_transit": Value::from_iter(balance.in_transit.iter().map(describe_transit)),
+            "reserve_wh": balance.reserve_wh,
+            "debts": describe_credits(&phone, &balance.debts),
+            "total_wh": balance.get_total_wh(),
             "stranded": describe_credits(&phone, &balance.stranded),
         });
         println!("{report:#}");
@@ -51,7 +54,8 @@ pub fn print_balance(phone: &Phone, time: i64) {
         return println!("This wallet is not enrolled. It carries news, and pays after its first top-up.");
     };
     let balance = phone.get_balance(time);
-    let available_wh: u64 = balance.available.iter().map(|credit| u64::from(credit.amount_wh)).sum();
+    let escrow_wh: u64 = balance.available.iter().map(|credit| u64::from(credit.amount_wh)).sum();
+    let available_wh = escrow_wh.min(balance.get_total_wh().try_into().unwrap_or(0));
     println!("Driver {driver} has {} available", format_kwh(available_wh));
     for credit in &balance.available {
         println!("  {}", format_credit(phone, credit));
@@ -59,6 +63,12 @@ pub fn print_balance(phone: &Phone, time: i64) {
     for transit in &balance.in_transit {
         let (amount, name) = (format_kwh(transit.amount_wh), phone.get_directory().format_charger(transit.destination));
         println!("In transit: {amount} to {name}, expected by {}", format_time(transit.arrival_time));
+    }
+    if balance.reserve_wh > 0 {
+        println!("Reserve: {} at the office, to repay advances", format_kwh(balance.reserve_wh));
+    }
+    for debt in &balance.debts {
+        println!("Owed: {}, which the next top-up repays", format_credit(phone, debt));
     }
     for credit in &balance.stranded {
         println!("Stranded: {}, which is convicted or retired; the office replaces it", format_credit(phone, credit));

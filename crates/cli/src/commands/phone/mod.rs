@@ -5,6 +5,7 @@ mod directory;
 mod plan;
 mod plug_in;
 mod receipts;
+mod session;
 mod top_up;
 mod wallet;
 
@@ -29,11 +30,13 @@ enum Command {
     TopUp(top_up::Command),
     /// Connect to a charger, pay if --kwh is given, and exchange news
     PlugIn(plug_in::Arguments),
+    /// Show or stop this driver's running sessions at a charger
+    Session(session::Arguments),
     /// Show where the credit is
     Balance(balance::Arguments),
     /// List the receipts, each as pending, final or disputed
     Receipts(receipts::Arguments),
-    /// Move credit to a charger for an intended stop
+    /// Move credit to a charger for an intended stop, or list or cancel such plans
     Plan(plan::Arguments),
     /// Write the wallet, with its secret key, to a file
     Backup(wallet::BackupArguments),
@@ -46,6 +49,7 @@ pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Resul
         Command::Init(arguments) => wallet::create_wallet(&directory, arguments),
         Command::TopUp(command) => top_up::run_command(&directory, command),
         Command::PlugIn(arguments) => plug_in::run_command(&directory, arguments),
+        Command::Session(arguments) => session::run_command(&directory, arguments),
         Command::Balance(arguments) => balance::run_command(&directory, arguments),
         Command::Receipts(arguments) => receipts::run_command(&directory, arguments),
         Command::Plan(arguments) => plan::run_command(&directory, arguments),

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use cowbridge_phone::{Credit, Phone, PlugIn};
-use cowbridge_runtime::{CONTACT_TIMEOUT, PlugInReport, connect, get_unix_time, run_plug_in};
+use cowbridge_phone::{Credit, Phone, PhoneContact, PlugIn};
+use cowbridge_runtime::{CONTACT_TIMEOUT, PlugInReport, connect, get_unix_time, run_prepared_plug_in};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, Refusal};
 use serde_json::json;
 
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// The most bytes to exchange, in both directions together
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_WINDOW_BYTES)]
     window_bytes: u32,
+    /// Ask for the balance even at a charger where the driver has no account, and would stay anonymous
+    #[arg(long)]
+    refresh: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -36,15 +39,14 @@ pub struct Arguments {
 
 /// Succeeds if a purchase got its receipt, or if a contact without a purchase was complete.
 pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { address, requested_wh, connector, window_bytes, json } = arguments;
+    let Arguments { address, requested_wh, connector, window_bytes, refresh, json } = arguments;
     let (mut phone, time) = (directory.open_phone()?, get_unix_time());
-    let stream = connect(address).with_context(|| format!("cannot connect to {address}"))?;
     let plug_in = PlugIn { time, requested_wh: requested_wh.unwrap_or(0), connector, window_bytes };
-    let report = run_plug_in(&stream, &mut phone, plug_in, CONTACT_TIMEOUT);
-    if let Err(error) = phone.save_relay(time) {
-        // The receipt is durable. A failure here would make the driver pay again.
-        eprintln!("warning: cannot save the relay cache: {:#}", anyhow::Error::new(error));
-    }
+    let report = visit_charger(&mut phone, address, plug_in, |contact| {
+        if refresh {
+            contact.request_report();
+        }
+    })?;
     let mut nearest_credit = match report.outcome.peer {
         Some(Peer::Charger(charger)) => phone.find_nearest_credit(charger, time),
         _ => Vec::new(),
@@ -74,6 +76,22 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
         (None, Some(error)) => bail!(error),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Runs one contact, and saves the relay cache.
+pub fn visit_charger(
+    phone: &mut Phone,
+    address: SocketAddr,
+    plug_in: PlugIn,
+    prepare: impl FnOnce(&mut PhoneContact),
+) -> anyhow::Result<PlugInReport> {
+    let stream = connect(address).with_context(|| format!("cannot connect to {address}"))?;
+    let report = run_prepared_plug_in(&stream, phone, plug_in, CONTACT_TIMEOUT, prepare);
+    if let Err(error) = phone.save_relay(plug_in.time) {
+        // The receipt is durable. A failure here would make the driver pay again.
+        eprintln!("warning: cannot save the relay cache: {:#}", anyhow::Error::new(error));
+    }
+    Ok(report)
 }
 
 fn format_peer(phone: &Phone, peer: Peer) -> String {

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use cowbridge_phone::{Phone, StoredReceipt};
+use cowbridge_phone::{Delivery, Phone, StoredReceipt};
 use cowbridge_protocol::Receipt;
 use cowbridge_sync::ReceiptStatus;
 use serde_json::{Value, json};
@@ -24,14 +24,25 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
         let describe_stored = |stored: &StoredReceipt| {
             let mut report = describe_receipt(&phone, &stored.receipt);
             (report["time"], report["status"]) = (stored.time.into(), format_status(stored.status).into());
+            report["delivered_wh"] = stored.delivery.map(|delivery| delivery.delivered_wh).into();
+            report["returned_wh"] = stored.delivery.map(|delivery| delivery.returned_wh).into();
             report
         };
         println!("{:#}", Value::from_iter(receipts.iter().map(describe_stored)));
     } else if receipts.is_empty() {
         println!("No receipts");
     } else {
-        for StoredReceipt { receipt, time, status } in &receipts {
-            println!("{}  {:8}  {}", format_time(*time), format_status(*status), format_receipt(&phone, receipt));
+        for StoredReceipt { receipt, time, status, delivery } in &receipts {
+            let delivery =
+                delivery.map_or("delivery not reported yet".into(), |Delivery { delivered_wh, returned_wh }| {
+                    format!("{} delivered, {} returned", format_kwh(delivered_wh), format_kwh(returned_wh))
+                });
+            println!(
+                "{}  {:8}  {}: {delivery}",
+                format_time(*time),
+                format_status(*status),
+                format_receipt(&phone, receipt)
+            );
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -49,7 +60,7 @@ pub fn format_receipt(phone: &Phone, Receipt { terms, .. }: &Receipt) -> String 
     let name = phone.get_directory().format_charger(terms.charger);
     let advance = match terms.advanced_wh {
         0 => String::new(),
-        advanced_wh => format!(" ({} of it advanced, to be repaid from credit elsewhere)", format_kwh(advanced_wh)),
+        advanced_wh => format!(" ({} of it advanced)", format_kwh(advanced_wh)),
     };
     format!("{} at {name}, entry {}{advance}", format_kwh(terms.paid_wh), terms.sequence)
 }

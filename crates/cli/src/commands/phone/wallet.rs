@@ -56,7 +56,7 @@ pub fn restore_wallet(directory: &PhoneDirectory, arguments: RestoreArguments) -
         phone.restore_wallet(&backup.wallet).with_context(|| format!("cannot restore {}", arguments.backup.display()))
     })?;
     println!(
-        "Restored the wallet in {}. Each charger corrects its balance at the next purchase.",
+        "Restored the wallet in {}. The next plug-in corrects its balance, and each charger issues its receipts again.",
         directory.path.display()
     );
     Ok(ExitCode::SUCCESS)

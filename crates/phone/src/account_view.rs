@@ -1,0 +1,133 @@
+//! The rows that chargers have reported about the driver's accounts.
+//!
+//! Any one charger may lie or lag. Its rows are *shown* at once, and are *confirmed* only when the office or a second
+//! charger reports the same. A shown row yields to any later report that is no older than what the wallet knows for
+//! certain, so a false `log_length` cannot make a false row permanent.
+
+use std::collections::BTreeMap;
+
+use cowbridge_protocol::{AccountRow, AccountRows, ChargerId};
+use serde::{Deserialize, Serialize};
+
+/// How long one charger's word stays shown while others cannot confirm it: about twice the time that an entry or a record
+/// takes to reach all chargers.
+pub(crate) const PROPAGATION_TIMEOUT_S: u64 = 4 * 86_400;
+
+/// Selects whose word counts.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Basis {
+    Shown,
+    Confirmed,
+}
+
+#[derive(Clone, Copy, Deserialize, Serialize)]
+struct Provenance {
+    /// The charger that reported the shown row.
+    witness: ChargerId,
+    /// The length of the log when its own charger last reported it, and the time.
+    first_hand: Option<(u32, i64)>,
+}
+
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct AccountView {
+    shown: AccountRows,
+    confirmed: AccountRows,
+    provenances: BTreeMap<ChargerId, Provenance>,
+}
+
+pub(crate) fn get_log_length(rows: &AccountRows, log: ChargerId) -> u32 {
+    rows.get(&log).map_or(0, |row| row.log_length)
+}
+
+/// Compares all but the age of two rows.
+fn has_same_content(first: &AccountRow, second: &AccountRow) -> bool {
+    let normalize = |row: &AccountRow| {
+        let mut row = AccountRow { log_length: 0, ..row.clone() };
+        row.incoming.iter_mut().for_each(|transfer| transfer.is_final = false);
+        row
+    };
+    normalize(first) == normalize(second)
+}
+
+/// Takes the `reported` rows for which `is_adopted` holds, and keeps each transfer in exactly one place.
+fn merge_rows(rows: &mut AccountRows, reported: &AccountRows, is_adopted: impl Fn(ChargerId, &AccountRow) -> bool) {
+    let empty_row = AccountRow::default();
+    let merge_row = |(&log, reported_row): (&ChargerId, &AccountRow)| {
+        let held_row = rows.get(&log).unwrap_or(&empty_row);
+        let (mut row, origin, other_row) = match is_adopted(log, reported_row) {
+            true => (reported_row.clone(), reported, held_row),
+            false => (held_row.clone(), &*rows, reported_row),
+        };
+        // A row cannot have taken in a transfer that its origin has not seen.
+        let unseen = other_row.incoming.iter();
+        row.incoming.extend(unseen.filter(|it| it.source.sequence >= get_log_length(origin, it.source.log)));
+        row.incoming.sort_by_key(|transfer| transfer.source);
+        row.incoming.dedup_by_key(|transfer| transfer.source);
+        (log, row)
+    };
+    let merged = Vec::from_iter(reported.iter().map(merge_row));
+    rows.extend(merged);
+    let lengths = BTreeMap::from_iter(rows.iter().map(|(&log, row)| (log, row.log_length)));
+    for row in rows.values_mut() {
+        row.incoming.retain(|transfer| Some(&transfer.source.sequence) < lengths.get(&transfer.source.log));
+    }
+}
+
+impl AccountView {
+    pub fn get_rows(&self, basis: Basis) -> &AccountRows {
+        match basis {
+            Basis::Shown => &self.shown,
+            Basis::Confirmed => &self.confirmed,
+        }
+    }
+
+    pub fn is_confirmed(&self, log: ChargerId) -> bool {
+        let empty_row = AccountRow::default();
+        has_same_content(self.shown.get(&log).unwrap_or(&empty_row), self.confirmed.get(&log).unwrap_or(&empty_row))
+    }
+
+    /// Takes rows from the office or the genesis file.
+    pub fn apply_trusted_rows(&mut self, rows: &AccountRows) {
+        for held in [&mut self.shown, &mut self.confirmed] {
+            let lengths = BTreeMap::from_iter(held.iter().map(|(&log, row)| (log, row.log_length)));
+            merge_rows(held, rows, |log, row| Some(&row.log_length) >= lengths.get(&log));
+        }
+    }
+
+    /// `is_usable` is false for a stopped log. That may have forked, so the lengths of its rows cannot be compared.
+    pub fn apply_report(
+        &mut self,
+        witness: ChargerId,
+        rows: &AccountRows,
+        time: i64,
+        is_usable: impl Fn(ChargerId) -> bool,
+    ) {
+        let (mut shown_logs, mut confirmed_rows) = (Vec::new(), rows.clone());
+        let mut confirmed_logs = Vec::new();
+        for (&log, row) in &mut confirmed_rows {
+            let (previous, confirmed_length) = (self.provenances.get(&log), get_log_length(&self.confirmed, log));
+            let first_hand =
+                if log == witness { Some((row.log_length, time)) } else { previous.and_then(|it| it.first_hand) };
+            let first_hand = first_hand.filter(|&(_, report_time)| time.abs_diff(report_time) < PROPAGATION_TIMEOUT_S);
+            let first_hand_length = first_hand.map_or(0, |(length, _)| length);
+            let is_shown =
+                !is_usable(log) || log == witness || row.log_length >= confirmed_length.max(first_hand_length);
+            if let Some(shown) = self.shown.get(&log).filter(|shown| has_same_content(shown, row))
+                && previous.is_some_and(|previous| previous.witness != witness)
+            {
+                row.log_length = row.log_length.min(shown.log_length);
+                confirmed_logs.extend((row.log_length >= confirmed_length).then_some(log));
+            }
+            if log == witness && first_hand_length < confirmed_length {
+                // Two colluding chargers have overstated this log, or its own charger understates it.
+                self.confirmed.entry(log).or_default().log_length = first_hand_length;
+            }
+            if is_shown {
+                shown_logs.push(log);
+                self.provenances.insert(log, Provenance { witness, first_hand });
+            }
+        }
+        merge_rows(&mut self.shown, rows, |log, _| shown_logs.binary_search(&log).is_ok());
+        merge_rows(&mut self.confirmed, &confirmed_rows, |log, _| confirmed_logs.binary_search(&log).is_ok());
+    }
+}

@@ -1,0 +1,113 @@
+//! Decides on transfers, and signs their orders.
+
+use cowbridge_placement::Transfer;
+use cowbridge_protocol::{ChargerId, DriverId, Signed, TransferOrder};
+use cowbridge_sync::OrderResult;
+
+use crate::Phone;
+use crate::account_view::Basis;
+use crate::positions::list_holdings;
+use crate::wallet::{OwnTransfer, REQUEST_DURATION_S, TRANSFER_DURATION_S, TransferState};
+
+/// Per contact.
+const MAX_REPEATED_ORDER_COUNT: usize = 4;
+
+/// What the wallet knows at the charger in front of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Stop {
+    pub driver: DriverId,
+    pub charger: ChargerId,
+    pub time: i64,
+    pub is_purchase: bool,
+    /// According to the offer, less the payment.
+    pub escrow_wh: Option<u32>,
+    /// According to the offer.
+    pub order_nonce: u32,
+}
+
+impl Phone {
+    /// Returns the transfers that are advisable both with and without the word of any single charger.
+    pub(crate) fn propose_transfers(&self, stop: Stop) -> Vec<Transfer> {
+        // Where news is slow, surplus would spend longer in transit than it could gain by moving. Plans still move it.
+        let is_news_fast = self.wallet.estimate_transfer_duration_s(stop.time) <= 2 * TRANSFER_DURATION_S;
+        let moves_surplus = stop.is_purchase && is_news_fast;
+        if !moves_surplus && self.wallet.plans.is_empty() {
+            return Vec::new();
+        }
+        let forecast = self.build_forecast(|plan| plan.moves_credit && plan.stop_time.is_none_or(|it| it > stop.time));
+        let propose = |basis| {
+            let mut positions = self.compute_positions(basis, stop.time);
+            if let Some(escrow_wh) = stop.escrow_wh.map(i64::from) {
+                // A charger that overstates its own escrow only makes credit leave it.
+                let net_wh = &mut positions.entry(stop.charger).or_default().net_wh;
+                *net_wh = match basis {
+                    _ if escrow_wh == 0 && *net_wh < 0 => *net_wh,
+                    Basis::Shown => escrow_wh,
+                    Basis::Confirmed => escrow_wh.max(*net_wh),
+                };
+            }
+            // Credit that is sent to a creditor would repay the debt, which is the office's job.
+            let is_usable =
+                |charger| self.is_advisable(charger) && positions.get(&charger).is_none_or(|it| it.net_wh >= 0);
+            let (time, holdings) = (self.convert_time(stop.time), list_holdings(&positions));
+            forecast.propose_transfers(&self.region.atlas, time, stop.charger, moves_surplus, &holdings, &is_usable)
+        };
+        let mut transfers = propose(Basis::Shown);
+        let confirmed = if transfers.is_empty() { Vec::new() } else { propose(Basis::Confirmed) };
+        transfers.retain_mut(|transfer| {
+            let has_same_route =
+                |other: &&Transfer| (other.source, other.destination) == (transfer.source, transfer.destination);
+            let confirmed_wh = confirmed.iter().find(has_same_route).map_or(0, |other| other.amount_wh);
+            transfer.amount_wh = transfer.amount_wh.min(confirmed_wh);
+            transfer.amount_wh > 0
+        });
+        transfers
+    }
+
+    /// Returns the travelling orders whose source is this charger, or else new orders. The offer has not deducted the
+    /// former, so new ones wait for the next stop.
+    pub(crate) fn prepare_orders(&mut self, stop: Stop) -> Vec<Signed<TransferOrder>> {
+        let rows = self.wallet.accounts.get_rows(Basis::Shown);
+        let travelling = self.wallet.transfers.iter().filter(|transfer| {
+            let TransferOrder { source, nonce, .. } = transfer.order.value;
+            transfer.state == TransferState::Travelling
+                && source == stop.charger
+                && nonce > stop.order_nonce
+                && !transfer.is_reported(rows)
+        });
+        let orders = Vec::from_iter(travelling.take(MAX_REPEATED_ORDER_COUNT).map(|transfer| transfer.order.clone()));
+        if !orders.is_empty() {
+            return orders;
+        }
+        self.propose_transfers(stop).into_iter().filter_map(|transfer| self.sign_order(stop, transfer)).collect()
+    }
+
+    /// A nonce is the current minute, or else exceeds the last one that the source is known to have executed. Another
+    /// single charger's word on that does not count: it could use up the nonces of an honest source.
+    fn sign_order(&mut self, stop: Stop, transfer: Transfer) -> Option<Signed<TransferOrder>> {
+        let (Transfer { source, destination, amount_wh: limit_wh }, wallet) = (transfer, &mut self.wallet);
+        let executed_nonce = match source == stop.charger {
+            true => stop.order_nonce,
+            false => wallet.accounts.get_rows(Basis::Confirmed).get(&source).map_or(0, |row| row.order_nonce),
+        };
+        let site = wallet.sites.entry(source).or_default();
+        let minute = self.region.directory.get_roster().count_minutes(stop.time);
+        site.order_nonce = minute.max(site.order_nonce.max(executed_nonce).checked_add(1)?);
+        let order = TransferOrder { driver: stop.driver, source, destination, limit_wh, nonce: site.order_nonce };
+        Some(wallet.key.sign(&wallet.network, order))
+    }
+
+    pub(crate) fn apply_order_result(&mut self, order: Signed<TransferOrder>, result: OrderResult, stop: Stop) {
+        let (time, is_source) = (stop.time, order.value.source == stop.charger);
+        let arrival_time = time + self.wallet.estimate_transfer_duration_s(time);
+        self.wallet.transfers.retain(|transfer| transfer.order != order);
+        let (state, arrival_time) = match result {
+            OrderResult::Executed { sequence, amount_wh } if is_source => {
+                (TransferState::Executed { sequence, amount_wh: amount_wh.min(order.value.limit_wh) }, arrival_time)
+            }
+            OrderResult::Forwarded => (TransferState::Travelling, arrival_time + REQUEST_DURATION_S),
+            _ => return,
+        };
+        self.wallet.transfers.push(OwnTransfer { order, state, time, arrival_time });
+    }
+}

@@ -1,0 +1,105 @@
+//! Combines the reported rows and grants with what the wallet has done since, into one position per charger.
+
+use std::collections::BTreeMap;
+
+use cowbridge_placement::Holding;
+use cowbridge_protocol::{ChargerId, EntryId, MAX_AMOUNT_WH};
+
+use crate::Transit;
+use crate::account_view::{Basis, get_log_length};
+use crate::wallet::{TRANSFER_DURATION_S, TransferState, Wallet};
+
+#[derive(Clone, Default)]
+pub(crate) struct Position {
+    /// What the charger would sell, or if negative what the driver owes it.
+    pub net_wh: i64,
+    pub incoming: Vec<Transit>,
+}
+
+pub(crate) type Positions = BTreeMap<ChargerId, Position>;
+
+pub(crate) fn clamp_amount(amount_wh: i64) -> u32 {
+    amount_wh.clamp(0, MAX_AMOUNT_WH.into()) as u32
+}
+
+impl Position {
+    pub fn sum_incoming_wh(&self) -> i64 {
+        self.incoming.iter().map(|transit| i64::from(transit.amount_wh)).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.net_wh == 0 && self.incoming.is_empty()
+    }
+}
+
+pub(crate) fn list_holdings(positions: &Positions) -> Vec<Holding> {
+    let describe_position = |(&charger, position): (&ChargerId, &Position)| Holding {
+        charger,
+        available_wh: clamp_amount(position.net_wh),
+        incoming_wh: clamp_amount(position.sum_incoming_wh()),
+    };
+    positions
+        .iter()
+        .map(describe_position)
+        .filter(|holding| holding.available_wh > 0 || holding.incoming_wh > 0)
+        .collect()
+}
+
+impl Wallet {
+    /// A transfer of the wallet's own counts as arrived once it is due. The next report corrects that if need be.
+    pub fn compute_positions(&self, basis: Basis, time: i64, is_usable: impl Fn(ChargerId) -> bool) -> Positions {
+        let (rows, totals) = (self.accounts.get_rows(basis), self.grant_view.compute_totals(basis));
+        let is_reported = |entry: EntryId| entry.sequence < get_log_length(rows, entry.log);
+        let mut positions = Positions::new();
+        for &charger in rows.keys().chain(totals.totals_wh.keys()) {
+            let total_wh = totals.get_total_wh(charger);
+            let net_wh = rows.get(&charger).map_or(total_wh.into(), |row| row.compute_net_wh(total_wh));
+            positions.entry(charger).or_default().net_wh = net_wh - totals.get_cancelled_wh(charger);
+        }
+        let mut max_debts_wh = BTreeMap::from_iter(rows.iter().map(|(&log, row)| (log, i64::from(row.debt_wh))));
+        for payment in self.payments.iter().filter(|payment| !is_reported(payment.entry)) {
+            positions.entry(payment.entry.log).or_default().net_wh -= i64::from(payment.paid_wh);
+            *max_debts_wh.entry(payment.entry.log).or_default() += i64::from(payment.advanced_wh);
+        }
+        let add_transit = |positions: &mut Positions, transit: Transit| {
+            let position = positions.entry(transit.destination).or_default();
+            match transit.arrival_time <= time {
+                true => position.net_wh += i64::from(transit.amount_wh),
+                false => position.incoming.extend((transit.amount_wh > 0).then_some(transit)),
+            }
+        };
+        for (&destination, row) in rows {
+            for transfer in &row.incoming {
+                let own = self.transfers.iter().find(|own| own.get_entry() == Some(transfer.source));
+                let (destination, arrival_time) = match (transfer.is_final, is_usable(transfer.source.log)) {
+                    (true, _) => (destination, time),
+                    (false, true) => (destination, own.map_or(time + TRANSFER_DURATION_S / 2, |own| own.arrival_time)),
+                    // It will probably never be final, and so be replaced with the rest of the source's escrow.
+                    (false, false) => (transfer.source.log, time),
+                };
+                add_transit(&mut positions, Transit { destination, amount_wh: transfer.amount_wh, arrival_time });
+            }
+        }
+        for (&charger, &estimate_wh) in &self.estimates_wh {
+            let position = positions.entry(charger).or_default();
+            position.net_wh = position.net_wh.max(estimate_wh.into());
+        }
+        for transfer in &self.transfers {
+            let order = &transfer.order.value;
+            let source = positions.entry(order.source).or_default();
+            let amount_wh = match transfer.state {
+                _ if !is_usable(order.source) || transfer.is_reported(rows) => continue,
+                TransferState::Executed { amount_wh, .. } => amount_wh,
+                TransferState::Travelling => order.limit_wh.min(clamp_amount(source.net_wh)),
+            };
+            source.net_wh -= i64::from(amount_wh);
+            let (destination, arrival_time) = (order.destination, transfer.arrival_time);
+            add_transit(&mut positions, Transit { destination, amount_wh, arrival_time });
+        }
+        // A payment from credit that the wallet had not heard of is no debt.
+        for (charger, position) in &mut positions {
+            position.net_wh = position.net_wh.max(-max_debts_wh.get(charger).copied().unwrap_or(0));
+        }
+        positions
+    }
+}

@@ -1,0 +1,152 @@
+//! The driver's receipts, and what each session delivered.
+
+use std::collections::HashMap;
+
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{ChargerId, EntryId, Receipt};
+use cowbridge_storage::StorageError;
+use cowbridge_storage::frames::{encode_frame, salvage_frames};
+use cowbridge_sync::{MAX_QUERIED_ENTRY_COUNT, ReceiptStatus, ReportedClose};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::wallet::WatchedReceipt;
+use crate::{Phone, PhoneError};
+
+const FRAME_VERSION: u16 = 1;
+const RECEIPTS_FILE: &str = "receipts";
+/// The closes that the wallet no longer asks for.
+const CLOSES_FILE: &str = "closes";
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+pub struct Delivery {
+    pub delivered_wh: u32,
+    /// The rest of the payment, which is the driver's again.
+    pub returned_wh: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredReceipt {
+    pub receipt: Receipt,
+    pub time: i64,
+    /// On the word of the chargers visited since.
+    pub status: ReceiptStatus,
+    /// `None` until a charger has reported the session's close.
+    pub delivery: Option<Delivery>,
+}
+
+/// A payment that has left the phone, and for which no receipt or refusal has come back.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct UnansweredPayment {
+    pub charger: ChargerId,
+    pub connector: u16,
+    pub requested_wh: u32,
+    pub time: i64,
+    /// The charger's entries below this sequence number precede the payment.
+    pub(crate) min_sequence: u32,
+}
+
+/// A payment whose close no two chargers have reported alike.
+#[derive(Clone, Deserialize, Serialize)]
+pub(crate) struct AwaitedClose {
+    pub payment: EntryId,
+    /// The last charger that reported it, and its `returned_wh`.
+    report: Option<(ChargerId, u32)>,
+}
+
+impl AwaitedClose {
+    fn get_close(&self) -> Option<ReportedClose> {
+        self.report.map(|(_, returned_wh)| ReportedClose { payment: self.payment, returned_wh })
+    }
+}
+
+impl Phone {
+    fn append_frames<T: Serialize>(&mut self, file: &str, values: &[T]) -> Result<(), StorageError> {
+        let frames = Vec::from_iter(values.iter().flat_map(|value| encode_frame(&encode(&(FRAME_VERSION, value)))));
+        self.disk
+            .append(file, &frames)
+            .and_then(|_| self.disk.sync(file))
+            .map_err(|error| StorageError::from_io(file, error))
+    }
+
+    /// Returns the value of every intact frame. A torn or damaged one hides no other.
+    fn read_frames<T: DeserializeOwned>(&self, file: &str) -> Result<Vec<T>, StorageError> {
+        let bytes = self.disk.read(file).map_err(|error| StorageError::from_io(file, error))?;
+        let decode_value = |payload| decode::<(u16, T)>(payload).map(|(_, value)| value);
+        let values = salvage_frames(&bytes).map(decode_value).collect::<Result<_, _>>();
+        values.map_err(|_| StorageError::Corrupt { file: file.into() })
+    }
+
+    /// Durably stores verified receipts, each with its time. With `may_be_stored`, it skips those that it has already.
+    pub(crate) fn store_receipts(
+        &mut self,
+        mut receipts: Vec<(i64, Receipt)>,
+        may_be_stored: bool,
+    ) -> Result<(), PhoneError> {
+        for (_, receipt) in &receipts {
+            let payment = receipt.terms.get_entry_id();
+            if self.wallet.awaited_closes.iter().all(|awaited| awaited.payment != payment) {
+                self.wallet.awaited_closes.push(AwaitedClose { payment, report: None });
+            }
+        }
+        if may_be_stored {
+            let stored: Vec<(i64, Receipt)> = self.read_frames(RECEIPTS_FILE)?;
+            receipts.retain(|(_, receipt)| stored.iter().all(|(_, other)| other != receipt));
+        }
+        for (time, receipt) in receipts.iter().cloned() {
+            if !self.wallet.is_watching(&receipt) {
+                self.wallet.watched_receipts.push(WatchedReceipt {
+                    receipt,
+                    time,
+                    is_final: false,
+                    is_disputed: false,
+                });
+            }
+        }
+        // The wallet goes first: a receipt in the file that the wallet does not watch counts as final.
+        self.save_wallet()?;
+        Ok(self.append_frames(RECEIPTS_FILE, &receipts)?)
+    }
+
+    /// Takes the closes that `witness` has reported. The caller saves the wallet.
+    pub(crate) fn apply_closes(&mut self, witness: ChargerId, closes: &[ReportedClose]) -> Result<(), PhoneError> {
+        let (awaited_closes, mut finished) = (&mut self.wallet.awaited_closes, Vec::new());
+        awaited_closes.retain_mut(|awaited| {
+            let Some(&close) = closes.iter().find(|close| close.payment == awaited.payment) else { return true };
+            let previous = awaited.report.replace((witness, close.returned_wh));
+            let is_confirmed =
+                previous.is_some_and(|(other, returned_wh)| other != witness && returned_wh == close.returned_wh);
+            finished.extend(is_confirmed.then_some(close));
+            !is_confirmed
+        });
+        let excess_count = awaited_closes.len().saturating_sub(MAX_QUERIED_ENTRY_COUNT - 1);
+        finished.extend(awaited_closes.drain(..excess_count).filter_map(|awaited| awaited.get_close()));
+        if finished.is_empty() { Ok(()) } else { Ok(self.append_frames(CLOSES_FILE, &finished)?) }
+    }
+
+    /// Returns every intact receipt, oldest first.
+    pub fn list_receipts(&self) -> Result<Vec<StoredReceipt>, PhoneError> {
+        let awaited = self.wallet.awaited_closes.iter().filter_map(AwaitedClose::get_close);
+        let closes = awaited.chain(self.read_frames(CLOSES_FILE)?);
+        let returns_wh: HashMap<_, _> = closes.map(|close| (close.payment, close.returned_wh)).collect();
+        let describe_receipt = |(time, receipt): (i64, Receipt)| {
+            let status = match self.wallet.watched_receipts.iter().find(|watched| watched.receipt == receipt) {
+                Some(watched) if watched.is_disputed => ReceiptStatus::Disputed,
+                Some(watched) if !watched.is_final => ReceiptStatus::Pending,
+                _ => ReceiptStatus::Final,
+            };
+            let delivery = returns_wh.get(&receipt.terms.get_entry_id()).and_then(|&returned_wh| {
+                Some(Delivery { delivered_wh: receipt.terms.paid_wh.checked_sub(returned_wh)?, returned_wh })
+            });
+            StoredReceipt { receipt, time, status, delivery }
+        };
+        let mut receipts = Vec::from_iter(self.read_frames(RECEIPTS_FILE)?.into_iter().map(describe_receipt));
+        receipts.sort_by_key(|stored| stored.time);
+        Ok(receipts)
+    }
+
+    /// The next contact with each of these chargers fetches the receipt, or shows that nothing was paid.
+    pub fn list_unanswered_payments(&self) -> Vec<UnansweredPayment> {
+        self.wallet.sites.values().filter_map(|site| site.unanswered_payment).collect()
+    }
+}
