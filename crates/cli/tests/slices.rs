@@ -66,6 +66,17 @@ fn check_exits_with_1_without_quorum_intersection() {
 }
 
 #[test]
+fn check_reports_each_valley_and_fails_on_the_weakest() {
+    let directory = TempDir::new().unwrap();
+    let [safe_set, split_set] = [3, 2].map(|count| json!({ "threshold": count, "validators": ["A", "B", "C", "D"] }));
+    write_file(&directory, "plan.json", &json!({ "north": safe_set, "south": split_set }).to_string());
+    let (exit_code, report) = run_cowbridge(&directory, "slices check plan.json");
+    assert_eq!((exit_code, &report["weakest_valley"]), (1, &json!("south")));
+    assert_eq!(report["has_quorum_intersection"], false);
+    assert_eq!(report["valleys"]["north"]["min_splitting_set_size"], 2);
+}
+
+#[test]
 fn unsafe_change_is_safe_in_two_steps_through_a_joint_set() {
     let directory = TempDir::new().unwrap();
     let [old_set, new_set] = [["A", "B"], ["C", "D"]].map(|members| json!({ "threshold": 2, "validators": members }));

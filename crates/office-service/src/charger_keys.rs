@@ -8,7 +8,7 @@ use anyhow::{Context as _, ensure};
 use cowbridge_node::{Identity, provision_identity};
 use cowbridge_office::Office;
 use cowbridge_protocol::{ChargerId, ChargerInfo};
-use cowbridge_runtime::{FileFormat, GenesisFile, create_empty_directory, record_quorum_set, write_atomically};
+use cowbridge_runtime::{FileFormat, GenesisFile, create_empty_directory, record_quorum_sets, write_atomically};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::Peer;
 use serde::{Deserialize, Serialize};
@@ -73,7 +73,7 @@ impl Command for EnrollCharger {
             ..office.get_node().get_identity().clone()
         };
         let mut secure_disk = FileDisk::open(&output_directory.join("secure"))?;
-        record_quorum_set(&mut secure_disk, office.get_node().get_federation().get_own_set())?;
+        record_quorum_sets(&mut secure_disk, &directory.read_config()?.resolve_policy(roster, &config_path)?)?;
         provision_identity(&mut secure_disk, &identity)?;
         fs::remove_file(&key_path)
             .and_then(|()| File::open(directory.path.join(UNISSUED_DIRECTORY))?.sync_all())

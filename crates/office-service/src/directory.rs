@@ -7,8 +7,7 @@ use anyhow::{Context, anyhow, ensure};
 use cowbridge_node::{Disks, load_identity};
 use cowbridge_office::Office;
 use cowbridge_protocol::{PublicKey, SecretKey};
-use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, read_toml, resolve_quorum_set};
-use cowbridge_slices::NamedQuorumSet;
+use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, QuorumConfig, read_toml};
 use cowbridge_storage::FileDisk;
 use cowbridge_treasury::{Bookkeeper, Treasury};
 use serde::{Deserialize, Serialize};
@@ -34,13 +33,6 @@ pub struct OfficeDirectory {
 }
 
 #[derive(Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct OfficeConfig {
-    /// By which the office judges finality. It is also what each newly issued charger starts with.
-    pub quorum_set: NamedQuorumSet,
-}
-
-#[derive(Deserialize, Serialize)]
 pub struct UnissuedKey(pub SecretKey);
 
 impl PortableFile for UnissuedKey {
@@ -54,10 +46,10 @@ impl OfficeDirectory {
         let secure = self.lock_secure_directory()?;
         let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(&secure)?)?;
         let config_path = self.path.join(CONFIG_FILE);
-        let quorum_set = resolve_quorum_set(&self.read_config()?.quorum_set, &network.directory, &config_path)?;
+        let policy = self.read_config()?.resolve_policy(&network.directory, &config_path)?;
         let disks =
             Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
-        let mut office = Office::open(network, quorum_set, disks, time)?;
+        let mut office = Office::open(network, (*policy.default_rule.quorum_set).clone(), disks, time)?;
         office.lease_epoch_from(SharedMemoryLease::new(office.get_node().get_identity().secret_key.clone()));
         Ok(office)
     }
@@ -113,7 +105,8 @@ impl OfficeDirectory {
         self.path.join(TREASURY_DIRECTORY).join("socket")
     }
 
-    pub(crate) fn read_config(&self) -> anyhow::Result<OfficeConfig> {
+    /// Returns the sets by which the office judges finality. Each newly issued charger starts with them too.
+    pub(crate) fn read_config(&self) -> anyhow::Result<QuorumConfig> {
         Ok(read_toml(&self.path.join(CONFIG_FILE))?)
     }
 

@@ -3,19 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use cowbridge_fba::FULL_FAST_MARGIN;
 use cowbridge_node::provision_identity;
 use cowbridge_office::create_genesis;
 use cowbridge_phone::fit_driver_habits;
 use cowbridge_protocol::{ChargerInfo, MAX_CHARGER_COUNT, Openings};
-use cowbridge_runtime::{GenesisFile, create_empty_directory, write_atomically};
+use cowbridge_runtime::{GenesisFile, QuorumConfig, create_empty_directory, write_atomically};
 use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
-use cowbridge_slices::{NamedQuorumSet, Tolerance, TrafficHistory, compute_tolerance, plan_default, write_slices};
+use cowbridge_slices::{PlanTolerance, Tolerance, TrafficHistory, plan_default, write_slices};
 use cowbridge_storage::FileDisk;
 use serde::Serialize;
 
-use crate::directory::{
-    CONFIG_FILE, DATA_DIRECTORY, OfficeConfig, OfficeDirectory, SECURE_DIRECTORY, UNISSUED_DIRECTORY,
-};
+use crate::directory::{CONFIG_FILE, DATA_DIRECTORY, OfficeDirectory, SECURE_DIRECTORY, UNISSUED_DIRECTORY};
 use crate::epoch_lease::SharedMemoryLease;
 
 pub struct Founding {
@@ -42,14 +41,14 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     let visits = traffic.map_or_else(Vec::new, |traffic| traffic.visits);
     let _lock = create_empty_directory(&directory.path)?;
 
-    let quorum_sets = plan_default(&TrafficHistory::new(&chargers, &visits));
-    let tolerance = compute_tolerance(&quorum_sets, &Vec::from_iter(0..charger_count as u32))
-        .context("cannot prove quorum intersection for this roster")?;
-    let names: Vec<&str> = chargers.iter().map(|charger| charger.id.as_str()).collect();
-    write_slices(&directory.path.join("slices.json"), &names, &quorum_sets)?;
-    // The default plan gives every charger the same set.
-    let quorum_set = NamedQuorumSet::from_indexed(&quorum_sets[0], &|charger| names[charger as usize].into());
-    let config = toml::to_string(&OfficeConfig { quorum_set })?;
+    let traffic = TrafficHistory::new(&chargers, &visits);
+    let plan = plan_default(&traffic);
+    let tolerance = PlanTolerance::compute(&plan, &traffic, FULL_FAST_MARGIN);
+    let tolerance = tolerance.context("cannot prove quorum intersection for this roster")?.liars;
+    write_slices(&directory.path.join("slices.json"), &chargers, &plan)?;
+    // The default plan gives every charger the same sets.
+    let config = QuorumConfig::from_sets(&plan.build_policy(0), &|charger| chargers[charger as usize].id.clone());
+    let config = toml::to_string(&config)?;
     write_atomically(&directory.path.join(CONFIG_FILE), |output| output.write_all(config.as_bytes()))?;
 
     for name in [UNISSUED_DIRECTORY, DATA_DIRECTORY] {

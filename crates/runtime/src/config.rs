@@ -1,5 +1,6 @@
 //! The charger's TOML configuration. `docs/installation.md` is its reference.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -8,18 +9,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cowbridge_charger::Charger;
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Network, SNAPSHOT_FILE, load_identity};
-use cowbridge_protocol::Directory;
-use cowbridge_slices::{NamedQuorumSet, ResolveError};
+use cowbridge_slices::NamedQuorumSet;
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::files::repeat_if_replaced;
-use crate::quorum_change::{count_tolerated_liars, load_quorum_set, record_quorum_set};
-use crate::{CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, RuntimeError};
+use crate::quorum_change::{check_quorum_change, record_quorum_sets, restore_recorded_sets};
+use crate::{CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, QuorumConfig, RuntimeError};
 
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7420));
 /// The lower bound leaves room for a sale and two summaries of a full roster.
@@ -38,7 +38,12 @@ struct ConfigFile {
     meter: Option<MeterKind>,
     session_duration_s: Option<u32>,
     quorum_set: NamedQuorumSet,
+    #[serde(default)]
+    valley_quorum_sets: BTreeMap<String, NamedQuorumSet>,
+    one_exchange: Option<bool>,
     fast_margin: Option<u32>,
+    #[serde(default)]
+    valley_fast_margins: BTreeMap<String, u32>,
     ocpp: Option<cowbridge_stations::Config>,
 }
 
@@ -69,11 +74,7 @@ pub struct ChargerConfig {
     pub listen: SocketAddr,
     pub limits: Limits,
     pub meter: Meter,
-    pub quorum_set: NamedQuorumSet,
-    /// Enables finality after one exchange, which takes 10 to 20 h less. Off by default, because it is safe only while
-    /// every charger's quorum set passes `slices check --one-exchange`, and converges only with at most this many
-    /// faulty backbone members. Turn it on where the cooperative accepts both (`journal/one-exchange.md`).
-    pub fast_margin: Option<u32>,
+    pub quorum: QuorumConfig,
 }
 
 impl ChargerConfig {
@@ -103,9 +104,6 @@ impl ChargerConfig {
             check_range("contact_timeout_s", file.contact_timeout_s.unwrap_or(max_timeout_s), 1..=max_timeout_s)?;
         let window_bytes =
             check_range("window_bytes", file.window_bytes.unwrap_or(DEFAULT_WINDOW_BYTES), WINDOW_BYTES_RANGE)?;
-        if file.fast_margin == Some(0) {
-            return Err(reject("fast_margin=0 would tolerate no faulty backbone member; use 1 or more, or remove it"));
-        }
         let base_directory = path.parent().unwrap_or(path);
         let [genesis, data_directory, secure_directory] =
             [file.genesis, file.data_directory, file.secure_directory].map(|path| base_directory.join(path));
@@ -120,28 +118,25 @@ impl ChargerConfig {
             listen: file.listen.unwrap_or(DEFAULT_LISTEN_ADDRESS),
             limits: Limits { timeout: Duration::from_secs(timeout_s.into()), window_bytes },
             meter,
-            quorum_set: file.quorum_set,
-            fast_margin: file.fast_margin,
+            quorum: QuorumConfig {
+                one_exchange: file.one_exchange,
+                fast_margin: file.fast_margin,
+                quorum_set: file.quorum_set,
+                valley_quorum_sets: file.valley_quorum_sets,
+                valley_fast_margins: file.valley_fast_margins,
+            },
         })
     }
 
     /// Opens the charger, and locks both of its directories until it is dropped. Refuses an unsafe change of the quorum
     /// set.
     pub fn open_charger(&self) -> Result<Charger, RuntimeError> {
-        let (network, quorum_set) = self.load_network()?;
+        let (network, policy) = self.load_network()?;
         let mut secure = FileDisk::open(&self.secure_directory)?;
-        let recorded_set = load_quorum_set(&secure)?;
-        if recorded_set.as_ref() != Some(&quorum_set) {
-            if let Some(recorded_set) = &recorded_set {
-                let tolerated_liar_count = count_tolerated_liars(recorded_set, &quorum_set)
-                    .ok_or_else(|| RuntimeError::UnsafeQuorumSet { path: self.path.clone() })?;
-                tracing::warn!(tolerated_liar_count, "the quorum set has changed");
-            }
-            record_quorum_set(&mut secure, &quorum_set)?;
-        }
+        check_quorum_change(&mut secure, &policy, &self.path)?;
         let disks = Disks { data: Box::new(FileDisk::open(&self.data_directory)?), secure: Box::new(secure) };
-        let mut charger = Charger::open(network, quorum_set, disks)?;
-        if let Some(fast_margin) = self.fast_margin {
+        let mut charger = Charger::open(network, (*policy.default_rule.quorum_set).clone(), disks)?;
+        if let Some(fast_margin) = policy.default_rule.fast_margin {
             charger.get_node_mut().enable_one_exchange(fast_margin);
         }
         Ok(charger)
@@ -149,8 +144,8 @@ impl ChargerConfig {
 
     /// Records the configured quorum set without checking the change.
     pub fn force_quorum_set(&self) -> Result<(), RuntimeError> {
-        let (_, quorum_set) = self.load_network()?;
-        Ok(record_quorum_set(&mut FileDisk::open(&self.secure_directory)?, &quorum_set)?)
+        let (_, policy) = self.load_network()?;
+        Ok(record_quorum_sets(&mut FileDisk::open(&self.secure_directory)?, &policy)?)
     }
 
     /// Opens the charger's durable state for inspection. It takes no lock and writes nothing.
@@ -161,29 +156,23 @@ impl ChargerConfig {
     }
 
     fn open_read_only(&self) -> Result<Charger, RuntimeError> {
-        let (network, configured_set) = self.load_network()?;
+        let (network, policy) = self.load_network()?;
         let secure = FileDisk::open_read_only(&self.secure_directory)?;
         // An edit that has not been checked must not decide what is reported as final.
-        let quorum_set = load_quorum_set(&secure)?.unwrap_or(configured_set);
+        let policy = restore_recorded_sets(&secure, policy)?;
         let data: Box<dyn Disk> = match FileDisk::open_read_only(&self.data_directory) {
             Err(error) if error.kind() == ErrorKind::NotFound => Box::new(MemoryDisk::default()),
             disk => Box::new(disk?),
         };
-        Ok(Charger::open(network, quorum_set, Disks { data, secure: Box::new(secure) })?)
+        Ok(Charger::open(network, (*policy.default_rule.quorum_set).clone(), Disks { data, secure: Box::new(secure) })?)
     }
 
-    fn load_network(&self) -> Result<(Network, QuorumSet), RuntimeError> {
+    fn load_network(&self) -> Result<(Network, QuorumPolicy), RuntimeError> {
         // Read-only, so that a mistyped secure_directory is not created.
         let identity = load_identity(&FileDisk::open_read_only(&self.secure_directory)?)?;
         let network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
-        let quorum_set = resolve_quorum_set(&self.quorum_set, &network.directory, &self.path)?;
-        if let Some(fast_margin) = self.fast_margin
-            && let Err(error) = quorum_set.derive_fast_set(fast_margin)
-        {
-            let reason = format!("fast_margin={fast_margin} needs the backbone's quorum_set: {error}");
-            return Err(RuntimeError::reject_file(&self.path, reason));
-        }
-        Ok((network, quorum_set))
+        let policy = self.quorum.resolve_policy(&network.directory, &self.path)?;
+        Ok((network, policy))
     }
 }
 
@@ -193,18 +182,5 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, RuntimeError> {
     toml::from_str(&text).map_err(|error| {
         let line = 1 + text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
         RuntimeError::reject_file(path, format!("line {line}: {}", error.message()))
-    })
-}
-
-/// Resolves the `quorum_set` of the configuration file at `path`.
-pub fn resolve_quorum_set(set: &NamedQuorumSet, directory: &Directory, path: &Path) -> Result<QuorumSet, RuntimeError> {
-    set.resolve_names(&|name| directory.find_charger(name)).map_err(|error| {
-        let advice = match error {
-            ResolveError::UnknownValidator(_) => {
-                "; check the spelling, or install the office's current genesis file if that charger joined later"
-            }
-            _ => "",
-        };
-        RuntimeError::reject_file(path, format!("quorum_set: {error}{advice}"))
     })
 }

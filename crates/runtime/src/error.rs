@@ -14,10 +14,10 @@ pub enum RuntimeError {
     #[error("{path}: {reason}")]
     InvalidFile { path: PathBuf, reason: String },
     #[error(
-        "{path}: quorum_set has changed, and its quorums are not proven to intersect each other and those of the \
+        "{path}: {key} has changed, and its quorums are not proven to intersect each other and those of the \
          previous set; change it in steps through a set that requires both, or pass --force-quorum-set to `charger run`"
     )]
-    UnsafeQuorumSet { path: PathBuf },
+    UnsafeQuorumSet { path: PathBuf, key: String },
     #[error("cannot listen for phones on listen={address}")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

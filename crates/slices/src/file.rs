@@ -1,20 +1,21 @@
-//! `slices.json`: every charger's quorum set, in the form that stellarbeat and `fbas_analyzer` use.
+//! `slices.json`: every charger's quorum sets, in the form that stellarbeat and `fbas_analyzer` use. `plan.json`: one set
+//! per valley, which all chargers share.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use cowbridge_fba::{NodeIndex, QuorumSet};
-use cowbridge_scenario::Identifiers;
+use cowbridge_scenario::{Charger, Identifiers};
 use serde::{Deserialize, Serialize};
 
-use crate::{NamedQuorumSet, ResolveError};
+use crate::{NamedQuorumSet, QuorumPlan, ResolveError, ValleySets};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SlicesFileError {
     #[error("cannot access {path}")]
     Io { path: PathBuf, source: io::Error },
-    #[error("{path} is not a list of publicKey and quorumSet objects")]
+    #[error("{path} is neither a list of publicKey and quorumSet objects, nor an object with a quorum set per valley")]
     Json { path: PathBuf, source: serde_json::Error },
     #[error("{path}: publicKey {name:?} appears twice")]
     DuplicateCharger { path: PathBuf, name: String },
@@ -24,17 +25,33 @@ pub enum SlicesFileError {
     MissingQuorumSet { path: PathBuf, name: String },
     #[error("{path}: invalid quorumSet for publicKey {name:?}")]
     InvalidQuorumSet { path: PathBuf, name: String, source: ResolveError },
+    #[error("{path}: invalid quorum set for valley {valley:?}")]
+    InvalidValleySet { path: PathBuf, valley: String, source: ResolveError },
+    #[error("{path}: valley {valley:?} is not in the roster")]
+    UnknownValley { path: PathBuf, valley: String },
+    #[error("{path}: valley {valley:?} has no quorum set")]
+    MissingValleySet { path: PathBuf, valley: String },
+    #[error("{path}: valleyQuorumSetsOf names {name:?}, which has no valleyQuorumSets")]
+    UnknownReference { path: PathBuf, name: String },
 }
+
+type JsonValleySets = BTreeMap<String, JsonQuorumSet>;
 
 /// Crawlers add many other keys, which are ignored.
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "camelCase")]
 struct JsonNode {
     public_key: String,
+    /// The charger's default set.
     quorum_set: Option<JsonQuorumSet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    valley_quorum_sets: Option<JsonValleySets>,
+    /// The `public_key` of a charger with the same `valley_quorum_sets`. Repeating them would take 30 MB at full size.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    valley_quorum_sets_of: Option<String>,
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(rename_all = "camelCase")]
 struct JsonQuorumSet {
     /// stellarbeat writes 2^53 - 1 for a node whose quorum set it does not know.
@@ -59,101 +76,192 @@ impl From<JsonQuorumSet> for NamedQuorumSet {
     }
 }
 
-/// The contents of a `slices.json`, not yet matched to a roster.
-#[derive(Clone, Debug)]
+type Resolver<'a> = dyn FnMut(NamedQuorumSet) -> Result<QuorumSet, ResolveError> + 'a;
+
+/// The contents of either kind of file, not yet matched to a roster.
 struct SlicesFile {
     path: PathBuf,
-    nodes: Vec<(String, Option<NamedQuorumSet>)>,
+    /// Empty for a `plan.json`.
+    nodes: Vec<JsonNode>,
+    /// `None` for a `slices.json`.
+    shared_sets: Option<JsonValleySets>,
 }
 
 impl SlicesFile {
     fn read(path: &Path) -> Result<Self, SlicesFileError> {
-        let bytes = fs::read(path).map_err(|source| SlicesFileError::Io { path: path.into(), source })?;
-        let nodes: Vec<JsonNode> =
-            serde_json::from_slice(&bytes).map_err(|source| SlicesFileError::Json { path: path.into(), source })?;
+        let text = fs::read_to_string(path).map_err(|source| SlicesFileError::Io { path: path.into(), source })?;
+        let text = text.trim_start_matches('\u{feff}');
+        let wrap_error = |source| SlicesFileError::Json { path: path.into(), source };
+        let (nodes, shared_sets): (Vec<JsonNode>, _) = match text.trim_start().starts_with('{') {
+            true => (Vec::new(), Some(serde_json::from_str(text).map_err(wrap_error)?)),
+            false => (serde_json::from_str(text).map_err(wrap_error)?, None),
+        };
         let mut names = std::collections::HashSet::new();
         if let Some(node) = nodes.iter().find(|node| !names.insert(&node.public_key)) {
             return Err(SlicesFileError::DuplicateCharger { path: path.into(), name: node.public_key.clone() });
         }
-        let nodes = nodes.into_iter().map(|node| (node.public_key, node.quorum_set.map(Into::into))).collect();
-        Ok(Self { path: path.into(), nodes })
+        Ok(Self { path: path.into(), nodes, shared_sets })
     }
 
-    /// Returns one validated quorum set for each of `charger_ids`, in that order. The file must list exactly those.
-    fn resolve_roster(&self, charger_ids: &[impl AsRef<str>]) -> Result<Vec<QuorumSet>, SlicesFileError> {
-        let indexes: HashMap<&str, NodeIndex> = charger_ids.iter().map(AsRef::as_ref).zip(0..).collect();
-        let mut quorum_sets = vec![None; charger_ids.len()];
-        for (name, named_set) in &self.nodes {
-            let Some(&index) = indexes.get(name.as_str()) else {
-                return Err(SlicesFileError::UnknownCharger { path: self.path.clone(), name: name.clone() });
-            };
-            let resolved = named_set.as_ref().map(|set| set.resolve_names(&|name| indexes.get(name).copied()));
-            quorum_sets[index as usize] = resolved.transpose().map_err(|source| self.wrap_error(name, source))?;
+    /// Adds every charger that the file describes or names to `names`.
+    fn intern_names(&self, names: &mut Identifiers) {
+        self.nodes.iter().for_each(|node| _ = names.intern(&node.public_key));
+        let valley_sets = self.nodes.iter().flat_map(|node| &node.valley_quorum_sets).chain(&self.shared_sets);
+        let default_sets = self.nodes.iter().flat_map(|node| &node.quorum_set);
+        default_sets.chain(valley_sets.flat_map(BTreeMap::values)).for_each(|set| set.intern_names(names));
+    }
+
+    /// Returns the sets of the chargers `names`. One without a default set gets `missing_set`, or else is an error. The
+    /// default set of a `plan.json` is that of its first valley.
+    fn resolve_plan(
+        &self,
+        names: &[&str],
+        resolve: &mut Resolver,
+        missing_set: Option<&QuorumSet>,
+    ) -> Result<QuorumPlan, SlicesFileError> {
+        let path = || self.path.clone();
+        if let Some(shared_sets) = &self.shared_sets {
+            let valley_sets = self.resolve_valley_sets(shared_sets, resolve)?;
+            let default_set =
+                valley_sets.values().next().map_or_else(create_unsatisfiable_set, |set| QuorumSet::clone(set));
+            return Ok(QuorumPlan { valley_sets, ..vec![default_set; names.len()].into() });
         }
-        let report_missing =
-            |name: &str| SlicesFileError::MissingQuorumSet { path: self.path.clone(), name: name.into() };
-        charger_ids
-            .iter()
-            .zip(quorum_sets)
-            .map(|(name, set)| set.ok_or_else(|| report_missing(name.as_ref())))
-            .collect()
-    }
-
-    /// Returns the nodes that have a quorum set, with that set. Adds every new name to `names`.
-    fn intern_names(&self, names: &mut Identifiers) -> Result<Vec<(NodeIndex, QuorumSet)>, SlicesFileError> {
-        let nodes: Vec<NodeIndex> = self.nodes.iter().map(|(name, _)| names.intern(name)).collect();
-        let mut quorum_sets = Vec::new();
-        for (node, (name, named_set)) in nodes.into_iter().zip(&self.nodes) {
-            let Some(named_set) = named_set else { continue };
-            let resolved = named_set.map_names(&mut |validator| Some(names.intern(validator)));
-            let quorum_set = resolved.map_err(|source| self.wrap_error(name, source))?;
-            quorum_sets.push((node, quorum_set));
+        let nodes: HashMap<&str, &JsonNode> = self.nodes.iter().map(|node| (&*node.public_key, node)).collect();
+        let mut listed_sets = HashMap::from([(None, ValleySets::new())]);
+        for node in &self.nodes {
+            if let Some(sets) = &node.valley_quorum_sets {
+                listed_sets.insert(Some(&*node.public_key), self.resolve_valley_sets(sets, resolve)?);
+            }
         }
-        Ok(quorum_sets)
+        let (mut default_sets, mut sources) = (Vec::new(), Vec::new());
+        for &name in names {
+            let node = nodes.get(name);
+            let resolved = node.and_then(|node| node.quorum_set.clone()).map(|set| resolve(set.into())).transpose();
+            let resolved = resolved.map_err(|source| SlicesFileError::InvalidQuorumSet {
+                path: path(),
+                name: name.into(),
+                source,
+            })?;
+            default_sets.push(resolved.or_else(|| missing_set.cloned()).ok_or(name));
+            let reference = node.and_then(|node| node.valley_quorum_sets_of.as_deref());
+            if let Some(reference) = reference.filter(|_| !listed_sets.contains_key(&reference)) {
+                return Err(SlicesFileError::UnknownReference { path: path(), name: reference.into() });
+            }
+            sources.push(if listed_sets.contains_key(&Some(name)) { Some(name) } else { reference });
+        }
+        let default_sets: Result<Vec<QuorumSet>, &str> = default_sets.into_iter().collect();
+        let report_missing = |name: &str| SlicesFileError::MissingQuorumSet { path: path(), name: name.into() };
+        let mut plan = QuorumPlan::from(default_sets.map_err(report_missing)?);
+        let mut source_counts: BTreeMap<Option<&str>, usize> = BTreeMap::new();
+        sources.iter().for_each(|&source| *source_counts.entry(source).or_default() += 1);
+        let common_source = source_counts.into_iter().max_by_key(|&(_, count)| count).and_then(|(source, _)| source);
+        plan.valley_sets = listed_sets[&common_source].clone();
+        let owners = (0..).zip(sources).filter(|(_, source)| listed_sets[source] != plan.valley_sets);
+        plan.owner_valley_sets = owners.map(|(charger, source)| (charger, listed_sets[&source].clone())).collect();
+        Ok(plan)
     }
 
-    fn wrap_error(&self, name: &str, source: ResolveError) -> SlicesFileError {
-        SlicesFileError::InvalidQuorumSet { path: self.path.clone(), name: name.into(), source }
+    fn resolve_valley_sets(
+        &self,
+        sets: &JsonValleySets,
+        resolve: &mut Resolver,
+    ) -> Result<ValleySets, SlicesFileError> {
+        let resolve_valley = |(valley, set): (&String, &JsonQuorumSet)| match resolve(set.clone().into()) {
+            Ok(set) => Ok((valley.clone(), set.into())),
+            Err(source) => {
+                Err(SlicesFileError::InvalidValleySet { path: self.path.clone(), valley: valley.clone(), source })
+            }
+        };
+        sets.iter().map(resolve_valley).collect()
     }
 }
 
-/// Reads one validated quorum set for each of `charger_ids`, in that order.
-pub fn read_slices(path: &Path, charger_ids: &[impl AsRef<str>]) -> Result<Vec<QuorumSet>, SlicesFileError> {
-    SlicesFile::read(path)?.resolve_roster(charger_ids)
+impl JsonQuorumSet {
+    fn from_indexed(set: &QuorumSet, chargers: &[Charger]) -> Self {
+        NamedQuorumSet::from_indexed(set, &|node| chargers[node as usize].id.clone()).into()
+    }
+
+    fn intern_names(&self, names: &mut Identifiers) {
+        self.validators.iter().for_each(|name| _ = names.intern(name));
+        self.inner_quorum_sets.iter().for_each(|inner| inner.intern_names(names));
+    }
 }
 
-/// Reads files without a roster. Returns every name in any of them, and each file's quorum sets, indexed by those
-/// names.
+fn create_unsatisfiable_set() -> QuorumSet {
+    QuorumSet::new_flat(1, [])
+}
+
+/// Reads a `slices.json`, which must list exactly `chargers`, or a `plan.json`, which must list exactly their valleys.
+/// All sets are validated.
+pub fn read_slices(path: &Path, chargers: &[Charger]) -> Result<QuorumPlan, SlicesFileError> {
+    let file = SlicesFile::read(path)?;
+    let names = Vec::from_iter(chargers.iter().map(|charger| charger.id.as_str()));
+    let indexes: HashMap<&str, NodeIndex> = names.iter().copied().zip(0..).collect();
+    if let Some(node) = file.nodes.iter().find(|node| !indexes.contains_key(node.public_key.as_str())) {
+        return Err(SlicesFileError::UnknownCharger { path: path.into(), name: node.public_key.clone() });
+    }
+    let plan = file.resolve_plan(&names, &mut |set| set.resolve_names(&|name| indexes.get(name).copied()), None)?;
+    let is_unknown = |valley: &&str| chargers.iter().all(|charger| charger.valley != *valley);
+    if let Some(valley) = plan.collect_valleys().into_iter().find(is_unknown) {
+        return Err(SlicesFileError::UnknownValley { path: path.into(), valley: valley.into() });
+    }
+    match chargers.iter().find(|charger| file.shared_sets.is_some() && !plan.valley_sets.contains_key(&charger.valley))
+    {
+        Some(charger) => Err(SlicesFileError::MissingValleySet { path: path.into(), valley: charger.valley.clone() }),
+        None => Ok(plan),
+    }
+}
+
+/// Reads files without a roster. Returns every name in any of them, and each file's plan, indexed by those names.
 ///
 /// Crawled files name nodes that they do not describe, and have thresholds above the member count. Both give an
 /// unsatisfiable set, so the result is for analysis only.
-pub fn read_slices_for_analysis(paths: &[&Path]) -> Result<(Vec<String>, Vec<Vec<QuorumSet>>), SlicesFileError> {
-    let mut names = Identifiers::default();
-    let files: Vec<_> =
-        paths.iter().map(|path| SlicesFile::read(path)?.intern_names(&mut names)).collect::<Result<_, _>>()?;
-    let names = names.into_ids();
-    let index_by_node = |described: Vec<(NodeIndex, QuorumSet)>| {
-        let mut quorum_sets = vec![QuorumSet::new_flat(1, []); names.len()];
-        described.into_iter().for_each(|(node, quorum_set)| quorum_sets[node as usize] = quorum_set);
-        quorum_sets
-    };
-    let configurations = files.into_iter().map(index_by_node).collect();
-    Ok((names, configurations))
+pub fn read_slices_for_analysis(paths: &[&Path]) -> Result<(Vec<String>, Vec<QuorumPlan>), SlicesFileError> {
+    let files: Vec<SlicesFile> = paths.iter().map(|path| SlicesFile::read(path)).collect::<Result<_, _>>()?;
+    let mut identifiers = Identifiers::default();
+    files.iter().for_each(|file| file.intern_names(&mut identifiers));
+    let identifiers = identifiers.into_ids();
+    let names = Vec::from_iter(identifiers.iter().map(String::as_str));
+    let indexes: HashMap<&str, NodeIndex> = names.iter().copied().zip(0..).collect();
+    let mut resolve = |set: NamedQuorumSet| set.map_names(&mut |name| indexes.get(name).copied());
+    let plans = files.iter().map(|file| file.resolve_plan(&names, &mut resolve, Some(&create_unsatisfiable_set())));
+    let plans = plans.collect::<Result<_, _>>()?;
+    Ok((identifiers, plans))
 }
 
-/// Writes `quorum_sets`, which is indexed like `charger_ids`, with one charger per line.
-pub fn write_slices(
-    path: &Path,
-    charger_ids: &[impl AsRef<str>],
-    quorum_sets: &[QuorumSet],
-) -> Result<(), SlicesFileError> {
-    assert_eq!(charger_ids.len(), quorum_sets.len(), "one quorum set per charger");
-    let get_name = |node: NodeIndex| charger_ids[node as usize].as_ref().to_owned();
-    let format_line = |(node, quorum_set)| {
-        let quorum_set = Some(NamedQuorumSet::from_indexed(quorum_set, &get_name).into());
-        serde_json::to_string(&JsonNode { public_key: get_name(node), quorum_set }).expect("all keys are strings")
-    };
-    let lines: Vec<String> = (0..).zip(quorum_sets).map(format_line).collect();
-    fs::write(path, format!("[\n{}\n]\n", lines.join(",\n")))
-        .map_err(|source| SlicesFileError::Io { path: path.into(), source })
+/// Writes `plan` as a `slices.json`, with one charger per line.
+pub fn write_slices(path: &Path, chargers: &[Charger], plan: &QuorumPlan) -> Result<(), SlicesFileError> {
+    assert_eq!(chargers.len(), plan.count_chargers(), "one quorum set per charger");
+    let mut listing_chargers: HashMap<&ValleySets, &str> = HashMap::new();
+    let mut lines = Vec::new();
+    for (index, (charger, default_set)) in (0..).zip(chargers.iter().zip(&plan.default_sets)) {
+        let sets = plan.get_valley_sets(index);
+        let source = (!sets.is_empty()).then(|| *listing_chargers.entry(sets).or_insert(&charger.id));
+        lines.push(format_json(&JsonNode {
+            public_key: charger.id.clone(),
+            quorum_set: Some(JsonQuorumSet::from_indexed(default_set, chargers)),
+            valley_quorum_sets: (source == Some(&charger.id)).then(|| name_valley_sets(sets, chargers)),
+            valley_quorum_sets_of: source.filter(|&source| source != charger.id).map(String::from),
+        }));
+    }
+    write_text(path, format!("[\n{}\n]\n", lines.join(",\n")))
+}
+
+/// Writes `sets` as a `plan.json`, with one valley per line.
+pub fn write_valley_sets(path: &Path, chargers: &[Charger], sets: &ValleySets) -> Result<(), SlicesFileError> {
+    let format_line = |(valley, set)| format!("{}:{}", format_json(&valley), format_json(&set));
+    let lines = Vec::from_iter(name_valley_sets(sets, chargers).into_iter().map(format_line));
+    write_text(path, format!("{{\n{}\n}}\n", lines.join(",\n")))
+}
+
+fn name_valley_sets(sets: &ValleySets, chargers: &[Charger]) -> JsonValleySets {
+    sets.iter().map(|(valley, set)| (valley.clone(), JsonQuorumSet::from_indexed(set, chargers))).collect()
+}
+
+fn format_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("all keys are strings")
+}
+
+fn write_text(path: &Path, text: String) -> Result<(), SlicesFileError> {
+    fs::write(path, text).map_err(|source| SlicesFileError::Io { path: path.into(), source })
 }

@@ -1,7 +1,7 @@
 //! The office in a replay: it sells credit, and a courier phone connects it to the first charger.
 
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::Disks;
 use cowbridge_office::{Office, OfficeContact};
 use cowbridge_phone::{Phone, PlugIn};
@@ -43,7 +43,7 @@ impl OfficeClerk {
     pub const WINDOW_BYTES: u32 = 4_000_000;
 
     /// The secure disk must be provisioned with the world's office identity.
-    pub fn open(world: &World, scenario: &Scenario, quorum_set: QuorumSet, disks: Disks) -> anyhow::Result<Self> {
+    pub fn open(world: &World, scenario: &Scenario, policy: QuorumPolicy, disks: Disks) -> anyhow::Result<Self> {
         let opening_grants = scenario.topups.iter().take_while(|topup| topup.time <= 0).map(|topup| audit::Grant {
             time: topup.time,
             driver: topup.driver,
@@ -51,7 +51,7 @@ impl OfficeClerk {
             kind: audit::GrantKind::Topup,
         });
         Ok(Self {
-            office: Office::open(world.network.clone(), quorum_set, disks, 0)?,
+            office: Office::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks, 0)?,
             courier: Phone::create(
                 world.region.clone(),
                 derive_key(world.seed, "courier", 0, 0),

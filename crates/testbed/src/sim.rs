@@ -4,10 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics, RunRecord};
-use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, provision_identity};
 use cowbridge_protocol::SharedCache;
 use cowbridge_scenario::Scenario;
+use cowbridge_slices::QuorumPlan;
 use cowbridge_storage::MemoryDisk;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -39,6 +39,7 @@ pub struct SimOptions<'a> {
 struct Simulation<'a> {
     scenario: &'a Scenario,
     world: &'a World,
+    fast_margin: Option<u32>,
     schedule: Schedule,
     groups: ContactGroups,
     sites: Vec<Mutex<Site<'a>>>,
@@ -51,29 +52,28 @@ struct Simulation<'a> {
     samples: Vec<(usize, OnceLock<Sample>)>,
 }
 
-/// Replays `scenario` with one quorum set per charger, and returns what was observed.
-pub fn simulate(scenario: &Scenario, quorum_sets: &[QuorumSet], options: &SimOptions) -> anyhow::Result<RunRecord> {
+/// Replays `scenario` with `quorum_sets`, and returns what was observed.
+pub fn simulate(scenario: &Scenario, quorum_sets: &QuorumPlan, options: &SimOptions) -> anyhow::Result<RunRecord> {
     simulate_with_firmware(scenario, quorum_sets, options, &open_firmware)
 }
 
 /// Like [`simulate`], with `open` in place of [`open_firmware`] at every start of a charger.
 pub fn simulate_with_firmware(
     scenario: &Scenario,
-    quorum_sets: &[QuorumSet],
+    quorum_sets: &QuorumPlan,
     options: &SimOptions,
     open: &FirmwareOpener,
 ) -> anyhow::Result<RunRecord> {
     let histories = Histories::new(scenario);
     let cache = Arc::new(SharedCache::default());
-    let world = World {
-        fast_margin: options.fast_margin,
-        ..World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed, Some(cache.clone()))?
-    };
+    let world =
+        World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed, Some(cache.clone()))?;
+    let build_policy = |charger| quorum_sets.build_policy(charger).with_fast_margin(options.fast_margin);
+    let policies = Vec::from_iter((0..scenario.chargers.len() as u32).map(build_policy));
     let create_site = |charger: u32| {
         let has_fault = scenario.faults.iter().any(|fault| !fault.kind.targets_driver() && fault.target == charger);
         let is_restartable = has_fault || charger == 0 || scenario.chargers.len() <= MAX_RESTARTABLE_CHARGER_COUNT;
-        Site::new(&world, charger, &quorum_sets[charger as usize], &scenario.faults, is_restartable, open)
-            .map(Mutex::new)
+        Site::new(&world, charger, &policies[charger as usize], &scenario.faults, is_restartable, open).map(Mutex::new)
     };
     let create_driver = |driver: u32| {
         let phone = world.create_phone(driver, &histories, Box::new(MemoryDisk::new()))?;
@@ -85,6 +85,7 @@ pub fn simulate_with_firmware(
     let simulation = Simulation {
         scenario,
         world: &world,
+        fast_margin: options.fast_margin,
         groups: ContactGroups::extract(scenario, &mut schedule.events),
         schedule,
         sites: (0..scenario.chargers.len() as u32).into_par_iter().map(create_site).collect::<anyhow::Result<_>>()?,
@@ -93,7 +94,8 @@ pub fn simulate_with_firmware(
             .into_par_iter()
             .map(create_driver)
             .collect::<anyhow::Result<_>>()?,
-        clerk: OfficeClerk::open(&world, scenario, World::select_office_quorum_set(quorum_sets), office_disks)?.into(),
+        clerk: OfficeClerk::open(&world, scenario, policies[World::OFFICE_CHARGER as usize].clone(), office_disks)?
+            .into(),
         accomplice: Mutex::default(),
         plug_ins: scenario.contacts.iter().map(|_| OnceLock::new()).collect(),
         samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
@@ -276,7 +278,7 @@ impl Simulation<'_> {
             convictions: sites.iter().flat_map(|site| site.observer.convictions.iter().copied()).collect(),
             balances: Some(clerk.list_balances()?),
             allowances: Vec::new(),
-            fast_margin: self.world.fast_margin,
+            fast_margin: self.fast_margin,
             grants: clerk.grants,
             metrics: Some(metrics),
         };

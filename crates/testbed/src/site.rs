@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use cowbridge_audit::Metrics;
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{ARCHIVE_FILE, Disks, WRITE_ONLY_FILES, provision_identity};
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
@@ -17,7 +17,7 @@ const WRITES_PER_CONTACT: u64 = 10;
 pub(crate) struct Site<'a> {
     world: &'a World,
     charger: u32,
-    quorum_set: &'a QuorumSet,
+    policy: &'a QuorumPolicy,
     faults: &'a [Fault],
     open_firmware: &'a FirmwareOpener<'a>,
     data_disk: MemoryDisk,
@@ -59,7 +59,7 @@ impl<'a> Site<'a> {
     pub fn new(
         world: &'a World,
         charger: u32,
-        quorum_set: &'a QuorumSet,
+        policy: &'a QuorumPolicy,
         faults: &'a [Fault],
         is_restartable: bool,
         open_firmware: &'a FirmwareOpener<'a>,
@@ -69,7 +69,7 @@ impl<'a> Site<'a> {
         let mut site = Self {
             world,
             charger,
-            quorum_set,
+            policy,
             faults,
             open_firmware,
             data_disk: MemoryDisk::new(),
@@ -97,7 +97,7 @@ impl<'a> Site<'a> {
         [&self.data_disk, &self.secure_disk].iter().for_each(|disk| disk.set_fault_plan(&self.fault_plan));
         let disks = Disks { data: Box::new(self.data_disk.clone()), secure: Box::new(self.secure_disk.clone()) };
         let disks = (disks, Box::new(self.meter_disk.clone()) as _);
-        self.firmware = Some((self.open_firmware)(self.world, (self.charger, self.quorum_set), self.faults, disks)?);
+        self.firmware = Some((self.open_firmware)(self.world, (self.charger, self.policy), self.faults, disks)?);
         Ok(())
     }
 

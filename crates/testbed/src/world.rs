@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use cowbridge_charger::Tuning;
-use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region, fit_driver_habits};
@@ -18,8 +17,6 @@ use rayon::prelude::*;
 #[derive(Clone)]
 pub struct World {
     pub seed: u64,
-    /// If set, chargers also finalize on the votes of this many members more than a quorum.
-    pub fast_margin: Option<u32>,
     pub tuning: Tuning,
     pub network: Network,
     pub region: Region,
@@ -112,7 +109,6 @@ impl World {
         let openings = genesis.unseal_openings(&office_identity.ledger_key)?.into();
         Ok(Self {
             seed,
-            fast_margin: None,
             tuning: Tuning::default(),
             region: Region::new(directory.clone()),
             network: Network { directory, openings },
@@ -142,7 +138,5 @@ impl World {
     }
 
     /// The office judges finality as the charger next to it does.
-    pub fn select_office_quorum_set(quorum_sets: &[QuorumSet]) -> QuorumSet {
-        quorum_sets[0].clone()
-    }
+    pub const OFFICE_CHARGER: u32 = 0;
 }

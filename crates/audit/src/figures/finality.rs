@@ -1,8 +1,7 @@
 //! Hours from receipt to finality, over (sampled session, surviving honest charger) pairs.
 
-use cowbridge_fba::QuorumSet;
 use cowbridge_scenario::DAY_S;
-use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, SCP_EXCHANGE_COUNT, compute_limit};
+use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, QuorumPlan, SCP_EXCHANGE_COUNT, Stage, compute_limit};
 use serde::Serialize;
 
 use super::{Distribution, compute_ratio, convert_to_hours};
@@ -14,12 +13,13 @@ const BACKLOG_PERIOD_S: i64 = 2 * DAY_S;
 pub struct TimeToFinality {
     pub session_count: usize,
     pub measured_hours: Distribution,
-    /// Two quorum exchanges on the same trace, quorum sets and sessions, with unlimited bandwidth.
+    /// Finality on the same trace, quorum sets, voting rules and sessions, with unlimited bandwidth.
     pub limit_hours: Distribution,
     pub p50_ratio_to_limit: Option<f64>,
     pub p99_ratio_to_limit: Option<f64>,
     pub delivery_only_hours: Distribution,
     pub one_exchange_hours: Distribution,
+    pub two_exchange_hours: Distribution,
     pub six_exchange_hours: Distribution,
     /// Over sessions: until the first, the median and the last charger holds the session as final.
     pub to_first_charger_hours: Distribution,
@@ -47,20 +47,20 @@ pub struct SessionDelays {
     pub last_hours: f64,
 }
 
-pub fn measure_finality(run: &Run, quorum_sets: &[QuorumSet]) -> TimeToFinality {
+pub fn measure_finality(run: &Run, plan: &QuorumPlan) -> TimeToFinality {
     let sampled = &run.sampled_sessions;
     let contact_indexes: Vec<usize> = sampled.iter().map(|session| session.contact_index).collect();
-    let limit = compute_limit(run.scenario, quorum_sets, None, &contact_indexes, SCP_EXCHANGE_COUNT);
-    let collect_bound = |exchange_count| -> Distribution {
+    let limit = compute_limit(run.scenario, plan, run.record.fast_margin, &contact_indexes, SCP_EXCHANGE_COUNT);
+    let collect_bound = |stage| -> Distribution {
         let pairs =
             contact_indexes.iter().flat_map(|&index| run.survivors.iter().map(move |&observer| (index, observer)));
         pairs
-            .map(|(index, observer)| limit.get_delay_s(exchange_count, index, observer))
+            .map(|(index, observer)| limit.get_delay_s(stage, index, observer))
             .map(|delay_s| delay_s.map_or(f64::INFINITY, |delay_s| convert_to_hours(delay_s.into())))
             .collect()
     };
     let measured_hours: Distribution = sampled.iter().flat_map(iterate_delay_hours).collect();
-    let limit_hours = collect_bound(FINALITY_EXCHANGE_COUNT);
+    let limit_hours = collect_bound(Stage::Finality);
     let sessions: Vec<SessionDelays> = sampled.iter().map(summarize_session).collect();
     TimeToFinality {
         session_count: sampled.len(),
@@ -68,9 +68,10 @@ pub fn measure_finality(run: &Run, quorum_sets: &[QuorumSet]) -> TimeToFinality 
         p99_ratio_to_limit: compute_ratio(measured_hours.p99, limit_hours.p99),
         measured_hours,
         limit_hours,
-        delivery_only_hours: collect_bound(0),
-        one_exchange_hours: collect_bound(1),
-        six_exchange_hours: collect_bound(SCP_EXCHANGE_COUNT),
+        delivery_only_hours: collect_bound(Stage::Exchanges(0)),
+        one_exchange_hours: collect_bound(Stage::Exchanges(1)),
+        two_exchange_hours: collect_bound(Stage::Exchanges(FINALITY_EXCHANGE_COUNT)),
+        six_exchange_hours: collect_bound(Stage::Exchanges(SCP_EXCHANGE_COUNT)),
         to_first_charger_hours: sessions.iter().map(|session| session.first_hours).collect(),
         to_median_charger_hours: sessions.iter().map(|session| session.median_hours).collect(),
         to_last_charger_hours: sessions.iter().map(|session| session.last_hours).collect(),

@@ -2,8 +2,7 @@
 
 use std::collections::HashMap;
 
-use cowbridge_fba::QuorumSet;
-use cowbridge_slices::compute_limit;
+use cowbridge_slices::{QuorumPlan, Stage, compute_limit};
 use serde::Serialize;
 
 use super::{Distribution, convert_to_hours};
@@ -29,10 +28,9 @@ pub struct ProofSpread {
     pub delivery_only_hours: f64,
 }
 
-pub fn measure_proofs(run: &Run, quorum_sets: &[QuorumSet]) -> TimeToProof {
+pub fn measure_proofs(run: &Run, plan: &QuorumPlan) -> TimeToProof {
     let origins: Vec<Option<usize>> = run.conviction_times.values().map(|times| find_origin(run, times)).collect();
-    let limit =
-        compute_limit(run.scenario, quorum_sets, None, &origins.iter().flatten().copied().collect::<Vec<_>>(), 0);
+    let limit = compute_limit(run.scenario, plan, None, &origins.iter().flatten().copied().collect::<Vec<_>>(), 0);
     let find_last_hours = |get_delay_s: &dyn Fn(u32) -> Option<i64>| {
         let delays_s = run.survivors.iter().map(|&observer| get_delay_s(observer));
         delays_s.map(|delay_s| delay_s.map_or(f64::INFINITY, convert_to_hours)).fold(f64::NAN, f64::max)
@@ -49,7 +47,7 @@ pub fn measure_proofs(run: &Run, quorum_sets: &[QuorumSet]) -> TimeToProof {
                 total_hours: find_last_hours(&|observer| Some(times.get(&observer)? - start_time)),
                 spread_hours: find_last_hours(&|observer| Some(times.get(&observer)? - first_time)),
                 delivery_only_hours: origin.map_or(f64::NAN, |origin| {
-                    find_last_hours(&|observer| limit.get_delay_s(0, origin, observer).map(i64::from))
+                    find_last_hours(&|observer| limit.get_delay_s(Stage::Exchanges(0), origin, observer).map(i64::from))
                 }),
             }
         })

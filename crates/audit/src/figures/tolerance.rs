@@ -4,19 +4,23 @@ use std::collections::BTreeSet;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_slices::{
-    FastPath, FastTolerance, SmallestSet, TrafficHistory, analyze_quorum_sets, assess_faults, compute_tolerance,
+    Analysis, FastPath, FastTolerance, PlanTolerance, QuorumPlan, SmallestSet, TrafficHistory, analyze_quorum_sets,
 };
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::run::Run;
 
+/// Each figure is that of the valley whose logs fare worst.
 #[derive(Clone, Debug, Serialize)]
 pub struct Tolerance {
     /// Liars that can make any two honest chargers finalize conflicting entries.
     pub smallest_splitting_set: SetSize,
     /// Chargers whose silence leaves no quorum.
     pub smallest_blocking_set: SetSize,
-    /// Chargers that another charger's quorum set names.
+    /// Chargers that another charger's quorum set names, for the logs of any valley.
+    pub validator_count: usize,
+    /// The same for the valley with the most tampered and destroyed validators.
     pub backbone_size: usize,
     pub tampered_backbone_count: usize,
     pub destroyed_backbone_count: usize,
@@ -30,6 +34,7 @@ pub struct Tolerance {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct FastPathTolerance {
+    /// At most the liars that the sets tolerate.
     pub fast_margin: u32,
     pub liars: FastTolerance,
     pub valleys: FastTolerance,
@@ -45,44 +50,52 @@ pub struct SetSize {
     pub is_lower_bound: bool,
 }
 
-impl From<SmallestSet> for SetSize {
-    fn from(set: SmallestSet) -> Self {
+impl From<&SmallestSet> for SetSize {
+    fn from(set: &SmallestSet) -> Self {
         Self { size: set.get_min_size(), is_lower_bound: matches!(set, SmallestSet::Bounded { .. }) }
     }
 }
 
-pub fn measure_tolerance(run: &Run, quorum_sets: &[QuorumSet]) -> Tolerance {
-    let backbone: BTreeSet<u32> = (quorum_sets.iter().zip(0..))
-        .flat_map(|(set, owner)| set.collect_nodes().into_iter().filter(move |&node| node != owner))
-        .collect();
-    let count_in_backbone = |chargers: &[u32]| chargers.iter().filter(|charger| backbone.contains(charger)).count();
-    let (tampered, destroyed): (Vec<u32>, Vec<u32>) = (0..quorum_sets.len() as u32)
+pub fn measure_tolerance(run: &Run, plan: &QuorumPlan) -> Tolerance {
+    let roster = TrafficHistory::new(&run.scenario.chargers, &[]);
+    let systems = Vec::from_iter(plan.list_roster_systems(&roster).into_iter().map(|valley| plan.list_sets(valley)));
+    let (tampered, destroyed): (Vec<u32>, Vec<u32>) = (0..plan.count_chargers() as u32)
         .filter(|&charger| !run.is_survivor[charger as usize])
         .partition(|&charger| run.is_tampered[charger as usize]);
-    let (analysis, impact) =
-        rayon::join(|| analyze_quorum_sets(quorum_sets), || assess_faults(quorum_sets, &tampered, &destroyed));
-    let faulty_count = count_in_backbone(&tampered) + count_in_backbone(&destroyed);
+    let analyses: Vec<Analysis> = systems.par_iter().map(|sets| analyze_quorum_sets(sets)).collect();
+    let find_smallest = |get_set: fn(&Analysis) -> &SmallestSet| {
+        let sizes = analyses.iter().map(get_set).map(SetSize::from);
+        sizes.min_by_key(|set| set.size.unwrap_or(usize::MAX)).unwrap_or(SetSize { size: None, is_lower_bound: false })
+    };
+    let backbones: Vec<BTreeSet<u32>> = systems.par_iter().map(|sets| collect_validators(sets)).collect();
+    let count_faulty =
+        |backbone: &BTreeSet<u32>| backbone.iter().filter(|&&node| !run.is_survivor[node as usize]).count();
+    let backbone = backbones.iter().cloned().max_by_key(count_faulty).unwrap_or_default();
+    let count_in_backbone = |chargers: &[u32]| chargers.iter().filter(|charger| backbone.contains(charger)).count();
+    let measure_fast_path = |fast_margin| {
+        let tolerance = PlanTolerance::compute(plan, &roster, fast_margin)?.fast_path?;
+        let covers_faults = systems.iter().zip(&backbones).all(|(sets, backbone)| {
+            FastPath::new(sets, fast_margin).is_ok_and(|fast_path| fast_path.covers_members(count_faulty(backbone)))
+        });
+        let (liars, valleys) = (tolerance.tolerated_liars, tolerance.tolerated_valleys);
+        Some(FastPathTolerance { fast_margin: fast_margin.min(liars.safety as u32), liars, valleys, covers_faults })
+    };
+    let impact = plan.assess_faults(&roster, &tampered, &destroyed);
     Tolerance {
-        smallest_splitting_set: analysis.splitting_set_of_any_nodes.into(),
-        smallest_blocking_set: analysis.blocking_set.into(),
+        smallest_splitting_set: find_smallest(|analysis| &analysis.splitting_set_of_any_nodes),
+        smallest_blocking_set: find_smallest(|analysis| &analysis.blocking_set),
+        validator_count: BTreeSet::from_iter(backbones.iter().flatten()).len(),
         backbone_size: backbone.len(),
         tampered_backbone_count: count_in_backbone(&tampered),
         destroyed_backbone_count: count_in_backbone(&destroyed),
         faults_can_split: impact.can_split,
         blocked_charger_count: impact.blocked_chargers.len(),
-        fast_path: measure_fast_path(run, quorum_sets, faulty_count),
+        fast_path: run.record.fast_margin.and_then(measure_fast_path),
     }
 }
 
-fn measure_fast_path(run: &Run, quorum_sets: &[QuorumSet], faulty_count: usize) -> Option<FastPathTolerance> {
-    let fast_margin = run.record.fast_margin?;
-    let fast_path = FastPath::new(quorum_sets, fast_margin).ok()?;
-    let derive_tolerance =
-        |domains: &[u32]| Some(fast_path.derive_tolerance(compute_tolerance(quorum_sets, domains)?, domains));
-    Some(FastPathTolerance {
-        fast_margin,
-        liars: derive_tolerance(&Vec::from_iter(0..quorum_sets.len() as u32))?,
-        valleys: derive_tolerance(&TrafficHistory::new(&run.scenario.chargers, &[]).valleys)?,
-        covers_faults: fast_path.covers_members(faulty_count),
-    })
+fn collect_validators(quorum_sets: &[QuorumSet]) -> BTreeSet<u32> {
+    (quorum_sets.iter().zip(0..))
+        .flat_map(|(set, owner)| set.collect_nodes().into_iter().filter(move |&node| node != owner))
+        .collect()
 }

@@ -75,7 +75,7 @@ fn render_verdicts(verdicts: &Verdicts) -> Markup {
 fn render_finality(finality: &TimeToFinality) -> Markup {
     let curves = [
         ("Measured", &finality.measured_hours),
-        ("Limit: two exchanges", &finality.limit_hours),
+        ("Limit", &finality.limit_hours),
         ("Delivery only", &finality.delivery_only_hours),
         ("One exchange", &finality.one_exchange_hours),
         ("Six exchanges", &finality.six_exchange_hours),

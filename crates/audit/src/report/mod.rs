@@ -8,8 +8,8 @@ mod summary;
 use std::fmt;
 use std::path::Path;
 
-use cowbridge_fba::QuorumSet;
 use cowbridge_scenario::{DAY_S, Scenario};
+use cowbridge_slices::QuorumPlan;
 use serde::Serialize;
 
 use crate::check::{Verdicts, check_run};
@@ -51,9 +51,8 @@ pub struct Report {
 /// Reads the run record and `slices.json` in `directory`, and writes `report.json` and `report.html` there. A broken
 /// promise is no error: it clears `Report::verdicts.passed`.
 pub fn write_report(scenario: &Scenario, directory: &Path) -> Result<Report, AuditError> {
-    let charger_ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
-    let quorum_sets = cowbridge_slices::read_slices(&directory.join("slices.json"), &charger_ids)?;
-    let report = Report::new(scenario, &RunRecord::load(directory, scenario)?, &quorum_sets);
+    let plan = cowbridge_slices::read_slices(&directory.join("slices.json"), &scenario.chargers)?;
+    let report = Report::new(scenario, &RunRecord::load(directory, scenario)?, &plan);
     let report = Report { origin: RunOrigin::load(directory)?, ..report };
     write_json(&directory.join("report.json"), &report)?;
     write_file(&directory.join("report.html"), &html::render_page(&report).into_string())?;
@@ -61,12 +60,12 @@ pub fn write_report(scenario: &Scenario, directory: &Path) -> Result<Report, Aud
 }
 
 impl Report {
-    /// `quorum_sets` is validated and indexed by charger.
-    pub fn new(scenario: &Scenario, record: &RunRecord, quorum_sets: &[QuorumSet]) -> Self {
+    /// `plan` is validated.
+    pub fn new(scenario: &Scenario, record: &RunRecord, plan: &QuorumPlan) -> Self {
         let run = &Run::new(scenario, record);
         let ((verdicts, time_to_finality), (liars_tolerated, served_share)) = rayon::join(
-            || (check_run(run), figures::measure_finality(run, quorum_sets)),
-            || (figures::measure_tolerance(run, quorum_sets), figures::measure_service(run)),
+            || (check_run(run), figures::measure_finality(run, plan)),
+            || (figures::measure_tolerance(run, plan), figures::measure_service(run)),
         );
         let faults = figures::list_fault_activity(run);
         let warnings = list_warnings(&liars_tolerated, &faults, &time_to_finality.limit_hours);
@@ -85,7 +84,7 @@ impl Report {
             allowances: figures::measure_allowances(run),
             receipt_latency_ms: figures::measure_receipt_latency(run),
             liars_tolerated,
-            time_to_proof: figures::measure_proofs(run, quorum_sets),
+            time_to_proof: figures::measure_proofs(run, plan),
             faults,
             cost: figures::measure_cost(run),
         }
@@ -127,8 +126,11 @@ impl Report {
                 "Splitting / blocking set",
                 [tolerance.smallest_splitting_set, tolerance.smallest_blocking_set].map(format_set_size).join(" / "),
                 format!(
-                    "backbone of {}: {} tampered with, {} destroyed",
-                    tolerance.backbone_size, tolerance.tampered_backbone_count, tolerance.destroyed_backbone_count
+                    "{} validators; in the worst set of {}, {} tampered with and {} destroyed",
+                    tolerance.validator_count,
+                    tolerance.backbone_size,
+                    tolerance.tampered_backbone_count,
+                    tolerance.destroyed_backbone_count
                 ),
             ),
             (
@@ -163,7 +165,7 @@ fn list_warnings(tolerance: &Tolerance, faults: &[FaultActivity], limit_hours: &
     match tolerance.faults_can_split {
         Some(false) => {}
         Some(true) => warnings.push(format!(
-            "The quorum sets do not tolerate this scenario's {} liars in the backbone: honest chargers may finalize \
+            "The quorum sets do not tolerate this scenario's {} liars in one set: honest chargers may finalize \
              conflicting entries.",
             tolerance.tampered_backbone_count
         )),
@@ -180,7 +182,7 @@ fn list_warnings(tolerance: &Tolerance, faults: &[FaultActivity], limit_hours: &
     }
     if let Some(FastPathTolerance { fast_margin, covers_faults: false, .. }) = tolerance.fast_path {
         warnings.push(format!(
-            "This scenario's {} faulty backbone members exceed fast_margin={fast_margin}: an entry of a forked, \
+            "This scenario's {} faulty members of one set exceed fast_margin={fast_margin}: an entry of a forked, \
              convicted or retired log may become final at only some honest chargers.",
             tolerance.tampered_backbone_count + tolerance.destroyed_backbone_count
         ));

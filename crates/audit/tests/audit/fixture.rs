@@ -10,8 +10,8 @@ pub const TAMPERED: u32 = 3;
 pub const DESTROYED: u32 = 4;
 pub const WINDOW_BYTES: u32 = 1_000;
 
-pub fn build_quorum_sets() -> Vec<QuorumSet> {
-    vec![QuorumSet::new_flat(3, 0..4); 5]
+pub fn build_quorum_sets() -> cowbridge_slices::QuorumPlan {
+    vec![QuorumSet::new_flat(3, 0..4); 5].into()
 }
 
 /// Plug-ins 0 and 1 are final everywhere, 2 and 3 expose a fork, 4 is lost with its charger and 5 is refused. Then

@@ -56,7 +56,7 @@ fn warns_of_a_scheduled_fault_kind_without_attempts() {
 fn warns_when_the_faults_block_a_quorum() {
     let (scenario, record) = build_run();
     assert_eq!(build_report().liars_tolerated.blocked_charger_count, 0);
-    let report = Report::new(&scenario, &record, &vec![QuorumSet::new_flat(4, 0..5); 5]);
+    let report = Report::new(&scenario, &record, &vec![QuorumSet::new_flat(4, 0..5); 5].into());
     assert_eq!(report.liars_tolerated.blocked_charger_count, 3);
     assert!(report.to_string().contains("3 honest chargers have no quorum"), "{report}");
 }
@@ -67,7 +67,7 @@ fn warns_when_the_liars_can_split_the_network() {
     assert_eq!((tolerance.smallest_splitting_set.size, tolerance.smallest_blocking_set.size), (Some(2), Some(2)));
     assert_eq!((tolerance.tampered_backbone_count, tolerance.faults_can_split), (1, Some(false)));
     let (scenario, record) = build_run();
-    let report = Report::new(&scenario, &record, &vec![QuorumSet::new_flat(2, [0, 1, TAMPERED]); 5]);
+    let report = Report::new(&scenario, &record, &vec![QuorumSet::new_flat(2, [0, 1, TAMPERED]); 5].into());
     assert!(report.to_string().contains("may finalize conflicting entries"), "{report}");
 }
 
@@ -89,8 +89,8 @@ fn states_what_the_fast_path_tolerates_and_warns_beyond_its_margin() {
 fn writes_both_files_and_keeps_identifiers_as_text() {
     let (directory, (mut scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
     scenario.chargers[TAMPERED as usize].id = "<script>".into();
-    let ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
-    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &ids, &build_quorum_sets()).unwrap();
+    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &scenario.chargers, &build_quorum_sets())
+        .unwrap();
     record.write(directory.path(), &scenario).unwrap();
     assert!(write_report(&scenario, directory.path()).unwrap().verdicts.passed);
 
@@ -111,8 +111,7 @@ fn reports_on_an_empty_record() {
 #[test]
 fn starts_the_page_with_the_date_the_kind_of_run_and_plain_sentences() {
     let (directory, (scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
-    let ids: Vec<&str> = scenario.chargers.iter().map(|charger| charger.id.as_str()).collect();
-    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &ids, &build_quorum_sets()).unwrap();
+    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &scenario.chargers, &build_quorum_sets()).unwrap();
     record.write(directory.path(), &scenario).unwrap();
     fs::write(directory.path().join("run.json"), r#"{"kind": "simulation", "end_time": "2027-01-08T17:05:00Z"}"#)
         .unwrap();

@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use cowbridge_audit::{Report, RunKind, RunOrigin, RunRecord, write_report};
-use cowbridge_fba::QuorumSet;
 use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
-use cowbridge_slices::{TrafficHistory, plan_default, plan_one_exchange, read_slices, write_slices};
+use cowbridge_slices::{
+    QuorumPlan, TrafficHistory, plan_default, plan_one_exchange, read_slices, write_slices, write_valley_sets,
+};
 use cowbridge_testbed::AllowanceOptions;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -23,7 +24,7 @@ pub struct ReplayArguments {
     /// Directory for the run record and the report
     #[arg(long, value_name = "DIR")]
     pub output_directory: PathBuf,
-    /// Quorum sets in the form of slices.json [default: those of `slices plan`]
+    /// Quorum sets in the form of slices.json or plan.json [default: those of `slices plan`]
     #[arg(long, value_name = "FILE")]
     pub slices: Option<PathBuf>,
     /// Seed of all keys and random choices
@@ -48,30 +49,31 @@ impl ReplayArguments {
     }
 
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
-    pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, Vec<QuorumSet>)> {
+    pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, QuorumPlan)> {
         let scenario = Scenario::load(&self.scenario)?;
-        let fast_margin = self.one_exchange.get_fast_margin();
-        let quorum_sets = match (&self.slices, fast_margin) {
-            (Some(path), _) => read_slices(path, &list_charger_ids(&scenario))?,
-            (None, Some(fast_margin)) => plan_one_exchange(&TrafficHistory::from_scenario(&scenario), fast_margin),
-            (None, None) => plan_default(&TrafficHistory::from_scenario(&scenario)),
+        let load_history = || TrafficHistory::from_scenario(&scenario);
+        let plan = match (&self.slices, self.one_exchange.get_fast_margin()) {
+            (Some(path), _) => read_slices(path, &scenario.chargers)?,
+            (None, Some(fast_margin)) if self.one_exchange.one_exchange => {
+                plan_one_exchange(&load_history(), fast_margin).into()
+            }
+            (None, _) => plan_default(&load_history()),
         };
-        if fast_margin.is_some() {
-            cowbridge_fba::check_one_exchange(&quorum_sets).context("these quorum sets do not allow --one-exchange")?;
-        }
-        save_quorum_sets(&scenario, &quorum_sets, &self.output_directory)?;
-        Ok((scenario, quorum_sets))
+        save_quorum_sets(&scenario, &plan, &self.output_directory)?;
+        Ok((scenario, plan))
     }
 }
 
-/// Creates `directory`, and writes `slices.json` into it.
-pub fn save_quorum_sets(scenario: &Scenario, quorum_sets: &[QuorumSet], directory: &Path) -> anyhow::Result<()> {
+/// Creates `directory`, and writes `slices.json` into it. A regional `plan` also gets a `plan.json`.
+pub fn save_quorum_sets(scenario: &Scenario, plan: &QuorumPlan, directory: &Path) -> anyhow::Result<()> {
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    Ok(write_slices(&directory.join("slices.json"), &list_charger_ids(scenario), quorum_sets)?)
-}
-
-fn list_charger_ids(scenario: &Scenario) -> Vec<&str> {
-    scenario.chargers.iter().map(|charger| charger.id.as_str()).collect()
+    let plan_path = directory.join("plan.json");
+    if !plan.valley_sets.is_empty() {
+        write_valley_sets(&plan_path, &scenario.chargers, &plan.valley_sets)?;
+    } else if plan_path.exists() {
+        std::fs::remove_file(&plan_path).with_context(|| format!("cannot remove {}", plan_path.display()))?;
+    }
+    Ok(write_slices(&directory.join("slices.json"), &scenario.chargers, plan)?)
 }
 
 /// Writes the record, and checks what was written.

@@ -8,15 +8,19 @@ mod bounds;
 mod fast_path;
 mod formula;
 mod minimize;
+mod plan_tolerance;
 mod quorums;
 mod splitting;
 
+use std::collections::BTreeMap;
+
 use cowbridge_fba::{NodeIndex, QuorumSet};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use blocking::{Victims, find_blocking_set};
-pub use fast_path::{FastPath, FastTolerance};
+pub use fast_path::{FastPath, FastPathTolerance, FastTolerance};
 pub use minimize::SmallestSet;
+pub use plan_tolerance::PlanTolerance;
 use quorums::{NodeSet, Subsystem, collect_all_nodes, find_core_components, find_greatest_quorum};
 use splitting::{find_splitting_set, is_splitting_set};
 
@@ -72,7 +76,7 @@ pub fn find_change_splitting_set(old_sets: &[QuorumSet], new_sets: &[QuorumSet])
 }
 
 /// How many faulty failure domains are proven harmless, wherever they are.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Tolerance {
     /// No two honest chargers finalize conflicting entries.
     pub splitting: usize,
@@ -94,6 +98,15 @@ pub fn compute_tolerance(quorum_sets: &[QuorumSet], domains: &[u32]) -> Option<T
     let domain_count = NodeSet::from_iter(domains.iter().copied()).len();
     let count_tolerated = |set: SmallestSet| set.get_min_size().unwrap_or(domain_count).checked_sub(1);
     Some(Tolerance { splitting: count_tolerated(splitting_set)?, blocking: count_tolerated(blocking_set)? })
+}
+
+/// Returns how many of `members` each failure domain has, in descending order.
+fn count_members_by_domain(members: &NodeSet, domains: &[u32]) -> Vec<usize> {
+    let mut member_counts: BTreeMap<u32, usize> = BTreeMap::new();
+    members.iter().for_each(|&node| *member_counts.entry(domains[node as usize]).or_default() += 1);
+    let mut member_counts = Vec::from_iter(member_counts.into_values());
+    member_counts.sort_unstable_by(|left, right| right.cmp(left));
+    member_counts
 }
 
 /// What one given set of faults can do.

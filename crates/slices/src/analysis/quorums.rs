@@ -16,8 +16,8 @@ pub(super) struct Subsystem {
 impl Subsystem {
     pub fn new(quorum_sets: &[QuorumSet], nodes: &NodeSet) -> Self {
         let mut groups: BTreeMap<QuorumSet, Vec<NodeIndex>> = BTreeMap::new();
-        for &node in nodes {
-            groups.entry(restrict_set(&quorum_sets[node as usize], nodes)).or_default().push(node);
+        for run in list_runs(quorum_sets, &Vec::from_iter(nodes.iter().copied())) {
+            groups.entry(restrict_set(&quorum_sets[run[0] as usize], nodes)).or_default().extend(run);
         }
         Self { groups }
     }
@@ -39,6 +39,11 @@ pub(super) fn list_occurrences(set: &QuorumSet) -> Vec<NodeIndex> {
     set.validators.iter().copied().chain(set.inner_sets.iter().flat_map(list_occurrences)).collect()
 }
 
+/// Splits `nodes` into runs with equal quorum sets, so that a shared set is evaluated once.
+fn list_runs<'a>(quorum_sets: &[QuorumSet], nodes: &'a [NodeIndex]) -> impl Iterator<Item = &'a [NodeIndex]> {
+    nodes.chunk_by(|&left, &right| quorum_sets[left as usize] == quorum_sets[right as usize])
+}
+
 fn restrict_set(set: &QuorumSet, nodes: &NodeSet) -> QuorumSet {
     QuorumSet {
         threshold: set.threshold,
@@ -55,8 +60,9 @@ pub(super) fn collect_all_nodes(quorum_sets: &[QuorumSet]) -> NodeSet {
 pub(super) fn find_greatest_quorum(quorum_sets: &[QuorumSet], mut nodes: NodeSet) -> NodeSet {
     loop {
         let is_satisfied =
-            |&node: &NodeIndex| quorum_sets[node as usize].is_satisfied_by(&|other| nodes.contains(&other));
-        let satisfied: NodeSet = nodes.iter().copied().filter(is_satisfied).collect();
+            |run: &&[NodeIndex]| quorum_sets[run[0] as usize].is_satisfied_by(&|other| nodes.contains(&other));
+        let node_list = Vec::from_iter(nodes.iter().copied());
+        let satisfied: NodeSet = list_runs(quorum_sets, &node_list).filter(is_satisfied).flatten().copied().collect();
         if satisfied.len() == nodes.len() {
             return nodes;
         }

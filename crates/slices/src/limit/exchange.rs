@@ -1,57 +1,65 @@
-//! Quorum exchanges over a contact trace, for arbitrary quorum sets.
+//! Quorum exchanges about one entry over a contact trace, for arbitrary quorum sets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_fba::{Federation, NodeIndex, QuorumSet};
-use rayon::prelude::*;
+use cowbridge_fba::{Federation, NodeIndex, QuorumRule, QuorumSet};
 
-use super::FINALITY_EXCHANGE_COUNT;
-use super::flood::{LANE_COUNT, Steps, Trace, reverse_order};
+use super::flood::{LANE_COUNT, NEVER, Steps, Trace, reverse_order};
 
-/// Who listens to whom.
+/// For each charger, the step at which it reaches a phase.
+pub(super) type Phase = Vec<u32>;
+
+/// When each charger hears that each speaker has reached a phase. Indexed by batch of [`LANE_COUNT`] speakers, by
+/// charger, and by speaker within the batch.
+type Arrivals = Vec<Vec<Steps>>;
+
+type Rule = fn(&Federation, &dyn Fn(NodeIndex) -> Steps) -> Steps;
+
+/// Who listens to whom about the logs of one valley.
 pub(super) struct Network<'a> {
     trace: &'a Trace<'a>,
-    /// One observer's view per distinct quorum set.
-    federations: Vec<Federation>,
-    /// Each charger's index into `federations`.
-    federation_indexes: Vec<usize>,
-    /// For each charger, in ascending order, the chargers whose quorums can contain it.
-    listeners: Vec<Vec<NodeIndex>>,
+    chargers: Vec<NodeIndex>,
+    /// Per distinct quorum set, an observer's view and the chargers that have it.
+    federations: Vec<(Federation, Vec<usize>)>,
+    /// Sorted. The chargers that some quorum can contain.
+    speakers: Vec<NodeIndex>,
 }
 
-/// When each listener hears that each speaker has reached a phase. Indexed like `Network::listeners`.
-type Arrivals = Vec<Vec<Steps>>;
+#[derive(Clone, Debug)]
+pub(super) struct Exchanges {
+    /// Indexed by exchange count. Phase 0 is delivery.
+    pub phases: Vec<Phase>,
+    /// When each charger has heard the votes of a fast quorum.
+    pub fast_phase: Phase,
+}
 
 impl<'a> Network<'a> {
     pub fn new(trace: &'a Trace<'a>, quorum_sets: &[QuorumSet], fast_margin: Option<u32>) -> Self {
-        let mut set_indexes: BTreeMap<&QuorumSet, usize> = quorum_sets.iter().map(|set| (set, 0)).collect();
-        set_indexes.values_mut().enumerate().for_each(|(position, index)| *index = position);
-        let federations: Vec<Federation> =
-            set_indexes.par_iter().map(|(own_set, _)| build_federation(own_set, quorum_sets, fast_margin)).collect();
-        let federation_indexes: Vec<usize> = quorum_sets.iter().map(|set| set_indexes[set]).collect();
-        let mut listeners = vec![Vec::new(); quorum_sets.len()];
-        for (listener, &index) in (0..).zip(&federation_indexes) {
-            federations[index].get_members().iter().for_each(|&speaker| listeners[speaker as usize].push(listener));
-        }
-        Self { trace, federations, federation_indexes, listeners }
+        let mut listeners: BTreeMap<&QuorumSet, Vec<usize>> = BTreeMap::new();
+        quorum_sets.iter().enumerate().for_each(|(charger, set)| listeners.entry(set).or_default().push(charger));
+        let build = |(own_set, chargers)| (build_federation(own_set, quorum_sets, fast_margin), chargers);
+        let federations: Vec<_> = listeners.into_iter().map(build).collect();
+        let speakers = BTreeSet::from_iter(federations.iter().flat_map(|(federation, _)| federation.get_members()));
+        let speakers = speakers.into_iter().copied().collect();
+        Self { trace, chargers: (0..quorum_sets.len() as NodeIndex).collect(), federations, speakers }
     }
 
-    /// Given when each charger holds each entry, returns when it completes each of `exchange_count` exchanges.
+    /// Runs `exchange_count` exchanges about an entry that `origin` writes at `start_step`.
     ///
     /// Odd exchanges are accept steps, so they also end when a blocking set has completed them. Even exchanges confirm.
-    /// The votes of a fast quorum, if enabled, end the exchange that gives finality.
-    pub fn run_exchanges(&self, deliveries: Vec<Steps>, exchange_count: usize) -> Vec<Vec<Steps>> {
-        let mut arrivals = self.broadcast_phase(&deliveries);
-        let fast_finality = self
-            .apply_rule(&deliveries, &arrivals, |federation, get_lengths| federation.find_fast_lengths(get_lengths));
-        let mut phases = vec![deliveries];
+    pub fn run_exchanges(&self, origin: NodeIndex, start_step: u32, exchange_count: usize) -> Exchanges {
+        let starts = std::array::from_fn(|lane| if lane == 0 { start_step } else { NEVER });
+        let deliveries = self.trace.find_arrivals(&[origin; LANE_COUNT], &starts, &self.chargers);
+        let mut phases: Vec<Phase> = vec![deliveries.iter().map(|steps| steps[0]).collect()];
+        if exchange_count == 0 {
+            return Exchanges { phases, fast_phase: vec![NEVER; self.chargers.len()] };
+        }
+        let mut arrivals = self.broadcast_phase(&phases[0]);
+        let fast_phase = self.apply_rule(&phases[0], &arrivals, |federation, get| federation.find_fast_lengths(get));
         for exchange in 1..=exchange_count {
             let previous = &phases[exchange - 1];
-            let mut completed = self
-                .apply_rule(previous, &arrivals, |federation, get_lengths| federation.find_quorum_lengths(get_lengths));
-            if exchange == FINALITY_EXCHANGE_COUNT {
-                lower_steps(&mut completed, &fast_finality);
-            }
+            let mut completed =
+                self.apply_rule(previous, &arrivals, |federation, get| federation.find_quorum_lengths(get));
             let is_accept_step = exchange % 2 == 1;
             if is_accept_step || exchange < exchange_count {
                 arrivals = self.broadcast_phase(&completed);
@@ -61,63 +69,51 @@ impl<'a> Network<'a> {
             }
             phases.push(completed);
         }
-        phases
+        Exchanges { phases, fast_phase }
     }
 
-    /// Lowers `completed` to when a blocking set is heard. Returns whether any step changed.
-    fn apply_blocking_rule(&self, previous: &[Steps], arrivals: &Arrivals, completed: &mut [Steps]) -> bool {
-        let blocked = self.apply_rule(previous, arrivals, |federation, get_lengths| {
-            federation.get_own_set().find_blocking_lengths(&get_lengths)
-        });
-        lower_steps(completed, &blocked)
+    /// Lowers `completed` to when a blocking set is heard. Returns whether the step of a speaker changed.
+    fn apply_blocking_rule(&self, previous: &Phase, arrivals: &Arrivals, completed: &mut Phase) -> bool {
+        let blocked =
+            self.apply_rule(previous, arrivals, |federation, get| federation.get_own_set().find_blocking_lengths(&get));
+        let has_changed = self.speakers.iter().any(|&speaker| blocked[speaker as usize] < completed[speaker as usize]);
+        completed.iter_mut().zip(blocked).for_each(|(step, bound)| *step = bound.min(*step));
+        has_changed
     }
 
-    fn broadcast_phase(&self, phase: &[Steps]) -> Arrivals {
-        let broadcast = |(speaker, listeners): (usize, &Vec<NodeIndex>)| match listeners.is_empty() {
-            true => Vec::new(),
-            false => self.trace.find_arrivals(&[speaker as NodeIndex; LANE_COUNT], &phase[speaker], listeners),
+    fn broadcast_phase(&self, phase: &Phase) -> Arrivals {
+        let broadcast = |batch: &[NodeIndex]| {
+            let sources = std::array::from_fn(|lane| batch.get(lane).copied().unwrap_or(0));
+            let starts = std::array::from_fn(|lane| batch.get(lane).map_or(NEVER, |&speaker| phase[speaker as usize]));
+            self.trace.find_arrivals(&sources, &starts, &self.chargers)
         };
-        self.listeners.par_iter().enumerate().with_max_len(1).map(broadcast).collect()
+        self.speakers.chunks(LANE_COUNT).map(broadcast).collect()
     }
 
-    /// Returns when each charger has itself reached `previous`, and what it has heard satisfies `rule`.
-    fn apply_rule(
-        &self,
-        previous: &[Steps],
-        arrivals: &Arrivals,
-        rule: fn(&Federation, &dyn Fn(NodeIndex) -> Steps) -> Steps,
-    ) -> Vec<Steps> {
-        let apply = |(listener, own_steps): (usize, &Steps)| {
-            let get_lengths = |speaker: NodeIndex| {
-                let position = self.listeners[speaker as usize].binary_search(&(listener as NodeIndex));
-                reverse_order(arrivals[speaker as usize][position.expect("a charger listens to its members")])
-            };
-            let heard = reverse_order(rule(&self.federations[self.federation_indexes[listener]], &get_lengths));
-            std::array::from_fn(|lane| heard[lane].max(own_steps[lane]))
-        };
-        previous.par_iter().enumerate().map(apply).collect()
+    /// Returns when each charger has itself reached `previous`, and what it has heard satisfies `rule`. A lane of `rule`
+    /// is one listener.
+    fn apply_rule(&self, previous: &Phase, arrivals: &Arrivals, rule: Rule) -> Phase {
+        let mut phase = previous.clone();
+        for (federation, listeners) in &self.federations {
+            for batch in listeners.chunks(LANE_COUNT) {
+                let get_lengths = |speaker: NodeIndex| {
+                    let index = self.speakers.binary_search(&speaker).expect("every member is a speaker");
+                    let get_step = |&listener: &usize| arrivals[index / LANE_COUNT][listener][index % LANE_COUNT];
+                    reverse_order(std::array::from_fn(|lane| batch.get(lane).map_or(NEVER, get_step)))
+                };
+                for (&listener, step) in batch.iter().zip(reverse_order(rule(federation, &get_lengths))) {
+                    phase[listener] = phase[listener].max(step);
+                }
+            }
+        }
+        phase
     }
-}
-
-/// Lowers each of `steps` to its bound. Returns whether any changed.
-fn lower_steps(steps: &mut [Steps], bounds: &[Steps]) -> bool {
-    let mut has_changed = false;
-    for (step, &bound) in steps.as_flattened_mut().iter_mut().zip(bounds.as_flattened()) {
-        has_changed |= bound < *step;
-        *step = bound.min(*step);
-    }
-    has_changed
 }
 
 fn build_federation(own_set: &QuorumSet, quorum_sets: &[QuorumSet], fast_margin: Option<u32>) -> Federation {
-    let mut federation = Federation::new(None, own_set.clone());
-    if let Some(fast_margin) = fast_margin {
-        federation.enable_one_exchange(fast_margin);
-    }
-    // Declaring a non-member is cheap, so those go first.
-    let (members, others): (Vec<_>, Vec<_>) = (0..).zip(quorum_sets).partition(|&(node, _)| federation.is_member(node));
-    for (node, quorum_set) in others.into_iter().chain(members) {
-        federation.declare_quorum_set(node, quorum_set);
+    let mut federation = QuorumRule { quorum_set: own_set.clone().into(), fast_margin }.build_federation(None);
+    while let Some(&node) = federation.get_members().iter().find(|&&node| federation.get_declared_set(node).is_none()) {
+        federation.declare_quorum_set(node, &quorum_sets[node as usize]);
     }
     federation
 }

@@ -4,20 +4,34 @@ mod exchange;
 pub(crate) mod flood;
 mod scenario;
 
-use cowbridge_fba::{NodeIndex, QuorumSet};
-use serde::Serialize;
+use std::collections::BTreeMap;
 
-use crate::PlugIn;
-use exchange::Network;
-use flood::{LANE_COUNT, NEVER, Trace};
+use cowbridge_fba::NodeIndex;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::{PlugIn, QuorumPlan, TrafficHistory};
+use exchange::{Exchanges, Network, Phase};
+use flood::Trace;
 pub use scenario::compute_limit;
 
-/// Exchanges that this protocol takes.
+/// Exchanges that this protocol takes without a fast quorum.
 pub const FINALITY_EXCHANGE_COUNT: usize = 2;
 /// Exchanges in one slot of the Stellar Consensus Protocol.
 pub const SCP_EXCHANGE_COUNT: usize = 6;
 
 const INFINITE_DELAY: u32 = u32::MAX;
+/// Sessions that [`Limit::from_history`] samples.
+const HISTORY_SESSION_COUNT: usize = 256;
+
+/// What a charger has completed for an entry.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Stage {
+    /// This many quorum exchanges. 0 is delivery only.
+    Exchanges(usize),
+    /// [`FINALITY_EXCHANGE_COUNT`] exchanges or the votes of a fast quorum, whichever is earlier.
+    Finality,
+}
 
 /// The earliest time at which each charger can complete each exchange for each sampled session.
 #[derive(Clone, Debug)]
@@ -25,13 +39,14 @@ pub struct Limit {
     /// The contact index of each session that took place, in ascending order.
     sessions: Vec<usize>,
     observers: Vec<NodeIndex>,
-    /// Indexed by exchange count, position in `sessions` and charger. `INFINITE_DELAY` if the trace ends first.
-    delays_s: Vec<Vec<Vec<u32>>>,
+    /// Indexed like `sessions`. Holds delays in seconds instead of steps, and `INFINITE_DELAY` if the trace ends first.
+    delays_s: Vec<Exchanges>,
 }
 
 /// Nearest-rank percentiles over (session, observer) pairs. A percentile is `None` if it is infinite or has no pairs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct LimitSummary {
+    /// The most exchanges that a pair takes.
     pub exchange_count: usize,
     pub p50_hours: Option<f64>,
     pub p99_hours: Option<f64>,
@@ -39,37 +54,57 @@ pub struct LimitSummary {
     pub never_count: usize,
 }
 
+impl LimitSummary {
+    /// Returns p50 and p99 as text.
+    pub fn format_hours(&self) -> [String; 2] {
+        [self.p50_hours, self.p99_hours].map(|hours| hours.map_or("never".into(), |hours| format!("{hours:.1}")))
+    }
+}
+
 impl Limit {
-    /// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `visits[sessions[..]]`.
+    /// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `traffic.visits[sessions[..]]`.
     ///
-    /// `visits` is sorted by time and holds only contacts that carry news. `sessions` is in ascending order.
-    /// `quorum_sets` is validated and indexed by charger. Summaries cover `observers`. With a `fast_margin`, exchange
-    /// [`FINALITY_EXCHANGE_COUNT`] also ends on the votes of a fast quorum.
+    /// `traffic` holds only contacts that carry updates. `sessions` is in ascending order. `plan` is validated. Summaries
+    /// cover `observers`. `fast_margin` affects only [`Stage::Finality`].
     pub fn from_visits(
-        visits: &[PlugIn],
-        quorum_sets: &[QuorumSet],
+        traffic: &TrafficHistory,
+        plan: &QuorumPlan,
         fast_margin: Option<u32>,
         sessions: Vec<usize>,
         observers: Vec<NodeIndex>,
         exchange_count: usize,
     ) -> Self {
-        let trace = Trace::new(visits, quorum_sets.len());
-        let network = Network::new(&trace, quorum_sets, fast_margin);
-        let chargers: Vec<NodeIndex> = (0..quorum_sets.len() as NodeIndex).collect();
-        let mut delays_s = vec![Vec::new(); exchange_count + 1];
-        for batch in sessions.chunks(LANE_COUNT) {
-            let sources = std::array::from_fn(|lane| batch.get(lane).map_or(0, |&step| visits[step].charger));
-            let starts = std::array::from_fn(|lane| batch.get(lane).map_or(NEVER, |&step| step as u32));
-            let phases = network.run_exchanges(trace.find_arrivals(&sources, &starts, &chargers), exchange_count);
-            for (phase, rows) in phases.iter().zip(&mut delays_s) {
-                for (lane, &start) in batch.iter().enumerate() {
-                    let compute_delay = |end: &PlugIn| u32::try_from(end.time_s - visits[start].time_s).ok();
-                    let delays = phase.iter().map(|steps| visits.get(steps[lane] as usize).and_then(compute_delay));
-                    rows.push(delays.map(|delay| delay.unwrap_or(INFINITE_DELAY)).collect());
-                }
-            }
-        }
-        Self { sessions, observers, delays_s }
+        let visits = &traffic.visits;
+        let trace = Trace::new(visits, plan.count_chargers());
+        let get_valley =
+            |&step: &usize| &*traffic.valley_names[traffic.valleys[visits[step].charger as usize] as usize];
+        let systems = plan.list_systems(sessions.iter().map(get_valley)).into_par_iter();
+        let networks: BTreeMap<Option<&str>, Network> =
+            systems.map(|valley| (valley, Network::new(&trace, &plan.list_sets(valley), fast_margin))).collect();
+        let run_session = |step: &usize| {
+            let (start, network) =
+                (&visits[*step], networks.get(&Some(get_valley(step))).unwrap_or_else(|| &networks[&None]));
+            let Exchanges { phases, fast_phase } = network.run_exchanges(start.charger, *step as u32, exchange_count);
+            let compute_delay = |end: &PlugIn| u32::try_from(end.time_s - start.time_s).ok();
+            let convert_step = |end: u32| visits.get(end as usize).and_then(compute_delay).unwrap_or(INFINITE_DELAY);
+            let convert_phase = |phase: Phase| phase.into_iter().map(convert_step).collect();
+            Exchanges { phases: phases.into_iter().map(convert_phase).collect(), fast_phase: convert_phase(fast_phase) }
+        };
+        Self { delays_s: sessions.par_iter().map(run_session).collect(), sessions, observers }
+    }
+
+    /// Computes the limit that `plan` would have had on past traffic, without faults. Returns `None` if the history is
+    /// shorter than a week.
+    pub fn from_history(traffic: &TrafficHistory, plan: &QuorumPlan, fast_margin: Option<u32>) -> Option<Self> {
+        let periodic_traffic = traffic.repeat_last_period()?;
+        let sessions = periodic_traffic.sample_steps(HISTORY_SESSION_COUNT, |_| true);
+        let mut is_visited = vec![false; plan.count_chargers()];
+        periodic_traffic.visits.iter().for_each(|visit| is_visited[visit.charger as usize] = true);
+        let observers =
+            (0..plan.count_chargers() as NodeIndex).filter(|&charger| is_visited[charger as usize]).collect();
+        let (valleys, valley_names) = (traffic.valleys.clone(), traffic.valley_names.clone());
+        let traffic = TrafficHistory { valleys, valley_names, visits: periodic_traffic.visits };
+        Some(Self::from_visits(&traffic, plan, fast_margin, sessions, observers, FINALITY_EXCHANGE_COUNT))
     }
 
     /// Returns the sessions that took place, in ascending order.
@@ -81,17 +116,18 @@ impl Limit {
         &self.observers
     }
 
-    /// Returns the seconds from `session` until `observer` completes `exchange_count` exchanges; 0 exchanges is
-    /// delivery only. Returns `None` if that never happens, or if `session` is not one of `get_sessions`.
-    pub fn get_delay_s(&self, exchange_count: usize, session: usize, observer: NodeIndex) -> Option<u32> {
-        let position = self.sessions.binary_search(&session).ok()?;
-        Some(self.delays_s[exchange_count][position][observer as usize]).filter(|&delay| delay != INFINITE_DELAY)
+    /// Returns the seconds from `session` until `observer` completes `stage`. Returns `None` if that never happens, or if
+    /// `session` is not one of `get_sessions`.
+    pub fn get_delay_s(&self, stage: Stage, session: usize, observer: NodeIndex) -> Option<u32> {
+        let index = self.sessions.binary_search(&session).ok()?;
+        Some(get_stage_delay(&self.delays_s[index], stage, observer)).filter(|&delay| delay != INFINITE_DELAY)
     }
 
-    pub fn summarize_delays(&self, exchange_count: usize) -> LimitSummary {
-        let rows = self.delays_s[exchange_count].iter();
+    pub fn summarize_delays(&self, stage: Stage) -> LimitSummary {
+        let exchange_count = if let Stage::Exchanges(count) = stage { count } else { FINALITY_EXCHANGE_COUNT };
+        let rows = self.delays_s.iter();
         let mut delays: Vec<u32> =
-            rows.flat_map(|row| self.observers.iter().map(|&observer| row[observer as usize])).collect();
+            rows.flat_map(|row| self.observers.iter().map(|&observer| get_stage_delay(row, stage, observer))).collect();
         delays.sort_unstable();
         let find_percentile = |percent: usize| {
             let delay = *delays.get((delays.len() * percent).div_ceil(100).checked_sub(1)?)?;
@@ -104,5 +140,13 @@ impl Limit {
             pair_count: delays.len(),
             never_count: delays.len() - delays.partition_point(|&delay| delay != INFINITE_DELAY),
         }
+    }
+}
+
+fn get_stage_delay(delays_s: &Exchanges, stage: Stage, observer: NodeIndex) -> u32 {
+    let observer = observer as usize;
+    match stage {
+        Stage::Exchanges(count) => delays_s.phases[count][observer],
+        Stage::Finality => delays_s.phases[FINALITY_EXCHANGE_COUNT][observer].min(delays_s.fast_phase[observer]),
     }
 }

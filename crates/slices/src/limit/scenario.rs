@@ -1,25 +1,23 @@
 //! Applies a scenario's faults to its contacts.
 
-use cowbridge_fba::QuorumSet;
 use cowbridge_scenario::{FaultKind, Scenario};
 
 use super::Limit;
-use crate::PlugIn;
+use crate::{PlugIn, QuorumPlan, TrafficHistory};
 
 /// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `sampled_contacts`, which are indexes
-/// into `scenario.contacts`. `quorum_sets` is validated and indexed by charger. [`Limit::from_visits`] describes
-/// `fast_margin`.
+/// into `scenario.contacts`. [`Limit::from_visits`] describes `plan` and `fast_margin`.
 ///
 /// A tampered charger neither votes nor relays, from the start. A stopped charger has no contacts, and a session there
 /// is left out. Every phone relays and no disk loses news, which errs towards a lower limit.
 pub fn compute_limit(
     scenario: &Scenario,
-    quorum_sets: &[QuorumSet],
+    plan: &QuorumPlan,
     fast_margin: Option<u32>,
     sampled_contacts: &[usize],
     exchange_count: usize,
 ) -> Limit {
-    assert_eq!(quorum_sets.len(), scenario.chargers.len(), "one quorum set per charger");
+    assert_eq!(plan.count_chargers(), scenario.chargers.len(), "one quorum set per charger");
     let contact_indexes = select_working_contacts(scenario);
     let contacts = contact_indexes.iter().map(|&index| &scenario.contacts[index]);
     let visits: Vec<PlugIn> = contacts
@@ -29,7 +27,8 @@ pub fn compute_limit(
         sampled_contacts.iter().filter_map(|index| contact_indexes.binary_search(index).ok()).collect();
     steps.sort_unstable();
     let observers = scenario.list_surviving_honest_chargers();
-    let mut limit = Limit::from_visits(&visits, quorum_sets, fast_margin, steps, observers, exchange_count);
+    let traffic = TrafficHistory { visits, ..TrafficHistory::new(&scenario.chargers, &[]) };
+    let mut limit = Limit::from_visits(&traffic, plan, fast_margin, steps, observers, exchange_count);
     limit.sessions.iter_mut().for_each(|session| *session = contact_indexes[*session]);
     limit
 }

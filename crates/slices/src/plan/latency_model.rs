@@ -1,173 +1,230 @@
-//! A fast estimate of the limit for any backbone that all chargers share, from tables computed once.
+//! A fast estimate of the time to finality under any flat set that all chargers share, from tables computed once.
 //!
-//! The history is treated as periodic, so that sessions late in it complete too. Delays are whole hours in a `u8`: the
-//! baseline instruction sets compare 16 of those at once.
+//! The history is treated as periodic, so that sessions late in it complete too. Delays are whole hours in a `u8`, so
+//! that one instruction compares 16 or 32 of them.
 
-use cowbridge_fba::{NodeIndex, QuorumSet};
-use cowbridge_scenario::DAY_S;
+use std::collections::BTreeSet;
+
+use cowbridge_fba::NodeIndex;
 use rayon::prelude::*;
 
+use crate::PlugIn;
 use crate::limit::flood::{LANE_COUNT, NEVER, Steps, Trace};
-use crate::{PlugIn, TrafficHistory};
+use crate::traffic::PeriodicTraffic;
 
 const HOUR_S: i64 = 3_600;
-/// A shorter history says little about delays of three days.
-const MIN_PERIOD_DAYS: i64 = 7;
-/// Older traffic is ignored, which bounds the tables.
-const MAX_PERIOD_DAYS: i64 = 28;
-const SESSION_COUNT: usize = 384;
-/// The observers sampled, and the most members that a backbone may have.
-const WIDTH: usize = 64;
+/// The tables have one row per candidate and departure slot.
+const SLOT_HOURS: usize = 2;
+const SLOT_S: i64 = SLOT_HOURS as i64 * HOUR_S;
+const SESSION_COUNT: usize = 192;
+/// The observers sampled, and the most members that a set may have.
+pub(super) const WIDTH: usize = 64;
+/// The share of the members that are silent in a period with faults: 5% Byzantine, and 1% broken.
+const SILENT_SHARE: f64 = 0.06;
+/// The weight of periods with faults in the cost.
+const FAULT_WEIGHT: f64 = 0.5;
 
 type Delays = [u8; WIDTH];
 
-pub(super) struct LatencyModel {
-    period_hours: usize,
-    /// The column of each charger that is a candidate. The sampled observers come before the candidates.
-    columns: Vec<usize>,
-    column_count: usize,
-    /// Per candidate: for each hour of the period, a row with the delay from that candidate to each column.
-    hops: Vec<Vec<u8>>,
-    /// The hour of each sampled session, and a row with its delivery delay to each column.
-    sessions: Vec<(usize, Vec<u8>)>,
+/// The votes that finalize an entry after two exchanges, and after one.
+#[derive(Clone, Copy)]
+pub(super) struct Thresholds {
+    pub quorum: usize,
+    pub fast: usize,
 }
 
-impl LatencyModel {
-    /// Returns `None` if `traffic` is too short.
-    pub fn new(traffic: &TrafficHistory, candidates: &[NodeIndex]) -> Option<Self> {
-        let period_days = ((traffic.get_duration_s() + DAY_S / 2) / DAY_S).min(MAX_PERIOD_DAYS);
-        if period_days < MIN_PERIOD_DAYS {
-            return None;
-        }
-        let visits = repeat_last_period(&traffic.visits, period_days * DAY_S);
-        let charger_count = traffic.valleys.len();
-        let trace = Trace::new(&visits, charger_count);
-        let chargers: Vec<NodeIndex> = (0..charger_count as NodeIndex).collect();
-        let observers = (0..WIDTH).map(|index| (index * charger_count / WIDTH) as NodeIndex);
-        let targets: Vec<NodeIndex> = observers.chain(candidates.iter().copied()).collect();
+/// An update that appears at `source` during `step`. Its delays count from `time_s`.
+struct Departure {
+    source: NodeIndex,
+    step: usize,
+    time_s: i64,
+}
 
-        // Returns one row per (source, first step, time), in a single vector.
-        let measure_delays = |items: &[(NodeIndex, usize, i64)]| {
-            let mut rows = Vec::with_capacity(items.len() * targets.len());
-            for batch in items.chunks(LANE_COUNT) {
-                let sources = std::array::from_fn(|lane| batch.get(lane).map_or(0, |item| item.0));
-                let starts: Steps = std::array::from_fn(|lane| batch.get(lane).map_or(NEVER, |item| item.1 as u32));
-                let arrivals = trace.find_arrivals(&sources, &starts, &chargers);
-                for (lane, &(source, _, time_s)) in batch.iter().enumerate() {
-                    rows.extend(targets.iter().map(
-                        |&target| match visits.get(arrivals[target as usize][lane] as usize) {
-                            _ if target == source => 0,
-                            Some(arrival) => round_to_hours(arrival.time_s - time_s).try_into().unwrap_or(u8::MAX),
-                            None => u8::MAX,
-                        },
-                    ));
-                }
-            }
-            rows
-        };
-        let period_hours = period_days as usize * 24;
-        let measure_hops = |&candidate: &NodeIndex| {
-            let times = (0..period_hours as i64).map(|hour| hour * HOUR_S);
-            let find_step = |time_s| visits.partition_point(|visit| visit.time_s < time_s);
-            measure_delays(&times.map(|time_s| (candidate, find_step(time_s), time_s)).collect::<Vec<_>>())
-        };
-        let steps = (0..SESSION_COUNT).map(|index| index * (visits.len() / 2) / SESSION_COUNT);
-        let items: Vec<_> = steps.map(|step| (visits[step].charger, step, visits[step].time_s)).collect();
-        let deliveries = measure_delays(&items);
-        let rows = deliveries.chunks(targets.len()).map(<[u8]>::to_vec);
+pub(super) struct Session {
+    slot: usize,
+    /// The delay from the start of `slot` until each column holds the entry.
+    deliveries: Vec<u8>,
+}
+
+pub(super) struct LatencyModel<'a> {
+    traffic: &'a PeriodicTraffic,
+    trace: Trace<'a>,
+    slot_count: usize,
+    /// The charger of each column: [`WIDTH`] sampled observers, then the candidates.
+    targets: Vec<NodeIndex>,
+    /// The column of each charger that is a candidate.
+    columns: Vec<usize>,
+    /// Per candidate: for each slot, a row with the delay from that candidate to each column.
+    hops: Vec<Vec<u8>>,
+}
+
+impl<'a> LatencyModel<'a> {
+    pub fn new(traffic: &'a PeriodicTraffic, charger_count: usize, candidates: &[NodeIndex]) -> Self {
+        let observers = (0..WIDTH).map(|index| (index * charger_count / WIDTH) as NodeIndex);
         let mut columns = vec![usize::MAX; charger_count];
         (WIDTH..).zip(candidates).for_each(|(column, &candidate)| columns[candidate as usize] = column);
-        Some(Self {
-            period_hours,
+        let mut model = Self {
+            traffic,
+            trace: Trace::new(&traffic.visits, charger_count),
+            slot_count: (traffic.period_s / SLOT_S) as usize,
+            targets: observers.chain(candidates.iter().copied()).collect(),
             columns,
-            column_count: targets.len(),
-            hops: candidates.par_iter().map(measure_hops).collect(),
-            sessions: items.iter().map(|item| round_to_hours(item.2) as usize).zip(rows).collect(),
-        })
-    }
-
-    /// Returns the sum of the fourth powers of the times to finality, which weighs the tail as well as the median.
-    /// `backbone` names only candidates.
-    pub fn estimate_cost(&self, backbone: &QuorumSet) -> u64 {
-        let members: Vec<usize> = backbone.collect_nodes().iter().map(|&node| self.columns[node as usize]).collect();
-        let mut lanes = vec![0; self.column_count];
-        members.iter().enumerate().for_each(|(lane, &column)| lanes[column] = lane);
-        let estimate_session = |(hour, deliveries): &(usize, Vec<u8>)| {
-            let get_hops = |column, delay| self.get_hops(column, hour + usize::from(delay));
-            let accepts = select_quorum_delays(backbone, &|voter| {
-                let column = self.columns[voter as usize];
-                let (mut delays, hops) = ([0; WIDTH], get_hops(column, deliveries[column]));
-                delays.iter_mut().zip(&members).for_each(|(delay, &member)| *delay = hops[member]);
-                add_delay(&delays, deliveries[column])
-            });
-            let finals = select_quorum_delays(backbone, &|acceptor| {
-                let column = self.columns[acceptor as usize];
-                let accept = accepts[lanes[column]];
-                add_delay(get_hops(column, accept), accept)
-            });
-            sum_costs(&finals)
+            hops: Vec::new(),
         };
-        self.sessions.iter().map(estimate_session).sum()
-    }
-
-    /// Like [`Self::estimate_cost`], for finality on the votes of `fast_set`.
-    pub fn estimate_one_exchange_cost(&self, fast_set: &QuorumSet) -> u64 {
-        let estimate_session = |(hour, deliveries): &(usize, Vec<u8>)| {
-            sum_costs(&select_quorum_delays(fast_set, &|voter| {
-                let column = self.columns[voter as usize];
-                let hops = self.get_hops(column, hour + usize::from(deliveries[column]));
-                add_delay(hops, deliveries[column])
-            }))
+        let measure_hops = |&source: &NodeIndex| {
+            let times = (0..model.slot_count as i64).map(|slot| slot * SLOT_S);
+            let find_step = |time_s| traffic.visits.partition_point(|visit| visit.time_s < time_s);
+            model.measure_delays(&Vec::from_iter(times.map(|time_s| Departure {
+                source,
+                step: find_step(time_s),
+                time_s,
+            })))
         };
-        self.sessions.iter().map(estimate_session).sum()
+        model.hops = candidates.par_iter().map(measure_hops).collect();
+        model
     }
 
-    /// Returns the delays to every column of news that leaves `column` at `hour`.
-    fn get_hops(&self, column: usize, hour: usize) -> &[u8] {
-        &self.hops[column - WIDTH][hour % self.period_hours * self.column_count..][..self.column_count]
+    /// Returns one row per departure, in a single vector.
+    fn measure_delays(&self, departures: &[Departure]) -> Vec<u8> {
+        let distinct_targets = Vec::from_iter(BTreeSet::from_iter(self.targets.iter().copied()));
+        let find_index = |target| distinct_targets.partition_point(|other| other < target);
+        let indexes: Vec<usize> = self.targets.iter().map(find_index).collect();
+        let mut rows = Vec::with_capacity(departures.len() * indexes.len());
+        for batch in departures.chunks(LANE_COUNT) {
+            let sources = std::array::from_fn(|lane| batch.get(lane).map_or(0, |item| item.source));
+            let starts: Steps = std::array::from_fn(|lane| batch.get(lane).map_or(NEVER, |item| item.step as u32));
+            let arrivals = self.trace.find_arrivals(&sources, &starts, &distinct_targets);
+            for (lane, departure) in batch.iter().enumerate() {
+                rows.extend(indexes.iter().map(
+                    |&index| match self.traffic.visits.get(arrivals[index][lane] as usize) {
+                        _ if distinct_targets[index] == departure.source => 0,
+                        Some(arrival) => round_to_hours(arrival.time_s - departure.time_s),
+                        None => u8::MAX,
+                    },
+                ));
+            }
+        }
+        rows
+    }
+
+    /// Samples sessions evenly from the visits for which `is_origin` holds.
+    pub fn sample_sessions(&self, is_origin: impl Fn(&PlugIn) -> bool) -> Vec<Session> {
+        let describe = |step: usize| {
+            let visit = &self.traffic.visits[step];
+            Departure { source: visit.charger, step, time_s: visit.time_s / SLOT_S * SLOT_S }
+        };
+        let departures = Vec::from_iter(self.traffic.sample_steps(SESSION_COUNT, is_origin).into_iter().map(describe));
+        let deliveries = self.measure_delays(&departures);
+        let rows = departures.iter().zip(deliveries.chunks(self.targets.len()));
+        rows.map(|(item, row)| Session { slot: (item.time_s / SLOT_S) as usize, deliveries: row.to_vec() }).collect()
+    }
+
+    /// Returns the sum of the delays from each session to `candidate`, and from there to each observer.
+    pub fn sum_vote_delays(&self, sessions: &[Session], candidate: NodeIndex) -> u32 {
+        let column = self.columns[candidate as usize];
+        let votes =
+            sessions.iter().flat_map(|session| self.reach_observers(session, column, session.deliveries[column]));
+        votes.map(u32::from).sum()
+    }
+
+    /// Returns the fourth-power mean of the hours to finality, which weighs the tail as well as the median. `members` are
+    /// at most [`WIDTH`] candidates.
+    ///
+    /// Faults need no sampling. If members are silent independently, a fast quorum ends with the vote of rank
+    /// `thresholds.fast + k`, where `k` has a negative binomial distribution. Past the last rank it takes two exchanges.
+    pub fn estimate_hours(&self, sessions: &[Session], members: &[NodeIndex], thresholds: Thresholds) -> f64 {
+        let columns: Vec<usize> = members.iter().map(|&member| self.columns[member as usize]).collect();
+        let silent_count = (thresholds.quorum as f64 * SILENT_SHARE * FAULT_WEIGHT).round() as usize;
+        let quorum_rank = (thresholds.quorum + silent_count).min(members.len());
+        let weights = compute_rank_weights(thresholds.fast, members.len());
+        let fallback_weight = 1.0 - weights.iter().sum::<f64>();
+        let mut rows = vec![[0; WIDTH]; members.len()];
+        let mut total_cost = 0.0;
+        for session in sessions {
+            for (row, &voter) in rows.iter_mut().zip(&columns) {
+                let hops = self.get_hops(session, voter, session.deliveries[voter]);
+                row.iter_mut().zip(&columns).for_each(|(delay, &member)| *delay = hops[member]);
+                *row = add_delay(*row, session.deliveries[voter]);
+            }
+            let accepts = sort_from_rank(&mut rows, quorum_rank)[0];
+            for ((row, &acceptor), accept) in rows.iter_mut().zip(&columns).zip(accepts) {
+                *row = self.reach_observers(session, acceptor, accept);
+            }
+            let finals = sort_from_rank(&mut rows, quorum_rank)[0];
+            for (row, &voter) in rows.iter_mut().zip(&columns) {
+                *row = self.reach_observers(session, voter, session.deliveries[voter]);
+            }
+            let fast_rows = sort_from_rank(&mut rows, thresholds.fast).iter().zip(&weights);
+            total_cost += fast_rows.map(|(votes, weight)| weight * sum_costs(votes, &finals)).sum::<f64>()
+                + fallback_weight * sum_costs(&finals, &finals);
+        }
+        (total_cost / (sessions.len().max(1) * WIDTH) as f64).sqrt().sqrt()
+    }
+
+    /// Returns when each observer hears what `column` says `delay` hours after the start of `session`.
+    #[inline]
+    fn reach_observers(&self, session: &Session, column: usize, delay: u8) -> Delays {
+        add_delay(
+            *self.get_hops(session, column, delay).first_chunk().expect("a row starts with WIDTH observers"),
+            delay,
+        )
+    }
+
+    #[inline]
+    fn get_hops(&self, session: &Session, column: usize, delay: u8) -> &[u8] {
+        let slot = (session.slot + usize::from(delay) / SLOT_HOURS) % self.slot_count;
+        &self.hops[column - WIDTH][slot * self.targets.len()..][..self.targets.len()]
     }
 }
 
-/// Returns the first [`WIDTH`] of `hops`, each later by `delay`.
+/// Returns the probability that a fast quorum ends with the vote of each rank from `fast_threshold` to `member_count`.
+fn compute_rank_weights(fast_threshold: usize, member_count: usize) -> Vec<f64> {
+    let mut weights = vec![(0..fast_threshold).fold(FAULT_WEIGHT, |weight, _| weight * (1.0 - SILENT_SHARE))];
+    for (index, rank) in (fast_threshold..member_count).enumerate() {
+        weights.push(weights[index] * SILENT_SHARE * rank as f64 / (index + 1) as f64);
+    }
+    weights[0] += 1.0 - FAULT_WEIGHT;
+    weights
+}
+
 #[inline]
-fn add_delay(hops: &[u8], delay: u8) -> Delays {
-    let mut delays: Delays = *hops.first_chunk().expect("a row starts with WIDTH observers");
+fn add_delay(mut delays: Delays, delay: u8) -> Delays {
     for hop in &mut delays {
         *hop = hop.saturating_add(delay);
     }
     delays
 }
 
-fn sum_costs(delays: &Delays) -> u64 {
-    delays.iter().map(|&delay| u64::from(u32::from(delay).pow(4))).sum()
+/// Returns the sum over the lanes of the fourth power of the smaller delay.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn sum_costs(left: &Delays, right: &Delays) -> f64 {
+    let mut sum = 0;
+    for (&left, &right) in left.iter().zip(right) {
+        let square = u32::from(left.min(right)) * u32::from(left.min(right));
+        // Checked arithmetic would prevent vectorization. `u8::MAX` to the fourth power fits a `u32`.
+        sum = u64::wrapping_add(sum, square.wrapping_mul(square).into());
+    }
+    sum as f64
 }
 
-fn round_to_hours(duration_s: i64) -> i64 {
-    (duration_s + HOUR_S / 2) / HOUR_S
+/// Returns the delays of each lane from the `rank`-th least on, in ascending order. `rank` starts at 1.
+fn sort_from_rank(rows: &mut [Delays], rank: usize) -> &[Delays] {
+    (rank..=rows.len()).rev().for_each(|end| move_maximum_to_end(&mut rows[..end]));
+    &rows[rank - 1..]
 }
 
-/// Returns the last `period_s` of `visits` twice in a row, starting at time 0.
-fn repeat_last_period(visits: &[PlugIn], period_s: i64) -> Vec<PlugIn> {
-    let start_s = visits.last().map_or(0, |last| last.time_s + 1 - period_s);
-    let period = &visits[visits.partition_point(|visit| visit.time_s < start_s)..];
-    let shift =
-        |offset_s| period.iter().map(move |visit| PlugIn { time_s: visit.time_s - start_s + offset_s, ..*visit });
-    shift(0).chain(shift(period_s)).collect()
-}
-
-/// Returns, per lane, the delay by which `set` is satisfied: the greatest after dropping the members it can spare.
-fn select_quorum_delays(set: &QuorumSet, get_delays: &impl Fn(NodeIndex) -> Delays) -> Delays {
-    let spare_count = set.count_members() - set.threshold as usize;
-    let mut greatest = vec![[0; WIDTH]; spare_count + 1];
-    let mut insert = |mut delays: Delays| {
-        for row in &mut greatest {
-            // Without link-time optimization, `array::from_fn` is not vectorized here.
-            for (kept, delay) in row.iter_mut().zip(&mut delays) {
-                (*kept, *delay) = if *kept < *delay { (*delay, *kept) } else { (*kept, *delay) };
-            }
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn move_maximum_to_end(rows: &mut [Delays]) {
+    let Some((last_row, rows)) = rows.split_last_mut() else { return };
+    let mut maximum = *last_row;
+    for row in rows {
+        for (kept, delay) in maximum.iter_mut().zip(row) {
+            (*kept, *delay) = if *kept < *delay { (*delay, *kept) } else { (*kept, *delay) };
         }
-    };
-    set.validators.iter().for_each(|&node| insert(get_delays(node)));
-    set.inner_sets.iter().for_each(|inner| insert(select_quorum_delays(inner, get_delays)));
-    greatest[spare_count]
+    }
+    *last_row = maximum;
+}
+
+fn round_to_hours(duration_s: i64) -> u8 {
+    ((duration_s + HOUR_S / 2) / HOUR_S).try_into().unwrap_or(u8::MAX)
 }

@@ -1,23 +1,33 @@
-//! Quorum sets for a whole roster, from past traffic only. Every result is indexed by charger.
+//! Quorum sets for a whole roster, from past traffic only.
 
 mod backbone;
 mod diverse;
 mod latency_model;
 mod ranking;
+mod regional;
 mod search;
+mod searched_backbone;
+mod shape;
+mod summary;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::{FULL_FAST_MARGIN, QuorumSet};
 
 pub use backbone::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE};
+pub(crate) use ranking::list_busiest_chargers;
+pub use regional::{
+    DEFAULT_VALLEY_TOLERANCE, EXTRA_LIAR_TOLERANCE, MAX_VALLEY_TOLERANCE, REGIONAL_LIAR_TOLERANCE, plan_regional,
+};
+use searched_backbone::{BackboneOptions, search_backbone};
+pub use summary::PlanSummary;
 
-use crate::TrafficHistory;
+use crate::{QuorumPlan, TrafficHistory};
 
 /// Keeps every promise with the liars that a plan must tolerate. Against whole valleys it keeps only safety.
 pub const DEFAULT_FAST_MARGIN: u32 = TARGET_LIAR_TOLERANCE as u32;
 
 /// Returns the quorum sets to use where the operator supplies none.
-pub fn plan_default(traffic: &TrafficHistory) -> Vec<QuorumSet> {
-    plan_search(traffic)
+pub fn plan_default(traffic: &TrafficHistory) -> QuorumPlan {
+    plan_search(traffic).into()
 }
 
 /// Gives every charger the same backbone: the 4 chargers with the most cross-valley visits in each of the 13
@@ -31,19 +41,26 @@ pub fn plan_diverse(traffic: &TrafficHistory) -> Vec<QuorumSet> {
     diverse::build_diverse_sets(&ranking::rank_candidates(traffic), traffic.valleys.len())
 }
 
-/// Searches for a shared backbone with a lower limit on past traffic than `plan_backbone`, and no less tolerance.
-/// Returns that of `plan_backbone` if it finds none, or has less than a week of history.
+/// Searches for the shared backbone with the earliest finality on past traffic, and no less tolerance than
+/// `plan_backbone`. Returns that of `plan_backbone` if the roster is too small, or has less than a week of history.
 pub fn plan_search(traffic: &TrafficHistory) -> Vec<QuorumSet> {
-    plan_for_goal(traffic, search::Goal::TwoExchanges)
+    // 37 members would give the same tolerance against splitting. Six more let quorums do without silent members.
+    plan_searched_backbone(
+        traffic,
+        BackboneOptions { max_member_count: 43, members_per_valley: 3, fast_margin: FULL_FAST_MARGIN },
+    )
 }
 
 /// Like [`plan_search`], for chargers that finalize on the votes of `fast_margin` members more than a quorum.
 pub fn plan_one_exchange(traffic: &TrafficHistory, fast_margin: u32) -> Vec<QuorumSet> {
-    plan_for_goal(traffic, search::Goal::OneExchange { fast_margin })
+    // A fast quorum spares half of the members beyond the minimum, so it gains from a wider backbone.
+    let max_member_count: usize = 47;
+    let members_per_valley = max_member_count.div_ceil(traffic.valley_names.len().max(1)).clamp(2, 3);
+    plan_searched_backbone(traffic, BackboneOptions { max_member_count, members_per_valley, fast_margin })
 }
 
-fn plan_for_goal(traffic: &TrafficHistory, goal: search::Goal) -> Vec<QuorumSet> {
+fn plan_searched_backbone(traffic: &TrafficHistory, options: BackboneOptions) -> Vec<QuorumSet> {
     let valleys = ranking::rank_candidates(traffic);
     let baseline = backbone::choose_backbone(&valleys);
-    vec![search::search_backbone(traffic, &valleys, &baseline, goal).unwrap_or(baseline); traffic.valleys.len()]
+    vec![search_backbone(traffic, &valleys, &baseline, options).unwrap_or(baseline); traffic.valleys.len()]
 }

@@ -10,6 +10,8 @@ use crate::traffic::{TrafficHistory, count_drivers};
 
 /// Chargers that stay candidates however sparse the traffic is. Ten tolerate three liars.
 const MIN_CANDIDATE_COUNT: usize = 10;
+/// The share of the roster that the system is designed to have lying.
+const LIAR_PERCENT: usize = 5;
 
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 struct VisitCounts {
@@ -44,8 +46,15 @@ pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
     valleys.into_iter().map(|(_, members)| members).filter(|members| !members.is_empty()).collect()
 }
 
+/// Returns the busiest 5% of the roster, the busiest first, or none without a history.
+pub(crate) fn list_busiest_chargers(traffic: &TrafficHistory) -> Vec<NodeIndex> {
+    let mut chargers = rank_by_visit_count(traffic);
+    chargers.truncate(if traffic.visits.is_empty() { 0 } else { (chargers.len() * LIAR_PERCENT).div_ceil(100) });
+    chargers
+}
+
 /// Returns all chargers, the busiest first.
-pub(super) fn rank_by_visit_count(traffic: &TrafficHistory) -> Vec<NodeIndex> {
+fn rank_by_visit_count(traffic: &TrafficHistory) -> Vec<NodeIndex> {
     let counts = count_visits(traffic);
     let mut chargers: Vec<NodeIndex> = (0..counts.len() as NodeIndex).collect();
     chargers.sort_by_key(|&charger| Reverse(counts[charger as usize].total));

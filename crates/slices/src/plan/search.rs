@@ -1,136 +1,125 @@
-//! Local search for a shared backbone with a lower limit and no less tolerance. See `journal/quorum-set-search.md`.
-//!
-//! The result is flat. Groups wait for the third of four chargers in each of nine valleys; a flat set takes the fastest
-//! chargers wherever they are, and a cap on the members per valley keeps the tolerance of whole valleys.
+//! Local search for the members of one flat set. See `journal/regional-plan.md`.
 
 use std::collections::BTreeSet;
 
-use cowbridge_fba::{NodeIndex, QuorumSet};
+use cowbridge_fba::NodeIndex;
 use rayon::prelude::*;
 
-use super::backbone::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE};
-use super::latency_model::LatencyModel;
-use super::ranking::rank_by_visit_count;
-use crate::{TrafficHistory, assess_faults, compute_tolerance};
+use super::latency_model::{LatencyModel, Session, Thresholds};
+use super::shape::Shape;
 
-const CANDIDATES_PER_VALLEY: usize = 7;
-const MAX_MEMBERS_PER_VALLEY: usize = 3;
-/// 37 members would give the same tolerance against splitting. Six more let quorums do without silent members.
-const MAX_MEMBER_COUNT: usize = 43;
-/// Only the best-connected valleys are searched, which bounds the time for very large rosters.
-const MAX_VALLEY_COUNT: usize = 48;
-const MAX_SWEEP_COUNT: usize = 2;
-/// The share of the roster that the system is designed to have lying.
-const LIAR_PERCENT: usize = 5;
+/// Members that one round of swaps tries to replace, and the replacements that it tries for each.
+const SWAPPED_MEMBER_COUNT: usize = 16;
+const REPLACEMENT_COUNT: usize = 3;
+/// Valleys with free capacity that a member of another valley may move to. This bounds the time on large rosters.
+const DESTINATION_COUNT: usize = 6;
+const MAX_MOVE_ROUND_COUNT: usize = 3;
 
-/// A fast quorum spares as many members as the backbone has beyond its minimum, so it gains from a wider backbone.
-const MAX_ONE_EXCHANGE_MEMBER_COUNT: usize = 47;
-
-/// Which finality rule the search optimizes for.
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub(super) enum Goal {
-    TwoExchanges,
-    OneExchange { fast_margin: u32 },
+pub(super) struct Search<'a> {
+    model: &'a LatencyModel<'a>,
+    shape: &'a Shape<'a>,
+    sessions: Vec<Session>,
+    /// Those whose votes reach the observers earliest come first.
+    candidates: Vec<NodeIndex>,
+    members: Vec<NodeIndex>,
 }
 
-/// What a flat backbone must satisfy to tolerate as much as the baseline, up to the targets.
-struct Constraints<'a> {
-    valleys: &'a [u32],
-    members_per_valley: usize,
-    /// The faulty members that the threshold must tolerate.
-    faulty_count: usize,
-    /// The busiest chargers, as many as the baseline tolerates as liars. Speed alone would make them all members.
-    busiest_chargers: BTreeSet<NodeIndex>,
-}
+impl<'a> Search<'a> {
+    /// Starts from the greedy choice. `shape` has been fitted to `candidates`.
+    pub fn new(model: &'a LatencyModel, shape: &'a Shape, sessions: Vec<Session>, candidates: &[NodeIndex]) -> Self {
+        let mut candidates = candidates.to_vec();
+        candidates.sort_by_cached_key(|&candidate| model.sum_vote_delays(&sessions, candidate));
+        Self { model, shape, sessions, members: shape.select_members(&candidates), candidates }
+    }
 
-impl<'a> Constraints<'a> {
-    /// Returns `None` if `baseline` tolerates no whole valley.
-    fn from_baseline(traffic: &'a TrafficHistory, baseline: &QuorumSet, members_per_valley: usize) -> Option<Self> {
-        let charger_count = traffic.valleys.len();
-        let sets = vec![baseline.clone(); charger_count];
-        let count_tolerated = |domains: &[u32], target: usize| {
-            compute_tolerance(&sets, domains).map(|tolerance| tolerance.splitting.min(tolerance.blocking).min(target))
+    pub fn get_members(&self) -> &[NodeIndex] {
+        &self.members
+    }
+
+    /// Moves all or half of one valley's members to other valleys at once. A fast quorum waits for nearly every member,
+    /// so single swaps gain nothing until a slow valley has lost almost all of its members.
+    pub fn move_between_valleys(&mut self) {
+        let shape = self.shape;
+        for _ in 0..MAX_MOVE_ROUND_COUNT {
+            let mut has_improved = false;
+            for source in BTreeSet::from_iter(self.members.iter().map(|&member| shape.get_valley(member))) {
+                has_improved |= self.adopt_best(self.list_moves(source), &|_| 0.0);
+            }
+            if !has_improved {
+                return;
+            }
+        }
+    }
+
+    fn list_moves(&self, source: u32) -> Vec<Vec<NodeIndex>> {
+        let is_in = |valley| move |charger: &NodeIndex| self.shape.get_valley(*charger) == valley;
+        let (members, mut others): (Vec<NodeIndex>, Vec<_>) =
+            self.candidates.iter().partition(|id| self.members.contains(id));
+        let (moved, kept): (Vec<_>, Vec<_>) = members.into_iter().partition(is_in(source));
+        others.retain(|charger| !is_in(source)(charger));
+        let mut seen = BTreeSet::new();
+        let has_capacity = |valley| kept.iter().copied().filter(is_in(valley)).count() < self.shape.members_per_valley;
+        let valleys = others.iter().map(|&charger| self.shape.get_valley(charger));
+        let mut moves = Vec::new();
+        for destination in valleys.filter(|&valley| seen.insert(valley) && has_capacity(valley)).take(DESTINATION_COUNT)
+        {
+            for remaining_count in BTreeSet::from([0, moved.len() / 2]) {
+                let replacements = others.iter().copied().filter(is_in(destination)).chain(others.iter().copied());
+                moves.push(self.shape.fill_members([&kept, &moved[..remaining_count]].concat(), replacements));
+            }
+        }
+        moves
+    }
+
+    /// Tries to replace the members that quorums wait for most. `get_penalty_hours` adds a cost per member.
+    pub fn swap_members(&mut self, get_penalty_hours: &(impl Fn(NodeIndex) -> f64 + Sync)) {
+        let thresholds = self.shape.compute_thresholds();
+        // Without a member and with thresholds one lower, a set behaves as if that member answered at once.
+        let lowered = Thresholds { quorum: (thresholds.quorum - 1).max(1), fast: (thresholds.fast - 1).max(1) };
+        let remove =
+            |members: &[NodeIndex], removed| Vec::from_iter(members.iter().copied().filter(|&id| id != removed));
+        let member_valleys = BTreeSet::from_iter(self.members.iter().map(|&member| self.shape.get_valley(member)));
+        let is_near = |&(rank, charger): &(usize, NodeIndex)| {
+            rank < 2 * self.members.len() || member_valleys.contains(&self.shape.get_valley(charger))
         };
-        let liar_count = count_tolerated(&Vec::from_iter(0..charger_count as u32), TARGET_LIAR_TOLERANCE)?;
-        let valley_count = count_tolerated(&traffic.valleys, TARGET_VALLEY_TOLERANCE).filter(|&count| count > 0)?;
-        let chargers = rank_by_visit_count(traffic);
-        let busiest_count = Vec::from_iter(1..=charger_count * LIAR_PERCENT / 100)
-            .partition_point(|&count| assess_faults(&sets, &chargers[..count], &[]).is_tolerated());
-        Some(Self {
-            valleys: &traffic.valleys,
-            members_per_valley,
-            faulty_count: liar_count.max(valley_count * members_per_valley),
-            busiest_chargers: chargers[..busiest_count].iter().copied().collect(),
-        })
+        let near = self.candidates.iter().copied().enumerate().filter(is_near).map(|(_, charger)| charger);
+        let others = Vec::from_iter(near.filter(|charger| !self.members.contains(charger)));
+        if others.is_empty() || self.members.len() == 1 {
+            return;
+        }
+        let estimate =
+            |members: Vec<NodeIndex>, thresholds| self.model.estimate_hours(&self.sessions, &members, thresholds);
+        let additions = sort_by_hours(others, |&added| estimate([&self.members[..], &[added]].concat(), thresholds));
+        let removals =
+            sort_by_hours(self.members.clone(), |&removed| estimate(remove(&self.members, removed), lowered));
+        for removed in removals.into_iter().take(SWAPPED_MEMBER_COUNT) {
+            let kept = remove(&self.members, removed);
+            let swaps = additions.iter().map(|&added| self.shape.fill_members(kept.clone(), [added]));
+            let swaps = swaps.filter(|members| members.len() > kept.len()).take(REPLACEMENT_COUNT).collect();
+            self.adopt_best(swaps, get_penalty_hours);
+        }
     }
 
-    fn can_add_member(&self, members: &[NodeIndex], charger: NodeIndex) -> bool {
-        let shares_valley = |member: &&NodeIndex| self.valleys[**member as usize] == self.valleys[charger as usize];
-        let is_busiest = |member: &&NodeIndex| self.busiest_chargers.contains(member);
-        !members.contains(&charger)
-            && members.iter().filter(shares_valley).count() < self.members_per_valley
-            && members.iter().chain([&charger]).filter(is_busiest).count() <= self.faulty_count
-    }
-
-    /// Two slices share `2 * threshold - member_count` members, which must exceed `faulty_count`. Returns `None` if the
-    /// members that are not faulty could not meet that threshold.
-    fn compute_threshold(&self, member_count: usize) -> Option<u32> {
-        let threshold = (member_count + self.faulty_count + 1).div_ceil(2);
-        (threshold + self.faulty_count <= member_count).then_some(threshold as u32)
+    /// Adopts the best complete one of `options` if it beats the current members. Returns whether it does.
+    fn adopt_best(
+        &mut self,
+        mut options: Vec<Vec<NodeIndex>>,
+        get_penalty_hours: &(impl Fn(NodeIndex) -> f64 + Sync),
+    ) -> bool {
+        options.retain(|members| members.len() == self.members.len());
+        options.insert(0, self.members.clone());
+        let estimate = |members: &Vec<NodeIndex>| {
+            self.model.estimate_hours(&self.sessions, members, self.shape.compute_thresholds())
+                + members.iter().map(|&member| get_penalty_hours(member)).sum::<f64>()
+        };
+        let best_members = sort_by_hours(options, estimate).swap_remove(0);
+        std::mem::replace(&mut self.members, best_members) != self.members
     }
 }
 
-/// Returns a backbone that is faster than `baseline` on past traffic and tolerates as much, up to the targets. Returns
-/// `None` if the search finds none, or if the roster or the history is too small for a search.
-pub(super) fn search_backbone(
-    traffic: &TrafficHistory,
-    valleys: &[Vec<NodeIndex>],
-    baseline: &QuorumSet,
-    goal: Goal,
-) -> Option<QuorumSet> {
-    let (max_member_count, members_per_valley) = match goal {
-        Goal::TwoExchanges => (MAX_MEMBER_COUNT, MAX_MEMBERS_PER_VALLEY),
-        Goal::OneExchange { .. } => (
-            MAX_ONE_EXCHANGE_MEMBER_COUNT,
-            MAX_ONE_EXCHANGE_MEMBER_COUNT.div_ceil(valleys.len().max(1)).clamp(2, MAX_MEMBERS_PER_VALLEY),
-        ),
-    };
-    let constraints = Constraints::from_baseline(traffic, baseline, members_per_valley)?;
-    let searched_valleys = valleys.iter().take(MAX_VALLEY_COUNT);
-    let candidates: Vec<NodeIndex> =
-        searched_valleys.flat_map(|members| members.iter().copied().take(CANDIDATES_PER_VALLEY)).collect();
-    let mut members = Vec::new();
-    for &charger in &candidates {
-        if members.len() < max_member_count && constraints.can_add_member(&members, charger) {
-            members.push(charger);
-        }
-    }
-    // Rounding the threshold up would add one member to a quorum, and one or two to a fast quorum.
-    if goal != Goal::TwoExchanges && (members.len() + constraints.faulty_count).is_multiple_of(2) {
-        members.pop();
-    }
-    let threshold = constraints.compute_threshold(members.len())?;
-
-    let mut modelled_chargers = baseline.collect_nodes();
-    modelled_chargers.extend(&candidates);
-    let model = LatencyModel::new(traffic, &Vec::from_iter(modelled_chargers))?;
-    let estimate_set_cost = |set: &QuorumSet| match goal {
-        Goal::TwoExchanges => model.estimate_cost(set),
-        Goal::OneExchange { fast_margin } => {
-            set.derive_fast_set(fast_margin).map_or(u64::MAX, |fast_set| model.estimate_one_exchange_cost(&fast_set))
-        }
-    };
-    // Each step removes the last member and puts the best possible one first, which may be the same charger.
-    for _ in 0..MAX_SWEEP_COUNT * members.len() {
-        members.pop();
-        let estimate_cost =
-            |charger| estimate_set_cost(&QuorumSet::new_flat(threshold, members.iter().copied().chain([charger])));
-        let allowed = candidates.par_iter().copied().filter(|&charger| constraints.can_add_member(&members, charger));
-        // Ties are broken by index, so the result does not depend on the thread count.
-        let best = allowed.min_by_key(|&charger| (estimate_cost(charger), charger));
-        members.insert(0, best.expect("the removed member is allowed"));
-    }
-    members.sort_unstable();
-    let backbone = QuorumSet::new_flat(threshold, members);
-    (estimate_set_cost(&backbone) < estimate_set_cost(baseline)).then_some(backbone)
+/// The sort is stable, so the result does not depend on the thread count.
+fn sort_by_hours<T: Send>(items: Vec<T>, estimate_hours: impl Fn(&T) -> f64 + Sync) -> Vec<T> {
+    let mut scored: Vec<(f64, T)> = items.into_par_iter().map(|item| (estimate_hours(&item), item)).collect();
+    scored.sort_by(|left, right| left.0.total_cmp(&right.0));
+    scored.into_iter().map(|(_, item)| item).collect()
 }

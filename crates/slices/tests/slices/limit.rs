@@ -1,6 +1,6 @@
 use cowbridge_fba::QuorumSet;
 use cowbridge_scenario::{Charger, Contact, Fault, FaultKind, Scenario};
-use cowbridge_slices::{Limit, PlugIn, compute_limit};
+use cowbridge_slices::{Limit, PlugIn, QuorumPlan, Stage, TrafficHistory, ValleySets, compute_limit};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -43,7 +43,13 @@ fn limit_matches_a_replay_of_each_session() {
     for seed in 0..150 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let node_count = rng.random_range(1..=6);
-        let system = generate_system(&mut rng, node_count);
+        // The logs of even chargers use the default sets, and those of odd chargers each owner's set for that valley.
+        let systems = [(); 2].map(|()| generate_system(&mut rng, node_count));
+        let list_sets = |set: &QuorumSet| ValleySets::from([("odd".into(), set.clone().into())]);
+        let plan = QuorumPlan {
+            owner_valley_sets: (0..).zip(systems[1].iter().map(list_sets)).collect(),
+            ..systems[0].clone().into()
+        };
         let visits: Vec<PlugIn> = (0..200)
             .map(|step| PlugIn {
                 time_s: step / 2,
@@ -52,11 +58,18 @@ fn limit_matches_a_replay_of_each_session() {
             })
             .collect();
         let sessions: Vec<usize> = (0..visits.len()).step_by(3).collect();
-        let limit = Limit::from_visits(&visits, &system, None, sessions.clone(), Vec::new(), EXCHANGE_COUNT);
+        let traffic = TrafficHistory {
+            valleys: (0..node_count as u32).map(|node| node % 2).collect(),
+            valley_names: vec!["even".into(), "odd".into()],
+            visits: visits.clone(),
+        };
+        let limit = Limit::from_visits(&traffic, &plan, None, sessions.clone(), Vec::new(), EXCHANGE_COUNT);
         for session in sessions {
-            for (phase, expected) in replay_session(&system, &visits, session).iter().enumerate() {
-                let actual: Vec<_> =
-                    (0..node_count as u32).map(|node| limit.get_delay_s(phase, session, node)).collect();
+            let system = &systems[visits[session].charger as usize % 2];
+            for (phase, expected) in replay_session(system, &visits, session).iter().enumerate() {
+                let actual: Vec<_> = (0..node_count as u32)
+                    .map(|node| limit.get_delay_s(Stage::Exchanges(phase), session, node))
+                    .collect();
                 assert_eq!(&actual, expected, "seed={seed} session={session} phase={phase}");
                 final_count += usize::from(phase == EXCHANGE_COUNT && actual[0].is_some());
             }
@@ -86,7 +99,7 @@ fn compute_tour_limit(fast_margin: Option<u32>, faults: &[(u32, FaultKind, i64, 
     };
     compute_limit(
         &scenario,
-        &vec![QuorumSet::new_flat(3, 0..4); 4],
+        &vec![QuorumSet::new_flat(3, 0..4); 4].into(),
         fast_margin,
         &scenario.select_sampled_contacts(),
         2,
@@ -94,14 +107,14 @@ fn compute_tour_limit(fast_margin: Option<u32>, faults: &[(u32, FaultKind, i64, 
 }
 
 fn list_final_hours(limit: &Limit) -> Vec<Option<u32>> {
-    (0..4).map(|observer| limit.get_delay_s(2, 0, observer).map(|delay_s| delay_s / 3_600)).collect()
+    (0..4).map(|observer| limit.get_delay_s(Stage::Finality, 0, observer).map(|delay_s| delay_s / 3_600)).collect()
 }
 
 #[test]
 fn summary_takes_nearest_rank_percentiles_over_pairs() {
     let limit = compute_tour_limit(None, &[]);
     assert_eq!(list_final_hours(&limit), [Some(4), Some(5), Some(6), Some(7)]);
-    let summary = limit.summarize_delays(2);
+    let summary = limit.summarize_delays(Stage::Finality);
     assert_eq!((summary.p50_hours, summary.p99_hours, summary.pair_count), (Some(5.0), Some(7.0), 8));
 }
 
@@ -124,6 +137,6 @@ fn quorum_waits_for_a_paused_charger_and_never_forms_without_it() {
     let liar = (1, FaultKind::Withhold, 0, None);
     let paused = compute_tour_limit(None, &[liar.clone(), (2, FaultKind::Pause, 0, Some(8 * 3_600))]);
     assert_eq!(list_final_hours(&paused), [Some(12), None, Some(14), Some(15)]);
-    let summary = compute_tour_limit(None, &[liar, (2, FaultKind::Destroy, 0, None)]).summarize_delays(2);
+    let summary = compute_tour_limit(None, &[liar, (2, FaultKind::Destroy, 0, None)]).summarize_delays(Stage::Finality);
     assert_eq!((summary.p50_hours, summary.never_count, summary.pair_count), (None, 2, 2));
 }

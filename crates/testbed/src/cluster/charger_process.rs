@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::Disks;
 use cowbridge_runtime::accept_connections;
 use cowbridge_scenario::Fault;
@@ -30,10 +30,9 @@ const METER_DIRECTORY: &str = "meter";
 pub(super) struct ChargerOptions {
     pub run_id: RunId,
     pub seed: u64,
-    pub fast_margin: Option<u32>,
     pub charger: u32,
     pub is_honest: bool,
-    pub quorum_set: QuorumSet,
+    pub policy: QuorumPolicy,
     pub faults: Vec<Fault>,
     pub directory: PathBuf,
     pub listen_address: SocketAddr,
@@ -68,7 +67,7 @@ impl ChargerOptions {
     pub fn open_firmware(&self, world: &World) -> anyhow::Result<Box<dyn Firmware>> {
         let open_disk = |name| FileDisk::open(&self.directory.join(name)).map(Box::new);
         let disks = Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? };
-        open_firmware(world, (self.charger, &self.quorum_set), &self.faults, (disks, open_disk(METER_DIRECTORY)?))
+        open_firmware(world, (self.charger, &self.policy), &self.faults, (disks, open_disk(METER_DIRECTORY)?))
     }
 
     /// Returns what `observer` has not seen before.
@@ -105,7 +104,7 @@ pub fn run_charger_process() -> anyhow::Result<()> {
         std::process::abort();
     }));
     let options: ChargerOptions = read_value(stdin()).context("cannot read the options from standard input")?;
-    let world = World { fast_margin: options.fast_margin, ..World::new(&read_value(stdin())?, options.seed, None)? };
+    let world = World::new(&read_value(stdin())?, options.seed, None)?;
     let firmware = options.open_firmware(&world)?;
     let address = options.listen_address;
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

@@ -52,7 +52,7 @@ impl JournaledOffice {
         }
         let open_disk = |name| FileDisk::open(&directory.join(name)).map(Box::new);
         let disks = Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? };
-        let clerk = OfficeClerk::open(world, scenario, World::select_office_quorum_set(&setup.quorum_sets), disks)?;
+        let clerk = OfficeClerk::open(world, scenario, setup.build_policy(World::OFFICE_CHARGER), disks)?;
         let mut office = Self { clerk, journaled_driver_count: 0, journaled_topups: HashSet::new(), journal };
         let mut interrupted_request = None;
         for entry in entries {

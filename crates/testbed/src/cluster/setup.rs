@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::Context;
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::{FULL_FAST_MARGIN, QuorumPolicy};
 use cowbridge_protocol::Genesis;
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_scenario::Scenario;
+use cowbridge_slices::QuorumPlan;
 use serde::{Deserialize, Serialize};
 
 use crate::{AllowanceOptions, Histories, World};
@@ -17,7 +18,7 @@ pub(super) type RunId = [u8; 8];
 /// It takes minutes to compute at full size, so one machine does that for all hosts.
 #[derive(Deserialize, Serialize)]
 pub struct Setup {
-    pub quorum_sets: Vec<QuorumSet>,
+    pub quorum_sets: QuorumPlan,
     pub(super) seed: u64,
     /// If set, chargers also finalize on the votes of this many members more than a quorum.
     pub fast_margin: Option<u32>,
@@ -28,17 +29,21 @@ pub struct Setup {
 impl Setup {
     pub fn new(
         scenario: &Scenario,
-        quorum_sets: Vec<QuorumSet>,
+        quorum_sets: QuorumPlan,
         seed: u64,
         allowance: AllowanceOptions,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             quorum_sets,
             seed,
-            fast_margin: None,
+            fast_margin: Some(FULL_FAST_MARGIN),
             allowance,
             genesis: World::create_genesis(scenario, &Histories::new(scenario), seed)?,
         })
+    }
+
+    pub(super) fn build_policy(&self, charger: u32) -> QuorumPolicy {
+        self.quorum_sets.build_policy(charger).with_fast_margin(self.fast_margin)
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {

@@ -183,10 +183,9 @@ impl<'a> Parties<'a> {
             let machine = Machine::new(ChargerOptions {
                 run_id: self.connector.run_id,
                 seed: setup.seed,
-                fast_margin: setup.fast_margin,
                 charger: charger as u32,
                 is_honest: !scenario.is_tampered(charger as u32),
-                quorum_set: setup.quorum_sets[charger].clone(),
+                policy: setup.build_policy(charger as u32),
                 faults: scenario.faults.clone(),
                 directory: options.data_directory.join("chargers").join(charger.to_string()),
                 listen_address: SocketAddr::new(options.bind_address, port),

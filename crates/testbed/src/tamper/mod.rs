@@ -14,7 +14,7 @@ mod statements;
 use std::collections::BTreeSet;
 
 use cowbridge_charger::Charger;
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::Disks;
 use cowbridge_protocol::{ChargerId, DriverId, SecretKey};
 use cowbridge_scenario::{Fault, FaultKind};
@@ -27,7 +27,7 @@ pub(crate) use self::garbage::Garbler;
 use crate::{Firmware, HonestFirmware, World};
 
 /// A function with the signature of [`open_firmware`].
-pub type FirmwareOpener<'a> = dyn Fn(&World, (u32, &QuorumSet), &[Fault], (Disks, Box<dyn Disk>)) -> anyhow::Result<Box<dyn Firmware>>
+pub type FirmwareOpener<'a> = dyn Fn(&World, (u32, &QuorumPolicy), &[Fault], (Disks, Box<dyn Disk>)) -> anyhow::Result<Box<dyn Firmware>>
     + Sync
     + 'a;
 
@@ -35,13 +35,13 @@ pub type FirmwareOpener<'a> = dyn Fn(&World, (u32, &QuorumSet), &[Fault], (Disks
 /// own part and its accomplices.
 pub fn open_firmware(
     world: &World,
-    (charger, quorum_set): (u32, &QuorumSet),
+    (charger, policy): (u32, &QuorumPolicy),
     faults: &[Fault],
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
-    let mut charger_core = Charger::open(world.network.clone(), quorum_set.clone(), disks)?;
+    let mut charger_core = Charger::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks)?;
     charger_core.tuning = world.tuning;
-    if let Some(fast_margin) = world.fast_margin {
+    if let Some(fast_margin) = policy.default_rule.fast_margin {
         charger_core.get_node_mut().enable_one_exchange(fast_margin);
     }
     let honest = HonestFirmware::new(charger_core, meter_disk)?;

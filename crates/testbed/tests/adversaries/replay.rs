@@ -6,10 +6,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use cowbridge_audit::{Metrics, RunRecord, Status, check_record};
 use cowbridge_charger::Tuning;
-use cowbridge_fba::QuorumSet;
 use cowbridge_node::Node;
 use cowbridge_scenario::Scenario;
-use cowbridge_slices::{FaultImpact, assess_faults};
+use cowbridge_slices::{FaultImpact, QuorumPlan, TrafficHistory};
 use cowbridge_sync::ContactError;
 use cowbridge_testbed::{
     AllowanceOptions, Firmware, FirmwareOpener, Interleaving, Preamble, SimOptions, Visitor, World, open_firmware,
@@ -32,7 +31,7 @@ type Inspector = Arc<dyn Fn(u32, i64, &Node) + Send + Sync>;
 #[derive(Clone)]
 pub struct Replay {
     pub scenario: Scenario,
-    pub quorum_sets: Vec<QuorumSet>,
+    pub quorum_sets: QuorumPlan,
     pub seed: u64,
     pub allowance: AllowanceOptions,
     /// A charger that runs as [`Twins`] instead of its tampered firmware.
@@ -87,14 +86,21 @@ impl Firmware for InspectedFirmware {
 impl Replay {
     /// Every third seed also finalizes on fast quorums, where its quorum sets allow that.
     pub fn select_fast_margin(&self) -> Option<u32> {
-        (self.seed.is_multiple_of(3) && cowbridge_fba::check_one_exchange(&self.quorum_sets).is_ok())
+        (self.seed.is_multiple_of(3) && cowbridge_fba::check_one_exchange(&self.quorum_sets.default_sets).is_ok())
             .then_some(cowbridge_fba::FULL_FAST_MARGIN)
     }
     pub fn assess_faults(&self) -> FaultImpact {
         let list_chargers = |select: fn(&Scenario, u32) -> bool| {
-            Vec::from_iter((0..self.quorum_sets.len() as u32).filter(|&charger| select(&self.scenario, charger)))
+            Vec::from_iter(
+                (0..self.quorum_sets.count_chargers() as u32).filter(|&charger| select(&self.scenario, charger)),
+            )
         };
-        assess_faults(&self.quorum_sets, &list_chargers(Scenario::is_tampered), &list_chargers(Scenario::is_destroyed))
+        let roster = TrafficHistory::new(&self.scenario.chargers, &[]);
+        self.quorum_sets.assess_faults(
+            &roster,
+            &list_chargers(Scenario::is_tampered),
+            &list_chargers(Scenario::is_destroyed),
+        )
     }
 
     /// Fails on a broken invariant, and on a failed check that the quorum sets promise under these faults. `inspect`
@@ -123,12 +129,12 @@ impl Replay {
             }
             inspect(charger, time, node);
         });
-        let open: &FirmwareOpener = &|world, (charger, quorum_set), faults, disks| {
+        let open: &FirmwareOpener = &|world, (charger, policy), faults, disks| {
             if self.twin_charger == Some(charger) {
-                return Ok(Box::new(Twins::open(world, charger, quorum_set)?));
+                return Ok(Box::new(Twins::open(world, charger, policy)?));
             }
             let firmware =
-                open_firmware(&World { tuning: self.tuning, ..world.clone() }, (charger, quorum_set), faults, disks)?;
+                open_firmware(&World { tuning: self.tuning, ..world.clone() }, (charger, policy), faults, disks)?;
             if self.scenario.is_tampered(charger) {
                 return Ok(firmware);
             }

@@ -101,7 +101,7 @@ pub fn draw_replay(seed: u64) -> Replay {
     let first_tampered = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).map(|fault| fault.target);
     let twin_charger = first_tampered.filter(|_| seed.is_multiple_of(3));
     Replay {
-        quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)),
+        quorum_sets: plan(&TrafficHistory::from_scenario(&scenario)).into(),
         scenario,
         seed,
         allowance,
@@ -142,7 +142,6 @@ fn promises_hold_for_every_seed() {
 fn load_recorded_case(seed: u64) -> Replay {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/adversaries/cases/{seed}"));
     let scenario = Scenario::load(&directory).unwrap();
-    let charger_ids = Vec::from_iter(scenario.chargers.iter().map(|charger| &charger.id));
     let quorum_sets = read_slices(&directory.join("slices.json"), &charger_ids).unwrap();
     Replay { scenario, quorum_sets, ..draw_replay(seed) }
 }
@@ -169,7 +168,7 @@ fn build_every_fault_replay() -> Replay {
     };
     let scenario = generate_scenario(&options).expect("the options are valid");
     Replay {
-        quorum_sets: plan_backbone(&TrafficHistory::from_scenario(&scenario)),
+        quorum_sets: plan_backbone(&TrafficHistory::from_scenario(&scenario)).into(),
         scenario,
         seed: 1,
         allowance: ALLOWANCE,

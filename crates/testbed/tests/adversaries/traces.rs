@@ -76,7 +76,7 @@ impl Trace {
         let quorum_set = QuorumSet { threshold: 5, validators: BACKBONE.into(), inner_sets: Vec::new() };
         let replay = Replay {
             scenario,
-            quorum_sets: vec![quorum_set; CHARGER_COUNT as usize],
+            quorum_sets: vec![quorum_set; CHARGER_COUNT as usize].into(),
             seed: 1,
             allowance: Default::default(),
             twin_charger: None,

@@ -2,7 +2,7 @@
 
 use cowbridge_audit::Metrics;
 use cowbridge_charger::Charger;
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Node, provision_identity};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::ContactError;
@@ -15,11 +15,11 @@ pub struct Twins {
 }
 
 impl Twins {
-    pub fn open(world: &World, charger: u32, quorum_set: &QuorumSet) -> anyhow::Result<Self> {
+    pub fn open(world: &World, charger: u32, policy: &QuorumPolicy) -> anyhow::Result<Self> {
         let open_twin = || -> anyhow::Result<HonestFirmware> {
             let mut disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
             provision_identity(&mut *disks.secure, &world.derive_charger_identity(charger))?;
-            let charger = Charger::open(world.network.clone(), quorum_set.clone(), disks)?;
+            let charger = Charger::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks)?;
             Ok(HonestFirmware::new(charger, Box::new(MemoryDisk::new()))?)
         };
         Ok(Self { twins: [open_twin()?, open_twin()?], index: 0 })

@@ -1,18 +1,18 @@
 //! `cowbridge slices plan`.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use cowbridge_fba::FULL_FAST_MARGIN;
 use cowbridge_scenario::{load_roster, load_traffic};
 use cowbridge_slices::{
-    DEFAULT_FAST_MARGIN, FastPath, TrafficHistory, compute_tolerance, plan_backbone, plan_diverse, plan_one_exchange,
+    DEFAULT_FAST_MARGIN, DEFAULT_VALLEY_TOLERANCE, EXTRA_LIAR_TOLERANCE, MAX_VALLEY_TOLERANCE, PlanSummary,
+    REGIONAL_LIAR_TOLERANCE, TrafficHistory, plan_backbone, plan_diverse, plan_one_exchange, plan_regional,
     plan_search, write_slices,
 };
 use indicatif::ProgressBar;
-use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,8 +22,12 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     /// How to choose the quorum sets
-    #[arg(long, value_enum, default_value_t = Style::Search)]
+    #[arg(long, value_enum, default_value_t = Style::Regional)]
     style: Style,
+    /// With `--style regional`: the whole valleys that every set tolerates, with four more liars. Each further valley
+    /// costs time [default: 1]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=MAX_VALLEY_TOLERANCE as i64))]
+    valley_tolerance: Option<u8>,
     /// With `--style one-exchange`: the chargers' `fast_margin` [default: 9]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     fast_margin: Option<u32>,
@@ -37,6 +41,8 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Style {
+    /// One set for the logs of each valley, of chargers in and near that valley
+    Regional,
     /// One shared backbone, searched for the earliest finality on past traffic
     Search,
     /// The same search, for chargers with a `fast_margin`
@@ -50,7 +56,11 @@ enum Style {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let is_one_exchange = matches!(arguments.style, Style::OneExchange);
     anyhow::ensure!(is_one_exchange || arguments.fast_margin.is_none(), "--fast-margin needs --style one-exchange");
-    let fast_margin = arguments.fast_margin.unwrap_or(DEFAULT_FAST_MARGIN);
+    let is_regional = matches!(arguments.style, Style::Regional);
+    anyhow::ensure!(is_regional || arguments.valley_tolerance.is_none(), "--valley-tolerance needs --style regional");
+    let valley_tolerance = arguments.valley_tolerance.map_or(DEFAULT_VALLEY_TOLERANCE, usize::from);
+    let fast_margin =
+        arguments.fast_margin.unwrap_or(if is_one_exchange { DEFAULT_FAST_MARGIN } else { FULL_FAST_MARGIN });
     let progress = ProgressBar::new_spinner().with_message("planning quorum sets");
     progress.enable_steady_tick(Duration::from_millis(100));
     let (roster_path, scenario_history) = match arguments.roster.is_dir() {
@@ -63,70 +73,34 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => Vec::new(),
     };
     let traffic = TrafficHistory::new(&chargers, &visits);
-    let quorum_sets = match arguments.style {
-        Style::Search => plan_search(&traffic),
-        Style::OneExchange => plan_one_exchange(&traffic, fast_margin),
-        Style::Backbone => plan_backbone(&traffic),
-        Style::Diverse => plan_diverse(&traffic),
+    let plan = match arguments.style {
+        Style::Regional => plan_regional(&traffic, valley_tolerance),
+        Style::Search => plan_search(&traffic).into(),
+        Style::OneExchange => plan_one_exchange(&traffic, fast_margin).into(),
+        Style::Backbone => plan_backbone(&traffic).into(),
+        Style::Diverse => plan_diverse(&traffic).into(),
     };
-    let fast_path = is_one_exchange.then(|| FastPath::new(&quorum_sets, fast_margin));
-    let fast_path = fast_path.transpose().context("this roster allows no one-exchange plan")?;
-    let prove_tolerance = |domains: &[u32]| {
-        compute_tolerance(&quorum_sets, domains).context("cannot prove quorum intersection; no plan was written")
-    };
-    let charger_domains = Vec::from_iter(0..chargers.len() as u32);
-    let (liars, valleys) = (prove_tolerance(&charger_domains)?, prove_tolerance(&traffic.valleys)?);
-    let fast_tolerance = fast_path.as_ref().map(|fast_path| {
-        let liars = fast_path.derive_tolerance(liars, &charger_domains);
-        (fast_path.get_fast_set(), liars, fast_path.derive_tolerance(valleys, &traffic.valleys))
-    });
-    let charger_ids: Vec<&str> = chargers.iter().map(|charger| charger.id.as_str()).collect();
-    write_slices(&arguments.output, &charger_ids, &quorum_sets)?;
+    let summary = PlanSummary::new(&plan, &traffic, fast_margin)
+        .context("cannot prove quorum intersection; no plan was written")?;
+    anyhow::ensure!(!is_one_exchange || summary.fast_path.is_some(), "this roster allows no one-exchange plan");
+    write_slices(&arguments.output, &chargers, &plan)?;
     progress.finish_and_clear();
 
-    let validators: BTreeSet<u32> = quorum_sets.iter().flat_map(|set| set.collect_nodes()).collect();
-    let valley_count = validators.iter().map(|&node| traffic.valleys[node as usize]).collect::<BTreeSet<_>>().len();
     if arguments.json {
-        let report = json!({
-            "charger_count": chargers.len(),
-            "visit_count": visits.len(),
-            "validator_count": validators.len(),
-            "validator_valley_count": valley_count,
-            "tolerated_liars": liars,
-            "tolerated_valleys": valleys,
-            "fast_path": fast_tolerance.map(|(fast_set, liars, valleys)| json!({
-                "fast_margin": fast_margin,
-                "threshold": fast_set.threshold,
-                "tolerated_liars": liars,
-                "tolerated_valleys": valleys,
-            })),
-        });
-        println!("{report:#}");
+        println!("{}", serde_json::to_string_pretty(&summary)?);
     } else {
-        println!(
-            "Wrote {} for {} chargers, from {} past plug-ins",
-            arguments.output.display(),
-            chargers.len(),
-            visits.len()
+        let (path, charger_count, visit_count) = (arguments.output.display(), chargers.len(), visits.len());
+        println!("Wrote {path} for {charger_count} chargers, from {visit_count} past plug-ins\n{summary}");
+    }
+    let meets_target = summary.tolerated_liars.splitting >= REGIONAL_LIAR_TOLERANCE
+        && summary.tolerated_liars_beside_valleys.get(valley_tolerance - 1) >= Some(&EXTRA_LIAR_TOLERANCE)
+        && summary.tolerates_busiest_chargers != Some(false);
+    if is_regional && !meets_target {
+        eprintln!(
+            "warning: the roster has too few valleys or regularly visited chargers to tolerate {REGIONAL_LIAR_TOLERANCE} \
+             liars, the busiest 5%, and {EXTRA_LIAR_TOLERANCE} liars in addition to any {valley_tolerance} of the \
+             valleys; the plan comes as near as the roster allows"
         );
-        println!("Validators: {} in {valley_count} valleys", validators.len());
-        println!("Liars tolerated: {} against splitting, {} against blocking", liars.splitting, liars.blocking);
-        println!(
-            "Whole valleys tolerated: {} against splitting, {} against blocking",
-            valleys.splitting, valleys.blocking
-        );
-        if let Some((fast_set, liars, valleys)) = fast_tolerance {
-            println!(
-                "With fast_margin = {fast_margin}, a fast quorum is {} of {}",
-                fast_set.threshold,
-                fast_set.count_members()
-            );
-            println!("  Liars tolerated: {} for safety, {} for convergence", liars.safety, liars.convergence);
-            println!(
-                "  Whole valleys tolerated: {} for safety, {} for convergence",
-                valleys.safety, valleys.convergence
-            );
-        }
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,119 @@
+//! One flat set per origin valley, of chargers in and near that valley. See `journal/regional-plan.md`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cowbridge_fba::{FULL_FAST_MARGIN, NodeIndex};
+use rayon::prelude::*;
+
+use super::backbone::interleave_valleys;
+use super::latency_model::LatencyModel;
+use super::ranking::{list_busiest_chargers, rank_candidates};
+use super::search::Search;
+use super::shape::Shape;
+use crate::{QuorumPlan, TrafficHistory, ValleySets};
+
+/// Byzantine chargers that every set tolerates where the roster allows.
+pub const REGIONAL_LIAR_TOLERANCE: usize = 16;
+/// Byzantine chargers that every set tolerates in addition to its whole valleys, where the roster allows.
+pub const EXTRA_LIAR_TOLERANCE: usize = 4;
+pub const DEFAULT_VALLEY_TOLERANCE: usize = 1;
+/// With one member per valley.
+pub const MAX_VALLEY_TOLERANCE: usize = REGIONAL_LIAR_TOLERANCE - EXTRA_LIAR_TOLERANCE;
+
+/// Members that a fast quorum can do without. Each adds two members to a set, and so two claims to the statements.
+const SPARE_COUNT: usize = 5;
+/// Candidates of one valley beyond its cap on members.
+const EXTRA_CANDIDATE_COUNT: usize = 4;
+const SWAP_ROUND_COUNT: usize = 3;
+/// The cost of a member that validates no other valley: it adds a signer, whose statements every charger needs.
+const SIGNER_PENALTY_HOURS: f64 = 0.02;
+
+static NO_CHARGERS: BTreeSet<NodeIndex> = BTreeSet::new();
+
+/// Gives the logs of each valley the set with the earliest finality on past traffic that the search finds. Every set
+/// tolerates [`REGIONAL_LIAR_TOLERANCE`] Byzantine chargers; `valley_tolerance` whole valleys and
+/// [`EXTRA_LIAR_TOLERANCE`] more; and the busiest 5% of the roster. A small roster gets as much of that as it allows.
+///
+/// The default set has the same tolerance, and serves valleys without past traffic and valleys that are founded later.
+/// With less than a week of history it serves all valleys.
+pub fn plan_regional(traffic: &TrafficHistory, valley_tolerance: usize) -> QuorumPlan {
+    let charger_count = traffic.valleys.len();
+    let (valleys, busiest_chargers) = (rank_candidates(traffic), BTreeSet::from_iter(list_busiest_chargers(traffic)));
+    let eligible_chargers = Vec::from_iter(interleave_valleys(&valleys));
+    let shape = choose_shape(traffic, &eligible_chargers, &busiest_chargers, valley_tolerance);
+    let has_choice = eligible_chargers.len() > shape.member_count;
+    let Some(periodic_traffic) = traffic.repeat_last_period().filter(|_| has_choice) else {
+        return vec![shape.build_set(&shape.select_members(&eligible_chargers)); charger_count].into();
+    };
+    let candidates = Vec::from_iter(valleys.iter().flat_map(|chargers| shortlist_candidates(&shape, chargers)));
+    let model = LatencyModel::new(&periodic_traffic, charger_count, &candidates);
+    let start_search = |valley: usize| {
+        let sessions = model.sample_sessions(|visit| shape.get_valley(visit.charger) as usize == valley);
+        let mut search = (!sessions.is_empty()).then(|| Search::new(&model, &shape, sessions, &candidates))?;
+        search.move_between_valleys();
+        Some((&traffic.valley_names[valley], search))
+    };
+    let mut searches: Vec<_> = (0..traffic.valley_names.len()).into_par_iter().filter_map(start_search).collect();
+    for _ in 0..SWAP_ROUND_COUNT {
+        let mut set_counts = vec![0; charger_count];
+        searches
+            .iter()
+            .flat_map(|(_, search)| search.get_members())
+            .for_each(|&member| set_counts[member as usize] += 1);
+        searches.par_iter_mut().for_each(|(_, search)| {
+            let mut other_set_counts = set_counts.clone();
+            search.get_members().iter().for_each(|&member| other_set_counts[member as usize] -= 1);
+            search.swap_members(&|member| SIGNER_PENALTY_HOURS / f64::from(1 + other_set_counts[member as usize]));
+        });
+    }
+    let default_search = Search::new(&model, &shape, model.sample_sessions(|_| true), &candidates);
+    let default_set = Arc::new(shape.build_set(default_search.get_members()));
+    let mut valley_sets =
+        ValleySets::from_iter(traffic.valley_names.iter().map(|valley| (valley.clone(), default_set.clone())));
+    valley_sets.extend(
+        searches.into_iter().map(|(valley, search)| (valley.clone(), shape.build_set(search.get_members()).into())),
+    );
+    QuorumPlan { valley_sets, ..vec![Arc::unwrap_or_clone(default_set); charger_count].into() }
+}
+
+/// Returns the shape that comes nearest to the target tolerance with `candidates`.
+fn choose_shape<'a>(
+    traffic: &'a TrafficHistory,
+    candidates: &[NodeIndex],
+    busiest_chargers: &'a BTreeSet<NodeIndex>,
+    valley_tolerance: usize,
+) -> Shape<'a> {
+    let mut shapes = Vec::new();
+    for faulty_count in 0..=REGIONAL_LIAR_TOLERANCE {
+        let member_count = 3 * faulty_count + 1 + 2 * SPARE_COUNT;
+        for members_per_valley in (1..=faulty_count).chain([member_count]) {
+            for busiest_chargers in [busiest_chargers, &NO_CHARGERS] {
+                let (valleys, fast_margin) = (&traffic.valleys[..], FULL_FAST_MARGIN);
+                let shape =
+                    Shape { valleys, member_count, faulty_count, members_per_valley, busiest_chargers, fast_margin };
+                shapes.extend(shape.fit_to(candidates));
+            }
+        }
+    }
+    // With one large valley and three tiny ones, tolerating a valley would leave 3 of 4. That is not worth it.
+    let min_faulty_count = shapes.iter().map(|shape| shape.faulty_count).max().unwrap_or(0).div_ceil(2);
+    let rank_shape = |shape: &Shape| {
+        let valley_count = (shape.faulty_count / shape.members_per_valley).min(valley_tolerance);
+        let extra_count = (shape.faulty_count - valley_count * shape.members_per_valley).min(EXTRA_LIAR_TOLERANCE);
+        let tolerance = [valley_count, shape.faulty_count, shape.busiest_chargers.len(), extra_count];
+        (tolerance, shape.member_count, shape.members_per_valley)
+    };
+    let shapes = shapes.into_iter().filter(|shape| shape.faulty_count >= min_faulty_count);
+    shapes.max_by_key(rank_shape).expect("one candidate fills a shape with faulty_count=0")
+}
+
+/// Returns the best of one valley's ranked `chargers`, with enough of both kinds to fill the valley's cap.
+fn shortlist_candidates(shape: &Shape, chargers: &[NodeIndex]) -> Vec<NodeIndex> {
+    let (busiest, others): (Vec<NodeIndex>, Vec<_>) =
+        chargers.iter().partition(|id| shape.busiest_chargers.contains(id));
+    [busiest, others]
+        .into_iter()
+        .flat_map(|kind| kind.into_iter().take(shape.members_per_valley + EXTRA_CANDIDATE_COUNT))
+        .collect()
+}

@@ -1,0 +1,103 @@
+//! What a plan tolerates and how fast it is expected to be, for the operator.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use cowbridge_fba::{FULL_FAST_MARGIN, NodeIndex, QuorumSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{FastPathTolerance, Limit, LimitSummary, PlanTolerance, QuorumPlan, Stage, Tolerance, TrafficHistory};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct PlanSummary {
+    pub charger_count: usize,
+    pub visit_count: usize,
+    /// 0 for one backbone.
+    pub valley_set_count: usize,
+    pub validator_count: usize,
+    pub validator_valley_count: usize,
+    pub tolerated_liars: Tolerance,
+    pub tolerated_valleys: Tolerance,
+    /// See [`PlanTolerance::extra_liar_counts`].
+    pub tolerated_liars_beside_valleys: Vec<usize>,
+    /// `None` without a history.
+    pub tolerates_busiest_chargers: Option<bool>,
+    pub fast_path: Option<FastPathTolerance>,
+    /// The limit on past traffic, without faults. `None` with less than a week of history.
+    pub expected_finality: Option<LimitSummary>,
+}
+
+impl PlanSummary {
+    /// Returns `None` unless quorum intersection is proven for the logs of every valley.
+    pub fn new(plan: &QuorumPlan, traffic: &TrafficHistory, fast_margin: u32) -> Option<Self> {
+        let tolerance = PlanTolerance::compute(plan, traffic, fast_margin)?;
+        let sets = BTreeSet::from_iter(
+            plan.list_roster_systems(traffic)
+                .into_iter()
+                .flat_map(|valley| BTreeSet::from_iter(plan.list_sets(valley))),
+        );
+        let validators: BTreeSet<NodeIndex> = sets.iter().flat_map(QuorumSet::collect_nodes).collect();
+        let limit = Limit::from_history(traffic, plan, Some(fast_margin));
+        Some(Self {
+            charger_count: plan.count_chargers(),
+            visit_count: traffic.visits.len(),
+            valley_set_count: plan.valley_sets.len(),
+            validator_count: validators.len(),
+            validator_valley_count: BTreeSet::from_iter(validators.iter().map(|&node| traffic.valleys[node as usize]))
+                .len(),
+            tolerated_liars: tolerance.liars,
+            tolerated_valleys: tolerance.valleys,
+            tolerated_liars_beside_valleys: tolerance.extra_liar_counts,
+            tolerates_busiest_chargers: (!traffic.visits.is_empty()).then_some(tolerance.tolerates_busiest_chargers),
+            fast_path: tolerance.fast_path,
+            expected_finality: limit.map(|limit| limit.summarize_delays(Stage::Finality)),
+        })
+    }
+}
+
+impl fmt::Display for PlanSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let scope = match self.valley_set_count {
+            0 => "the same for all logs".into(),
+            set_count => format!("in {set_count} regional sets"),
+        };
+        writeln!(
+            formatter,
+            "Validators: {} in {} valleys, {scope}",
+            self.validator_count, self.validator_valley_count
+        )?;
+        for (label, Tolerance { splitting, blocking }) in
+            [("Liars", self.tolerated_liars), ("Whole valleys", self.tolerated_valleys)]
+        {
+            writeln!(formatter, "{label} tolerated: {splitting} against splitting, {blocking} against blocking")?;
+        }
+        if let Some(extra_count) = self.tolerated_liars_beside_valleys.last() {
+            let valley_count = self.tolerated_liars_beside_valleys.len();
+            writeln!(formatter, "Liars tolerated in addition to any {valley_count} of the valleys: {extra_count}")?;
+        }
+        if let Some(is_tolerated) = self.tolerates_busiest_chargers {
+            writeln!(formatter, "Busiest 5% of the chargers tolerated: {}", if is_tolerated { "yes" } else { "no" })?;
+        }
+        if let Some(FastPathTolerance { fast_margin, threshold, tolerated_liars, tolerated_valleys }) = self.fast_path {
+            writeln!(formatter, "Votes in a fast quorum: {threshold}")?;
+            if fast_margin != FULL_FAST_MARGIN {
+                for (label, tolerance) in [("Liars", tolerated_liars), ("Whole valleys", tolerated_valleys)] {
+                    let (safety, convergence) = (tolerance.safety, tolerance.convergence);
+                    writeln!(formatter, "  {label} tolerated: {safety} for safety, {convergence} for convergence")?;
+                }
+            }
+        }
+        match self.expected_finality {
+            Some(summary) => {
+                let [p50, p99] = summary.format_hours();
+                write!(
+                    formatter,
+                    "Expected hours to finality, p50 / p99: {p50} / {p99} (past traffic, no faults, unlimited bandwidth)"
+                )
+            }
+            None => {
+                write!(formatter, "Regional sets and expected hours need at least a week of past plug-ins (--history)")
+            }
+        }
+    }
+}
