@@ -278,6 +278,10 @@ fn is_wide(set: &QuorumSet, own_nodes: &BTreeSet<NodeIndex>) -> bool {
     set.collect_nodes().difference(own_nodes).count() > MAX_OUTSIDE_NODE_COUNT
 }
 
-fn combine_lanes<const N: usize>(left: [u32; N], right: [u32; N], combine: impl Fn(u32, u32) -> u32) -> [u32; N] {
+pub(crate) fn combine_lanes<const N: usize>(
+    left: [u32; N],
+    right: [u32; N],
+    combine: impl Fn(u32, u32) -> u32,
+) -> [u32; N] {
     std::array::from_fn(|lane| combine(left[lane], right[lane]))
 }

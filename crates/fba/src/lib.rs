@@ -5,6 +5,7 @@
 //!
 //! - [`QuorumSet`] is one node's choice of slices, and [`QuorumPolicy`] has one for the logs of each origin valley.
 //! - [`Federation`] computes the lengths that a quorum, or a blocking set, backs.
+//! - [`Succession`] combines the federations of successive plans, for logs whose validators change.
 //! - [`Ballot`] is the durable state of one node for one log, and enforces the transitions that are legal.
 //! - [`check_one_exchange`] tells whether a configuration may finalize after one exchange instead of two.
 
@@ -13,9 +14,11 @@ mod federation;
 mod one_exchange;
 mod policy;
 mod quorum_set;
+mod succession;
 
 pub use ballot::Ballot;
 pub use federation::Federation;
 pub use one_exchange::{FULL_FAST_MARGIN, OneExchangeError, check_one_exchange};
 pub use policy::{QuorumPolicy, QuorumRule};
 pub use quorum_set::{MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError};
+pub use succession::{PlanFederation, PlanId, PlanSwitch, Succession, Terms};

@@ -111,7 +111,8 @@ fn reports_on_an_empty_record() {
 #[test]
 fn starts_the_page_with_the_date_the_kind_of_run_and_plain_sentences() {
     let (directory, (scenario, record)) = (tempfile::tempdir().unwrap(), build_run());
-    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &scenario.chargers, &build_quorum_sets()).unwrap();
+    cowbridge_slices::write_slices(&directory.path().join("slices.json"), &scenario.chargers, &build_quorum_sets())
+        .unwrap();
     record.write(directory.path(), &scenario).unwrap();
     fs::write(directory.path().join("run.json"), r#"{"kind": "simulation", "end_time": "2027-01-08T17:05:00Z"}"#)
         .unwrap();

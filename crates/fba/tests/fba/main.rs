@@ -8,6 +8,7 @@ mod model;
 mod one_exchange;
 mod peripheral;
 mod random_runs;
+mod regions;
 mod two_exchanges;
 
 fn is_large_run() -> bool {

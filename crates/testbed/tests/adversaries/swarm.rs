@@ -142,7 +142,7 @@ fn promises_hold_for_every_seed() {
 fn load_recorded_case(seed: u64) -> Replay {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/adversaries/cases/{seed}"));
     let scenario = Scenario::load(&directory).unwrap();
-    let quorum_sets = read_slices(&directory.join("slices.json"), &charger_ids).unwrap();
+    let quorum_sets = read_slices(&directory.join("slices.json"), &scenario.chargers).unwrap();
     Replay { scenario, quorum_sets, ..draw_replay(seed) }
 }
 

@@ -8,6 +8,7 @@ mod checker;
 mod head;
 mod node;
 mod properties;
+pub mod regions;
 mod trust;
 
 use cowbridge_fba::{Federation, NodeIndex, QuorumSet};
