@@ -93,19 +93,10 @@ struct Series {
     reading_count: u8,
     previous: Point,
     latest: Point,
-    support: Support,
+    /// True if `latest` followed a sample interval with only rejected readings, and nothing has confirmed it yet.
+    is_isolated: bool,
     /// `latest.register_wh`, or a later reading that contradicts it.
     undisputed_wh: u64,
-}
-
-/// The evidence that the latest value of a series is no spike.
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
-enum Support {
-    /// It followed a sample interval with only rejected readings.
-    None,
-    /// It followed another reading of the series.
-    Predecessor,
-    Repetition,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -382,17 +373,15 @@ impl Meter {
 
     fn extend_series(&self, mut series: Series, value_wh: u64, now: u64) -> Series {
         let latest = series.latest;
-        let support = match series.reading_count {
-            _ if value_wh == latest.register_wh => Support::Repetition,
-            0 if now - latest.received_at >= self.rating.sample_timeout_s => Support::None,
-            _ => Support::Predecessor,
-        };
+        let is_isolated = value_wh > latest.register_wh
+            && series.reading_count == 0
+            && now - latest.received_at >= self.rating.sample_timeout_s;
         if value_wh > latest.register_wh {
             let mut point = self.create_point(value_wh, latest.measured_after, now);
             // Rounding can add 1 Wh to any rise.
             let rise_wh = value_wh - latest.verified_wh - 1;
             let maximum_rise_wh = self.rating.compute_energy_wh(point.verified_s - latest.verified_s);
-            if support == Support::None || rise_wh * MAXIMUM_POWER_RATIO <= maximum_rise_wh {
+            if is_isolated || rise_wh * MAXIMUM_POWER_RATIO <= maximum_rise_wh {
                 (point.verified_wh, point.verified_s) = (latest.verified_wh, latest.verified_s);
             }
             (series.previous, series.latest) = (latest, point);
@@ -400,7 +389,7 @@ impl Meter {
             // A register that is stuck near zero may recover to a value that includes the energy before this series.
             series.latest.measured_after = self.create_point(value_wh, latest.measured_after, now).measured_after;
         }
-        Series { support, undisputed_wh: value_wh, reading_count: series.reading_count.saturating_add(1), ..series }
+        Series { is_isolated, undisputed_wh: value_wh, reading_count: series.reading_count.saturating_add(1), ..series }
     }
 
     /// Returns the series that follows `active` if `value_wh` is confirmed.
@@ -452,15 +441,15 @@ impl Series {
             reading_count: 1,
             previous: first,
             latest: first,
-            support: Support::None,
+            is_isolated: false,
             undisputed_wh: first.register_wh,
         }
     }
 
     /// Applies a reading below the latest one. A fall of at most `step_limit_wh` shows that the latest was a spike.
     fn apply_contradiction(&mut self, value_wh: u64, step_limit_wh: u64, rating: Rating) {
-        let value_wh = if self.support == Support::None { value_wh.max(self.previous.register_wh) } else { value_wh };
-        if value_wh < self.previous.register_wh || self.support == Support::Repetition {
+        let value_wh = if self.is_isolated { value_wh.max(self.previous.register_wh) } else { value_wh };
+        if value_wh < self.previous.register_wh {
             if value_wh >= self.first_wh.max(1) {
                 self.undisputed_wh = self.undisputed_wh.min(value_wh);
             }
