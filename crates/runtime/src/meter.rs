@@ -78,3 +78,45 @@ fn close_session(charger: &mut Charger, sequence: u32, delivered_wh: u32, time: 
     tracing::info!(sequence, delivered_wh, "session closed");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use cowbridge_harness::Cooperative;
+    use cowbridge_sync::StopRequest;
+
+    use super::*;
+
+    /// Driver 0 has paid for 5,000 Wh.
+    fn create_charger() -> Charger {
+        let mut cooperative = Cooperative::default();
+        cooperative.plug_in(0, 3, 5_000, usize::MAX);
+        cooperative.machines.swap_remove(3).charger
+    }
+
+    #[test]
+    fn unmetered_session_ends_at_its_payment_on_request() {
+        let mut charger = create_charger();
+        let time = charger.list_open_sessions().next().unwrap().start_time;
+        for (stop, phase) in [(None, SessionPhase::Charging), (Some(StopRequest::All), SessionPhase::Ended)] {
+            charger.control_sessions(0, stop);
+            poll_unmetered_sessions(&mut charger, 60, time).unwrap();
+            let expected = SessionProgress { phase, delivered_wh: 5_000, power_w: None };
+            assert_eq!(charger.control_sessions(0, None)[0].progress, expected);
+        }
+    }
+
+    #[test]
+    fn progress_reaches_the_payer_and_a_stop_reaches_the_stations() {
+        let ledger = SharedCharger::new(create_charger(), channel().0);
+        let session = ledger.list_open_sessions()[0];
+        assert!(!session.is_stop_requested);
+        let (phase, delivered_wh, power_w) = (stations::SessionPhase::Charging, 30, Some(11_000));
+        ledger.report_progress(session.sequence, stations::SessionProgress { phase, delivered_wh, power_w });
+        let expected = SessionProgress { phase: SessionPhase::Charging, delivered_wh, power_w };
+        assert_eq!(ledger.lock().control_sessions(0, None)[0].progress, expected);
+        ledger.lock().control_sessions(0, Some(StopRequest::All));
+        assert!(ledger.list_open_sessions()[0].is_stop_requested);
+    }
+}
