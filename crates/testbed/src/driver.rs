@@ -107,6 +107,12 @@ impl Driver {
             Some(Ok(receipt)) => {
                 let receipt_ms = exchange.receipt_latency.unwrap_or_default().as_secs_f64() * 1e3;
                 Self::record_receipt(&mut row, contact, &receipt, receipt_ms);
+                // A forged payment can look like a retry, which gets the earlier receipt and no energy.
+                if let Some(garbler) = self.garbler.as_mut().filter(|_| is_forging)
+                    && !garbler.receipt_hashes.insert(receipt.terms.entry_hash)
+                {
+                    row.delivered_wh = 0;
+                }
             }
             Some(Err(refusal)) => {
                 metrics.add(&format!("refusals.{refusal:?}"), 1);

@@ -76,6 +76,10 @@ impl ActiveLink {
     fn send_input(&mut self, charger: &mut Charger, rng: &mut impl Rng) -> bool {
         let Preamble { window_bytes, clock_time, .. } = self.visitor.preamble;
         let Some(contact) = self.contact else {
+            // Staggered arrivals let one phone's sale meet another one's commit.
+            if !rng.random_ratio(1, 8) {
+                return true;
+            }
             self.contact = charger.accept_contact(window_bytes, clock_time).ok().flatten();
             return self.contact.is_some();
         };
@@ -108,7 +112,7 @@ fn close_link(charger: &mut Charger, link: ActiveLink) {
 pub(crate) fn interleave_contacts(charger: &mut Charger, visitors: Vec<Visitor>, plan: Interleaving, time: i64) {
     let rng = &mut ChaCha8Rng::seed_from_u64(plan.seed);
     // Each trigger, with about its number of occurrences per contact.
-    let triggers = [(Trigger::Step, 12), (Trigger::Reply, 5), (Trigger::LastReply, 1)];
+    let triggers = [(Trigger::Step, 12), (Trigger::Reply, 5), (Trigger::LastReply, 1), (Trigger::LastReply, 1)];
     let &(fatal_trigger, frequency) = triggers.choose(rng).expect("the array is not empty");
     let mut remaining_count = rng.random_range(1..=frequency * visitors.len());
     let mut is_power_cut = |trigger| {

@@ -97,6 +97,9 @@ impl Schedule {
                         .zip(&scenario.contacts[first..])
                         .take_while(|(_, contact)| fault.is_active_at(contact.time));
                     if let Some((index, contact)) = during.find(|(_, contact)| contact.charger == target) {
+                        // The crash hits all phones that arrive together with this one.
+                        let is_simultaneous = |other: &&Contact| (other.time, other.charger) == (contact.time, target);
+                        let index = index + scenario.contacts[index + 1..].iter().take_while(is_simultaneous).count();
                         fatal_contacts.push(index);
                         start_key = (contact.time, 2 * index + 3);
                     }

@@ -218,6 +218,7 @@ impl Simulation<'_> {
                 site.metrics.merge(&phone.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
             }
             site.metrics.add("contacts.interleaved", group.contacts.len() as u64);
+            site.metrics.add("crashes.interleaved", group.is_fatal.into());
             self.observe_site(first.charger, &mut site, first.time);
             Ok(())
         })

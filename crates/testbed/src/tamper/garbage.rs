@@ -1,5 +1,6 @@
 //! Corrupt, forged, stale and oversized messages. None of them needs a key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cowbridge_node::Node;
@@ -39,11 +40,18 @@ pub(crate) struct Garbler {
     stale_messages: Vec<Message>,
     /// Changes fields of payments and orders, instead of sending garbage.
     pub forges_payments: bool,
+    /// The entries of the receipts that it has obtained while forging.
+    pub receipt_hashes: BTreeSet<cowbridge_protocol::Hash>,
 }
 
 impl Garbler {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { rng: ChaCha8Rng::from_seed(seed), stale_messages: Vec::new(), forges_payments: false }
+        Self {
+            rng: ChaCha8Rng::from_seed(seed),
+            stale_messages: Vec::new(),
+            forges_payments: false,
+            receipt_hashes: BTreeSet::new(),
+        }
     }
 
     /// Returns the bytes for the peer. Most turns without a summary or news stay intact, and most garbage is

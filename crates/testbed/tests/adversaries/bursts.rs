@@ -1,6 +1,8 @@
 //! The swarm's scenarios with simultaneous contacts, power cuts during them, small step sizes, and the adversaries that
 //! attack the isolation of logs.
 
+use std::collections::BTreeSet;
+
 use cowbridge_charger::Tuning;
 use cowbridge_scenario::{Contact, Fault, FaultKind, Scenario};
 use rand::seq::IndexedRandom;
@@ -12,29 +14,37 @@ use crate::swarm::{check_seeds, draw_replay, read_seeds, simulate_without_wall_t
 
 const MAX_EXTRA_VISITOR_COUNT: usize = 5;
 
-/// Makes up to a third of the drivers cheat. Driver 0 stays honest, because the drain depends on that phone.
+/// Gives each kind of cheating to its own share of the drivers. Driver 0 stays honest, because the drain depends on that
+/// phone.
 fn add_cheating_drivers(scenario: &mut Scenario, rng: &mut impl Rng) {
-    let probability = rng.random_range(0.0..0.33);
-    for target in 1..scenario.driver_ids.len() as u32 {
-        let kinds = Vec::from_iter(FaultKind::ALL.into_iter().filter(FaultKind::is_cheating));
-        let fault = Fault { time: 0, until: None, target, kind: kinds.choose(rng).unwrap().clone() };
-        scenario.faults.extend(rng.random_bool(probability).then_some(fault));
+    // A phone that only forges payments still relays correctly, so the drain can afford many of them.
+    for (kind, max_share) in
+        [(FaultKind::CloneWallet, 0.1), (FaultKind::GarbagePhone, 0.1), (FaultKind::ForgePayment, 0.7)]
+    {
+        let share = rng.random_range(0.0..max_share);
+        let targets = (1..scenario.driver_ids.len() as u32).filter(|_| rng.random_bool(share));
+        scenario.faults.extend(targets.map(|target| Fault { time: 0, until: None, target, kind: kind.clone() }));
     }
 }
 
-/// Lets more drivers arrive together with some of the sales, and cuts the power during some of these bursts.
+/// Lets more of a charger's customers arrive together with some of the sales, and cuts the power during some of these bursts.
 fn add_bursts(scenario: &mut Scenario, rng: &mut impl Rng) {
     let (burst_probability, crash_probability) = (rng.random_range(0.1..0.6), rng.random_range(0.0..1.0));
-    for contact in scenario.contacts.clone() {
+    let contacts = scenario.contacts.clone();
+    for &contact in &contacts {
         if contact.requested_wh == 0 || !rng.random_bool(burst_probability) {
             continue;
         }
-        let (Contact { time, charger, .. }, driver_count) = (contact, scenario.driver_ids.len());
-        let visitor_count = rng.random_range(1..=MAX_EXTRA_VISITOR_COUNT.min(driver_count));
-        for driver in rand::seq::index::sample(rng, driver_count, visitor_count) {
+        let Contact { time, charger, .. } = contact;
+        let others = contacts.iter().filter(|other| other.charger == charger && other.driver != contact.driver);
+        let customers = Vec::from_iter(BTreeSet::from_iter(
+            others.filter(|other| other.requested_wh > 0).map(|other| other.driver),
+        ));
+        let visitor_count = rng.random_range(1..=MAX_EXTRA_VISITOR_COUNT);
+        for &driver in customers.choose_multiple(rng, visitor_count) {
             let requested_wh = 100 * rng.random_range(0..4);
-            let extra = Contact { driver: driver as u32, requested_wh, delivered_wh: requested_wh, ..contact };
-            scenario.contacts.extend((extra.driver != contact.driver).then_some(extra));
+            let extra = Contact { driver, requested_wh, delivered_wh: requested_wh, ..contact };
+            scenario.contacts.push(extra);
         }
         if rng.random_bool(crash_probability) && !scenario.is_tampered(charger) && !scenario.is_destroyed(charger) {
             scenario.faults.push(Fault { time, until: Some(time + 1), target: charger, kind: FaultKind::Crash });
@@ -67,6 +77,7 @@ fn promises_hold_with_simultaneous_contacts_and_power_cuts() {
 fn interleaved_contacts_give_the_same_record_for_any_thread_count() {
     let replay = draw_burst_replay(2);
     let [sequential, parallel] = [1, 4].map(|thread_count| simulate_without_wall_times(&replay, thread_count));
-    assert!(sequential.metrics.as_ref().unwrap().counters["contacts.interleaved"] > 0);
+    let counters = &sequential.metrics.as_ref().unwrap().counters;
+    assert!(counters["contacts.interleaved"] > 0 && counters["crashes.interleaved"] > 0);
     assert!(sequential == parallel, "the records differ");
 }
