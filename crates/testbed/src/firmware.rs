@@ -2,7 +2,8 @@
 
 use cowbridge_audit::Metrics;
 use cowbridge_charger::{BlockingContact, Charger};
-use cowbridge_node::{Node, NodeError};
+use cowbridge_fba::QuorumPolicy;
+use cowbridge_node::{Disks, Node, NodeError};
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::Disk;
 use cowbridge_sync::{ContactError, Link};
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::interleaving::interleave_contacts;
 use crate::meter::Meter;
-use crate::{Interleaving, Visitor};
+use crate::{Interleaving, Visitor, World};
 
 /// The physical side of one contact: the charger's clock, the radio's capacity and the car's appetite.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -88,6 +89,20 @@ pub struct HonestFirmware {
 }
 
 impl HonestFirmware {
+    pub fn open(
+        world: &World,
+        policy: &QuorumPolicy,
+        disks: Disks,
+        meter_disk: Box<dyn Disk>,
+    ) -> Result<Self, NodeError> {
+        let mut charger = Charger::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks)?;
+        charger.tuning = world.tuning;
+        if let Some(fast_margin) = policy.default_rule.fast_margin {
+            charger.get_node_mut().enable_one_exchange(fast_margin);
+        }
+        Self::new(charger, meter_disk)
+    }
+
     pub fn new(charger: Charger, meter_disk: Box<dyn Disk>) -> Result<Self, NodeError> {
         Ok(Self { charger, contact: None, meter: Meter::open(meter_disk)? })
     }

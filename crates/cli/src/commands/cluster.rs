@@ -52,6 +52,10 @@ pub struct WorkerArguments {
     /// Number of contacts that this machine's phones run at once [default: twice the number of cores]
     #[arg(long)]
     workers: Option<NonZeroUsize>,
+    /// Contacts at one charger may overlap if less trace time than this lies between them; 0 runs them in order
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(i64).range(0..=cowbridge_testbed::MAX_OVERLAP_S))]
+    #[arg(default_value_t = Timeouts::default().max_overlap_s)]
+    max_overlap: i64,
 }
 
 #[derive(clap::Args)]
@@ -199,7 +203,7 @@ pub fn replay_locally(
         first_charger_port: None,
         data_directory: data_directory.path.clone(),
         worker_count: workers.count_workers()?,
-        timeouts: Timeouts::default(),
+        timeouts: Timeouts { max_overlap_s: workers.max_overlap, ..Timeouts::default() },
         create_charger_command,
         report_progress: &|| progress.inc(1),
         report_status: &drop,
@@ -247,6 +251,7 @@ fn play_host(arguments: HostArguments) -> anyhow::Result<()> {
             peer: Duration::from_secs(peer_timeout),
             host_loss: Duration::from_secs(host_loss_timeout),
             max_drift_s: arguments.max_drift.into(),
+            max_overlap_s: arguments.workers.max_overlap,
         },
         create_charger_command,
         report_progress: &|| {},

@@ -97,7 +97,7 @@ impl Host {
 
 #[test]
 fn four_hosts_give_the_record_of_the_simulator() {
-    let cluster = Cluster::prepare("");
+    let cluster = Cluster::prepare("--max-overlap 0");
     let summary = cluster.merge_run(cluster.start_hosts());
     assert_eq!((&summary["host_count"], &summary["lost_hosts"]), (&json!(HOST_COUNT), &json!([])));
     cluster.fixture.run_command("sim scenario --slices slices.json --output-directory sim");

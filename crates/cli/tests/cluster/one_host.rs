@@ -36,7 +36,7 @@ fn gives_the_record_of_the_simulator_under_disk_faults() {
     let options = GeneratorOptions { charger_count: 12, valley_count: 3, fault_kinds, ..GeneratorOptions::default() };
     let fixture = Fixture::with_scenario(&options);
     fixture.run_command("sim scenario --output-directory sim --allowance-wh 20000");
-    fixture.run_command("cluster scenario --output-directory cluster --allowance-wh 20000");
+    fixture.run_command("cluster scenario --output-directory cluster --max-overlap 0 --allowance-wh 20000");
     fixture.assert_same_record("sim", "cluster");
     assert_eq!(fixture.read_file("sim/allowances.csv"), fixture.read_file("cluster/allowances.csv"));
 }

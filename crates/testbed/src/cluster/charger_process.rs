@@ -1,25 +1,28 @@
 //! The child process that is one charger. It never opens a connection, and never sees the scenario.
 
 use std::io::{self, stdin, stdout};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_node::Disks;
-use cowbridge_runtime::accept_connections;
+use cowbridge_node::{Disks, Node};
+use cowbridge_runtime::spawn_connections;
 use cowbridge_scenario::Fault;
-use cowbridge_storage::FileDisk;
+use cowbridge_storage::{Disk, FileDisk};
 use nix::sys::signal::{Signal, raise};
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::charger_server::ChargerServer;
 use super::setup::RunId;
-use super::wire::{Connector, ContactHeader, read_frame, read_value, write_frame, write_value};
-use crate::{Firmware, Observer, Sample, World, open_firmware};
+use super::wire::{Connector, ContactHeader, read_value, write_value};
+use crate::{Firmware, HonestFirmware, Observer, Sample, World, open_firmware};
 
 pub(super) const DATA_DIRECTORY: &str = "data";
 pub(super) const SECURE_DIRECTORY: &str = "secure";
@@ -37,6 +40,7 @@ pub(super) struct ChargerOptions {
     pub directory: PathBuf,
     pub listen_address: SocketAddr,
     pub contact_timeout: Duration,
+    pub max_overlap_s: i64,
     /// Earlier events are over: a phone that arrives late for one gets no answer.
     pub first_event: u32,
 }
@@ -64,23 +68,29 @@ pub(super) struct Observation {
 }
 
 impl ChargerOptions {
-    pub fn open_firmware(&self, world: &World) -> anyhow::Result<Box<dyn Firmware>> {
+    fn open_disks(&self) -> io::Result<(Disks, Box<dyn Disk>)> {
         let open_disk = |name| FileDisk::open(&self.directory.join(name)).map(Box::new);
-        let disks = Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? };
-        open_firmware(world, (self.charger, &self.policy), &self.faults, (disks, open_disk(METER_DIRECTORY)?))
+        Ok((
+            Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? },
+            open_disk(METER_DIRECTORY)?,
+        ))
+    }
+
+    pub fn open_firmware(&self, world: &World) -> anyhow::Result<Box<dyn Firmware>> {
+        open_firmware(world, (self.charger, &self.policy), &self.faults, self.open_disks()?)
+    }
+
+    fn start_server(&self, world: &World) -> anyhow::Result<ChargerServer> {
+        if !self.is_honest {
+            return Ok(ChargerServer::Tampered(self.open_firmware(world)?.into()));
+        }
+        let (disks, meter_disk) = self.open_disks()?;
+        Ok(ChargerServer::start_service(HonestFirmware::open(world, &self.policy, disks, meter_disk)?))
     }
 
     /// Returns what `observer` has not seen before.
-    pub fn observe(
-        &self,
-        observer: &mut Observer,
-        firmware: &dyn Firmware,
-        samples: &[Sample],
-        time: i64,
-    ) -> Observation {
-        if self.is_honest {
-            observer.observe((self.charger, firmware.get_node()), samples.iter().copied(), time);
-        }
+    pub fn observe(&self, observer: &mut Observer, node: &Node, samples: &[Sample], time: i64) -> Observation {
+        observer.observe((self.charger, node), samples.iter().copied(), time);
         let (finality, convictions) = (&mut observer.finality, &mut observer.convictions);
         Observation { finality: std::mem::take(finality), convictions: std::mem::take(convictions) }
     }
@@ -88,9 +98,10 @@ impl ChargerOptions {
 
 struct ChargerProcess {
     options: ChargerOptions,
-    firmware: Box<dyn Firmware>,
-    observer: Observer,
-    busy_duration: Duration,
+    server: ChargerServer,
+    observer: Mutex<Observer>,
+    /// The trace time of the latest contact that has begun.
+    latest_time: AtomicI64,
 }
 
 /// Serves contacts until the parent kills this process or closes its standard input.
@@ -105,66 +116,53 @@ pub fn run_charger_process() -> anyhow::Result<()> {
     }));
     let options: ChargerOptions = read_value(stdin()).context("cannot read the options from standard input")?;
     let world = World::new(&read_value(stdin())?, options.seed, None)?;
-    let firmware = options.open_firmware(&world)?;
+    let server = options.start_server(&world)?;
     let address = options.listen_address;
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     write_value(stdout(), &ChargerReport::Listening { port: listener.local_addr()?.port() })?;
 
     let connector = Connector { run_id: options.run_id, timeout: options.contact_timeout };
-    let process =
-        Mutex::new(ChargerProcess { options, firmware, observer: Observer::default(), busy_duration: Duration::ZERO });
-    // Phones take turns, so a new connection means that the previous phone's host has been given up on.
+    let process = ChargerProcess { options, server, observer: Mutex::default(), latest_time: 0.into() };
     std::thread::spawn(move || {
-        accept_connections(&listener, 1, |stream| {
-            if let Ok(header) = connector.read_request(stream) {
-                // This fails only if the parent has died, and then this process ends too.
-                _ = process.lock().serve_contact(stream, &header);
-            }
+        let (process, mut previous_stream) = (&process, Weak::<TcpStream>::new());
+        spawn_connections(&listener, |stream| {
+            // At tampered firmware phones take turns, so the previous phone's host has been given up on.
+            let previous_stream = std::mem::replace(&mut previous_stream, Arc::downgrade(&stream)).upgrade();
+            _ = previous_stream.filter(|_| !process.options.is_honest).map(|stream| stream.shutdown(Shutdown::Both));
+            // A report fails only if the parent has died, and then this process ends too.
+            move || _ = connector.read_request(&stream).and_then(|header| process.serve_contact(&stream, &header))
         })
     });
     io::copy(&mut stdin(), &mut io::sink())?;
     Ok(())
 }
 
+fn crash_process() -> ! {
+    _ = write_value(stdout().lock(), &ChargerReport::Crashing);
+    _ = raise(Signal::SIGKILL);
+    unreachable!("SIGKILL cannot be handled")
+}
+
 impl ChargerProcess {
-    fn serve_contact(&mut self, stream: &TcpStream, header: &ContactHeader) -> io::Result<()> {
-        if header.event < self.options.first_event {
+    fn serve_contact(&self, stream: &Arc<TcpStream>, header: &ContactHeader) -> io::Result<()> {
+        let delay_s = self.latest_time.fetch_max(header.preamble.time, Ordering::SeqCst) - header.preamble.time;
+        if header.event < self.options.first_event || delay_s > self.options.max_overlap_s {
             return Ok(());
         }
-        self.options.first_event = header.event + 1;
-        let mut is_up = self.call_firmware(|firmware| firmware.begin_contact(&header.preamble)).is_ok();
-        let mut message_count = 0;
-        while is_up && let Ok(message) = read_frame(stream) {
-            let reply = self.call_firmware(|firmware| firmware.receive(&message));
-            message_count += 1;
-            if header.fatal_message_count == Some(message_count) {
-                break;
-            }
-            is_up = reply.is_ok_and(|reply| write_frame(stream, &reply).is_ok()) && !self.firmware.is_contact_done();
-        }
-        if header.fatal_message_count.is_some() {
-            write_value(stdout(), &ChargerReport::Crashing)?;
-            raise(Signal::SIGKILL)?;
-        }
-        // A failure here is a storage failure, after which the node refuses every contact by itself.
-        _ = self.call_firmware(|firmware| firmware.end_contact());
-        let observation =
-            self.options.observe(&mut self.observer, &*self.firmware, &header.samples, header.preamble.time);
+        // The phone sees the failure. If it is one of storage, the service also ends the process.
+        _ = self.server.serve_contact(stream, header, self.options.contact_timeout, crash_process);
+        // Held until the last report, so that the parent gets the totals in order.
+        let (mut observer, mut observation) = (self.observer.lock(), Observation::default());
+        let mut metrics = self.server.inspect_charger(|node| {
+            // A later contact may have brought what this one sees.
+            let time = self.latest_time.load(Ordering::SeqCst);
+            observation = self.options.observe(&mut observer, node, &header.samples, time);
+        });
         if !observation.finality.is_empty() || !observation.convictions.is_empty() {
-            write_value(stdout(), &ChargerReport::Observed(observation))?;
+            write_value(stdout().lock(), &ChargerReport::Observed(observation))?;
         }
-        let mut metrics = Metrics::default();
-        self.firmware.report_metrics(&mut metrics);
-        metrics.add("wall_us.charger", self.busy_duration.as_micros() as u64);
         metrics.add("cpu_us.chargers", measure_process_cpu_us()?);
-        write_value(stdout(), &ChargerReport::ContactEnded { event: header.event, metrics })
-    }
-
-    fn call_firmware<T>(&mut self, call: impl FnOnce(&mut dyn Firmware) -> T) -> T {
-        let start = Instant::now();
-        let result = call(&mut *self.firmware);
-        self.busy_duration += start.elapsed();
-        result
+        write_value(stdout().lock(), &ChargerReport::ContactEnded { event: header.event, metrics })
     }
 }
 

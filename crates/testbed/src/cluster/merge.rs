@@ -188,11 +188,10 @@ impl Merge<'_> {
     /// Each lost party is gone from its first unrecorded event on, or from the end if it has none.
     fn list_added_faults(&self, is_lost: impl Fn(usize) -> bool) -> Vec<Fault> {
         let mut loss_times = HashMap::new();
-        for (index, event) in (0..).zip(&self.schedule.events) {
-            let step = Step::new(self.scenario, event);
+        for (index, step) in (0..).zip(Step::list_steps(self.scenario, &self.schedule)) {
             for party in step.server.into_iter().chain([step.client]) {
                 if index >= self.first_events[party] {
-                    loss_times.entry(party).or_insert(event.time);
+                    loss_times.entry(party).or_insert(step.time);
                 }
             }
         }

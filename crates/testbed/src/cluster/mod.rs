@@ -5,6 +5,7 @@
 //! `docs/cluster.md` describes the protocol between hosts, and what each kind of host failure costs.
 
 mod charger_process;
+mod charger_server;
 mod collector;
 mod host;
 mod journal;

@@ -12,6 +12,8 @@ pub struct Timeouts {
     pub host_loss: Duration,
     /// Trace time by which this host may lead the slowest one. It bounds the contacts that one outage fails.
     pub max_drift_s: i64,
+    /// Contacts at one charger, and top-ups, may overlap if less trace time than this lies between them.
+    pub max_overlap_s: i64,
 }
 
 impl Default for Timeouts {
@@ -21,6 +23,7 @@ impl Default for Timeouts {
             peer: Duration::from_secs(10),
             host_loss: Duration::from_secs(180),
             max_drift_s: 12 * 3_600,
+            max_overlap_s: 600,
         }
     }
 }
@@ -46,7 +49,7 @@ struct Peer {
 pub(super) struct Peers {
     own_host: usize,
     peers: Vec<Peer>,
-    timeouts: Timeouts,
+    pub timeouts: Timeouts,
 }
 
 impl Peers {

@@ -90,7 +90,7 @@ impl<'a> Parties<'a> {
             options,
             world: World::new(&setup.genesis, setup.seed, Some(cache.clone()))?,
             cache,
-            steps: schedule.events.iter().map(|event| Step::new(scenario, event)).collect(),
+            steps: Step::list_steps(scenario, &schedule).collect(),
             schedule,
             party_hosts: assign_hosts(scenario, host_count),
             connector: Connector { run_id, timeout: options.timeouts.contact },
@@ -190,6 +190,7 @@ impl<'a> Parties<'a> {
                 directory: options.data_directory.join("chargers").join(charger.to_string()),
                 listen_address: SocketAddr::new(options.bind_address, port),
                 contact_timeout: options.timeouts.contact,
+                max_overlap_s: options.timeouts.max_overlap_s,
                 first_event: progress.first_events[charger],
             });
             self.machines.insert(charger as u32, machine.into());
@@ -317,8 +318,20 @@ impl<'a> Parties<'a> {
         let address = SocketAddr::new(self.options.hosts[self.party_hosts[charger as usize]].ip(), port);
         // In a sale, the second message identifies the driver, the third pays, and the fourth begins the gossip.
         let fatal_message_count = is_fatal.then_some(2 + task.event % 3);
-        let header =
-            ContactHeader { event: task.event, preamble, fatal_message_count, samples: self.samples.list_samples() };
+        let is_stream = match self.schedule.events[task.event as usize].kind {
+            EventKind::Contact { index, .. } => {
+                !is_fatal && !self.scenario.is_cheating(self.scenario.contacts[index].driver)
+            }
+            kind => kind == EventKind::OfficeRound,
+        };
+        let is_framed = !is_stream || self.scenario.is_tampered(charger);
+        let header = ContactHeader {
+            event: task.event,
+            preamble,
+            is_framed,
+            fatal_message_count,
+            samples: self.samples.list_samples(),
+        };
         let mut radio = TcpRadio::new(self.connector, address, header);
         let result = visit(Some(&mut radio), metrics);
         radio.close();
@@ -349,7 +362,7 @@ impl<'a> Parties<'a> {
             let options = &machine.lock().options;
             let firmware = options.open_firmware(&self.world)?;
             // A power loss may have taken the observations after the charger's last contact.
-            let observation = options.observe(&mut Observer::default(), &*firmware, &samples, end_time);
+            let observation = options.observe(&mut Observer::default(), firmware.get_node(), &samples, end_time);
             self.journal.append(&Entry::Observed(observation));
             let replica = firmware.get_node().get_replica();
             Ok((describe_replica(charger, replica), list_log_ends(replica)))

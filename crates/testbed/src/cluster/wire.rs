@@ -13,6 +13,7 @@ use crate::{Preamble, Radio, Sample};
 
 /// Above the genesis file of a cooperative of ten times the full size.
 const MAX_FRAME_BYTES: usize = 256 << 20;
+const READ_BUFFER_BYTES: usize = 64 * 1_024;
 
 pub(super) fn write_frame(mut writer: impl Write, payload: &[u8]) -> io::Result<()> {
     writer.write_all(&[&(payload.len() as u32).to_le_bytes(), payload].concat())?;
@@ -75,12 +76,14 @@ impl Connector {
 pub(super) struct ContactHeader {
     pub event: u32,
     pub preamble: Preamble,
+    /// Whether each message has a length prefix and gets exactly one answer, so that an adversary that falls silent costs
+    /// no timeout. Honest parties use the product's own byte stream instead.
+    pub is_framed: bool,
     /// The charger is killed after handling this many messages, before its answer to the last one leaves.
     pub fatal_message_count: Option<u32>,
     pub samples: Vec<Sample>,
 }
 
-/// Each message gets exactly one answer, as in the simulator, so an adversary that falls silent costs no timeout.
 pub(super) struct TcpRadio {
     /// `None` once the link is down.
     stream: Option<TcpStream>,
@@ -88,6 +91,7 @@ pub(super) struct TcpRadio {
     connector: Connector,
     /// `Some` until the first message, so that the receipt latency includes the connect.
     header: Option<ContactHeader>,
+    is_framed: bool,
     deadline: Instant,
     /// Time spent on the network and in the charger.
     pub wait_duration: Duration,
@@ -96,7 +100,15 @@ pub(super) struct TcpRadio {
 impl TcpRadio {
     pub fn new(connector: Connector, address: SocketAddr, header: ContactHeader) -> Self {
         let deadline = Instant::now() + connector.timeout;
-        Self { stream: None, address, connector, header: Some(header), deadline, wait_duration: Duration::ZERO }
+        Self {
+            stream: None,
+            address,
+            connector,
+            is_framed: header.is_framed,
+            header: Some(header),
+            deadline,
+            wait_duration: Duration::ZERO,
+        }
     }
 
     fn use_stream<T>(&mut self, transfer: impl FnOnce(&TcpStream) -> io::Result<T>) -> Option<T> {
@@ -114,16 +126,26 @@ impl TcpRadio {
     /// Waits until the charger has ended the contact too, so that the next event finds it idle.
     pub fn close(&mut self) {
         self.header = None;
-        self.use_stream(|mut stream| stream.shutdown(Shutdown::Write).and_then(|()| stream.read(&mut [0])));
+        self.use_stream(|mut stream| {
+            stream.shutdown(Shutdown::Write).and_then(|()| io::copy(&mut stream, &mut io::sink()))
+        });
     }
 }
 
 impl Radio for TcpRadio {
     fn send(&mut self, bytes: &[u8]) -> bool {
-        self.use_stream(|stream| write_frame(stream, bytes)).is_some()
+        let is_framed = self.is_framed;
+        self.use_stream(|mut stream| if is_framed { write_frame(stream, bytes) } else { stream.write_all(bytes) })
+            .is_some()
     }
 
     fn receive(&mut self) -> Option<Vec<u8>> {
-        self.use_stream(|stream| read_frame(stream))
+        if self.is_framed {
+            return self.use_stream(|stream| read_frame(stream));
+        }
+        let mut buffer = vec![0; READ_BUFFER_BYTES];
+        let byte_count = self.use_stream(|mut stream| stream.read(&mut buffer))?;
+        buffer.truncate(byte_count);
+        (byte_count > 0).then_some(buffer)
     }
 }

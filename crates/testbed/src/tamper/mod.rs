@@ -13,7 +13,6 @@ mod statements;
 
 use std::collections::BTreeSet;
 
-use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::Disks;
 use cowbridge_protocol::{ChargerId, DriverId, SecretKey};
@@ -39,12 +38,7 @@ pub fn open_firmware(
     faults: &[Fault],
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
-    let mut charger_core = Charger::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks)?;
-    charger_core.tuning = world.tuning;
-    if let Some(fast_margin) = policy.default_rule.fast_margin {
-        charger_core.get_node_mut().enable_one_exchange(fast_margin);
-    }
-    let honest = HonestFirmware::new(charger_core, meter_disk)?;
+    let honest = HonestFirmware::open(world, policy, disks, meter_disk)?;
     let own_faults =
         Vec::from_iter(faults.iter().filter(|fault| fault.target == charger && fault.kind.is_tampering()).cloned());
     Ok(match own_faults.is_empty() {
