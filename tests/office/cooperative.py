@@ -41,7 +41,7 @@ class Console:
 
 
 class Cooperative:
-    def __init__(self, executable: str, directory: Path) -> None:
+    def __init__(self, executable: str, directory: Path, has_price: bool = True) -> None:
         self.executable = executable
         self.directory = directory
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -49,7 +49,8 @@ class Cooperative:
         self.run_office("init", self.write_file("roster.csv", ROSTER))
         for name in CHARGERS:
             self.run_office("enroll-charger", name, "--output-directory", name, "--listen", ANY_PORT)
-        self.set_price(40)
+        if has_price:
+            self.set_price(40)
         self.run_office("import-members", self.write_file("members.csv", MEMBERS))
         self.run_office("import-chargers", self.write_file("sites.csv", SITES))
         self.create_phone("courier")
@@ -141,10 +142,13 @@ class Cooperative:
     def plug_in(self, phone: str, name: str, *options: str) -> Any:
         return json.loads(self.run_command("phone", "-d", phone, "plug-in", self.addresses[name], "--json", *options))
 
-    def spread_news(self) -> None:
-        """Carry news around until votes, accepts and their consequences have reached everyone."""
+    def carry_updates(self) -> None:
+        """Carry updates around until votes, accepts and their consequences have reached everyone."""
         for name in 5 * [*CHARGERS, "office"]:
             self.plug_in("courier", name)
+
+    def spread_news(self) -> None:
+        self.carry_updates()
         self.run_office("run-duties")
 
     def get_terms_wh(self, member: str = "M1") -> list[int]:

@@ -15,10 +15,11 @@ def cowbridge_executable() -> str:
 
 
 @pytest.fixture
-def cooperative(cowbridge_executable: str) -> Iterator[Cooperative]:
+def cooperative(cowbridge_executable: str, request: pytest.FixtureRequest) -> Iterator[Cooperative]:
+    """An indirect parameter gives keyword arguments of `Cooperative`."""
     # The paths of `tmp_path` can be too long for a Unix socket.
     with tempfile.TemporaryDirectory() as directory:
-        cooperative = Cooperative(cowbridge_executable, Path(directory))
+        cooperative = Cooperative(cowbridge_executable, Path(directory), **getattr(request, "param", {}))
         yield cooperative
         for name in list(cooperative.processes):
             cooperative.stop_process(name)

@@ -39,8 +39,9 @@ def test_every_report_shows_the_delivered_energy(cooperative: Cooperative, page:
 
     log_in(page, console)
     expect(page.locator(".tiles")).to_contain_text("7.350 kWh")
+    page.goto(console.url + "network")
     expect(page.locator("#lag circle")).to_have_count(2)
     search_console(page, f"C0, entry {receipt['sequence']}")
-    expect(page.locator("main")).to_contain_text("Final. Paid by M1.")
+    expect(page.locator("main")).to_contain_text("Final.")
     page.get_by_role("link", name="M1").click()
-    expect(page.locator("#sessions td.number")).to_have_text(["20.000 kWh", "7.350 kWh", "2.94 CHF", "1"])
+    expect(page.locator("#sessions td.number")).to_have_text(["7.350 kWh", "2.94 CHF"])

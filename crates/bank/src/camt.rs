@@ -141,13 +141,17 @@ impl StatementReader<'_> {
             let amount_minor = remainder.try_into().map_err(|_| "the sum of its transactions is out of range")?;
             parts.push((entry_reference, BankTransaction { amount_minor, ..total.clone() }));
         }
+        if parts.len() > 1 {
+            // Reserves the ID that the batch has in a file without its transactions.
+            self.transaction_ids.allocate_id(entry_reference, &total);
+        }
         let transactions = Vec::from_iter(parts.into_iter().map(|(bank_reference, transaction)| BankTransaction {
             id: self.transaction_ids.allocate_id(bank_reference, &transaction),
             ..transaction
         }));
         let id = match entry_reference {
-            Some(_) => self.entry_ids.allocate_id(entry_reference, &total),
-            None => transactions[0].id.clone(),
+            None if transactions.len() == 1 => transactions[0].id.clone(),
+            _ => self.entry_ids.allocate_id(entry_reference, &total),
         };
         Ok(BankEntry { id, transactions })
     }

@@ -29,7 +29,8 @@ pub struct BankFile {
 /// One booking on the account. The amounts of `transactions` add up to its amount.
 #[derive(Debug, Eq, PartialEq)]
 pub struct BankEntry {
-    /// Equal in a camt.053 that has only the total of a batch and in the camt.054 that itemizes it.
+    /// Equal in a camt.053 that has only the total of a batch and in the camt.054 that itemizes it. A transaction
+    /// with this ID has the whole amount.
     pub id: String,
     pub transactions: Vec<BankTransaction>,
 }

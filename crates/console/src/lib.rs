@@ -1,14 +1,21 @@
 //! The office's web console: server-rendered pages without scripts or external assets.
 //!
-//! It only reads the treasury database. So it never waits for a contact, and no request can change the books.
+//! It reads and changes the books only through requests to the office service, which checks roles and writes the audit
+//! log. A page is a function in `pages`. A change is an `Operation` in `operations`, and `jobs` gives each the same
+//! sequence: form, preview, confirmation, progress and result.
 
-mod chargers;
+mod fields;
+mod format;
+mod forms;
+mod jobs;
 mod layout;
 mod login;
-mod members;
-mod overview;
-mod plots;
-mod reconciliation;
+mod operations;
+mod pages;
 mod server;
+mod statements;
+mod view;
+mod widgets;
 
 pub use server::serve_console;
+pub use statements::write_statement_archive;

@@ -1,85 +1,131 @@
-//! One password, and sessions in memory. The password is random, so guessing needs no rate limit.
+//! Logging in and out. Sessions are in memory, so a restart ends them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Form;
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::middleware::Next;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
+use cowbridge_office_service::staff::{Credential, LogIn, normalize_login};
+use cowbridge_office_service::{Actor, Execute};
 use maud::{Markup, html};
-use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tower_sessions::Session;
 
-use crate::layout::{Page, render_page};
+use crate::layout::render_document;
+use crate::server::Console;
+use crate::view::report_internal_error;
 
-const SESSION_DURATION: Duration = Duration::from_secs(12 * 3_600);
-const COOKIE_PREFIX: &str = "cowbridge_session=";
+const SESSION_KEY: &str = "login";
+const SESSION_DURATION_S: i64 = 12 * 3_600;
+/// A login accepts this many wrong passwords per `THROTTLE_WINDOW`.
+const MAX_FAILURE_COUNT: u32 = 5;
+const THROTTLE_WINDOW: Duration = Duration::from_secs(60);
 
-/// Secrets are compared as hashes, so the time that a comparison takes reveals nothing.
-pub struct Login {
-    password_hash: blake3::Hash,
-    /// The start of each session, by the hash of its token.
-    sessions: Mutex<HashMap<blake3::Hash, Instant>>,
+/// Failures by login. The lock is held while a password is hashed, which bounds the memory that Argon2 takes.
+#[derive(Default)]
+pub struct LoginThrottle(Mutex<HashMap<String, FailureWindow>>);
+
+struct FailureWindow {
+    start: Instant,
+    failure_count: u32,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
+struct SessionData {
+    credential: Credential,
+    expiry_time: i64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
 pub struct LoginForm {
+    login: String,
     password: String,
+    /// The page that was requested before the login.
+    next: String,
 }
 
-impl Login {
-    pub fn new(password: &str) -> Self {
-        Self { password_hash: blake3::hash(password.as_bytes()), sessions: Mutex::default() }
-    }
+pub async fn find_credential(session: &Session, time: i64) -> anyhow::Result<Option<Credential>> {
+    let data: Option<SessionData> = session.get(SESSION_KEY).await?;
+    Ok(data.filter(|data| time < data.expiry_time).map(|data| data.credential))
 }
 
-fn hash_session_token(headers: &HeaderMap) -> Option<blake3::Hash> {
-    let mut cookies = headers.get(header::COOKIE)?.as_bytes().split(|&byte| byte == b';');
-    cookies.find_map(|cookie| cookie.trim_ascii().strip_prefix(COOKIE_PREFIX.as_bytes())).map(blake3::hash)
-}
-
-pub async fn require_session(State(login): State<Arc<Login>>, request: Request, next: Next) -> Response {
-    let start = hash_session_token(request.headers()).and_then(|hash| login.sessions.lock().get(&hash).copied());
-    if start.is_some_and(|start| start.elapsed() < SESSION_DURATION) {
-        next.run(request).await
-    } else {
-        Redirect::to("/login").into_response()
-    }
-}
-
-fn render_form(is_rejected: bool) -> Markup {
+fn render_form(form: &LoginForm, problem: Option<&str>) -> Markup {
     let body = html! {
-        @if is_rejected { p.alert { "The password is incorrect." } }
-        form method="post" action="/login" {
-            label { "Password " input type="password" name="password" autofocus required; }
-            button { "Log in" }
+        main.login {
+            h1 { "Cowbridge office" }
+            form.fields method="post" action="/login" {
+                @if let Some(problem) = problem { p.alert role="alert" { (problem) } }
+                input type="hidden" name="next" value=(form.next);
+                label { "Login" input name="login" value=(form.login) autocomplete="username" autocapitalize="none" autofocus required; }
+                label { "Password" input type="password" name="password" autocomplete="current-password" required; }
+                button.primary { "Log in" }
+            }
+            p.note { "The first login is “treasurer”, with the password from the file console-password in the office's directory." }
         }
-        p.note { "It is in the file console-password, in the office's directory." }
     };
-    render_page(Page { title: "Log in".into(), body }, None)
+    render_document("Log in", body)
 }
 
-pub async fn show_login() -> Markup {
-    render_form(false)
+pub async fn show_login(Query(form): Query<LoginForm>) -> Markup {
+    render_form(&form, None)
 }
 
-pub async fn log_in(State(login): State<Arc<Login>>, Form(form): Form<LoginForm>) -> Response {
-    if blake3::hash(form.password.trim().as_bytes()) != login.password_hash {
-        return (StatusCode::FORBIDDEN, render_form(true)).into_response();
+/// Browsers read `//host` and `/\host` as other sites, and skip control characters in a URL.
+fn is_local_path(url: &str) -> bool {
+    url.starts_with('/') && !url[1..].starts_with(['/', '\\']) && url.bytes().all(|byte| byte.is_ascii_graphic())
+}
+
+pub async fn log_in(State(console): State<Arc<Console>>, session: Session, Form(form): Form<LoginForm>) -> Response {
+    start_session(&console, session, form).await.unwrap_or_else(report_internal_error)
+}
+
+async fn start_session(console: &Console, session: Session, form: LoginForm) -> anyhow::Result<Response> {
+    let (login, mut windows) = (normalize_login(&form.login), console.login_throttle.0.lock().await);
+    windows.retain(|_, window| window.start.elapsed() < THROTTLE_WINDOW);
+    let window = windows.entry(login.clone()).or_insert(FailureWindow { start: Instant::now(), failure_count: 0 });
+    if window.failure_count >= MAX_FAILURE_COUNT {
+        return Ok((
+            StatusCode::TOO_MANY_REQUESTS,
+            render_form(&form, Some("Too many attempts. Try again in a minute.")),
+        )
+            .into_response());
     }
-    let (token, mut sessions) = (hex::encode(rand::random::<[u8; 32]>()), login.sessions.lock());
-    sessions.retain(|_, start| start.elapsed() < SESSION_DURATION);
-    sessions.insert(blake3::hash(token.as_bytes()), Instant::now());
-    let cookie = format!("{COOKIE_PREFIX}{token}; Path=/; HttpOnly; SameSite=Strict");
-    ([(header::SET_COOKIE, cookie)], Redirect::to("/")).into_response()
+    window.failure_count += 1;
+    let (service, request) = (console.service.clone(), LogIn { login: login.clone(), password: form.password.clone() });
+    let Some(credential) =
+        tokio::task::spawn_blocking(move || service.call(Actor::Staff(request.login.clone()), request)).await??
+    else {
+        return Ok(
+            (StatusCode::FORBIDDEN, render_form(&form, Some("The login or password is incorrect."))).into_response()
+        );
+    };
+    windows.remove(&login);
+    session.cycle_id().await?;
+    session
+        .insert(SESSION_KEY, SessionData { credential, expiry_time: console.service.get_time() + SESSION_DURATION_S })
+        .await?;
+    Ok(Redirect::to(if is_local_path(&form.next) { &form.next } else { "/" }).into_response())
 }
 
-pub async fn log_out(State(login): State<Arc<Login>>, headers: HeaderMap) -> Redirect {
-    if let Some(hash) = hash_session_token(&headers) {
-        login.sessions.lock().remove(&hash);
+pub async fn log_out(session: Session) -> Response {
+    session
+        .flush()
+        .await
+        .map_or_else(|error| report_internal_error(error.into()), |()| Redirect::to("/login").into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn redirects_only_to_local_paths() {
+        assert!(super::is_local_path("/member?q=M%201"));
+        for url in ["", "//example.com", "/\\example.com", "/\t/example.com", "https://example.com"] {
+            assert!(!super::is_local_path(url), "{url:?}");
+        }
     }
-    Redirect::to("/login")
 }

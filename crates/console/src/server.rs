@@ -1,89 +1,92 @@
-//! Routes, and the headers of every response.
+//! Routes, and the layers around every request.
 
 use std::io;
 use std::net::TcpListener;
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get, post};
+use axum::routing::{get, post};
 use axum::{Router, middleware};
-use cowbridge_treasury::{Treasury, TreasuryError};
-use maud::html;
-use serde::Deserialize;
+use cowbridge_office_service::imports::MAX_IMPORT_BYTES;
+use cowbridge_office_service::{ErrorKind, OfficeService};
+use tower_http::csrf::{CsrfLayer, ProtectionError};
+use tower_sessions::cookie::SameSite;
+use tower_sessions::{MemoryStore, SessionManagerLayer};
 
-use crate::layout::{Page, render_page};
-use crate::login::{Login, log_in, log_out, require_session, show_login};
-use crate::{chargers, members, overview, reconciliation};
+use crate::jobs::{self, JobTable};
+use crate::layout::render_page;
+use crate::login::{self, LoginThrottle};
+use crate::operations::OPERATIONS;
+use crate::pages::{DOCUMENTS, PAGES};
+use crate::view::{View, create_error};
 
-const MAX_BODY_BYTES: usize = 4_096;
-const MAX_QUERY_THREAD_COUNT: usize = 4;
+const MAX_FORM_BYTES: usize = 4_096;
+const MAX_WORKER_COUNT: usize = 64;
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'";
 
-/// The query string of any page.
-#[derive(Deserialize)]
-pub struct Parameters {
-    #[serde(default)]
-    pub q: String,
-    pub period: Option<u32>,
+pub struct Console {
+    pub service: Arc<OfficeService>,
+    pub jobs: JobTable,
+    pub login_throttle: LoginThrottle,
 }
 
-type RenderPage = fn(&Treasury, &Parameters) -> cowbridge_treasury::Result<Page>;
-
-/// Serves the console from the database at `database_path` until an error occurs.
-pub fn serve_console(listener: TcpListener, database_path: PathBuf, password: &str) -> io::Result<()> {
-    let login = Arc::new(Login::new(password));
-    let pages = Router::new()
-        .route("/", route_page(overview::render_overview))
-        .route("/chargers", route_page(chargers::render_chargers))
-        .route("/proofs", route_page(chargers::render_proofs))
-        .route("/books", route_page(reconciliation::render_books))
-        .route("/search", route_page(members::render_search))
-        .route("/member", route_page(members::render_member))
-        .with_state(Arc::new(database_path));
-    let stylesheet = async || ([(header::CONTENT_TYPE, "text/css")], include_str!("style.css"));
-    let router = pages
-        .route("/logout", post(log_out))
-        .layer(middleware::from_fn_with_state(login.clone(), require_session))
-        .route("/login", get(show_login).post(log_in))
-        .route("/style.css", get(stylesheet))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::map_response(add_security_headers))
-        .with_state(login);
+/// Serves the console until an error occurs.
+pub fn serve_console(listener: TcpListener, service: Arc<OfficeService>) -> io::Result<()> {
+    let router = build_router().with_state(Arc::new(Console {
+        service,
+        jobs: JobTable::default(),
+        login_throttle: LoginThrottle::default(),
+    }));
     listener.set_nonblocking(true)?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_QUERY_THREAD_COUNT)
-        .enable_all()
-        .build()?;
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().max_blocking_threads(MAX_WORKER_COUNT).enable_all().build()?;
     runtime.block_on(async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await })
 }
 
-fn route_page(render: RenderPage) -> MethodRouter<Arc<PathBuf>> {
-    get(move |State(path): State<Arc<PathBuf>>, Query(parameters): Query<Parameters>| async move {
-        let build_page = move || {
-            let treasury = Treasury::open(&path)?;
-            treasury.read_atomically(|| Ok(render_page(render(&treasury, &parameters)?, Some(&treasury.get_status()?))))
-        };
-        match tokio::task::spawn_blocking(build_page).await {
-            Ok(Ok(markup)) => markup.into_response(),
-            Ok(Err(error @ (TreasuryError::UnknownMember(_) | TreasuryError::UnknownPeriod { .. }))) => {
-                render_error(StatusCode::NOT_FOUND, &error)
-            }
-            Ok(Err(error)) => render_error(StatusCode::INTERNAL_SERVER_ERROR, &error),
-            Err(error) => render_error(StatusCode::INTERNAL_SERVER_ERROR, &error),
-        }
-    })
+/// Every handler that takes a [`View`] requires a login.
+fn build_router() -> Router<Arc<Console>> {
+    let mut router = Router::new();
+    for &(path, render) in PAGES {
+        router = router.route(
+            path,
+            get(move |view: View| view.respond(move |view| Ok(render_page(view, render(view)?).into_response()))),
+        );
+    }
+    for &(path, build) in DOCUMENTS {
+        router = router.route(path, get(move |view: View| view.respond(build)));
+    }
+    for &operation in OPERATIONS {
+        let methods = get(move |view| jobs::show_form(operation, view))
+            .post(move |view, form| jobs::submit_form(operation, view, form));
+        router = router.route(operation.path, methods.layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES as usize)));
+    }
+    for (path, css) in [("/style.css", include_str!("style.css")), ("/statement.css", crate::statements::STYLESHEET)] {
+        router = router.route(path, get(async move || ([(header::CONTENT_TYPE, "text/css")], css)));
+    }
+    // The console speaks plain HTTP, on which browsers may drop a secure cookie.
+    let sessions = SessionManagerLayer::new(MemoryStore::default())
+        .with_name("cowbridge_session")
+        .with_same_site(SameSite::Strict)
+        .with_secure(false);
+    router
+        .route("/jobs/{id}", get(jobs::show_job).post(jobs::confirm_job))
+        .route("/jobs/{id}/download", get(jobs::download_result))
+        .route("/login", get(login::show_login).post(login::log_in))
+        .route("/logout", post(login::log_out))
+        .fallback(|view: View| {
+            view.respond(|_| Err(create_error(ErrorKind::NotFound, "there is no page at this address")))
+        })
+        .layer(sessions)
+        .layer(CsrfLayer::new().with_rejection_response(reject_cross_origin))
+        .layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
+        .layer(middleware::map_response(add_security_headers))
 }
 
-fn render_error(status: StatusCode, error: &dyn std::error::Error) -> Response {
-    if status.is_server_error() {
-        tracing::error!(?error, "cannot render a page");
-    }
-    let body = html! { p { (error) } p { a href="/" { "Overview" } } };
-    (status, render_page(Page { title: status.to_string(), body }, None)).into_response()
+fn reject_cross_origin(_: ProtectionError) -> Response {
+    (StatusCode::FORBIDDEN, "The request came from another site. Nothing was changed.").into_response()
 }
 
 async fn add_security_headers(mut response: Response) -> Response {
@@ -91,6 +94,7 @@ async fn add_security_headers(mut response: Response) -> Response {
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::CACHE_CONTROL, "no-store"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "same-origin"),
     ];
     response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
     response

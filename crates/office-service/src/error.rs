@@ -1,5 +1,6 @@
 use cowbridge_office::OfficeError;
 use cowbridge_treasury::TreasuryError;
+use cowbridge_treasury::banking::BankingError::{UnknownPaymentFile, UnknownTransaction};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -10,6 +11,8 @@ pub enum ErrorKind {
     Forbidden,
     /// The request is invalid, or breaks a rule in the office's current state.
     Refused,
+    /// A console request that only reads has timed out behind a long command.
+    Busy,
     /// Storage or the connection to the server failed.
     Internal,
 }
@@ -29,6 +32,7 @@ impl From<anyhow::Error> for ServiceError {
             (_, Some(UnknownMember(_) | UnknownCharger(_) | UnknownPeriod { .. } | NoStatement { .. })) => {
                 ErrorKind::NotFound
             }
+            (_, Some(TreasuryError::Banking(UnknownTransaction(_) | UnknownPaymentFile(_)))) => ErrorKind::NotFound,
             (_, Some(Database(_) | Row(_) | Mirror { .. } | Office(OfficeError::Node(_)))) => ErrorKind::Internal,
             _ if error.chain().any(|cause| cause.is::<std::io::Error>()) => ErrorKind::Internal,
             _ => ErrorKind::Refused,

@@ -4,28 +4,36 @@
 //! | --- | --- | --- |
 //! | A request that changes something | A struct that implements [`Command`] | `request.rs` |
 //! | A request that reads the treasury | A struct that implements [`Query`] | `request.rs` |
+//! | A command for the desk, or one that only reads | | `access.rs` |
 //! | Periodic work | A function of a [`Context`] | `duties.rs` |
 //! | Tables | An SQL file | `schema.rs` of the treasury |
 
+mod access;
 pub mod accounts;
 pub mod allowance;
+mod audit_log;
 pub mod backup;
+pub mod bank;
 pub mod charger_keys;
 mod client;
 mod daemon;
 mod directory;
+pub mod disputes;
 pub mod duties;
 mod epoch_lease;
 mod error;
 pub mod founding;
 pub mod imports;
+pub mod inspection;
 pub mod key_backup;
+pub mod lookup;
 pub mod money;
 pub mod reports;
 mod request;
 pub mod restore;
 pub mod retirement;
 mod service;
+pub mod staff;
 
 pub use client::OfficeClient;
 pub use daemon::{Daemon, Frontend};

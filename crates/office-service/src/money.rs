@@ -220,6 +220,8 @@ impl Command for MarkPaid {
 pub struct ClosePeriod {
     /// Confirms the close although the office's ledger is more than a week old.
     pub allows_stale_ledger: bool,
+    /// The period of a dry run. The command fails if it has been closed since.
+    pub expected_period: Option<u32>,
 }
 
 impl Command for ClosePeriod {
@@ -227,6 +229,9 @@ impl Command for ClosePeriod {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Reconciliation> {
+        let open_period = context.books.treasury.resolve_period(None)?;
+        let period = self.expected_period.unwrap_or(open_period);
+        ensure!(period == open_period, "period={period} is already closed");
         Ok(context.books.close_period(self.allows_stale_ledger, context.time)?)
     }
 }

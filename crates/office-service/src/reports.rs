@@ -12,6 +12,7 @@ use cowbridge_treasury::{
 use serde::{Deserialize, Serialize};
 
 use crate::Query;
+use crate::lookup::IssuedStatement;
 
 /// Returns how current a period's figures are.
 #[derive(Deserialize, Serialize)]
@@ -187,12 +188,7 @@ impl Query for ExportStatements {
             "period={period} is open; `office close-period` issues its statements"
         );
         let encode_statement = |summary: &StatementSummary| -> anyhow::Result<String> {
-            Ok(match &summary.member {
-                Some(member) => serde_json::to_string(&treasury.build_statement(member, Some(period))?)?,
-                None => serde_json::to_string(
-                    &treasury.build_host_statement(summary.name.as_deref().unwrap_or_default(), period)?,
-                )?,
-            })
+            Ok(serde_json::to_string(&IssuedStatement::build(treasury, period, summary)?)?)
         };
         write_atomically(&self.output, |file| {
             summaries

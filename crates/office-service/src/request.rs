@@ -10,7 +10,7 @@ use crate::{Context, ServiceError};
 /// A request that needs the office itself. It runs alone, in one treasury transaction that an error rolls back.
 ///
 /// A signature cannot be rolled back, so a command validates everything before it signs.
-pub trait Command {
+pub trait Command: Serialize {
     type Output: DeserializeOwned + Serialize;
     /// Set this only if `run` signs nothing and writes no file when [`Context::is_dry_run`] is set. The service rolls
     /// the transaction back.
@@ -149,7 +149,30 @@ define_actions! {
     Command backup::BackUp,
     Command backup::SetMirror,
 
+    Command bank::AssignTransaction,
+    Command bank::CreatePaymentFile,
+    Command bank::DismissTransaction,
+    Query bank::FindBankAccount,
+    Query bank::GetBankTransaction,
+    Query bank::GetPaymentFile,
+    Command bank::ImportBankAccounts,
+    Command bank::ImportBankFile,
+    Query bank::ListBankImports,
+    Query bank::ListBankMappings,
+    Query bank::ListPaymentFiles,
+    Query bank::ListPaymentInstructions,
+    Query bank::ListUnmatchedTransactions,
+    Query bank::PlanTransfers,
+    Command bank::ReturnTransaction,
+    Command bank::SaveBankMapping,
+    Command bank::SetBankAccount,
+
     Command charger_keys::EnrollCharger,
+
+    Query disputes::FindDispute,
+    Query disputes::ListDisputes,
+    Command disputes::OpenDispute,
+    Command disputes::ResolveDispute,
 
     Command duties::RunDuties,
 
@@ -157,7 +180,25 @@ define_actions! {
     Command imports::ImportMembers,
     Command imports::ImportPayments,
 
+    Command inspection::InspectDriver,
+    Command inspection::ListPendingSessions,
+
     Command key_backup::GetPassphrase,
+
+    Query lookup::BuildStatements,
+    Query lookup::FindSession,
+    Query lookup::GetBacklog,
+    Query lookup::GetCharger,
+    Query lookup::GetJournal,
+    Query lookup::GetOfficeState,
+    Query lookup::GetPaymentInstructions,
+    Query lookup::ListChargers,
+    Query lookup::ListLags,
+    Query lookup::ListStatements,
+    Query lookup::ListStoppedChargers,
+    Query lookup::ListTariffs,
+    Query lookup::SearchMembers,
+    Query lookup::SearchPayments,
 
     Command money::ChargeBack,
     Command money::ClosePeriod,
@@ -189,4 +230,13 @@ define_actions! {
 
     Command retirement::CancelRetirement,
     Command retirement::ScheduleRetirement,
+
+    Command staff::AddStaff,
+    Command staff::ChangePassword,
+    Query staff::ListAuditRecords,
+    Query staff::ListStaff,
+    Query staff::LogIn,
+    Command staff::ResetPassword,
+    Query staff::ResolveCredential,
+    Command staff::SetRole,
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use cowbridge_office::OfficeContact;
@@ -9,8 +10,13 @@ use cowbridge_runtime::{Endpoint, Responder, get_unix_time};
 use cowbridge_sync::ContactError;
 use cowbridge_treasury::{Bookkeeper, Progress, ProgressTracker};
 
+use crate::access::authorize_action;
+use crate::audit_log::{build_record, summarize_value};
 use crate::request::Dispatcher;
-use crate::{Actor, Command, Execute, OfficeDirectory, Query, Request, Response};
+use crate::{Actor, Command, ErrorKind, Execute, OfficeDirectory, Query, Request, Response, ServiceError};
+
+const READ_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+const READ_LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// Returns Unix seconds.
 pub type Clock = Box<dyn Fn() -> i64 + Send + Sync>;
@@ -67,11 +73,25 @@ impl OfficeService {
     pub(crate) fn lock_books(&self) -> MutexGuard<'_, Bookkeeper> {
         self.books.lock().expect("another thread panicked while it held the office")
     }
+
+    /// Gives up after `READ_LOCK_TIMEOUT`, so that a page does not wait for a long command.
+    fn try_lock_books(&self) -> Result<MutexGuard<'_, Bookkeeper>, ServiceError> {
+        let start = Instant::now();
+        while start.elapsed() < READ_LOCK_TIMEOUT {
+            match self.books.try_lock() {
+                Ok(books) => return Ok(books),
+                Err(_) => std::thread::sleep(READ_LOCK_RETRY_DELAY),
+            }
+        }
+        Err(ServiceError { kind: ErrorKind::Busy, message: "a long command is running; try again in a moment".into() })
+    }
 }
 
 impl Execute for OfficeService {
     fn execute(&self, Request { actor, is_dry_run, action }: Request) -> Response {
-        Ok(action.dispatch(&Invocation { service: self, actor, is_dry_run })?)
+        authorize_action(&self.directory, &actor, &action)?;
+        let (action_name, is_read_only) = (action.get_name(), action.is_read_only());
+        Ok(action.dispatch(&Invocation { service: self, actor, is_dry_run, action_name, is_read_only })?)
     }
 }
 
@@ -79,17 +99,31 @@ struct Invocation<'a> {
     service: &'a OfficeService,
     actor: Actor,
     is_dry_run: bool,
+    action_name: &'static str,
+    is_read_only: bool,
 }
 
 impl Dispatcher for Invocation<'_> {
     fn run_command<C: Command>(&self, command: C) -> anyhow::Result<C::Output> {
-        let &Self { service, ref actor, is_dry_run } = self;
+        let &Self { service, ref actor, is_dry_run, action_name, is_read_only } = self;
         ensure!(C::SUPPORTS_DRY_RUN || !is_dry_run, "this command has no dry run");
-        let mut books = service.lock_books();
+        let mut books = if is_read_only && matches!(actor, Actor::Staff(_)) {
+            service.try_lock_books()?
+        } else {
+            service.lock_books()
+        };
         let (directory, time) = (&service.directory, service.get_time());
+        if is_read_only {
+            return command.run(&mut Context { books: &mut books, directory, actor, is_dry_run, time });
+        }
         books.mirror_path.take_if(|_| !C::NEEDS_MIRROR);
         let result = books.run_transaction(is_dry_run, time, |books| {
-            command.run(&mut Context { books, directory, actor, is_dry_run, time })
+            let parameters = summarize_value(&command);
+            let output = command.run(&mut Context { books, directory, actor, is_dry_run, time })?;
+            if let Some(record) = build_record(time, actor, action_name, parameters, summarize_value(&output)) {
+                books.treasury.append_audit_record(&record)?;
+            }
+            Ok(output)
         });
         if !C::NEEDS_MIRROR {
             books.mirror_path = directory.read_mirror_database_path()?;

@@ -24,5 +24,6 @@ mod writer;
 
 pub use cell::Cell;
 pub use error::{MAX_LISTED_ERRORS, TableError, VisitError};
+pub use number::{NumberError, parse_fixed_point};
 pub use reader::{MAX_FILE_BYTES, Row, RowReport, Table};
 pub use writer::{OrEmpty, TableWriter, write_table};

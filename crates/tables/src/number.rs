@@ -39,6 +39,12 @@ impl Decimal {
     }
 }
 
+/// Parses one typed number exactly and multiplies it by 10^`decimal_places`. `1.250` is a decimal; `1,250` is ambiguous.
+pub fn parse_fixed_point<T: TryFrom<i128>>(text: &str, decimal_places: u32) -> Result<T, NumberError> {
+    let decimal = parse_decimal(text, || (decimal_places >= 3 && text.contains('.')).then_some('.'))?;
+    T::try_from(decimal.scale(decimal_places, false)?).map_err(|_| NumberError::Overflow)
+}
+
 /// `get_decimal_mark` is called only if `text` has two readings, as `1,234` does.
 pub fn parse_decimal(text: &str, get_decimal_mark: impl FnOnce() -> Option<char>) -> Result<Decimal, NumberError> {
     if let Ok(integer) = text.parse::<i64>() {

@@ -6,6 +6,10 @@ use cowbridge_tables::TableError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TreasuryError {
+    #[error(transparent)]
+    Banking(#[from] crate::banking::BankingError),
+    #[error(transparent)]
+    Dispute(#[from] crate::DisputeError),
     #[error("the treasury database failed")]
     Database(#[from] rusqlite::Error),
     #[error("a row of the treasury database is malformed")]

@@ -14,7 +14,7 @@ pub struct Organization {
 }
 
 /// One line of a period's list of statements.
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct StatementSummary {
     pub number: u32,
     /// What [`Treasury::build_statement`] takes. `None` for a host's statement.

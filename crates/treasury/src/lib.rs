@@ -5,11 +5,13 @@
 //! keeps the index current through [`Bookkeeper::refresh`].
 
 mod accounts;
+pub mod banking;
 mod bookkeeper;
 mod cdr;
 mod collection;
 mod credit;
 mod database;
+mod disputes;
 mod error;
 mod grants;
 mod host_statement;
@@ -23,6 +25,8 @@ mod mirror;
 mod money;
 mod network;
 mod opening;
+mod overview;
+mod paging;
 mod payment_import;
 mod payments;
 mod payouts;
@@ -35,7 +39,9 @@ mod retirement;
 mod reversals;
 mod sales;
 mod schema;
+mod search;
 mod session_index;
+mod staff;
 mod statement;
 mod suspense;
 
@@ -44,6 +50,7 @@ pub use bookkeeper::{Bookkeeper, DEFAULT_WAITING_DAYS};
 pub use cdr::{CdrOperator, CdrSummary};
 pub use collection::{Collection, DeskTopUp};
 pub use database::Treasury;
+pub use disputes::{Dispute, DisputeError, SessionKey};
 pub use error::TreasuryError;
 pub use grants::Grant;
 pub use host_statement::{HostStatement, Organization, StatementSummary};
@@ -53,6 +60,8 @@ pub use members::MemberRow;
 pub use mirror::check_database;
 pub use money::{Currency, Tariff, format_decimal};
 pub use network::{ChargerRow, LagDay, Standing, Status, StrandedRow};
+pub use overview::{AffectedDriver, Backlog, ChargerDetails, PeriodRow};
+pub use paging::{PAGE_SIZE, Paged};
 pub use payments::{Correction, MakeGoodRow, NewPayment};
 pub use payouts::{Payable, PayableKind, Payout};
 pub use progress::{Progress, ProgressTracker};
@@ -60,6 +69,8 @@ pub use reconciliation::{Caveat, Discrepancy, Reconciliation, Totals};
 pub use records::Resumption;
 pub use retirement::{RetirementCause, RetirementNotice};
 pub use reversals::Reversal;
+pub use search::{PaymentMatch, SearchPattern};
+pub use staff::{AuditRecord, Role, StaffAccount};
 pub use statement::{CreditBalance, GrantRow, PaymentRow, SessionRow, Statement, VatLine};
 
 pub type Result<T> = std::result::Result<T, TreasuryError>;

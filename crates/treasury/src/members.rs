@@ -43,7 +43,7 @@ impl MemberRow {
     }
 }
 
-const MEMBERS_SQL: &str = "SELECT member_id, name, driver, block_time, coalesce(is_closed, 0) AS is_closed
+pub(crate) const MEMBERS_SQL: &str = "SELECT member_id, name, driver, block_time, coalesce(is_closed, 0) AS is_closed
     FROM members LEFT JOIN balances USING (driver)";
 
 impl Treasury {
@@ -61,19 +61,6 @@ impl Treasury {
 
     pub fn get_member(&self, key: &str) -> Result<MemberRow> {
         self.find_member(key)?.ok_or_else(|| TreasuryError::UnknownMember(key.into()))
-    }
-
-    /// Returns the member whose key is `text`, then those whose name contains it in any case.
-    pub fn search_members(&self, text: &str, max_count: usize) -> Result<Vec<MemberRow>> {
-        let (mut members, text) = (Vec::from_iter(self.find_member(text)?), normalize_text(text).to_lowercase());
-        // SQLite folds the case of ASCII letters only.
-        self.visit_rows(&format!("{MEMBERS_SQL} ORDER BY member_id"), [], |member: MemberRow| {
-            if members.len() < max_count && member.name.iter().any(|name| name.to_lowercase().contains(&text)) {
-                members.push(member);
-            }
-            Ok(())
-        })?;
-        Ok(members)
     }
 
     pub(crate) fn get_driver(&self, member: &str) -> Result<DriverId> {

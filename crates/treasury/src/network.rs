@@ -49,7 +49,7 @@ impl ChargerRow {
 }
 
 /// From payment to finality at the office, for the sessions that became final on one day.
-#[derive(Debug, Eq, PartialEq, Serialize)]
+#[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LagDay {
     /// Days since 1970.
     pub day: i64,

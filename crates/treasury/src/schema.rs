@@ -7,8 +7,11 @@ pub(crate) const SCHEMA_FILES: &[&str] = &[
     include_str!("schema/ledger.sql"),
     include_str!("schema/money.sql"),
     include_str!("schema/periods.sql"),
+    include_str!("schema/banking.sql"),
+    include_str!("schema/disputes.sql"),
+    include_str!("schema/staff.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.
 pub(crate) const APPEND_ONLY_TABLES: &[&str] =
-    &["host_statements", "journal", "locations", "payouts", "periods", "statements"];
+    &["audit_log", "host_statements", "journal", "locations", "payment_files", "payouts", "periods", "statements"];

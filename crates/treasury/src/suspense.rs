@@ -51,13 +51,18 @@ impl Treasury {
 
     /// Books the bank's reversal of the item.
     pub fn reverse_unmatched(&self, id: &str, time: i64) -> Result<()> {
+        self.remove_unmatched(id, "charged back", time)
+    }
+
+    /// Takes an item that is no member's money out of the books.
+    pub(crate) fn dismiss_unmatched(&self, id: &str, time: i64) -> Result<()> {
+        self.remove_unmatched(id, "dismissed", time)
+    }
+
+    fn remove_unmatched(&self, id: &str, kind: &str, time: i64) -> Result<()> {
         self.write_atomically(|| {
             let amount_minor = self.close_suspense_item(id, "reversed")?;
-            self.begin_entry("charged back", time).with_reference(id).post(
-                Account::Suspense,
-                Account::Bank,
-                amount_minor,
-            )
+            self.begin_entry(kind, time).with_reference(id).post(Account::Suspense, Account::Bank, amount_minor)
         })
     }
 }

@@ -58,7 +58,7 @@ fn splits_a_batch_into_transactions_with_distinct_ids() {
     let file = parse_entries(&[format_entry("B1", "35.00", "CRDT", &details)]).unwrap();
     assert_eq!(list_amounts(&file), [1_000, 2_000, 500]);
     let ids = Vec::from_iter(list_transactions(&file).into_iter().map(|transaction| &transaction.id));
-    assert_eq!(ids, ["2027-01-05/C/B1", "2027-01-05/C/B1#2", "2027-01-05/C/B1#3"]);
+    assert_eq!(ids, ["2027-01-05/C/B1#2", "2027-01-05/C/B1#3", "2027-01-05/C/B1#4"]);
     assert_rejected(parse_entries(&[format_entry("B1", "25.00", "CRDT", &details)]), &["add up to more than its Amt"]);
 }
 

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use cowbridge_office_service::imports::{ImportChargers, ImportMembers, ImportPayments, InputFile};
 use cowbridge_office_service::reports::GetCurrency;
+use cowbridge_treasury::ImportSummary;
 
 use super::Client;
 use super::output::Output;
@@ -38,6 +39,10 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::Chargers { file } => client.call(ImportChargers(InputFile::read(&file)?))?,
         Command::Payments { file } => client.call(ImportPayments(InputFile::read(&file)?))?,
     };
+    describe_import(client, &summary)
+}
+
+pub fn describe_import(client: &Client, summary: &ImportSummary) -> anyhow::Result<Output> {
     let mut text = format!(
         "{} rows: {} new or changed, {} unchanged",
         summary.row_count, summary.changed_count, summary.unchanged_count

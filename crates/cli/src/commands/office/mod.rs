@@ -3,6 +3,7 @@
 mod account;
 mod allowance;
 mod backup;
+mod bank;
 mod duties;
 mod enroll_charger;
 mod import;
@@ -11,6 +12,7 @@ mod money;
 mod output;
 mod report;
 mod serve;
+mod staff;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -57,6 +59,12 @@ enum Command {
     Allowance(allowance::Arguments),
     #[command(flatten)]
     Backup(backup::Command),
+    /// Import bank files, handle unmatched payments, and write payment files
+    #[command(subcommand)]
+    Bank(bank::Command),
+    /// Manage the console's accounts, and read the audit log
+    #[command(subcommand)]
+    Staff(staff::Command),
 }
 
 /// Makes requests as the directory's owner.
@@ -106,6 +114,8 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Report(command) => report::run_command(client, command)?,
         Command::Duties(command) => duties::run_command(client, command)?,
         Command::Allowance(arguments) => allowance::run_command(client, arguments)?,
+        Command::Bank(command) => bank::run_command(client, command)?,
+        Command::Staff(command) => staff::run_command(client, command)?,
         Command::Backup(command) => backup::run_command(client, command)?,
     };
     if json {

@@ -187,9 +187,9 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::MarkPaid { ids, reference } => {
             describe_amount(client, "Paid", client.call(MarkPaid { ids, reference })?)
         }
-        Command::ClosePeriod { allow_stale } => {
-            Ok(describe_reconciliation(&client.call(ClosePeriod { allows_stale_ledger: allow_stale })?))
-        }
+        Command::ClosePeriod { allow_stale } => Ok(describe_reconciliation(
+            &client.call(ClosePeriod { allows_stale_ledger: allow_stale, expected_period: None })?,
+        )),
     }
 }
 

@@ -1,8 +1,10 @@
 //! Reports and exports. They read the treasury database only.
 
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use cowbridge_console::write_statement_archive;
+use cowbridge_office_service::Actor;
 use cowbridge_office_service::reports::{
     ExportCdrs, ExportJournal, ExportStatements, GetCurrency, GetStatement, GetStatus, ListMakeGoods, ListPayables,
     ListPayouts, ListStrandedCredit, ListUnmatchedGrants, Reconcile,
@@ -64,6 +66,9 @@ pub enum Command {
         output: PathBuf,
         #[arg(long)]
         period: u32,
+        /// Write a ZIP archive of printable HTML files instead
+        #[arg(long)]
+        printable: bool,
     },
 }
 
@@ -143,8 +148,11 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             let count = client.call(ExportJournal { period, output: output.clone() })?;
             Output::new(&json!({ "entry_count": count }), format!("Wrote {count} entries to {}", output.display()))
         }
-        Command::ExportStatements { output, period } => {
-            let count = client.call(ExportStatements { period, output: output.clone() })?;
+        Command::ExportStatements { output, period, printable } => {
+            let count = match printable {
+                true => write_printable_statements(client, period, &output)?,
+                false => client.call(ExportStatements { period, output: output.clone() })?,
+            };
             Output::new(
                 &json!({ "statement_count": count }),
                 format!("Wrote {count} statements to {}", output.display()),
@@ -317,4 +325,12 @@ fn export_cdrs(client: &Client, arguments: CdrArguments) -> anyhow::Result<Outpu
         &summary,
         format!("Wrote {} records for {energy} kWh to {}", summary.record_count, output.display()),
     ))
+}
+
+fn write_printable_statements(client: &Client, period: u32, path: &Path) -> anyhow::Result<usize> {
+    let _spinner = super::start_spinner("writing statements");
+    Ok(write_atomically(path, |file| {
+        write_statement_archive(&client.office, &Actor::Shell, period, file, &Default::default())
+            .map_err(std::io::Error::other)
+    })?)
 }

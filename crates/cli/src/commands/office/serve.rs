@@ -4,15 +4,18 @@ use std::convert::Infallible;
 use std::fs;
 use std::io::{IsTerminal, stderr};
 use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use cowbridge_console::serve_console;
-use cowbridge_office_service::{Daemon, OfficeDirectory, OfficeService};
+use cowbridge_office_service::staff::{AddStaff, ListStaff, PasswordHash};
+use cowbridge_office_service::{Actor, Daemon, Execute, OfficeDirectory, OfficeService};
 use cowbridge_runtime::write_atomically;
+use cowbridge_treasury::{Role, StaffAccount};
 use serde_json::json;
 
 const PASSWORD_FILE: &str = "console-password";
-const MIN_PASSWORD_LENGTH: usize = 16;
+const FIRST_LOGIN: &str = "treasurer";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,20 +27,24 @@ pub struct Arguments {
     console_listen: SocketAddr,
 }
 
-/// Generates the password at the first start.
-fn load_password(directory: &OfficeDirectory) -> anyhow::Result<String> {
-    let path = directory.path.join(PASSWORD_FILE);
-    if !path.exists() {
-        write_atomically(&path, |output| writeln!(output, "{}", hex::encode(rand::random::<[u8; 12]>())))?;
+/// Unless a treasurer exists, creates one with the password in `path`, which is generated if it is missing.
+fn create_first_account(service: &OfficeService, path: &Path) -> anyhow::Result<()> {
+    let is_first_account =
+        |account: &StaffAccount| account.role == Some(Role::Treasurer) || account.login == FIRST_LOGIN;
+    if service.call(Actor::Shell, ListStaff)?.iter().any(is_first_account) {
+        return Ok(());
     }
-    let password =
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?.trim().to_owned();
-    ensure!(
-        password.len() >= MIN_PASSWORD_LENGTH,
-        "{} has fewer than {MIN_PASSWORD_LENGTH} characters; delete it to get a random password",
-        path.display()
-    );
-    Ok(password)
+    if !path.exists() {
+        write_atomically(path, |output| writeln!(output, "{}", super::staff::generate_password()))?;
+    }
+    let password = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let password_hash = PasswordHash::new(password.trim())
+        .with_context(|| format!("delete {} to get a random password", path.display()))?;
+    service.call(
+        Actor::Shell,
+        AddStaff { login: FIRST_LOGIN.into(), name: String::new(), role: Role::Treasurer, password_hash },
+    )?;
+    Ok(())
 }
 
 pub fn run_server(directory: &OfficeDirectory, arguments: Arguments, json: bool) -> anyhow::Result<Infallible> {
@@ -51,11 +58,10 @@ pub fn run_server(directory: &OfficeDirectory, arguments: Arguments, json: bool)
     let bind = |address| TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (phone_listener, console_listener) = (bind(arguments.listen)?, bind(arguments.console_listen)?);
     let (address, url) = (phone_listener.local_addr()?, format!("http://{}/", console_listener.local_addr()?));
-    let (password, password_path) = (load_password(directory)?, directory.path.join(PASSWORD_FILE));
+    let password_path = directory.path.join(PASSWORD_FILE);
+    create_first_account(&service, &password_path)?;
     let mut daemon = Daemon::bind(service, phone_listener)?;
-    daemon.add_frontend(Box::new(move |service| {
-        Ok(serve_console(console_listener, service.get_directory().get_database_path(), &password)?)
-    }));
+    daemon.add_frontend(Box::new(move |service| Ok(serve_console(console_listener, service)?)));
     if json {
         println!("{}", json!({ "address": address, "console": url, "password_file": password_path }));
     } else {

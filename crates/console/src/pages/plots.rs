@@ -6,7 +6,8 @@ use cowbridge_treasury::{ChargerRow, DAY_S, LagDay, Standing};
 use jiff::Timestamp;
 use maud::{Markup, html};
 
-use crate::layout::format_age;
+use crate::format::format_age;
+use crate::widgets::format_charger_url;
 
 const MAP_SIZE: (f64, f64) = (640.0, 480.0);
 const CHART_SIZE: (f64, f64) = (560.0, 190.0);
@@ -17,7 +18,7 @@ const NEWS_CLASSES: [(&str, &str); 6] = [
     ("age-0", "under 1 day"),
     ("age-1", "1 to 3 days"),
     ("age-2", "3 to 7 days"),
-    ("age-3", "older, or no news"),
+    ("age-3", "older, or no update"),
     ("retired", "retired"),
     ("convicted", "convicted"),
 ];
@@ -73,8 +74,10 @@ pub fn render_map(chargers: &[ChargerRow], now: i64) -> Markup {
     html! {
         svg #map viewBox={ "0 0 " (MAP_SIZE.0) " " (MAP_SIZE.1) } role="img" aria-label="Map of the chargers" {
             @for (charger, x, y) in &points {
-                circle class=(NEWS_CLASSES[classify_news(charger, now)].0) cx=(x) cy=(y) r=(radius) {
-                    title { (charger.name) " in " (charger.valley) ", last news " (format_age(charger.news_time, now)) }
+                a href=(format_charger_url(&charger.name)) tabindex="-1" {
+                    circle class=(NEWS_CLASSES[classify_news(charger, now)].0) cx=(x) cy=(y) r=(radius) {
+                        title { (charger.name) " in " (charger.valley) ": " (format_age(charger.news_time, now)) }
+                    }
                 }
             }
             @for (valley, (x, y)) in labels { text x=(x) y=(round_pixel(y - 9.0)) text-anchor="middle" { (valley) } }

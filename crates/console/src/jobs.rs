@@ -1,0 +1,238 @@
+//! Runs an operation in the background, so that every change has a preview, progress and a result that a reload shows
+//! again without repeating it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::{Multipart, Path};
+use axum::http::header;
+use axum::response::{IntoResponse, Redirect, Response};
+use cowbridge_office_service::{ErrorKind, ServiceError};
+use cowbridge_treasury::ProgressTracker;
+use maud::{Markup, html};
+use parking_lot::Mutex;
+
+use crate::fields::Fields;
+use crate::layout::{Page, render_page};
+use crate::operations::{Operation, Outcome};
+use crate::view::{View, classify_error, create_error};
+use crate::widgets::render_error;
+
+/// Also bounds how old a confirmed preview can be.
+const JOB_LIFETIME: Duration = Duration::from_secs(30 * 60);
+/// A job can hold an uploaded file or an archive. Beyond this count, an account's oldest finished job is dropped.
+const MAX_JOBS_PER_ACCOUNT: usize = 8;
+/// A job that ends sooner shows no progress page.
+const PROGRESS_DELAY: Duration = Duration::from_millis(700);
+
+#[derive(Default)]
+pub struct JobTable(Mutex<HashMap<String, Job>>);
+
+#[derive(Clone)]
+struct Job {
+    login: String,
+    operation: &'static Operation,
+    update_time: Instant,
+    state: JobState,
+}
+
+#[derive(Clone)]
+enum JobState {
+    Running(ProgressTracker),
+    Previewed(Fields, Arc<Outcome>),
+    Failed(Fields, ServiceError),
+    Done(Arc<Outcome>),
+}
+
+impl Job {
+    fn is_running(&self) -> bool {
+        matches!(self.state, JobState::Running(_))
+    }
+
+    fn is_current(&self) -> bool {
+        self.is_running() || self.update_time.elapsed() < JOB_LIFETIME
+    }
+}
+
+impl JobTable {
+    fn create_job(&self, operation: &'static Operation, view: &View) -> anyhow::Result<String> {
+        let (mut jobs, login) = (self.0.lock(), view.account.login.clone());
+        jobs.retain(|_, job| job.is_current());
+        let own_jobs = Vec::from_iter(jobs.iter().filter(|(_, job)| job.login == login));
+        if own_jobs.len() >= MAX_JOBS_PER_ACCOUNT {
+            let oldest =
+                own_jobs.into_iter().filter(|(_, job)| !job.is_running()).min_by_key(|(_, job)| job.update_time);
+            let oldest_id = oldest
+                .ok_or_else(|| create_error(ErrorKind::Busy, "too many of your actions are still running"))?
+                .0
+                .clone();
+            jobs.remove(&oldest_id);
+        }
+        let id = format!("{:032x}", rand::random::<u128>());
+        jobs.insert(
+            id.clone(),
+            Job { login, operation, update_time: Instant::now(), state: JobState::Running(view.progress.clone()) },
+        );
+        Ok(id)
+    }
+
+    fn access_job<T>(&self, id: &str, view: &View, access: impl FnOnce(&mut Job) -> T) -> anyhow::Result<T> {
+        let message = "this preview or result has expired; the audit log shows whether the change was made";
+        let result =
+            self.0.lock().get_mut(id).filter(|job| job.login == view.account.login && job.is_current()).map(access);
+        result.ok_or_else(|| create_error(ErrorKind::NotFound, message))
+    }
+
+    fn set_state(&self, id: &str, state: JobState) {
+        let mut jobs = self.0.lock();
+        let job = jobs.get_mut(id).expect("a running job is never dropped");
+        (job.state, job.update_time) = (state, Instant::now());
+    }
+}
+
+/// The service checks the role too. This check only spares the account from filling in the form first.
+fn check_role(operation: &Operation, view: &View) -> anyhow::Result<()> {
+    let message = format!("“{}” needs the role {}", operation.title, operation.role.get_name());
+    if view.has_role(operation.role) { Ok(()) } else { Err(create_error(ErrorKind::Forbidden, message)) }
+}
+
+fn render_form(operation: &Operation, view: &View, error: Option<&ServiceError>) -> anyhow::Result<Markup> {
+    check_role(operation, view)?;
+    let body = html! {
+        form.fields.card method="post" action=(operation.path) enctype="multipart/form-data" {
+            @if let Some(error) = error { (render_error(&error.message)) }
+            ((operation.render_form)(view)?)
+            .actions {
+                button.primary { @if operation.has_preview { "Preview" } @else { (operation.title) } }
+                a href=(operation.parent_path) { "Cancel" }
+            }
+        }
+    };
+    Ok(render_step(operation, view, body))
+}
+
+fn render_step(operation: &Operation, view: &View, body: Markup) -> Markup {
+    render_page(view, Page::new(operation.title, body).with_parent(operation.parent_path))
+}
+
+pub async fn show_form(operation: &'static Operation, view: View) -> Response {
+    view.respond(move |view| Ok(render_form(operation, view, None)?.into_response())).await
+}
+
+pub async fn submit_form(operation: &'static Operation, mut view: View, form: Multipart) -> Response {
+    let create_job = async {
+        check_role(operation, &view)?;
+        view.fields.read_form(form).await?;
+        view.console.jobs.create_job(operation, &view)
+    };
+    match create_job.await {
+        Ok(id) => run_job(id, operation, View { is_preview: operation.has_preview, ..view }).await,
+        Err(error) => view.render_failure(error.into()),
+    }
+}
+
+/// Runs a previewed job. Only the first confirmation finds it in that state.
+pub async fn confirm_job(Path(id): Path<String>, view: View) -> Response {
+    let take_preview = |job: &mut Job| {
+        let JobState::Previewed(fields, _) = job.state.clone() else { return None };
+        job.state = JobState::Running(view.progress.clone());
+        Some((job.operation, fields))
+    };
+    match view.console.jobs.access_job(&id, &view, take_preview) {
+        Ok(Some((operation, fields))) => run_job(id, operation, View { fields, ..view }).await,
+        Ok(None) => Redirect::to(&view.path).into_response(),
+        Err(error) => view.render_failure(error.into()),
+    }
+}
+
+async fn run_job(id: String, operation: &'static Operation, view: View) -> Response {
+    let redirect = Redirect::to(&format!("/jobs/{id}"));
+    let task = tokio::spawn(async move {
+        let (console, mut fields, is_preview) = (view.console.clone(), view.fields.clone(), view.is_preview);
+        let result = tokio::task::spawn_blocking(move || (operation.run)(&view)).await;
+        let state = match result.unwrap_or_else(|error| Err(create_error(ErrorKind::Internal, error.to_string()))) {
+            Ok(outcome) if is_preview => {
+                outcome.expected_values.iter().for_each(|(name, value)| fields.set_value(name, value));
+                JobState::Previewed(fields, outcome.into())
+            }
+            Ok(outcome) => JobState::Done(outcome.into()),
+            Err(error) => JobState::Failed(fields, error.into()),
+        };
+        console.jobs.set_state(&id, state);
+    });
+    _ = tokio::time::timeout(PROGRESS_DELAY, task).await;
+    redirect.into_response()
+}
+
+pub async fn show_job(Path(id): Path<String>, view: View) -> Response {
+    view.respond(move |view| {
+        let Job { operation, state, .. } = view.console.jobs.access_job(&id, view, |job| job.clone())?;
+        Ok(match state {
+            JobState::Running(tracker) => {
+                ([(header::REFRESH, "1")], render_step(operation, view, render_progress(view, &tracker)))
+                    .into_response()
+            }
+            JobState::Previewed(_, outcome) => render_step(operation, view, render_preview(&outcome)).into_response(),
+            JobState::Done(outcome) => render_step(operation, view, render_result(view, &outcome)).into_response(),
+            JobState::Failed(fields, error) => {
+                (classify_error(&error).0, render_form(operation, &View { fields, ..view.clone() }, Some(&error))?)
+                    .into_response()
+            }
+        })
+    })
+    .await
+}
+
+pub async fn download_result(Path(id): Path<String>, view: View) -> Response {
+    view.respond(move |view| {
+        let download = view.console.jobs.access_job(&id, view, |job| match &job.state {
+            JobState::Done(outcome) => outcome.download.clone(),
+            _ => None,
+        })?;
+        Ok(download
+            .ok_or_else(|| create_error(ErrorKind::NotFound, "this action has produced no file"))?
+            .into_response())
+    })
+    .await
+}
+
+fn render_progress(view: &View, tracker: &ProgressTracker) -> Markup {
+    html! {
+        section.card role="status" {
+            @match tracker.get_progress().or_else(|| view.console.service.get_progress()) {
+                Some(progress) => {
+                    p { "In progress: " (progress.label) ", " (progress.done_count) " of " (progress.total_count) }
+                    progress value=(progress.done_count) max=(progress.total_count) {}
+                }
+                None => { p { "In progress" } progress {} }
+            }
+            p.note { "This page reloads by itself. The work continues if you leave it." }
+        }
+    }
+}
+
+fn render_preview(outcome: &Outcome) -> Markup {
+    html! {
+        section.card #preview {
+            p.notice { "This is a preview. Nothing has been changed yet." }
+            (outcome.body)
+            form.actions method="post" { button.primary { "Confirm" } a href=(outcome.next_url) { "Cancel" } }
+        }
+    }
+}
+
+fn render_result(view: &View, outcome: &Outcome) -> Markup {
+    html! {
+        section.card #result {
+            p.success role="status" { "Done." }
+            (outcome.body)
+            .actions {
+                @if let Some(download) = &outcome.download {
+                    a.button.primary href={ (view.path) "/download" } { "Download " (download.file_name) }
+                }
+                a.button.primary[outcome.download.is_none()] href=(outcome.next_url) { "Continue" }
+            }
+        }
+    }
+}

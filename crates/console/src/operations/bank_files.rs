@@ -1,0 +1,220 @@
+//! Bank files in and out, and the mappings and accounts that they need.
+
+use anyhow::bail;
+use cowbridge_office_service::bank::{
+    CreatePaymentFile, FindBankAccount, GetPaymentFile, ImportBankAccounts, ImportBankFile, ListBankMappings,
+    PlanTransfers, SaveBankMapping, SetBankAccount,
+};
+use cowbridge_treasury::Role;
+use cowbridge_treasury::banking::{AccountHolder, BankAccount, PlannedTransfer};
+use maud::{Markup, html};
+use serde_json::Value;
+
+use super::{Operation, Outcome, render_file_input, render_import_summary};
+use crate::format::{format_code, format_count, format_number, format_sentence};
+use crate::forms::{Input, render_hidden_input, render_select};
+use crate::pages::bank::render_transfers;
+use crate::view::View;
+use crate::widgets::{format_member_url, render_cells, render_facts, render_table};
+
+pub const IMPORT_BANK_FILE: Operation = Operation {
+    path: "/payments/import",
+    parent_path: "/payments",
+    title: "Import a bank file",
+    role: Role::Desk,
+    has_preview: true,
+    render_form: |view| {
+        let mappings = view.query(ListBankMappings)?;
+        Ok(html! {
+            (render_file_input(view, "Bank file", "camt.053, camt.054, or CSV with a saved mapping. Files may overlap: no payment is credited twice."))
+            @if mappings.len() > 1 {
+                (render_select(view, "mapping", "Mapping, for a CSV file", mappings.iter().map(|(name, _)| (name.as_str(), name.as_str()))))
+            }
+        })
+    },
+    run: import_bank_file,
+};
+
+fn import_bank_file(view: &View) -> anyhow::Result<Outcome> {
+    let summary =
+        view.submit(ImportBankFile { file: view.fields.require_file()?, mapping: view.fields.find_text("mapping") })?;
+    let rows = summary.list_subtotals().map(|(name, subtotal)| {
+        render_cells![name, format_number(subtotal.count), view.format_money(subtotal.amount_minor)]
+    });
+    let body = html! {
+        (render_table(["", ">Transactions", ">Amount"], rows, ""))
+        (render_facts! { "Ignored columns" => summary.ignored_columns.join(", ") })
+        @if !summary.warnings.is_empty() {
+            p.notice.message { @for warning in &summary.warnings { (format_sentence(warning)) "\n" } }
+        }
+    };
+    Ok(Outcome::new("/payments", body))
+}
+
+/// Each field of a `CsvMapping` with its label and hint. The first `REQUIRED_MAPPING_FIELD_COUNT` are required.
+const MAPPING_FIELDS: [(&str, &str, &str); 16] = [
+    ("date_column", "Booking date column", "Enter each column's title as it is in the file."),
+    ("amount_column", "Amount column", "With a debit column, the column of the credits."),
+    ("id_column", "Transaction ID column", "Without one, always export whole days."),
+    ("reference_column", "Structured reference column", ""),
+    ("text_column", "Message column", ""),
+    ("name_column", "Payer's name column", ""),
+    ("iban_column", "Payer's IBAN column", ""),
+    ("currency_column", "Currency column", ""),
+    ("debit_column", "Debit column", ""),
+    ("direction_column", "Direction column", "For amounts without a sign."),
+    ("credit_value", "Direction of a credit", "For example CRDT."),
+    ("debit_value", "Direction of a debit", "For example DBIT."),
+    ("status_column", "Status column", ""),
+    ("booked_value", "Status of a booked row", "Rows with any other status are skipped."),
+    ("date_format", "Date format", "For example %d.%m.%y for 31.01.27, or %Y%m%d."),
+    ("encoding", "Encoding", "For example windows-1252. The default is UTF-8."),
+];
+const REQUIRED_MAPPING_FIELD_COUNT: usize = 2;
+
+pub const SAVE_MAPPING: Operation = Operation {
+    path: "/payments/mapping",
+    parent_path: "/payments",
+    title: "Save a CSV mapping",
+    role: Role::Treasurer,
+    has_preview: false,
+    render_form: render_mapping_form,
+    run: |view| {
+        let mapping = serde_json::from_value(Value::from_iter(
+            MAPPING_FIELDS.map(|(name, ..)| (name, view.fields.find_text(name))),
+        ))?;
+        view.submit(SaveBankMapping { name: view.fields.require_text("name")?, mapping })?;
+        Ok(Outcome::new(IMPORT_BANK_FILE.path, html! { p { "The preview of an import shows how a file is read." } }))
+    },
+};
+
+fn render_mapping_form(view: &View) -> anyhow::Result<Markup> {
+    let stored = view
+        .query(ListBankMappings)?
+        .into_iter()
+        .find(|(name, _)| Some(name) == view.fields.find_text("name").as_ref());
+    let values = serde_json::to_value(stored.map(|(_, mapping)| mapping))?;
+    Ok(html! {
+        (Input::new(view, "name", "Name of the bank"))
+        @for (index, (name, label, hint)) in MAPPING_FIELDS.into_iter().enumerate() {
+            @let input = Input::new(view, name, label).with_hint(hint).with_default(values[name].as_str());
+            @if index < REQUIRED_MAPPING_FIELD_COUNT { (input) } @else { (input.make_optional()) }
+        }
+    })
+}
+
+pub fn render_account_button(view: &View, label: &str, holder: &AccountHolder) -> Markup {
+    let (kind, name) = match holder {
+        AccountHolder::Cooperative => ("cooperative", "The cooperative"),
+        AccountHolder::CooperativeQr => ("qr", "The cooperative, for QR bills"),
+        AccountHolder::Host(payee) => ("host", payee.as_str()),
+        AccountHolder::Member(member_id) => ("member", member_id.as_str()),
+    };
+    SET_BANK_ACCOUNT.render_labelled_button(view, label, &[("kind", kind), ("holder", name)])
+}
+
+/// Returns the holder, and the page that shows its account.
+fn parse_holder(view: &View) -> anyhow::Result<(AccountHolder, String)> {
+    let name = view.fields.require_text("holder")?;
+    Ok(match view.fields.require_text("kind")?.as_str() {
+        "cooperative" => (AccountHolder::Cooperative, "/settings".into()),
+        "qr" => (AccountHolder::CooperativeQr, "/settings".into()),
+        "host" => (AccountHolder::Host(name), "/payouts".into()),
+        "member" => (AccountHolder::Member(name.clone()), format_member_url(&name)),
+        kind => bail!("kind={kind:?} is unknown"),
+    })
+}
+
+pub const SET_BANK_ACCOUNT: Operation = Operation {
+    path: "/payouts/account",
+    parent_path: "/payouts",
+    title: "Save the bank account",
+    role: Role::Treasurer,
+    has_preview: false,
+    render_form: render_account_form,
+    run: |view| {
+        let ((holder, next_url), [town, bic]) =
+            (parse_holder(view)?, ["town", "bic"].map(|name| view.fields.find_text(name)));
+        view.submit(SetBankAccount {
+            holder,
+            account: BankAccount { iban: view.fields.require_text("iban")?, town, bic },
+        })?;
+        Ok(Outcome::new(
+            next_url,
+            render_facts! { "Holder" => view.fields.require_text("holder")?, "IBAN" => view.fields.require_text("iban")? },
+        ))
+    },
+};
+
+fn render_account_form(view: &View) -> anyhow::Result<Markup> {
+    let (holder, _) = parse_holder(view)?;
+    let stored = view.query(FindBankAccount(holder.clone()))?;
+    let (iban, town, bic) =
+        stored.map_or((None, None, None), |account| (Some(format_code(&account.iban)), account.town, account.bic));
+    Ok(html! {
+        (render_facts! { "Holder" => view.fields.require_text("holder")? })
+        (render_hidden_input(view, "kind")?) (render_hidden_input(view, "holder")?)
+        (Input::new(view, "iban", "IBAN").with_default(iban))
+        (Input::new(view, "town", "The holder's town").with_default(town).make_optional().with_hint("Some banks refuse a transfer without it."))
+        @if holder == AccountHolder::Cooperative { (Input::new(view, "bic", "BIC").with_default(bic).make_optional()) }
+    })
+}
+
+pub const IMPORT_BANK_ACCOUNTS: Operation = Operation {
+    path: "/payouts/import-accounts",
+    parent_path: "/payouts",
+    title: "Import bank accounts",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(render_file_input(
+            view,
+            "CSV file",
+            "It has the columns iban and either payee or member_id, and optionally town.",
+        ))
+    },
+    run: |view| {
+        Ok(Outcome::new(
+            "/payouts",
+            render_import_summary(&view.submit(ImportBankAccounts(view.fields.require_file()?))?),
+        ))
+    },
+};
+
+pub const CREATE_PAYMENT_FILE: Operation = Operation {
+    path: "/payouts/create",
+    parent_path: "/payouts",
+    title: "Create a payment file",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(
+            html! { (Input::new(view, "execution_date", "Execution date").with_type("date").make_optional().with_hint("The default is today.")) },
+        )
+    },
+    run: create_payment_file,
+};
+
+fn create_payment_file(view: &View) -> anyhow::Result<Outcome> {
+    let (payable, omitted): (Vec<_>, Vec<_>) =
+        view.query(PlanTransfers)?.into_iter().partition(PlannedTransfer::is_payable);
+    let execution_date = view.fields.parse_optional("execution_date")?;
+    let file = view.submit(CreatePaymentFile {
+        execution_date,
+        expected_total_minor: view.fields.parse_optional("expected_total")?,
+    })?;
+    let body = html! {
+        (render_facts! { "Total" => view.format_money(file.total_minor), "Transfers" => file.transfer_count })
+        p { "The transfers are marked as paid, so upload the file to the bank exactly once." }
+        @if !omitted.is_empty() {
+            p.notice { "Left for a later file: " (format_count(omitted.len(), "payee")) " without a bank account or with a negative total." }
+        }
+        details open[payable.len() <= 10] { summary { "Payees" } (render_transfers(view, &payable)) }
+    };
+    let outcome = Outcome::new("/payouts", body).with_expected_value("expected_total", file.total_minor);
+    if view.is_preview {
+        return Ok(outcome);
+    }
+    Ok(outcome
+        .with_download(format!("{}.xml", file.file_id), view.query(GetPaymentFile { file_id: file.file_id })?.into()))
+}

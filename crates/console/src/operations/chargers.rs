@@ -1,0 +1,146 @@
+//! Chargers' hosts, payouts and retirement.
+
+use anyhow::ensure;
+use cowbridge_office_service::imports::ImportChargers;
+use cowbridge_office_service::lookup::GetCharger;
+use cowbridge_office_service::money::{CorrectPayout, ReleasePayout};
+use cowbridge_office_service::reports::GetCurrency;
+use cowbridge_office_service::retirement::{CancelRetirement, ScheduleRetirement};
+use cowbridge_treasury::{DEFAULT_WAITING_DAYS, RetirementCause, Role};
+use maud::{Markup, html};
+
+use super::{Operation, Outcome, parse_correction, render_file_input, render_import_summary};
+use crate::format::{format_kwh, format_time};
+use crate::forms::{Input, render_checkbox, render_hidden_input};
+use crate::view::View;
+use crate::widgets::{format_charger_url, render_facts};
+
+fn render_charger(view: &View) -> anyhow::Result<Markup> {
+    let charger = view.query(GetCharger { name: view.fields.require_text("charger")? })?;
+    Ok(
+        render_facts! { "Charger" => format!("{} in {}", charger.row.name, charger.row.valley), "Host" => charger.payee.unwrap_or_default() },
+    )
+}
+
+fn render_charger_form(view: &View, inputs: Markup) -> anyhow::Result<Markup> {
+    Ok(html! { (render_charger(view)?) (render_hidden_input(view, "charger")?) (inputs) })
+}
+
+fn create_charger_outcome(view: &View, body: Markup) -> anyhow::Result<Outcome> {
+    Ok(Outcome::new(
+        format_charger_url(&view.fields.require_text("charger")?),
+        html! { (render_charger(view)?) (body) },
+    ))
+}
+
+pub const IMPORT_CHARGERS: Operation = Operation {
+    path: "/chargers/import",
+    parent_path: "/chargers",
+    title: "Import hosts",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(render_file_input(
+            view,
+            "CSV file",
+            "It has the columns charger_id and payee, and optionally address and city.",
+        ))
+    },
+    run: |view| {
+        Ok(Outcome::new("/chargers", render_import_summary(&view.submit(ImportChargers(view.fields.require_file()?))?)))
+    },
+};
+
+pub const RETIRE: Operation = Operation {
+    path: "/charger/retire",
+    parent_path: "/chargers",
+    title: "Retire the charger",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        let inputs = html! {
+            p { "Silence is no reason to retire a charger: one behind a closed road is still selling." }
+            (render_checkbox(view, "is_destroyed", "Somebody has seen that it is destroyed"))
+            (Input::new(view, "last_entry", "Or: its last entry before it was switched off").make_optional())
+            (Input::new(view, "grace_days", "Days of grace").with_default(Some(DEFAULT_WAITING_DAYS)).with_hint("Receipts on phones need this long to become final."))
+        };
+        render_charger_form(view, inputs)
+    },
+    run: schedule_retirement,
+};
+
+fn schedule_retirement(view: &View) -> anyhow::Result<Outcome> {
+    let last_entry = view.fields.parse_optional("last_entry")?;
+    ensure!(
+        last_entry.is_some() != view.fields.is_checked("is_destroyed"),
+        "either confirm the destruction or enter the last entry"
+    );
+    let notice = view.submit(ScheduleRetirement {
+        charger: view.fields.require_text("charger")?,
+        cause: last_entry.map_or(RetirementCause::Destroyed, RetirementCause::LastEntry),
+        grace_days: view.fields.parse_value("grace_days")?,
+    })?;
+    let body = html! {
+        (render_facts! { "Can be cancelled until" => format_time(notice.due_time), "Members' credit there" => format_kwh(notice.credit_wh) })
+        p { "Then members get that credit back at other chargers. Sales that are not final by then are never billed, so it is also the largest possible loss." }
+    };
+    create_charger_outcome(view, body)
+}
+
+pub const CANCEL_RETIREMENT: Operation = Operation {
+    path: "/charger/cancel-retirement",
+    parent_path: "/chargers",
+    title: "Cancel the retirement",
+    role: Role::Treasurer,
+    has_preview: false,
+    render_form: |view| render_charger_form(view, Markup::default()),
+    run: |view| {
+        view.submit(CancelRetirement { charger: view.fields.require_text("charger")? })?;
+        create_charger_outcome(view, html! { p { "It stays in service." } })
+    },
+};
+
+pub const CORRECT_PAYOUT: Operation = Operation {
+    path: "/charger/correct-payout",
+    parent_path: "/chargers",
+    title: "Correct the payout",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        let amount = Input::new(view, "amount", "Amount to add").with_hint("A negative amount is deducted.");
+        render_charger_form(view, html! { (amount) (Input::new(view, "reason", "Reason")) })
+    },
+    run: |view| {
+        let amount_minor = view.fields.parse_fixed_point("amount", view.query(GetCurrency)?.decimal_places)?;
+        view.submit(CorrectPayout {
+            charger: view.fields.require_text("charger")?,
+            amount_minor,
+            correction: parse_correction(view)?,
+        })?;
+        create_charger_outcome(
+            view,
+            render_facts! { "Added to this period's payout" => view.format_money(amount_minor.into()) },
+        )
+    },
+};
+
+pub const RELEASE_PAYOUT: Operation = Operation {
+    path: "/charger/release-payout",
+    parent_path: "/proofs",
+    title: "Decide the withheld payout",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        render_charger_form(
+            view,
+            render_checkbox(view, "is_forfeited", "The cooperative keeps it, instead of paying the host"),
+        )
+    },
+    run: |view| {
+        let is_forfeited = view.fields.is_checked("is_forfeited");
+        let amount_minor =
+            view.submit(ReleasePayout { charger: view.fields.require_text("charger")?, is_forfeited })?;
+        let label = if is_forfeited { "Kept by the cooperative" } else { "Added to this period's payout" };
+        create_charger_outcome(view, render_facts! { label => view.format_money(amount_minor) })
+    },
+};

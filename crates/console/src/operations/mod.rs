@@ -1,0 +1,121 @@
+//! Everything that the console can change.
+
+pub mod accounts;
+pub mod bank_files;
+pub mod books;
+pub mod chargers;
+pub mod members;
+pub mod payments;
+pub mod staff;
+
+use cowbridge_treasury::{Correction, ImportSummary, Role};
+use maud::{Markup, html};
+
+use crate::forms::Input;
+use crate::view::{Download, View};
+use crate::widgets::{format_url, render_facts};
+
+pub const OPERATIONS: &[&Operation] = &[
+    &accounts::BLOCK,
+    &accounts::CLOSE_ACCOUNT,
+    &accounts::COLLECT,
+    &accounts::REFUND_ACCOUNT,
+    &accounts::REPLACE_PHONE,
+    &bank_files::CREATE_PAYMENT_FILE,
+    &bank_files::IMPORT_BANK_ACCOUNTS,
+    &bank_files::IMPORT_BANK_FILE,
+    &bank_files::SAVE_MAPPING,
+    &bank_files::SET_BANK_ACCOUNT,
+    &books::CLOSE_PERIOD,
+    &books::EXPORT_STATEMENTS,
+    &books::RESUME,
+    &books::SET_ORGANIZATION,
+    &books::SET_PRICE,
+    &chargers::CANCEL_RETIREMENT,
+    &chargers::CORRECT_PAYOUT,
+    &chargers::IMPORT_CHARGERS,
+    &chargers::RELEASE_PAYOUT,
+    &chargers::RETIRE,
+    &members::ADD_MEMBER,
+    &members::IMPORT_MEMBERS,
+    &members::MAKE_GOOD,
+    &members::OPEN_DISPUTE,
+    &members::RENAME_MEMBER,
+    &members::RESOLVE_DISPUTE,
+    &payments::ASSIGN_TRANSACTION,
+    &payments::DISMISS_TRANSACTION,
+    &payments::RETURN_TRANSACTION,
+    &payments::REVERSE_PAYMENT,
+    &staff::ADD_STAFF,
+    &staff::CHANGE_PASSWORD,
+    &staff::RESET_PASSWORD,
+    &staff::SET_ROLE,
+];
+
+pub struct Operation {
+    pub path: &'static str,
+    /// The page under which the navigation shows it.
+    pub parent_path: &'static str,
+    pub title: &'static str,
+    /// Decides who sees its button and form. The service decides who may run it.
+    pub role: Role,
+    /// Whether `run` is first called for a preview, which needs a confirmation.
+    pub has_preview: bool,
+    pub render_form: fn(&View) -> anyhow::Result<Markup>,
+    pub run: fn(&View) -> anyhow::Result<Outcome>,
+}
+
+impl Operation {
+    /// Links to the form, filled with `parameters`. It is empty for an account without the role.
+    pub fn render_button(&self, view: &View, parameters: &[(&str, &str)]) -> Markup {
+        self.render_labelled_button(view, self.title, parameters)
+    }
+
+    pub fn render_labelled_button(&self, view: &View, label: &str, parameters: &[(&str, &str)]) -> Markup {
+        html! { @if view.has_role(self.role) { a.button href=(format_url(self.path, parameters)) { (label) } } }
+    }
+}
+
+pub struct Outcome {
+    pub body: Markup,
+    pub next_url: String,
+    pub download: Option<Download>,
+    /// Fields that a preview adds to the confirmed run, so that the run can detect a change in between.
+    pub expected_values: Vec<(&'static str, String)>,
+}
+
+impl Outcome {
+    fn new(next_url: impl Into<String>, body: Markup) -> Self {
+        Self { body, next_url: next_url.into(), download: None, expected_values: Vec::new() }
+    }
+
+    fn with_download(self, file_name: String, contents: Vec<u8>) -> Self {
+        Self { download: Some(Download { file_name, contents: contents.into() }), ..self }
+    }
+
+    fn with_expected_value(mut self, name: &'static str, value: impl ToString) -> Self {
+        self.expected_values.push((name, value.to_string()));
+        self
+    }
+}
+
+fn render_file_input(view: &View, label: &str, hint: &str) -> Markup {
+    html! { (Input::new(view, "file", label).with_type("file").with_hint(hint)) }
+}
+
+fn render_import_summary(summary: &ImportSummary) -> Markup {
+    render_facts! {
+        "Rows" => summary.row_count,
+        "New or changed" => summary.changed_count,
+        "Unchanged" => summary.unchanged_count,
+        "Ignored columns" => summary.ignored_columns.join(", "),
+    }
+}
+
+/// A job runs once, so a random reference cannot book a correction twice.
+fn parse_correction(view: &View) -> anyhow::Result<Correction> {
+    Ok(Correction {
+        reference: format!("CONSOLE-{:016X}", rand::random::<u64>()),
+        reason: view.fields.require_text("reason")?,
+    })
+}

@@ -1,0 +1,156 @@
+//! Decisions about single payments.
+
+use anyhow::bail;
+use cowbridge_office_service::bank::{AssignTransaction, DismissTransaction, GetBankTransaction, ReturnTransaction};
+use cowbridge_office_service::lookup::SearchMembers;
+use cowbridge_office_service::money::{ChargeBack, RefundPayment, VoidPayment};
+use cowbridge_treasury::Role;
+use cowbridge_treasury::banking::{BankTransactionRow, TransactionState};
+use maud::{Markup, html};
+
+use super::members::render_member;
+use super::{Operation, Outcome};
+use crate::format::{format_code, format_date, format_kwh};
+use crate::forms::{Input, render_checkbox, render_hidden_input, render_select};
+use crate::view::View;
+use crate::widgets::{format_member_url, render_facts, render_member_link};
+
+const MAX_SUGGESTION_COUNT: usize = 5;
+
+fn render_transaction(view: &View, transaction: &BankTransactionRow) -> Markup {
+    render_facts! {
+        "Amount" => view.format_money(transaction.amount_minor),
+        "Booked on" => format_date(transaction.booking_time),
+        "Payer" => transaction.name,
+        "Payer's account" => format_code(&transaction.iban),
+        "Reference" => format_code(&transaction.reference),
+        "Message" => transaction.text,
+        "Note" => transaction.note.as_deref().unwrap_or_default(),
+    }
+}
+
+fn get_transaction(view: &View) -> anyhow::Result<BankTransactionRow> {
+    view.query(GetBankTransaction { id: view.fields.require_text("id")? })
+}
+
+fn render_transaction_form(view: &View, inputs: Markup) -> anyhow::Result<Markup> {
+    Ok(html! { (render_transaction(view, &get_transaction(view)?)) (render_hidden_input(view, "id")?) (inputs) })
+}
+
+pub const ASSIGN_TRANSACTION: Operation = Operation {
+    path: "/payments/assign",
+    parent_path: "/payments",
+    title: "Assign to a member",
+    role: Role::Desk,
+    has_preview: true,
+    render_form: render_assignment_form,
+    run: |view| {
+        let (id, member) = (view.fields.require_text("id")?, view.fields.require_text("member")?);
+        let transaction =
+            view.submit(AssignTransaction { id, member, remembers_payer: view.fields.is_checked("remembers_payer") })?;
+        let effect = match transaction.state {
+            TransactionState::Chargeback => {
+                "The member's payment of this amount is cancelled. If its credit has been issued, the member owes the amount."
+            }
+            _ => "The member gets credit for this amount. Credit that has been issued cannot be taken back.",
+        };
+        Ok(Outcome::new(
+            "/payments",
+            html! { (render_member(view)?) (render_transaction(view, &transaction)) p { (effect) } },
+        ))
+    },
+};
+
+fn render_assignment_form(view: &View) -> anyhow::Result<Markup> {
+    let BankTransactionRow { id, name, iban, member_id, state, .. } = get_transaction(view)?;
+    let namesakes =
+        if name.is_empty() { Vec::new() } else { view.query(SearchMembers { text: name, page_index: 0 })?.rows };
+    let inputs = html! {
+        @if !namesakes.is_empty() {
+            .actions {
+                span.note { "Members with the payer's name:" }
+                @for member in namesakes.iter().take(MAX_SUGGESTION_COUNT) {
+                    @let key = member.format_key();
+                    @let label = format!("{} ({key})", member.name.as_deref().unwrap_or_default());
+                    (ASSIGN_TRANSACTION.render_labelled_button(view, &label, &[("id", &id), ("member", &key)]))
+                }
+            }
+        }
+        (Input::new(view, "member", "Member ID").with_default(member_id.filter(|_| state == TransactionState::Unmatched)))
+        @if !iban.is_empty() { (render_checkbox(view, "remembers_payer", "Match later payments from this account to this member")) }
+    };
+    render_transaction_form(view, inputs)
+}
+
+pub const RETURN_TRANSACTION: Operation = Operation {
+    path: "/payments/return",
+    parent_path: "/payments",
+    title: "Send the payment back",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| render_transaction_form(view, Markup::default()),
+    run: |view| {
+        let transaction = view.submit(ReturnTransaction { id: view.fields.require_text("id")? })?;
+        let effect = "The next payment file sends the amount to the payer, or a returned transfer to its payee's current account.";
+        Ok(Outcome::new("/payments", html! { (render_transaction(view, &transaction)) p { (effect) } }))
+    },
+};
+
+pub const DISMISS_TRANSACTION: Operation = Operation {
+    path: "/payments/dismiss",
+    parent_path: "/payments",
+    title: "Dismiss the transaction",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        render_transaction_form(
+            view,
+            html! { (Input::new(view, "reason", "Reason").with_hint("For example interest, or a duplicate.")) },
+        )
+    },
+    run: |view| {
+        let transaction = view.submit(DismissTransaction {
+            id: view.fields.require_text("id")?,
+            reason: view.fields.require_text("reason")?,
+        })?;
+        let effect = "The amount leaves these books, and can no longer be assigned or sent back.";
+        Ok(Outcome::new("/payments", html! { (render_transaction(view, &transaction)) p { (effect) } }))
+    },
+};
+
+const REVERSAL_KINDS: [(&str, &str); 3] = [
+    ("refund", "Refund it to the member (only before its credit is issued)"),
+    ("void", "Void it as an error (only before its credit is issued)"),
+    ("chargeback", "The bank has taken it back"),
+];
+
+pub const REVERSE_PAYMENT: Operation = Operation {
+    path: "/payments/reverse",
+    parent_path: "/payments",
+    title: "Reverse a payment",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(
+            html! { (Input::new(view, "reference", "Reference")) (render_select(view, "kind", "Action", REVERSAL_KINDS)) },
+        )
+    },
+    run: reverse_payment,
+};
+
+fn reverse_payment(view: &View) -> anyhow::Result<Outcome> {
+    let reference = view.fields.require_text("reference")?;
+    let reversal = match view.fields.require_text("kind")?.as_str() {
+        "refund" => view.submit(RefundPayment { reference })?,
+        "void" => view.submit(VoidPayment { reference })?,
+        "chargeback" => view.submit(ChargeBack { reference })?,
+        kind => bail!("kind={kind:?} is unknown"),
+    };
+    let facts = render_facts! {
+        "Member" => render_member_link(&reversal.member, reversal.name.as_deref()),
+        "Amount" => view.format_money(reversal.amount_minor),
+        "Credit cancelled" => format_kwh(reversal.amount_wh),
+        "The member then owes" => view.format_money(reversal.debt_minor),
+    };
+    Ok(Outcome::new(format_member_url(&reversal.member), facts))
+}

@@ -1,0 +1,174 @@
+//! The list of chargers, one charger, and the proofs against them.
+
+use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChargers};
+use cowbridge_office_service::reports::ListPayouts;
+use cowbridge_treasury::{AffectedDriver, ChargerDetails, ChargerRow, Paged, SearchPattern, Standing, format_decimal};
+use maud::{Markup, html};
+
+use super::charger_health::{ProblemKind, list_problems, sort_by_urgency};
+use crate::format::{format_age, format_count, format_date, format_kwh, format_number};
+use crate::forms::render_select;
+use crate::layout::Page;
+use crate::operations::chargers::{CANCEL_RETIREMENT, CORRECT_PAYOUT, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE};
+use crate::operations::members::MAKE_GOOD;
+use crate::view::View;
+use crate::widgets::{
+    Severity, format_charger_url, render_badge, render_cells, render_charger_link, render_facts, render_filter,
+    render_member_link, render_pager, render_table, render_tile,
+};
+
+const MAX_LISTED_DRIVERS: usize = 10;
+
+fn render_state(view: &View, charger: &ChargerRow) -> Markup {
+    let problems = list_problems(charger, view.time);
+    html! {
+        @for problem in &problems { (render_badge(problem.kind.get_severity(), &problem.text)) }
+        @match (charger.standing, charger.retirement_time) {
+            (Standing::Good, Some(time)) => (render_badge(Severity::Neutral, &format!("retires on {}", format_date(time)))),
+            _ if !problems.is_empty() => {}
+            (Standing::Good, None) => (render_badge(Severity::Success, "in service")),
+            (Standing::Retired, _) => (render_badge(Severity::Neutral, "retired")),
+            (Standing::Convicted, _) => (render_badge(Severity::Error, "convicted")),
+        }
+    }
+}
+
+pub fn render_charger_table<'a>(
+    view: &View,
+    chargers: impl IntoIterator<Item = &'a ChargerRow>,
+    empty_text: &str,
+) -> Markup {
+    let describe_charger = |charger: &ChargerRow| {
+        let (age, waiting_count) =
+            (format_age(charger.news_time, view.time), format_number(charger.count_waiting_entries()));
+        render_cells![
+            render_charger_link(&charger.name),
+            charger.valley,
+            render_state(view, charger),
+            age,
+            waiting_count
+        ]
+    };
+    render_table(
+        ["Charger", "Valley", "State", ">Last update", ">Entries not final"],
+        chargers.into_iter().map(describe_charger),
+        empty_text,
+    )
+}
+
+pub fn matches_charger(pattern: &SearchPattern, charger: &ChargerRow) -> bool {
+    pattern.matches(&format!("{} {}", charger.name, charger.valley))
+}
+
+pub fn render_chargers(view: &View) -> anyhow::Result<Page> {
+    let (pattern, problem_name) =
+        (SearchPattern::new(&view.fields.find_text("filter").unwrap_or_default()), view.fields.find_text("problem"));
+    let mut chargers = view.query(ListChargers)?;
+    chargers.retain(|charger| {
+        let has_problem =
+            |name| list_problems(charger, view.time).iter().any(|problem| problem.kind.get_name() == name);
+        matches_charger(&pattern, charger) && problem_name.as_deref().is_none_or(has_problem)
+    });
+    sort_by_urgency(&mut chargers, view.time);
+    let page = Paged::select(&chargers, view.fields.get_page_index()?);
+    let options = [("", "All")].into_iter().chain(ProblemKind::ALL.map(|kind| (kind.get_name(), kind.get_label())));
+    let body = html! {
+        section {
+            (render_filter(view, "Name or valley", render_select(view, "problem", "Show", options)))
+            p.note { (format_count(chargers.len(), "charger")) ", those that need attention first. A silent one may be idle, or selling behind a closed road." }
+            (render_charger_table(view, page.rows, "No charger matches."))
+            (render_pager(view, page.has_more)?)
+        }
+    };
+    Ok(Page::new("Chargers", body).with_actions(IMPORT_CHARGERS.render_button(view, &[])))
+}
+
+pub fn render_charger(view: &View) -> anyhow::Result<Page> {
+    let details = view.query(GetCharger { name: view.fields.require_text("name")? })?;
+    let (charger, parameters) = (&details.row, [("charger", details.row.name.as_str())]);
+    let payouts = if view.office.currency.is_some() { view.query(ListPayouts { period: None })?.1 } else { Vec::new() };
+    let drivers = Paged::select(&details.affected_drivers, view.fields.get_page_index()?);
+    let body = html! {
+        @if let Some(payout) = payouts.iter().find(|payout| payout.charger == charger.name) {
+            .tiles {
+                (render_tile("Sold in this period", &format_kwh(payout.sold_wh), &format_count(payout.session_count as usize, "session")))
+                (render_tile("Payout so far", &view.format_money(payout.payable_minor), "due at the close"))
+            }
+        }
+        section {
+            (render_facts! {
+                "State" => render_state(view, charger),
+                "Valley" => charger.valley,
+                "Address" => details.address.as_deref().unwrap_or_default(),
+                "Host" => details.payee.as_deref().unwrap_or("not imported yet"),
+                "Last update" => format_age(charger.news_time, view.time),
+                "Final entries" => format_number(charger.final_length),
+                "Entries not final" => format_number(charger.held_length - charger.final_length),
+            })
+        }
+        @if charger.standing != Standing::Good {
+            section { h2 { "Consequences" } (render_consequences(view, &details, drivers.rows)) (render_pager(view, drivers.has_more)?) }
+        }
+    };
+    let actions = html! {
+        (CORRECT_PAYOUT.render_button(view, &parameters))
+        @if charger.retirement_time.is_some() {
+            (CANCEL_RETIREMENT.render_button(view, &parameters))
+        } @else if charger.standing == Standing::Good {
+            (RETIRE.render_button(view, &parameters))
+        }
+    };
+    Ok(Page::new(format!("Charger {}", charger.name), body).with_actions(actions).with_parent("/chargers"))
+}
+
+fn render_consequences<'a>(
+    view: &View,
+    charger: &ChargerDetails,
+    drivers: impl IntoIterator<Item = &'a AffectedDriver>,
+) -> Markup {
+    let describe_driver = |driver: &AffectedDriver| {
+        let [replaced, waiting, in_doubt, unclosed] =
+            [driver.replaced_wh, driver.waiting_wh, driver.in_doubt_wh, driver.unclosed_wh].map(format_kwh);
+        let (energy, reason) =
+            (format_decimal(driver.in_doubt_wh, 3), format!("Credit in doubt at {}", charger.row.name));
+        let button =
+            MAKE_GOOD.render_button(view, &[("member", &driver.member), ("energy", &energy), ("reason", &reason)]);
+        let link = render_member_link(&driver.member, driver.name.as_deref());
+        render_cells![link, replaced, waiting, in_doubt, unclosed, html! { @if driver.in_doubt_wh > 0 { (button) } }]
+    };
+    let columns = ["Member", ">Replaced", ">To be replaced", ">In doubt", ">Paid, delivery unknown", ""];
+    html! {
+        p { (charger.row.proof.as_deref().unwrap_or("The office retired it. There is no proof against it.")) }
+        (render_facts! {
+            "Affected members" => charger.affected_drivers.len(),
+            "Withheld payout" => html! {
+                (view.format_money(charger.undecided_minor + charger.open_withheld_minor)) " "
+                @if charger.undecided_minor != 0 { (RELEASE_PAYOUT.render_button(view, &[("charger", &charger.row.name)])) }
+                @if charger.open_withheld_minor != 0 { small { "The open period's part can be decided after its close." } }
+            },
+        })
+        (render_table(columns, drivers.into_iter().map(describe_driver), "No member had credit there."))
+    }
+}
+
+pub fn render_proofs(view: &View) -> anyhow::Result<Page> {
+    let mut chargers = view.query(ListStoppedChargers)?;
+    chargers.sort_by_key(|charger| (charger.row.proof.is_none(), std::cmp::Reverse(charger.row.news_time)));
+    let page = Paged::select(chargers, view.fields.get_page_index()?);
+    let body = html! {
+        p {
+            "A proof consists of a charger's own signatures, so none can exist against an honest one. Its payout is "
+            "withheld, and members get their credit there back at other chargers."
+        }
+        @if page.rows.is_empty() { p.success { "No charger is convicted or retired." } }
+        @for charger in &page.rows {
+            section {
+                h2 { (render_charger_link(&charger.row.name)) " in " (charger.row.valley) " " (render_state(view, &charger.row)) }
+                (render_consequences(view, charger, charger.affected_drivers.iter().take(MAX_LISTED_DRIVERS)))
+                @if charger.affected_drivers.len() > MAX_LISTED_DRIVERS { p { a href=(format_charger_url(&charger.row.name)) { "Show all members" } } }
+            }
+        }
+        (render_pager(view, page.has_more)?)
+    };
+    Ok(Page::new("Proofs and retirements", body))
+}

@@ -1,0 +1,47 @@
+//! Everything that the console shows.
+
+pub mod bank;
+mod books;
+mod charger_health;
+mod chargers;
+mod member;
+mod network;
+mod office;
+mod plots;
+pub mod receipt;
+mod search;
+mod today;
+
+use axum::response::Response;
+
+use crate::layout::Page;
+use crate::view::View;
+
+type Route<T> = (&'static str, fn(&View) -> anyhow::Result<T>);
+
+pub const PAGES: &[Route<Page>] = &[
+    ("/", today::render_today),
+    ("/audit", office::render_audit_log),
+    ("/books", books::render_books),
+    ("/charger", chargers::render_charger),
+    ("/chargers", chargers::render_chargers),
+    ("/disputes", receipt::render_disputes),
+    ("/member", member::render_member),
+    ("/members", search::render_members),
+    ("/network", network::render_network),
+    ("/payments", bank::render_payments),
+    ("/payouts", bank::render_payouts),
+    ("/prices", books::render_prices),
+    ("/proofs", chargers::render_proofs),
+    ("/search", search::render_search),
+    ("/settings", office::render_settings),
+    ("/staff", office::render_staff),
+    ("/statements", books::render_statement_list),
+];
+
+/// Responses without the console's frame.
+pub const DOCUMENTS: &[Route<Response>] = &[
+    ("/books/journal", books::download_journal),
+    ("/payouts/file", bank::download_payment_file),
+    ("/statements/print", books::print_statements),
+];

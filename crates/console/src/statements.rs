@@ -1,0 +1,151 @@
+//! Printable statements for members and hosts.
+
+use std::io::Write;
+
+use cowbridge_office_service::lookup::{BuildStatements, IssuedStatement, ListStatements};
+use cowbridge_office_service::{Actor, Execute};
+use cowbridge_treasury::{
+    Currency, HostStatement, Organization, PaymentRow, Payout, ProgressTracker, SessionRow, Statement, VatLine,
+};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
+
+use crate::format::{format_date, format_kwh, format_money, format_percent, format_time};
+use crate::widgets::{format_receipt, render_cells, render_table};
+
+pub const STYLESHEET: &str = include_str!("statement.css");
+/// Bounds the memory of an export.
+const BATCH_SIZE: usize = 200;
+const MAX_FILE_STEM_LENGTH: usize = 50;
+
+/// Writes a ZIP archive with one self-contained HTML file per statement of a closed period. Returns their number.
+pub fn write_statement_archive(
+    office: &impl Execute,
+    actor: &Actor,
+    period: u32,
+    output: impl Write,
+    progress: &ProgressTracker,
+) -> anyhow::Result<usize> {
+    let summaries = office.call(actor.clone(), ListStatements { period, text: String::new() })?;
+    anyhow::ensure!(!summaries.is_empty(), "period={period} has no statements; only the close of a period issues them");
+    let mut archive = ZipWriter::new_stream(output);
+    for (batch_index, batch) in summaries.chunks(BATCH_SIZE).enumerate() {
+        progress.set_progress("writing statements", (batch_index * BATCH_SIZE) as u64, summaries.len() as u64);
+        for (summary, statement) in
+            batch.iter().zip(office.call(actor.clone(), BuildStatements { period, summaries: batch.into() })?)
+        {
+            let party = summary.member.as_ref().or(summary.name.as_ref()).into_iter().flat_map(|party| party.chars());
+            let party =
+                String::from_iter(party.filter(|character| character.is_alphanumeric()).take(MAX_FILE_STEM_LENGTH));
+            archive.start_file(format!("{:07}-{party}.html", summary.number), SimpleFileOptions::default())?;
+            let head = html! { head { meta charset="utf-8"; title { "Statement " (summary.number) } style { (PreEscaped(STYLESHEET)) } } };
+            archive.write_all(render_statements(head, &[statement]).0.as_bytes())?;
+        }
+    }
+    archive.finish()?;
+    Ok(summaries.len())
+}
+
+/// Each statement starts a new sheet.
+pub fn render_statements(head: Markup, statements: &[IssuedStatement]) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            (head)
+            body {
+                @for statement in statements {
+                    article {
+                        @match statement {
+                            IssuedStatement::Member(statement) => (render_member_statement(statement)),
+                            IssuedStatement::Host(statement) => (render_host_statement(statement)),
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_letterhead(issuer: &Organization, recipient: Markup) -> Markup {
+    html! {
+        header {
+            p { (recipient) }
+            p.issuer { b { (issuer.name) } br; (issuer.address) @if let Some(number) = &issuer.vat_number { br; "VAT number " (number) } }
+        }
+    }
+}
+
+fn render_vat_lines(lines: &[VatLine], currency: Option<&Currency>) -> Markup {
+    let rows = lines.iter().map(|line| {
+        let [net, vat, gross] =
+            [line.net_minor, line.vat_minor, line.gross_minor].map(|minor| format_money(minor, currency));
+        render_cells![format_percent(line.vat_basis_points), net, vat, html! { b { (gross) } }]
+    });
+    html! { h2 { "Total and VAT" } (render_table(["VAT rate", ">Net", ">VAT", ">Total"], rows, "Nothing is billed.")) }
+}
+
+fn render_member_statement(statement: &Statement) -> Markup {
+    let Statement { member, opening, closing, .. } = statement;
+    let format_amount = |minor| format_money(minor, statement.currency.as_ref());
+    let balances = [
+        ("Value of the credit", opening.credit_minor, closing.credit_minor),
+        ("Paid, credit not issued yet", opening.uncollected_minor, closing.uncollected_minor),
+        ("Credit in doubt or to be refunded", opening.written_off_minor, closing.written_off_minor),
+        ("Owed to the cooperative", opening.debt_minor, closing.debt_minor),
+    ];
+    let balance_rows = (balances.into_iter().filter(|&(_, opening, closing)| opening != 0 || closing != 0))
+        .map(|(label, opening, closing)| render_cells![label, format_amount(opening), format_amount(closing)]);
+    let credit_row = render_cells!["Credit", format_kwh(opening.credit_wh), format_kwh(closing.credit_wh)];
+    let describe_payment = |payment: &PaymentRow| {
+        let text = payment.reason.as_ref().unwrap_or(&payment.reference);
+        render_cells![
+            format_date(payment.time),
+            text,
+            payment.state,
+            format_kwh(payment.amount_wh),
+            format_amount(payment.amount_minor)
+        ]
+    };
+    let describe_session = |session: &SessionRow| {
+        // A session of an earlier period appears again if its close has returned energy since.
+        let (suffix, billed_wh) =
+            if Some(session.period) < statement.period { (", unused part returned", session.paid_wh) } else { ("", 0) };
+        render_cells![
+            format_time(session.start_time),
+            format_receipt(&session.charger, session.sequence) + suffix,
+            format_kwh(session.spent_wh - billed_wh),
+            format_amount(session.cost_minor - session.billed_minor),
+        ]
+    };
+    html! {
+        (render_letterhead(&statement.organization, html! { b { (member.name.as_deref().unwrap_or_default()) } br; "Member " (member.format_key()) }))
+        h1 { "Statement " (statement.number.unwrap_or_default()) }
+        p { "Period " (statement.period.unwrap_or_default()) ", closed on " (format_date(statement.status.refresh_time.unwrap_or_default())) }
+        (render_table(["", ">At the start", ">At the close"], [credit_row].into_iter().chain(balance_rows), ""))
+        h2 { "Payments" }
+        (render_table(["Date", "Reference", "State", ">Energy", ">Amount"], statement.payments.iter().map(describe_payment), "No payments."))
+        h2 { "Charging sessions" }
+        (render_table(["Start", "Receipt", ">Energy", ">Cost with VAT"], statement.sessions.iter().map(describe_session), "No sessions."))
+        (render_vat_lines(&statement.vat_lines, statement.currency.as_ref()))
+        p.note { "Sessions are paid from credit. Those of the last days before the close appear on the next statement." }
+    }
+}
+
+fn render_host_statement(statement: &HostStatement) -> Markup {
+    let describe_payout = |payout: &Payout| {
+        let [adjustment, withheld, payable] =
+            [payout.correction_minor + payout.released_minor, payout.withheld_minor, payout.payable_minor]
+                .map(|minor| format_money(minor, Some(&statement.currency)));
+        render_cells![payout.charger, payout.session_count, format_kwh(payout.sold_wh), adjustment, withheld, payable]
+    };
+    let recipient =
+        html! { b { (statement.payee) } @if let Some(number) = &statement.vat_number { br; "VAT number " (number) } };
+    html! {
+        (render_letterhead(&statement.organization, recipient))
+        h1 { "Statement " (statement.number) ": payout" }
+        p { "Period " (statement.period) ", closed on " (format_date(statement.close_time)) }
+        (render_table(["Charger", ">Sessions", ">Energy", ">Adjustments", ">Withheld", ">Payout"], statement.payouts.iter().map(describe_payout), ""))
+        (render_vat_lines(&[statement.total], Some(&statement.currency)))
+    }
+}

@@ -1,0 +1,66 @@
+//! Describes a command for the audit log, without its secrets and bulk data.
+
+use cowbridge_treasury::AuditRecord;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::Actor;
+
+/// A field is omitted if one of these is a word of its name.
+const OMITTED_WORDS: [&str; 11] =
+    ["password", "passphrase", "secret", "token", "code", "key", "url", "link", "bytes", "contents", "update"];
+const MAX_TEXT_LENGTH: usize = 300;
+const MAX_ARRAY_LENGTH: usize = 10;
+
+/// It cannot fail, because the command may already have signed. A bare string is omitted: it has no field name that
+/// could mark it as a secret.
+pub(crate) fn summarize_value(value: &impl Serialize) -> Value {
+    let mut value = serde_json::to_value(value).ok().filter(|value| !value.is_string()).unwrap_or_default();
+    redact_value(&mut value);
+    value
+}
+
+fn redact_value(value: &mut Value) {
+    match value {
+        Value::String(text) if text.len() > MAX_TEXT_LENGTH => *text = format!("({} bytes)", text.len()),
+        Value::Array(items) if items.len() > MAX_ARRAY_LENGTH => *value = format!("({} items)", items.len()).into(),
+        Value::Array(items) => items.iter_mut().for_each(redact_value),
+        Value::Object(fields) => {
+            fields.retain(|name, field| !field.is_null() && !name.split('_').any(|word| OMITTED_WORDS.contains(&word)));
+            fields.values_mut().for_each(redact_value);
+        }
+        _ => {}
+    }
+}
+
+fn is_empty(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.is_empty(),
+        Value::Object(fields) => fields.values().all(is_empty),
+        _ => value.is_null() || value == 0 || value == false,
+    }
+}
+
+/// Returns `None` for a round of duties that reports no work.
+pub(crate) fn build_record(
+    time: i64,
+    actor: &Actor,
+    action: &str,
+    parameters: Value,
+    result: Value,
+) -> Option<AuditRecord> {
+    let actor = match actor {
+        Actor::Staff(login) => login,
+        Actor::Shell => "(shell)",
+        Actor::Daemon if is_empty(&result) => return None,
+        Actor::Daemon => "(server)",
+        Actor::Wallet(_) => "(phone)",
+    };
+    Some(AuditRecord {
+        time,
+        actor: actor.into(),
+        action: action.into(),
+        parameters: parameters.to_string(),
+        result: result.to_string(),
+    })
+}

@@ -1,0 +1,47 @@
+//! What only the office's memory has: payments that are not final, and the location of credit. Nothing is changed.
+
+pub use cowbridge_office::PendingSession;
+use cowbridge_protocol::DriverId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Context};
+
+#[derive(Deserialize, Serialize)]
+pub struct InspectDriver {
+    pub driver: DriverId,
+}
+
+#[derive(Default, Deserialize, Serialize)]
+pub struct DriverActivity {
+    /// Charger names with the credit there, before `pending_sessions`.
+    pub holdings_wh: Vec<(String, i64)>,
+    pub pending_sessions: Vec<PendingSession>,
+}
+
+impl Command for InspectDriver {
+    type Output = DriverActivity;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<DriverActivity> {
+        let office = &context.books.office;
+        office.get_member(self.driver)?;
+        Ok(DriverActivity {
+            holdings_wh: office.locate_credit(self.driver),
+            pending_sessions: office.list_pending_sessions_of(self.driver),
+        })
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListPendingSessions {
+    pub charger: String,
+}
+
+impl Command for ListPendingSessions {
+    type Output = Vec<PendingSession>;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        Ok(context.books.office.list_pending_sessions(context.books.get_charger(&self.charger)?))
+    }
+}

@@ -1,0 +1,182 @@
+//! The queries behind the console's pages.
+
+use cowbridge_treasury::banking::{BankTransactionRow, PaymentInstructions};
+use cowbridge_treasury::{
+    Backlog, ChargerDetails, ChargerRow, Currency, HostStatement, LagDay, MemberRow, Organization, Paged, PaymentMatch,
+    PeriodRow, SearchPattern, SessionKey, SessionRow, Standing, Statement, StatementSummary, Status, Tariff, Treasury,
+    TreasuryError,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Query;
+
+/// Implements [`Query`] by an expression over the request and the treasury.
+macro_rules! implement_query {
+    ($name:ident -> $output:ty, |$request:pat_param, $treasury:ident $(, $time:ident)?| $body:expr) => {
+        impl Query for $name {
+            type Output = $output;
+
+            fn run(self, $treasury: &Treasury, _time: i64) -> anyhow::Result<$output> {
+                let $request = self;
+                $(let $time = _time;)?
+                Ok($body)
+            }
+        }
+    };
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct GetOfficeState;
+
+/// What every page shows.
+#[derive(Deserialize, Serialize)]
+pub struct OfficeState {
+    pub status: Status,
+    pub currency: Option<Currency>,
+    pub organization: Organization,
+    /// Newest first. The first is open.
+    pub periods: Vec<PeriodRow>,
+}
+
+implement_query!(GetOfficeState -> OfficeState, |_, treasury| OfficeState {
+    status: treasury.get_status()?,
+    currency: treasury.find_currency()?,
+    organization: treasury.get_organization()?,
+    periods: treasury.list_periods()?,
+});
+
+#[derive(Deserialize, Serialize)]
+pub struct GetBacklog;
+
+implement_query!(GetBacklog -> Backlog, |_, treasury, time| treasury.get_backlog(time)?);
+
+#[derive(Deserialize, Serialize)]
+pub struct SearchMembers {
+    pub text: String,
+    pub page_index: u32,
+}
+
+implement_query!(SearchMembers -> Paged<MemberRow>, |request, treasury| {
+    treasury.search_members(&request.text, request.page_index)?
+});
+
+/// Returns bank transactions, and payments from other sources.
+#[derive(Deserialize, Serialize)]
+pub struct SearchPayments {
+    pub text: String,
+    pub page_index: u32,
+}
+
+implement_query!(SearchPayments -> (Paged<BankTransactionRow>, Vec<PaymentMatch>), |request, treasury| {
+    (treasury.search_bank_transactions(&request.text, request.page_index)?, treasury.search_payments(&request.text)?)
+});
+
+#[derive(Deserialize, Serialize)]
+pub struct GetPaymentInstructions {
+    pub member: String,
+}
+
+implement_query!(GetPaymentInstructions -> PaymentInstructions, |request, treasury| {
+    treasury.get_payment_instructions(&treasury.get_member_id(&request.member)?)?
+});
+
+/// Returns a final session.
+#[derive(Deserialize, Serialize)]
+pub struct FindSession(pub SessionKey);
+
+implement_query!(FindSession -> Option<SessionRow>, |Self(key), treasury| {
+    treasury.find_session(&key.charger, key.sequence)?
+});
+
+#[derive(Deserialize, Serialize)]
+pub struct ListTariffs;
+
+implement_query!(ListTariffs -> Vec<Tariff>, |_, treasury| treasury.list_tariffs()?);
+
+#[derive(Deserialize, Serialize)]
+pub struct ListChargers;
+
+implement_query!(ListChargers -> Vec<ChargerRow>, |_, treasury| treasury.list_chargers()?);
+
+#[derive(Deserialize, Serialize)]
+pub struct GetCharger {
+    pub name: String,
+}
+
+implement_query!(GetCharger -> ChargerDetails, |Self { name }, treasury| {
+    let row = treasury.list_chargers()?.into_iter().find(|row| row.name == name);
+    treasury.describe_charger(row.ok_or(TreasuryError::UnknownCharger(name))?)?
+});
+
+/// Returns the convicted and retired chargers.
+#[derive(Deserialize, Serialize)]
+pub struct ListStoppedChargers;
+
+implement_query!(ListStoppedChargers -> Vec<ChargerDetails>, |_, treasury| {
+    let rows = treasury.list_chargers()?.into_iter().filter(|row| row.standing != Standing::Good);
+    rows.map(|row| treasury.describe_charger(row)).collect::<Result<_, _>>()?
+});
+
+#[derive(Deserialize, Serialize)]
+pub struct ListLags {
+    pub day_count: u32,
+}
+
+implement_query!(ListLags -> Vec<LagDay>, |request, treasury| treasury.list_lags(request.day_count)?);
+
+/// Returns a period's journal as CSV.
+#[derive(Deserialize, Serialize)]
+pub struct GetJournal {
+    pub period: u32,
+}
+
+implement_query!(GetJournal -> String, |request, treasury| {
+    let mut csv = Vec::new();
+    treasury.export_journal(Some(request.period), &mut csv)?;
+    String::from_utf8(csv)?
+});
+
+/// Returns the statements of a closed period whose name, member or number matches `text`.
+#[derive(Deserialize, Serialize)]
+pub struct ListStatements {
+    pub period: u32,
+    pub text: String,
+}
+
+implement_query!(ListStatements -> Vec<StatementSummary>, |request, treasury| {
+    let (mut summaries, pattern) = (treasury.list_statements(request.period, 0, u32::MAX)?, SearchPattern::new(&request.text));
+    summaries.retain(|StatementSummary { number, member, name, .. }| {
+        let [member, name] = [member, name].map(|text| text.as_deref().unwrap_or_default());
+        pattern.matches(&format!("{number} {member} {name}"))
+    });
+    summaries
+});
+
+/// Returns the statement of each summary that [`ListStatements`] has returned.
+#[derive(Deserialize, Serialize)]
+pub struct BuildStatements {
+    pub period: u32,
+    pub summaries: Vec<StatementSummary>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(untagged)]
+pub enum IssuedStatement {
+    Member(Box<Statement>),
+    Host(Box<HostStatement>),
+}
+
+impl IssuedStatement {
+    pub(crate) fn build(treasury: &Treasury, period: u32, summary: &StatementSummary) -> anyhow::Result<Self> {
+        Ok(match &summary.member {
+            Some(member) => Self::Member(treasury.build_statement(member, Some(period))?.into()),
+            None => {
+                Self::Host(treasury.build_host_statement(summary.name.as_deref().unwrap_or_default(), period)?.into())
+            }
+        })
+    }
+}
+
+implement_query!(BuildStatements -> Vec<IssuedStatement>, |Self { period, summaries }, treasury| {
+    summaries.iter().map(|summary| IssuedStatement::build(treasury, period, summary)).collect::<Result<_, _>>()?
+});
