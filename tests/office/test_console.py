@@ -5,7 +5,7 @@ import shutil
 
 from bank_files import format_details, format_entry, format_reference, format_statement
 from console_page import follow_links, log_in, search_console
-from cooperative import Console, Cooperative
+from cooperative import Cooperative
 from playwright.sync_api import Page, expect
 
 pytest_plugins = ["office_fixtures"]
