@@ -1,0 +1,40 @@
+"""The published figures are reproducible only while a workload's name and seed give the same files."""
+
+import hashlib
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+GENERATOR = Path(__file__).parents[2] / "scripts" / "generate_scenario.py"
+# SHA-256 prefixes with --chargers 20 --seed 2. Together these workloads use every option.
+EXPECTED_DIGESTS = {
+    "busy-liars": "d86e63e78789b4bf",
+    "closure": "f8b61b8d04dae536",
+    "full-roaming": "9d3dd4981f99d0d0",
+    "medium": "100bdd4a99f3cde4",
+    "uneven": "b5e4ddbbff0bcb09",
+    "valley-liars": "56852f7def033e3b",
+}
+
+
+def run_generator(*arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([sys.executable, GENERATOR, *map(str, arguments)], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("workload", EXPECTED_DIGESTS)
+def test_workload_and_seed_determine_files(workload: str, tmp_path: Path) -> None:
+    run_generator(workload, tmp_path, "--chargers", 20, "--seed", 2).check_returncode()
+    contents = b"".join(path.read_bytes() for path in sorted(tmp_path.iterdir()))
+    assert hashlib.sha256(contents).hexdigest()[:16] == EXPECTED_DIGESTS[workload]
+
+
+def test_rejects_value_out_of_range(tmp_path: Path) -> None:
+    assert "--chargers: 3 is not between 16" in run_generator("small", tmp_path, "--chargers", 3).stderr
+
+
+def test_keeps_existing_files(tmp_path: Path) -> None:
+    (tmp_path / "chargers.csv").write_text("roster")
+    assert "must be a new or empty directory" in run_generator("small", tmp_path).stderr
+    assert (tmp_path / "chargers.csv").read_text() == "roster"
