@@ -1,6 +1,7 @@
 //! Feeds one production charger with the news of a full-size cooperative, and reports what that costs.
 //! `docs/charger-cost.md` has the method and the figures.
 
+mod app_fixture;
 mod contact;
 mod origin;
 mod recovery;
@@ -68,6 +69,9 @@ struct Arguments {
     /// The program that runs the service.
     #[arg(long, default_value = "target/release/cowbridge")]
     cowbridge: PathBuf,
+    /// Measure nothing. Leave the charger, and a phone with a full relay cache, in this directory.
+    #[arg(long, value_name = "DIR")]
+    app_fixture: Option<PathBuf>,
     /// Run as the measured charger, with this configuration.
     #[arg(long, hide = true)]
     worker: Option<PathBuf>,
@@ -104,10 +108,13 @@ fn main() -> Result<()> {
         world.add_transfers();
     }
     let phone_disks = (0..VISITOR_COUNT).map(|visitor| world.create_phone_disk(visitor)).collect();
-    let config_path = world.install_charger(directory.path())?;
+    let config_path = world.install_charger(arguments.app_fixture.as_deref().unwrap_or(directory.path()))?;
     let mut benchmark = Benchmark { arguments, config_path, costs, world, phone_disks };
     benchmark.import_history()?;
     let mut worker = benchmark.spawn_worker()?;
+    if let Some(directory) = &benchmark.arguments.app_fixture {
+        return benchmark.write_app_fixture(&mut worker, &directory.join("phone"));
+    }
     benchmark.measure_typical_contacts(&mut worker)?;
     benchmark.measure_full_contacts(worker)?;
     let service = benchmark.measure_service()?;

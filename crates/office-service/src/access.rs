@@ -26,10 +26,12 @@ impl Action {
             Self::AssignTransaction(_)
             | Self::Block(_)
             | Self::Collect(_)
+            | Self::CreateInvitation(_)
             | Self::ImportBankFile(_)
             | Self::ImportMembers(_)
             | Self::OpenDispute(_)
-            | Self::ReplacePhone(_) => Role::Desk,
+            | Self::ReplacePhone(_)
+            | Self::RevokeInvitation(_) => Role::Desk,
             _ if self.is_read_only() => Role::Viewer,
             _ => Role::Treasurer,
         })

@@ -84,12 +84,19 @@ impl Daemon {
     }
 }
 
+impl OfficeService {
+    /// Makes the daemon run its duties soon. Call it after a contact.
+    pub fn schedule_duties(&self) {
+        self.has_updates.store(true, Ordering::Relaxed);
+    }
+}
+
 fn serve_phone(service: &OfficeService, stream: &TcpStream) {
     let (link, result) = match service.begin_contact(LIMITS.window_bytes) {
         Ok(responder) => serve_contact(stream, responder, LIMITS),
         Err(error) => (Default::default(), Err(error.into())),
     };
-    service.has_updates.store(true, Ordering::Relaxed);
+    service.schedule_duties();
     match result {
         Ok(()) => tracing::info!(link.sent_bytes, link.received_bytes, "contact complete"),
         Err(error) => tracing::warn!(link.sent_bytes, link.received_bytes, %error, "contact incomplete"),

@@ -11,6 +11,7 @@
 mod access;
 pub mod accounts;
 pub mod allowance;
+pub mod app_config;
 mod audit_log;
 pub mod backup;
 pub mod bank;
@@ -25,8 +26,10 @@ mod error;
 pub mod founding;
 pub mod imports;
 pub mod inspection;
+pub mod invitations;
 pub mod key_backup;
 pub mod lookup;
+pub mod member_account;
 pub mod money;
 pub mod reports;
 mod request;

@@ -183,6 +183,12 @@ define_actions! {
     Command inspection::InspectDriver,
     Command inspection::ListPendingSessions,
 
+    Command invitations::CreateInvitation,
+    Command invitations::InviteNewMembers,
+    Query invitations::ListInvitations,
+    Command invitations::RedeemInvitation,
+    Command invitations::RevokeInvitation,
+
     Command key_backup::GetPassphrase,
 
     Query lookup::BuildStatements,
@@ -199,6 +205,9 @@ define_actions! {
     Query lookup::ListTariffs,
     Query lookup::SearchMembers,
     Query lookup::SearchPayments,
+
+    Query member_account::GetMemberAccount,
+    Command member_account::ReceiveRecords,
 
     Command money::ChargeBack,
     Command money::ClosePeriod,

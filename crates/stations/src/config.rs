@@ -57,7 +57,7 @@ pub struct ConnectorConfig {
 
 /// A station's password, which `Debug` does not print.
 #[derive(Clone, Deserialize)]
-pub struct Password(String);
+pub struct Password(pub(crate) String);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {

@@ -11,6 +11,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 use tungstenite::{ClientRequestBuilder, Message, WebSocket};
 
+use crate::config::StationConfig;
 use crate::frame::{Frame, Version, encode_call, encode_result};
 
 /// The read timeout, which bounds how late a sample is.
@@ -72,6 +73,17 @@ struct Transaction {
 }
 
 impl SimulatedStation {
+    /// Returns the station that `config` describes, with cars that draw the lowest rating of its connectors.
+    pub fn from_config(config: &StationConfig, address: SocketAddr) -> Self {
+        Self {
+            address,
+            id: config.id.clone(),
+            password: config.password.0.clone(),
+            connector_count: config.connectors.iter().map(|connector| connector.ocpp_id as usize).max().unwrap_or(0),
+            power_w: config.connectors.iter().map(|connector| connector.maximum_power_w).min().unwrap_or(0),
+        }
+    }
+
     /// Connects, boots and serves remote starts and stops until the connection ends. Another call is a reboot.
     pub fn run(&self) -> Result<Infallible, SimulationError> {
         let mut socket = self.open_socket()?;

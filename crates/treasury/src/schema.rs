@@ -4,6 +4,7 @@
 pub(crate) const SCHEMA_FILES: &[&str] = &[
     // One file for each topic.
     include_str!("schema/office.sql"),
+    include_str!("schema/invitations.sql"),
     include_str!("schema/ledger.sql"),
     include_str!("schema/money.sql"),
     include_str!("schema/periods.sql"),

@@ -21,8 +21,8 @@ const DTLS_CERTIFICATE: &[u8] = include_bytes!("dtls-certificate.der");
 const DTLS_KEY: &[u8] = include_bytes!("dtls-published-key.der");
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// From the start of the latest contact. It exceeds the longest contact timeout.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// From the start of the latest contact. It exceeds the longest contact plus the app's idle timeout.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// In ascending order of protection from eviction.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]

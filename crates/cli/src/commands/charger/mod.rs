@@ -2,7 +2,10 @@
 
 mod export;
 mod import;
+mod labels;
 mod run;
+#[cfg(feature = "testbed")]
+mod simulate_stations;
 mod status;
 
 use std::path::PathBuf;
@@ -29,6 +32,11 @@ enum Command {
     Export(export::Arguments),
     /// Verify and add the history from `charger export --bundle`. Stop the charger first
     Import(import::Arguments),
+    /// Write a printable label with a QR code for each connector
+    Labels(labels::Arguments),
+    /// Play the stations in [ocpp], with a car on every connector, until terminated
+    #[cfg(feature = "testbed")]
+    SimulateStations(simulate_stations::Arguments),
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -39,5 +47,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => status::run_command(&config, arguments),
         Command::Export(arguments) => export::run_command(&config, arguments),
         Command::Import(arguments) => import::run_command(&config, arguments),
+        Command::Labels(arguments) => labels::run_command(&config, arguments),
+        #[cfg(feature = "testbed")]
+        Command::SimulateStations(arguments) => simulate_stations::run_command(&config, arguments),
     }
 }

@@ -8,6 +8,7 @@ mod duties;
 mod enroll_charger;
 mod import;
 mod init;
+mod invitation;
 mod money;
 mod output;
 mod report;
@@ -49,6 +50,8 @@ enum Command {
     Import(import::Command),
     #[command(flatten)]
     Account(account::Command),
+    #[command(flatten)]
+    Invitation(invitation::Command),
     #[command(flatten)]
     Money(money::Command),
     #[command(flatten)]
@@ -110,6 +113,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Serve(arguments) => match serve::run_server(client.get_directory()?, arguments, json)? {},
         Command::Import(command) => import::run_command(client, command)?,
         Command::Account(command) => account::run_command(client, command)?,
+        Command::Invitation(command) => invitation::run_command(client, command)?,
         Command::Money(command) => money::run_command(client, command)?,
         Command::Report(command) => report::run_command(client, command)?,
         Command::Duties(command) => duties::run_command(client, command)?,

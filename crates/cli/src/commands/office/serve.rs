@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use cowbridge_console::serve_console;
+use cowbridge_member_api::MemberServer;
 use cowbridge_office_service::staff::{AddStaff, ListStaff, PasswordHash};
 use cowbridge_office_service::{Actor, Daemon, Execute, OfficeDirectory, OfficeService};
 use cowbridge_runtime::write_atomically;
@@ -60,12 +61,17 @@ pub fn run_server(directory: &OfficeDirectory, arguments: Arguments, json: bool)
     let (address, url) = (phone_listener.local_addr()?, format!("http://{}/", console_listener.local_addr()?));
     let password_path = directory.path.join(PASSWORD_FILE);
     create_first_account(&service, &password_path)?;
+    let member_server = directory.read_app_config()?.map(MemberServer::bind).transpose()?;
     let mut daemon = Daemon::bind(service, phone_listener)?;
     daemon.add_frontend(Box::new(move |service| Ok(serve_console(console_listener, service)?)));
     if json {
         println!("{}", json!({ "address": address, "console": url, "password_file": password_path }));
     } else {
         println!("Phones: {address}\nConsole: {url} (the password is in {})", password_path.display());
+    }
+    if let Some(server) = member_server {
+        tracing::info!(url = server.get_url(), address = %server.get_local_address()?, "serving the app");
+        daemon.add_frontend(Box::new(move |service| match server.run(service)? {}));
     }
     daemon.run()
 }

@@ -1,0 +1,175 @@
+/** A cooperative of real processes on loopback: an office, four chargers and their simulated OCPP stations. */
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { type AddressInfo, createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { promisify } from "node:util";
+
+const SANDBOX_DIRECTORY = import.meta.dirname;
+export const APP_DIRECTORY = resolve(SANDBOX_DIRECTORY, "../dist");
+export const PROGRAM =
+  process.env.COWBRIDGE ??
+  resolve(SANDBOX_DIRECTORY, "../..", process.env.CARGO_TARGET_DIR ?? "target", "debug/cowbridge");
+export const CHARGER_NAMES = ["Old Bridge", "Sawmill", "Mountain Inn", "Quarry"];
+const ANY_PORT = "127.0.0.1:0";
+
+/** A rapid charger, so that a session shows progress within seconds. */
+function formatStationConfig(connectorCount: number): string {
+  const connectors = Array.from(
+    { length: connectorCount },
+    (_, index) => `{ number = ${index + 1}, ocpp_id = ${index + 1}, maximum_power_w = 350000 }`,
+  );
+  return `
+[ocpp]
+listen = "${ANY_PORT}"
+sample_interval_s = 1
+stop_latency_s = 0
+stations = [{ id = "station", password = "${randomBytes(9).toString("hex")}", connectors = [${connectors.join(", ")}] }]
+`;
+}
+
+async function findFreePort(): Promise<number> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return port;
+}
+
+/** Returns all that `child` has printed, once that matches `pattern`. */
+export function waitForOutput(child: ChildProcess, pattern: RegExp): Promise<string> {
+  return new Promise((resolveOutput, reject) => {
+    let output = "";
+    const appendOutput = (chunk: Buffer): void => {
+      if (!pattern.test(output)) output += chunk.toString();
+      if (pattern.test(output)) resolveOutput(output);
+    };
+    child.stdout?.on("data", appendOutput);
+    child.stderr?.on("data", appendOutput);
+    child.on("close", () => reject(new Error(`${child.spawnargs.join(" ")} has exited:\n${output}`)));
+  });
+}
+
+async function stopProcess(child: ChildProcess): Promise<void> {
+  if (child.kill("SIGKILL")) await once(child, "exit");
+}
+
+export class Cooperative {
+  readonly chargerAddresses = new Map<string, string>();
+  officeAddress = "";
+  /** What `office serve` printed at its start. */
+  officeOutput = "";
+  private appDirectory = APP_DIRECTORY;
+  private readonly processes = new Map<string, ChildProcess>();
+  private paymentCount = 0;
+
+  private constructor(
+    readonly directory: string,
+    readonly appUrl: string,
+  ) {}
+
+  /** Each cooperative has a port of its own, so that a browser does not open it with the wallet of an earlier one. */
+  static async create(): Promise<Cooperative> {
+    return new Cooperative(await mkdtemp(join(tmpdir(), "cowbridge-")), `http://127.0.0.1:${await findFreePort()}`);
+  }
+
+  async start({ appDirectory = APP_DIRECTORY, connectorCount = 2 } = {}): Promise<void> {
+    await this.runOffice("init", join(SANDBOX_DIRECTORY, "chargers.csv"));
+    await this.runOffice("set-price", "--currency=CHF", "--price-minor-per-kwh=40", "--payout-minor-per-kwh=30");
+    await this.runOffice("set-organization", "--name=Cowbridge Uplands Charging", "--address=1 Bridge Street");
+    await this.runOffice("bank", "set-account", "CH9300762011623852957");
+    for (const name of CHARGER_NAMES) await this.startCharger(name, connectorCount);
+    this.appDirectory = appDirectory;
+    await this.startOffice();
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all([...this.processes.values()].map(stopProcess));
+    await rm(this.directory, { recursive: true, maxRetries: 3 });
+  }
+
+  async runCommand(...commandLine: string[]): Promise<string> {
+    return (await promisify(execFile)(PROGRAM, commandLine, { cwd: this.directory })).stdout;
+  }
+
+  async runOffice<T>(...commandLine: string[]): Promise<T> {
+    return JSON.parse(await this.runCommand("office", "--json", ...commandLine)) as T;
+  }
+
+  private spawnProcess(name: string, ...commandLine: string[]): ChildProcess {
+    const child = spawn(PROGRAM, commandLine, { cwd: this.directory });
+    this.processes.set(name, child);
+    return child;
+  }
+
+  private async startCharger(name: string, connectorCount: number): Promise<void> {
+    await this.runOffice("enroll-charger", name, "--output-directory", name, "--listen", ANY_PORT);
+    const config = join(this.directory, name, "charger.toml");
+    const unmeteredConfig = await readFile(config, "utf8");
+    await writeFile(config, unmeteredConfig.replace('meter = "full"', "") + formatStationConfig(connectorCount));
+    const output = await waitForOutput(this.spawnProcess(name, "charger", "run", "--config", config), /for phones.*\n/);
+    const findAddress = (peers: string): string => new RegExp(`for ${peers}.* address=(\\S+)`).exec(output)![1]!;
+    this.spawnProcess(
+      `${name} stations`,
+      "charger",
+      "simulate-stations",
+      "--config",
+      config,
+      "--address",
+      findAddress("stations"),
+    );
+    this.chargerAddresses.set(name, findAddress("phones"));
+  }
+
+  async startOffice(extraConfig: string[] = []): Promise<void> {
+    const config = [
+      `url = "${this.appUrl}"`,
+      `listen = "${new URL(this.appUrl).host}"`,
+      `app_directory = ${JSON.stringify(this.appDirectory)}`,
+      `contact = "office@example.org"`,
+      ...extraConfig,
+      "[charger_addresses]",
+      ...[...this.chargerAddresses].map(([name, address]) => `"${name}" = "${address}"`),
+    ];
+    await writeFile(join(this.directory, "office/app.toml"), config.join("\n"));
+    const office = this.spawnProcess("office", "office", "serve", "--listen", ANY_PORT, "--console-listen", ANY_PORT);
+    this.officeOutput = await waitForOutput(office, /^(?=.*Console: .*\n)(?=.*serving the app)/s);
+    this.officeAddress = /^Phones: (.*)/m.exec(this.officeOutput)![1]!;
+  }
+
+  async stopOffice(): Promise<void> {
+    await stopProcess(this.processes.get("office")!);
+  }
+
+  async stopCharger(name: string): Promise<void> {
+    await stopProcess(this.processes.get(name)!);
+  }
+
+  async readChargerStatus(name: string): Promise<unknown> {
+    return JSON.parse(await this.runCommand("charger", "status", "--json", "--config", `${name}/charger.toml`));
+  }
+
+  private async importTable(kind: string, rows: string[]): Promise<void> {
+    await writeFile(join(this.directory, `${kind}.csv`), `${rows.join("\n")}\n`);
+    await this.runOffice(`import-${kind}`, `${kind}.csv`);
+  }
+
+  addMember(memberId: string, name: string): Promise<void> {
+    return this.importTable("members", ["member_id,name", `${memberId},${name}`]);
+  }
+
+  /** Books a bank transfer of `amount` francs. */
+  addPayment(memberId: string, amount: string): Promise<void> {
+    const row = `transfer-${++this.paymentCount},${memberId},${amount}`;
+    return this.importTable("payments", ["reference,member_id,amount", row]);
+  }
+
+  /** Returns the link that opens the app with the member's code. */
+  async inviteMember(memberId: string, ...options: string[]): Promise<string> {
+    return (await this.runOffice<{ url: string }>("invite", memberId, ...options)).url;
+  }
+}

@@ -1,0 +1,55 @@
+/** What `scripts/try-app` runs: a cooperative with one member, and couriers that carry its updates around. */
+
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cooperative } from "./cooperative";
+
+const MEMBER_ID = "1001";
+const PAYMENT_AMOUNT = "80.00";
+const COURIER_INTERVAL_MS = 2000;
+
+async function runCourier(cooperative: Cooperative, name: string, route: string[]): Promise<never> {
+  await cooperative.runCommand("phone", "--directory", name, "init", "office/roster");
+  for (;;) {
+    for (const address of route) {
+      await sleep(COURIER_INTERVAL_MS);
+      await cooperative.runCommand("phone", "--directory", name, "plug-in", address);
+    }
+  }
+}
+
+async function runSandbox(cooperative: Cooperative): Promise<void> {
+  await cooperative.start();
+  await cooperative.addMember(MEMBER_ID, "Example Member");
+  await cooperative.addPayment(MEMBER_ID, PAYMENT_AMOUNT);
+  console.log(`An office, four chargers with simulated stations, and two couriers are running in ${cooperative.directory}.
+
+App:     ${await cooperative.inviteMember(MEMBER_ID)}
+${/^Console: .*/m.exec(cooperative.officeOutput)![0]}
+
+Open the app in Chrome or Chromium, and join. CHF ${PAYMENT_AMOUNT} is waiting for you.
+There is no Wi-Fi to join: tap a charger, then "Charge here", and use connector 1 or 2.
+Press Enter to book another bank transfer, or Ctrl+C to stop and delete everything.`);
+  const bookPayments = async (): Promise<void> => {
+    const lines = createInterface(process.stdin)[Symbol.asyncIterator]();
+    while (!(await lines.next()).done) {
+      await cooperative.addPayment(MEMBER_ID, PAYMENT_AMOUNT);
+      console.log(`Booked CHF ${PAYMENT_AMOUNT}.`);
+    }
+  };
+  const route = [...cooperative.chargerAddresses.values(), cooperative.officeAddress];
+  await Promise.all([
+    runCourier(cooperative, "courier-1", route),
+    runCourier(cooperative, "courier-2", route.toReversed()),
+    bookPayments(),
+  ]);
+}
+
+const cooperative = await Cooperative.create();
+try {
+  await Promise.race([runSandbox(cooperative), ...["SIGINT", "SIGTERM", "SIGHUP"].map((name) => once(process, name))]);
+} finally {
+  await cooperative.stop();
+}
+process.exit();

@@ -1,0 +1,63 @@
+/** Selects the screen for the wallet's state and the route. */
+
+import { House, MapPin, ReceiptText, Route, UserRound } from "lucide-preact";
+import type { FunctionComponent, VNode } from "preact";
+import { route } from "./router";
+import { AccountScreen } from "./screens/account";
+import { ChargerScreen, ChargersScreen } from "./screens/chargers";
+import { FailureScreen } from "./screens/failure";
+import { HomeScreen } from "./screens/home";
+import { PayScreen } from "./screens/pay";
+import { ReceiptScreen, ReceiptsScreen } from "./screens/receipts";
+import { ScanScreen } from "./screens/scan";
+import { TopUpScreen } from "./screens/top-up";
+import { PlanScreen, TripsScreen } from "./screens/trips";
+import { UsualChargersScreen } from "./screens/usual-chargers";
+import { RecoveryScreen, WelcomeScreen } from "./screens/welcome";
+import { fatalError, profile, snapshot, wallet } from "./state";
+
+const TABS = [
+  { path: "/", label: "Home", Icon: House },
+  { path: "/chargers", label: "Chargers", Icon: MapPin },
+  { path: "/trips", label: "Trips", Icon: Route },
+  { path: "/receipts", label: "Receipts", Icon: ReceiptText },
+  { path: "/account", label: "Account", Icon: UserRound },
+];
+
+const SCREENS = new Map<string, [screen: FunctionComponent, tab: string]>([
+  ["/scan", [ScanScreen, "/"]],
+  ["/charge", [PayScreen, "/"]],
+  ["/top-up", [TopUpScreen, "/"]],
+  ["/chargers", [ChargersScreen, "/chargers"]],
+  ["/charger", [ChargerScreen, "/chargers"]],
+  ["/trips", [TripsScreen, "/trips"]],
+  ["/plan", [PlanScreen, "/trips"]],
+  ["/receipts", [ReceiptsScreen, "/receipts"]],
+  ["/receipt", [ReceiptScreen, "/receipts"]],
+  ["/account", [AccountScreen, "/account"]],
+  ["/usual-chargers", [UsualChargersScreen, "/account"]],
+]);
+
+export function App(): VNode {
+  const { path, parameters } = route.value;
+  if (fatalError.value) return <FailureScreen error={fatalError.value} />;
+  if (!snapshot.value) return <img class="splash" src="/icon.svg" alt="Cowbridge is starting" />;
+  if (!wallet.value?.isEnrolled || (profile.value.isRevoked && ["/join", "/recover"].includes(path))) {
+    return path === "/recover" ? <RecoveryScreen /> : <WelcomeScreen key={parameters.get("code")} />;
+  }
+  if (!profile.value.usualChargers) return <UsualChargersScreen />;
+  const [Screen, currentTab] = SCREENS.get(path) ?? [HomeScreen, "/"];
+  return (
+    <>
+      <Screen key={`${path}?${parameters}`} />
+      <nav aria-label="Main">
+        {TABS.map((tab) => (
+          <a key={tab.path} href={`#${tab.path}`} aria-current={tab.path === currentTab ? "page" : undefined}>
+            <tab.Icon />
+            {tab.label}
+          </a>
+        ))}
+      </nav>
+    </>
+  );
+}

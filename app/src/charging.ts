@@ -1,0 +1,126 @@
+/** What the driver does at a charger: pay, follow and stop a session, and carry updates. */
+
+import { computed, signal } from "@preact/signals";
+import { type Contact, isContactRunning, runContact } from "./contact";
+import { hasCode } from "./errors";
+import { closeConnection, hasConnection, openChargerLink } from "./link";
+import { fatalError, formatReceiptKey, getCharger, profile, receipts, updateProfile, wallet } from "./state";
+import type { ContactRequest, Outcome, Receipt, SessionStatus } from "./types";
+
+/** The address in `packaging/access-point`. */
+const DEFAULT_CHARGER_ADDRESS = "10.74.20.1:7420";
+const ANSWER_TIMEOUT_MS = 6_000;
+/** A connection from an earlier contact may lead to a charger that has restarted or is out of range. */
+const REUSED_ANSWER_TIMEOUT_MS = 1_500;
+const STATUS_INTERVAL_MS = 3_000;
+const STATUS_RETRY_INTERVAL_MS = 15_000;
+/** A session without a known end counts as running for this long after its payment. */
+const MAX_SESSION_DURATION_S = 24 * 3600;
+
+export interface SessionReading extends SessionStatus {
+  time: number;
+}
+
+/** The latest reading of each session, by receipt key. */
+export const readings = signal<Record<string, SessionReading>>({});
+export const relayProgress = signal<{ state: "running" | "complete" | "interrupted"; byteCount: number }>();
+
+export const runningReceipts = computed(() =>
+  receipts.value.filter(
+    ({ deliveredWh, status, time }) =>
+      deliveredWh === null && status === "pending" && Date.now() / 1000 - time < MAX_SESSION_DURATION_S,
+  ),
+);
+
+function getAddress(charger: number | undefined): string {
+  const cooperative = profile.value.cooperative;
+  const addresses = new Map(Object.entries(cooperative?.chargerAddresses ?? {}));
+  const ownAddress = charger === undefined ? undefined : addresses.get(getCharger(charger).name);
+  return ownAddress ?? DEFAULT_CHARGER_ADDRESS;
+}
+
+function storeReadings({ charger, sessions }: Outcome): void {
+  if (charger === null) return;
+  for (const session of sessions) {
+    const key = formatReceiptKey({ charger, sequence: session.sequence });
+    readings.value = { ...readings.value, [key]: { ...session, time: Date.now() / 1000 } };
+  }
+}
+
+async function contactCharger(
+  request: ContactRequest,
+  callbacks: Pick<Contact, "onSaleDone" | "onGossipProgress"> = {},
+): Promise<Outcome> {
+  const address = getAddress(request.expectedCharger);
+  const isReused = hasConnection(address);
+  try {
+    return await runContact({
+      request,
+      openLink: (abortSignal) => openChargerLink(address, abortSignal),
+      answerTimeoutMs: isReused ? REUSED_ANSWER_TIMEOUT_MS : ANSWER_TIMEOUT_MS,
+      onGossipProgress: callbacks.onGossipProgress,
+      onSaleDone(outcome) {
+        storeReadings(outcome);
+        callbacks.onSaleDone?.(outcome);
+      },
+    });
+  } catch (error) {
+    if (!hasCode(error, "ChargerUnreachable")) throw error;
+    closeConnection();
+    // Nothing is paid before the charger's first byte, so this retry is safe.
+    if (isReused) return contactCharger(request, callbacks);
+    throw error;
+  }
+}
+
+/** Resolves with the result of the sale. The exchange of updates goes on, and reports to `relayProgress`. */
+export function visitCharger(request: ContactRequest): Promise<Outcome> {
+  return new Promise((resolve, reject) => {
+    let byteCount = 0;
+    const onGossipProgress = (exchangedBytes: number): void => {
+      byteCount = exchangedBytes;
+      relayProgress.value = { state: "running", byteCount };
+    };
+    contactCharger(request, { onSaleDone: resolve, onGossipProgress })
+      .then(async () => {
+        const carriedContactCount = (profile.value.carriedContactCount ?? 0) + 1;
+        await updateProfile({ carriedContactCount, hasUpdatesForOffice: true });
+        relayProgress.value = { state: "complete", byteCount };
+      })
+      .catch((error: Error) => {
+        relayProgress.value = byteCount > 0 ? { state: "interrupted", byteCount } : undefined;
+        reject(error);
+      });
+  });
+}
+
+/** Finds out which charger the phone is connected to, and how much credit it holds. */
+export function queryCharger(expectedCharger?: number): Promise<Outcome> {
+  return contactCharger({ expectedCharger, requestsBalance: true });
+}
+
+export function stopSession({ charger, sequence }: Receipt): Promise<Outcome> {
+  return contactCharger({ expectedCharger: charger, stopSequence: sequence });
+}
+
+async function pollSession(): Promise<void> {
+  const receipt = runningReceipts.value[0];
+  if (!receipt || document.hidden || isContactRunning.value || fatalError.value) return;
+  // A report would settle an interrupted payment without the driver seeing the result.
+  if (wallet.value?.unconfirmedChargers.includes(receipt.charger)) return;
+  const request = { expectedCharger: receipt.charger };
+  await contactCharger(request);
+  // The session has ended. Its final amount becomes final only if some phone takes it along.
+  if (runningReceipts.value[0]?.encoded !== receipt.encoded && !isContactRunning.value) await visitCharger(request);
+}
+
+export function startSessionPolling(): void {
+  let retryTimeMs = 0;
+  setInterval(() => {
+    if (performance.now() < retryTimeMs) return;
+    // A failure usually means that the driver is out of range. The screen then shows the age of the last reading.
+    pollSession().catch((error: unknown) => {
+      if (!hasCode(error, "ConnectionLost")) retryTimeMs = performance.now() + STATUS_RETRY_INTERVAL_MS;
+    });
+  }, STATUS_INTERVAL_MS);
+}

@@ -1,0 +1,94 @@
+/** Lists of chargers, and the search for one. */
+
+import { useSignal } from "@preact/signals";
+import { SearchX } from "lucide-preact";
+import type { ComponentChildren, VNode } from "preact";
+import { formatDistance, formatEnergy, formatValue, joinDetails } from "../format";
+import { buildHref } from "../router";
+import { chargers, getCharger } from "../state";
+import type { Charger, Credit } from "../types";
+import { EmptyState, LinkRow } from "./layout";
+
+const MAX_RESULT_COUNT = 30;
+
+export function CreditRow({ credit, detail }: { credit: Credit; detail?: string }): VNode {
+  const { name, valley } = getCharger(credit.charger);
+  return (
+    <LinkRow
+      href={buildHref("/charger", { charger: name })}
+      title={name}
+      detail={joinDetails(valley, detail)}
+      amount={credit.amountWh > 0 ? formatEnergy(credit.amountWh) : undefined}
+      amountDetail={formatValue(credit.amountWh)}
+    />
+  );
+}
+
+/** With `origin`, each row has its distance from there. */
+export function CreditList({ credits, origin }: { credits: Credit[]; origin?: Charger }): VNode {
+  return (
+    <ul class="card">
+      {credits.map((credit) => (
+        <CreditRow
+          key={credit.charger}
+          credit={credit}
+          detail={origin && formatDistance(origin, getCharger(credit.charger))}
+        />
+      ))}
+    </ul>
+  );
+}
+
+function normalizeText(text: string): string {
+  return text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+}
+
+function searchChargers(query: string): Charger[] {
+  const words = normalizeText(query).split(/\s+/);
+  return chargers.value.filter(({ name, valley, isUsable }) => {
+    const text = normalizeText(`${name} ${valley}`);
+    return isUsable && words.every((word) => text.includes(word));
+  });
+}
+
+interface SearchProps {
+  renderRow: (charger: Charger) => VNode;
+  /** Shown instead of all chargers while the query is empty. */
+  children?: ComponentChildren;
+}
+
+function SearchResults({ query, renderRow }: SearchProps & { query: string }): VNode {
+  const shownCount = useSignal(MAX_RESULT_COUNT);
+  const results = searchChargers(query);
+  if (results.length === 0) {
+    return (
+      <EmptyState Icon={SearchX} title="No charger found">
+        Try the name on the charger's label, or the name of its valley.
+      </EmptyState>
+    );
+  }
+  return (
+    <>
+      <ul class="card">{results.slice(0, shownCount.value).map(renderRow)}</ul>
+      {results.length > shownCount.value && (
+        <button onClick={() => (shownCount.value += MAX_RESULT_COUNT)}>Show more of {results.length}</button>
+      )}
+    </>
+  );
+}
+
+export function ChargerSearch({ renderRow, children }: SearchProps): VNode {
+  const query = useSignal("");
+  return (
+    <>
+      <input
+        type="search"
+        aria-label="Search for a charger or valley"
+        placeholder="Search for a charger or valley"
+        value={query}
+        onInput={(event) => (query.value = event.currentTarget.value)}
+      />
+      {(!query.value && children) || <SearchResults query={query.value} renderRow={renderRow} />}
+    </>
+  );
+}

@@ -1,0 +1,100 @@
+/** What needs the driver's attention, most urgent first. */
+
+import { useSignal } from "@preact/signals";
+import type { VNode } from "preact";
+import { queryCharger } from "../charging";
+import { saveBackup } from "../files";
+import { formatEnergy } from "../format";
+import { applyUpdate, installApp, installPrompt, isUpdateReady } from "../installation";
+import { arrivedWh } from "../office";
+import { replaceRoute } from "../router";
+import { formatReceiptKey, getCharger, profile, receipts, snapshot, wallet } from "../state";
+import { useAction } from "./action";
+import { Notice } from "./layout";
+
+export function OfficeContact(): VNode | null {
+  const contact = profile.value.cooperative?.contact;
+  return contact ? <p class="hint">The office: {contact}</p> : null;
+}
+
+export function ArrivalNotice(): VNode | null {
+  if (arrivedWh.value === 0) return null;
+  return (
+    <Notice kind="success" title={`${formatEnergy(arrivedWh.value)} added`}>
+      Your payment has arrived. You can use it now.
+      <button onClick={() => (arrivedWh.value = 0)}>Dismiss</button>
+    </Notice>
+  );
+}
+
+export function UnconfirmedPayments(): VNode {
+  const wasUnpaid = useSignal(false);
+  const check = useAction(async (charger: number) => {
+    const knownKeys = new Set(receipts.value.map(formatReceiptKey));
+    await queryCharger(charger);
+    const id = receipts.value.map(formatReceiptKey).find((key) => !knownKeys.has(key));
+    if (id) replaceRoute("/receipt", { id });
+    else wasUnpaid.value = !wallet.value?.unconfirmedChargers.includes(charger);
+  });
+  return (
+    <>
+      {wallet.value?.unconfirmedChargers.map((charger) => (
+        <Notice key={charger} kind="warning" title={`Your payment at ${getCharger(charger).name} was interrupted`}>
+          If it went through, the charger has your receipt. Checking costs nothing.
+          <button onClick={() => check.start(charger)} disabled={check.isRunning}>
+            Check payment
+          </button>
+        </Notice>
+      ))}
+      {check.errorNotice}
+      {wasUnpaid.value && <Notice kind="info">That payment did not go through. You have paid nothing.</Notice>}
+    </>
+  );
+}
+
+export function UrgentNotices(): VNode {
+  return (
+    <>
+      {profile.value.isRevoked && (
+        <Notice kind="error" title="This phone can no longer pay">
+          The office has blocked it, or moved your account to another phone. Your credit is kept for you.
+          <a href="#/join">Enter a new invitation code</a>
+        </Notice>
+      )}
+      <UnconfirmedPayments />
+      <ArrivalNotice />
+    </>
+  );
+}
+
+export function MaintenanceNotices(): VNode {
+  const backup = useAction(saveBackup);
+  return (
+    <>
+      {snapshot.value?.isCacheVolatile && (
+        <Notice kind="warning" title="Your phone is nearly full">
+          You can still pay, but the app carries updates only while it stays open.
+        </Notice>
+      )}
+      {isUpdateReady.value && (
+        <Notice kind="info" title="A new version is ready">
+          Your credit and receipts stay as they are.
+          <button onClick={() => void applyUpdate()}>Update now</button>
+        </Notice>
+      )}
+      {!profile.value.backupTime && (wallet.value?.totalWh ?? 0) > 0 && (
+        <Notice kind="info" title="Keep a backup">
+          With it you can pay on a new phone at once.
+          <button onClick={backup.start}>Save a backup</button>
+        </Notice>
+      )}
+      {backup.errorNotice}
+      {installPrompt.value && (
+        <Notice kind="info" title="Add Cowbridge to your home screen">
+          Your phone is then less likely to clear its data.
+          <button onClick={installApp}>Install</button>
+        </Notice>
+      )}
+    </>
+  );
+}

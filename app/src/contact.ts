@@ -1,0 +1,86 @@
+/** Runs contacts one at a time, moving bytes between a link and the wallet. */
+
+import { signal } from "@preact/signals";
+import { AppError, hasCode } from "./errors";
+import type { Link } from "./link";
+import { fatalError, refreshSnapshot, refreshState, worker } from "./state";
+import type { Bytes, ContactRequest, Outcome } from "./types";
+
+export const WINDOW_BYTES = 2_000_000;
+/** The charger ends a contact after 30 s. The rest is for what is still in flight then. */
+const CONTACT_TIMEOUT_MS = 35_000;
+
+export interface Contact {
+  openLink: (signal: AbortSignal) => Link | Promise<Link>;
+  request: ContactRequest;
+  /** Until the peer's first byte. */
+  answerTimeoutMs: number;
+  /** Called once the result of the sale is stored and on screen. */
+  onSaleDone?: (outcome: Outcome) => void;
+  /** Called with the bytes exchanged so far. Without it, the contact ends after the sale. */
+  onGossipProgress?: (byteCount: number) => void;
+}
+
+export const isContactRunning = signal(false);
+let latest: { controller: AbortController; result: Promise<unknown> } | undefined;
+
+async function exchangeBytes(contact: Contact, controller: AbortController): Promise<Outcome> {
+  const startTimer = (error: AppError, timeoutMs: number): number => {
+    const timer = window.setTimeout(() => controller.abort(error), timeoutMs);
+    controller.signal.addEventListener("abort", () => clearTimeout(timer));
+    return timer;
+  };
+  controller.signal.throwIfAborted();
+  const [link, greeting] = await Promise.all([
+    contact.openLink(controller.signal),
+    worker.beginContact(contact.request),
+  ]);
+  const answerTimer = startTimer(new AppError("ChargerUnreachable"), contact.answerTimeoutMs);
+  startTimer(new AppError("ConnectionLost"), CONTACT_TIMEOUT_MS);
+  let byteCount = 0;
+  const answerBytes = async (input: Bytes): Promise<Outcome> => {
+    clearTimeout(answerTimer);
+    const { output, outcome } = await worker.receiveBytes(input);
+    byteCount += input.length + output.length;
+    // A lost link must not hide a receipt that has arrived. The next read reports it.
+    await link.send(output).catch(() => undefined);
+    return outcome;
+  };
+  await link.send(greeting);
+  let outcome;
+  do outcome = await answerBytes(await link.receive());
+  while (!outcome.isSaleDone);
+  await refreshSnapshot();
+  contact.onSaleDone?.(outcome);
+  if (!contact.onGossipProgress) return outcome;
+  contact.onGossipProgress(byteCount);
+  outcome = await answerBytes(new Uint8Array());
+  while (!outcome.isSynced) {
+    outcome = await answerBytes(await link.receive());
+    contact.onGossipProgress(byteCount);
+  }
+  return outcome;
+}
+
+/** Runs `contact`, after ending the one that is running. A cut contact keeps all that it has received. */
+export function runContact(contact: Contact): Promise<Outcome> {
+  const [previous, controller] = [latest, new AbortController()];
+  previous?.controller.abort(new AppError("ConnectionLost"));
+  isContactRunning.value = true;
+  const runAfterPrevious = async (): Promise<Outcome> => {
+    await previous?.result.catch(() => undefined);
+    try {
+      return await exchangeBytes(contact, controller);
+    } catch (error) {
+      if (hasCode(error, "OpenElsewhere")) fatalError.value = error;
+      throw error;
+    } finally {
+      controller.abort();
+      if (latest?.controller === controller) isContactRunning.value = false;
+      await worker.endContact().finally(contact.onGossipProgress ? refreshState : refreshSnapshot);
+    }
+  };
+  const result = runAfterPrevious();
+  latest = { controller, result };
+  return result;
+}

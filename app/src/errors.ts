@@ -1,0 +1,38 @@
+/** Failures that the driver can act on. The code is the error's `name`, which survives the way out of the worker. */
+
+const MESSAGES = {
+  ChargerUnreachable: "The charger does not answer. Check that your phone is on its Wi-Fi, then try again.",
+  ConnectionLost: "The connection to the charger was lost. Move closer and try again.",
+  WrongCharger: "Your phone is connected to another charger. Move closer, turn Wi-Fi off and on, and try again.",
+  ContactFailed: "The app and the charger do not understand each other. Update the app, or use another charger.",
+  OfficeUnreachable: "The office cannot be reached. Try again when you have internet.",
+  OfficeBusy: "The office is busy. Try again in a minute.",
+  OfficeRefused: "The office cannot do this at the moment. Your money is safe. If it lasts, contact the office.",
+  InvalidInvitation: "This code is wrong, used or expired. Check it, or ask the office for a new one.",
+  UnknownWallet: "The office has blocked or replaced this phone. Ask it for a new invitation code.",
+  InvalidBackup: "This file is not a Cowbridge backup, or it is damaged. Choose another file.",
+  StorageFull: "Your phone's storage is full. Free some space and try again. Your credit is safe.",
+  StorageFailed: "The app cannot use this phone's storage. Close the app and open it again.",
+  WalletDamaged: "The wallet on this phone cannot be read.",
+  OpenElsewhere: "Cowbridge is open in another window.",
+  UnusableCharger: "This charger is out of use. Choose another one.",
+  CameraUnavailable: "The camera is not available. You can continue without scanning.",
+} as const;
+
+export type ErrorCode = keyof typeof MESSAGES;
+
+export class AppError extends Error {
+  constructor(code: ErrorCode, cause?: unknown) {
+    super(MESSAGES[code], { cause });
+    this.name = code;
+  }
+}
+
+export function hasCode(error: unknown, code: ErrorCode): boolean {
+  return error instanceof Error && error.name === code;
+}
+
+export function describeError(error: unknown): string {
+  if (error instanceof Error && error.name in MESSAGES) return MESSAGES[error.name as ErrorCode];
+  return `Something went wrong: ${error instanceof Error ? error.message : String(error)}`;
+}

@@ -1,0 +1,16 @@
+import { render } from "preact";
+import { App } from "./app";
+import { startSessionPolling } from "./charging";
+import { startOfficeSync } from "./office";
+import { fatalError, openWallet, worker } from "./state";
+import "./style.css";
+
+async function startApp(): Promise<void> {
+  await openWallet();
+  startOfficeSync();
+  startSessionPolling();
+  await worker.preloadCache();
+}
+
+render(<App />, document.body);
+startApp().catch((error: unknown) => (fatalError.value = error));

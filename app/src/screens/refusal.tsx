@@ -1,0 +1,105 @@
+/** Why a charger sold nothing, and where to go instead. */
+
+import type { VNode } from "preact";
+import { CreditList } from "../components/chargers";
+import { Notice, Screen } from "../components/layout";
+import { OfficeContact } from "../components/notices";
+import { RelayStatus } from "../components/relay";
+import { buildHref } from "../router";
+import type { Charger, Outcome } from "../types";
+
+const SHOWN_CHARGER_COUNT = 3;
+
+interface Explanation {
+  title: string;
+  advice: string;
+  /** What must change before the driver can charge. */
+  cause: "balance" | "credit" | "charger" | "account";
+}
+
+const OUT_OF_SERVICE: Explanation = {
+  title: "This charger is out of service",
+  advice: "Your credit here is safe. Please use another charger today.",
+  cause: "charger",
+};
+
+const EXPLANATIONS: Record<string, Explanation> = {
+  NoEscrow: {
+    title: "You have no credit at this charger",
+    advice: "It has no internet, so credit must be sent here before you come.",
+    cause: "credit",
+  },
+  CreditExhausted: {
+    title: "Your credit is used up",
+    advice: "What is left at the chargers is needed to repay your advances.",
+    cause: "balance",
+  },
+  CreditInTransit: {
+    title: "Your credit has not arrived here yet",
+    advice: "Other drivers' phones are carrying it here, which takes a few days.",
+    cause: "charger",
+  },
+  UnknownKey: {
+    title: "The charger does not recognize this phone",
+    advice: "Your account may have moved to another phone. Ask the office for a new invitation code.",
+    cause: "account",
+  },
+  AccountBlocked: {
+    title: "Your account is blocked",
+    advice: "Your credit is kept for you. Contact the office to use it again.",
+    cause: "account",
+  },
+  ConnectorUnavailable: {
+    title: "This connector is in use or out of order",
+    advice: "Check its number, or try another connector.",
+    cause: "charger",
+  },
+  Recovering: { ...OUT_OF_SERVICE, title: "This charger is recovering from a fault" },
+  Untrusted: {
+    title: "This charger has been taken out of use",
+    advice: "The office replaces the credit that you had here. The app collects it by itself.",
+    cause: "charger",
+  },
+  RateLimited: {
+    title: "You have started too many sessions here",
+    advice: "This charger will serve you again later.",
+    cause: "charger",
+  },
+  InvalidPayment: {
+    title: "The charger did not accept the payment",
+    advice: "Try again. If it happens again, tell the office.",
+    cause: "charger",
+  },
+};
+
+export function RefusalScreen(props: { charger: Charger; outcome: Outcome; onRetry: () => void }): VNode {
+  const { charger, outcome, onRetry } = props;
+  const { title, advice, cause } = EXPLANATIONS[outcome.refusal ?? ""] ?? OUT_OF_SERVICE;
+  const canOthersServe = cause === "credit" || cause === "charger";
+  const nearest = canOthersServe ? outcome.nearestCredit.slice(0, SHOWN_CHARGER_COUNT) : [];
+  return (
+    <Screen title="Not started" backHref="#/">
+      <Notice kind="error" title={title}>
+        {advice} You have paid nothing.
+      </Notice>
+      {nearest.length > 0 && (
+        <>
+          <h2>Nearest chargers with your credit</h2>
+          <CreditList credits={nearest} origin={charger} />
+        </>
+      )}
+      {canOthersServe && nearest.length === 0 && <p>You have no credit ready at another charger.</p>}
+      {(cause === "credit" || cause === "balance") && (
+        <a
+          class="button primary"
+          href={nearest.length > 0 ? buildHref("/plan", { charger: charger.name }) : "#/top-up"}
+        >
+          {nearest.length > 0 ? "Send credit here for next time" : "Add credit"}
+        </a>
+      )}
+      <button onClick={onRetry}>Try again</button>
+      <RelayStatus />
+      <OfficeContact />
+    </Screen>
+  );
+}

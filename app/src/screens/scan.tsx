@@ -1,0 +1,88 @@
+/** Reads a connector's label with the camera. */
+
+import { useSignal } from "@preact/signals";
+import { ScanLine } from "lucide-preact";
+import type { VNode } from "preact";
+import { useEffect, useRef } from "preact/hooks";
+import { useAction } from "../components/action";
+import { Notice, Screen } from "../components/layout";
+import { AppError } from "../errors";
+import { parseRoute, replaceRoute } from "../router";
+
+const SCAN_INTERVAL_MS = 150;
+
+/** Yields the text of each QR code that the camera sees, while `video` is on the page. */
+async function* scanCodes(video: HTMLVideoElement): AsyncGenerator<string> {
+  const { default: decodeQrCode } = await import("jsqr");
+  const stream = await navigator.mediaDevices
+    .getUserMedia({ video: { facingMode: "environment", width: 640 } })
+    .catch((error: unknown) => Promise.reject(new AppError("CameraUnavailable", error)));
+  try {
+    video.srcObject = stream;
+    await video.play();
+    const canvas = document.createElement("canvas");
+    const context = canvas.getContext("2d", { willReadFrequently: true })!;
+    while (video.isConnected) {
+      [canvas.width, canvas.height] = [video.videoWidth, video.videoHeight];
+      context.drawImage(video, 0, 0);
+      const { data, width, height } = context.getImageData(0, 0, canvas.width, canvas.height);
+      const code = decodeQrCode(data, width, height, { inversionAttempts: "dontInvert" });
+      if (code) yield code.data;
+      await new Promise((resolve) => setTimeout(resolve, SCAN_INTERVAL_MS));
+    }
+  } finally {
+    stream.getTracks().forEach((track) => track.stop());
+  }
+}
+
+function Scanner(): VNode {
+  const video = useRef<HTMLVideoElement>(null);
+  const hasSeenOtherCode = useSignal(false);
+  const scan = useAction(async () => {
+    for await (const text of scanCodes(video.current!)) {
+      const { path, parameters } = parseRoute(text.split("#")[1] ?? "");
+      if (path === "/charge") return replaceRoute(path, Object.fromEntries(parameters));
+      hasSeenOtherCode.value = true;
+    }
+  });
+  useEffect(scan.start, []);
+  return (
+    scan.errorNotice ?? (
+      <>
+        <video ref={video} muted playsInline aria-label="Camera" />
+        {hasSeenOtherCode.value && <Notice kind="info">That is another code. Scan the one marked Pay.</Notice>}
+      </>
+    )
+  );
+}
+
+export function ConnectionSteps(): VNode {
+  return (
+    <ol class="card padded steps">
+      <li>Plug in your car.</li>
+      <li>
+        Join the Wi-Fi <strong>Cowbridge</strong>. If your phone warns that it has no internet, choose to stay
+        connected.
+      </li>
+    </ol>
+  );
+}
+
+export function ScanScreen(): VNode {
+  const isScanning = useSignal(false);
+  return (
+    <Screen title="Charge" backHref="#/">
+      <ConnectionSteps />
+      {isScanning.value ? (
+        <Scanner />
+      ) : (
+        <button class="primary" onClick={() => (isScanning.value = true)}>
+          <ScanLine /> Scan the label
+        </button>
+      )}
+      <a class="button" href="#/charge">
+        Continue without scanning
+      </a>
+    </Screen>
+  );
+}

@@ -1,0 +1,82 @@
+/** The page's copy of what the worker has stored. Screens show nothing else of the wallet. */
+
+import { batch, computed, signal } from "@preact/signals";
+import { wrap } from "comlink";
+import { AppError } from "./errors";
+import type { Charger, Credit, Profile, Receipt, Snapshot } from "./types";
+import type { WalletWorker } from "./worker/main";
+
+const thread = new Worker(new URL("./worker/main.ts", import.meta.url), { type: "module" });
+export const worker = wrap<WalletWorker>(thread);
+
+export const snapshot = signal<Snapshot>();
+export const chargers = signal<Charger[]>([]);
+/** Replaces every screen until the page is reloaded. */
+export const fatalError = signal<unknown>();
+
+export const profile = computed(() => snapshot.value?.profile ?? {});
+export const wallet = computed(() => snapshot.value?.wallet ?? undefined);
+const chargersById = computed(() => new Map(chargers.value.map((charger) => [charger.id, charger])));
+
+export interface BookedReceipt extends Receipt {
+  /** What the office has booked for the session, if the app has heard of that. */
+  amountMinor?: number;
+}
+
+export function formatReceiptKey({ charger, sequence }: { charger: number; sequence: number }): string {
+  return `${charger}-${sequence}`;
+}
+
+/** Newest first, completed by what the office has booked. */
+export const receipts = computed((): BookedReceipt[] => {
+  const sessions = profile.value.account?.bookedSessions ?? [];
+  const booked = new Map(sessions.map((session) => [formatReceiptKey(session), session]));
+  const completeReceipt = (receipt: Receipt): BookedReceipt => {
+    const session = receipt.status === "disputed" ? undefined : booked.get(formatReceiptKey(receipt));
+    return session ? { ...receipt, ...session, status: "final" } : receipt;
+  };
+  return (wallet.value?.receipts ?? []).map(completeReceipt).reverse();
+});
+
+export function getCharger(id: number): Charger {
+  return chargersById.value.get(id) ?? { id, name: `Charger ${id}`, valley: "", position: null, isUsable: false };
+}
+
+export function findCharger(name: string | null): Charger | undefined {
+  return chargers.value.find((charger) => charger.name === name);
+}
+
+export function sumCredit(credits: Credit[] | undefined, charger?: number): number {
+  const counted = (credits ?? []).filter((credit) => charger === undefined || credit.charger === charger);
+  return counted.reduce((sum, credit) => sum + credit.amountWh, 0);
+}
+
+export async function refreshSnapshot(): Promise<void> {
+  snapshot.value = await worker.getSnapshot();
+}
+
+/** Also reads the roster, which only gossip and the office can change. */
+export async function refreshState(): Promise<void> {
+  const [nextSnapshot, nextChargers] = await Promise.all([worker.getSnapshot(), worker.listChargers()]);
+  batch(() => {
+    snapshot.value = nextSnapshot;
+    chargers.value = nextChargers;
+  });
+}
+
+export async function updateProfile(changes: Profile): Promise<void> {
+  await worker.updateProfile(changes);
+  await refreshSnapshot();
+}
+
+/** Opens the wallet, and tells the app's other windows to stop. Storage rejects their writes even if they do not. */
+export async function openWallet(): Promise<void> {
+  thread.onerror = (event) => (fatalError.value = new Error(event.message));
+  const windows = new BroadcastChannel("cowbridge");
+  windows.postMessage("opened");
+  windows.onmessage = () => {
+    thread.terminate();
+    fatalError.value = new AppError("OpenElsewhere");
+  };
+  await refreshState();
+}

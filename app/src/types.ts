@@ -1,0 +1,134 @@
+/** What crosses from the wallet (`crates/phone-web`) and the office (`crates/member-api`). Times are Unix seconds. */
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export interface Charger {
+  id: number;
+  name: string;
+  valley: string;
+  /** Latitude and longitude. */
+  position: [number, number] | null;
+  isUsable: boolean;
+}
+
+export interface Credit {
+  charger: number;
+  amountWh: number;
+}
+
+export interface Transit extends Credit {
+  arrivalTime: number;
+}
+
+export interface Receipt {
+  charger: number;
+  sequence: number;
+  time: number;
+  paidWh: number;
+  advancedWh: number;
+  /** `null` until the wallet has learned that the session has ended. */
+  deliveredWh: number | null;
+  status: "pending" | "final" | "disputed";
+  /** The signed receipt, in hexadecimal. */
+  encoded: string;
+}
+
+export type Outlook =
+  | { outlook: "funded" }
+  | { outlook: "expected" | "late"; arrival_time: number }
+  | { outlook: "unfunded"; shortfall_wh: number };
+
+export interface Plan extends Credit {
+  stopTime: number | null;
+  outlook: Outlook;
+}
+
+export interface WalletSummary {
+  isEnrolled: boolean;
+  /** All credit, less debts. */
+  totalWh: number;
+  available: Credit[];
+  inTransit: Transit[];
+  stranded: Credit[];
+  debts: Credit[];
+  plans: Plan[];
+  maxPlanDays: number;
+  /** Oldest first. */
+  receipts: Receipt[];
+  /** The chargers to which a payment has left without an answer. */
+  unconfirmedChargers: number[];
+}
+
+export interface SessionStatus {
+  sequence: number;
+  connector: number;
+  deliveredWh: number;
+  phase: "waiting_for_car" | "charging" | "stopping" | "ended";
+  powerW: number | null;
+}
+
+export interface ContactRequest {
+  /** Ends the contact before the wallet identifies itself, if another charger answers. */
+  expectedCharger?: number;
+  purchase?: { amountWh: number; connector: number };
+  stopSequence?: number;
+  /** Asks for the credit at this charger even where the wallet would stay anonymous. */
+  requestsBalance?: boolean;
+}
+
+export interface Outcome {
+  charger: number | null;
+  receiptSequence: number | null;
+  /** The name of a variant of `Refusal` in `crates/sync`. */
+  refusal: string | null;
+  sessions: SessionStatus[];
+  /** The other chargers that hold credit, nearest first. */
+  nearestCredit: Credit[];
+  isSaleDone: boolean;
+  isSynced: boolean;
+}
+
+export interface Cooperative {
+  contact: string | null;
+  /** By charger name, for those that do not use the default. */
+  chargerAddresses: Record<string, string>;
+}
+
+export interface Account {
+  memberId: string;
+  name: string;
+  currency: string;
+  decimalPlaces: number;
+  /** For new credit. */
+  priceMinorPerKwh: number;
+  /** What the remaining credit was bought for, on average. */
+  creditPriceMinorPerKwh: number;
+  isCreditPriceUniform: boolean;
+  uncollectedWh: number;
+  cooperativeName: string;
+  iban: string | null;
+  paymentReference: string;
+  bookedSessions: { charger: number; sequence: number; deliveredWh: number; amountMinor: number }[];
+}
+
+/** What the app stores beside the wallet. Losing it loses no credit. */
+export interface Profile {
+  cooperative?: Cooperative;
+  account?: Account;
+  officeTime?: number;
+  /** The office no longer accepts this wallet's key. */
+  isRevoked?: boolean;
+  usualChargers?: number[];
+  backupTime?: number;
+  carriedContactCount?: number;
+  /** The cache has updates that the office has not been offered. */
+  hasUpdatesForOffice?: boolean;
+  isOfficeRelayDisabled?: boolean;
+}
+
+export interface Snapshot {
+  wallet: WalletSummary | null;
+  profile: Profile;
+  /** Storage ran out, so the relay cache is kept in memory only. */
+  isCacheVolatile: boolean;
+}

@@ -1,0 +1,111 @@
+/** The worker's interface. Calls run one at a time, and each returns only once what it wrote is durable. */
+
+import { expose } from "comlink";
+import { Wallet } from "../../generated/cowbridge_phone_web";
+import type { Bytes, Charger, ContactRequest, Outcome, Profile, Snapshot, WalletSummary } from "../types";
+import { DurableWallet } from "./durable-wallet";
+import { Storage } from "./storage";
+
+let current: DurableWallet | undefined;
+let queue: Promise<unknown> = Promise.resolve();
+let isSaleRunning = false;
+
+function getTime(): number {
+  return Math.floor(Date.now() / 1000);
+}
+
+function runTransaction<T>(run: (state: DurableWallet) => T | Promise<T>, profileChanges?: Profile): Promise<T> {
+  const result = queue.then(async () => {
+    const state = (current ??= await DurableWallet.open());
+    try {
+      return await run(state);
+    } finally {
+      // Also after an error: a receipt stands although the message after it is invalid.
+      await state.commit(profileChanges).catch((error: unknown) => {
+        // Memory is ahead of storage, so the next call starts from storage.
+        current = undefined;
+        state.close();
+        throw error;
+      });
+    }
+  });
+  queue = result.catch(() => undefined);
+  return result;
+}
+
+function callWallet<T>(call: (wallet: Wallet) => T): Promise<T> {
+  return runTransaction((state) => call(state.getWallet()));
+}
+
+const api = {
+  getSnapshot: (): Promise<Snapshot> =>
+    runTransaction(({ wallet, profile, isCacheVolatile }) => ({
+      wallet: (wallet?.getSummary(getTime()) as WalletSummary | undefined) ?? null,
+      profile,
+      isCacheVolatile,
+    })),
+
+  listChargers: (): Promise<Charger[]> => runTransaction(({ wallet }) => (wallet?.listChargers() ?? []) as Charger[]),
+
+  updateProfile: (changes: Profile): Promise<void> => runTransaction(() => undefined, changes),
+
+  /** Loads the relay cache in steps, between which other calls run. It yields to a sale. */
+  async preloadCache(): Promise<void> {
+    while (await runTransaction(async (state) => !isSaleRunning && (await state.loadCachePartition())));
+  },
+
+  createWallet: (roster: Bytes): Promise<void> =>
+    runTransaction((state) => void (state.wallet ??= Wallet.create(state.files, roster))),
+
+  /** For a wallet that cannot be opened. */
+  deleteWallet: (): Promise<void> => Storage.deleteDatabase(),
+
+  replaceKey: (): Promise<void> => callWallet((wallet) => wallet.replaceKey()),
+
+  restoreWallet: (backup: Bytes): Promise<void> =>
+    runTransaction((state) => {
+      state.wallet ??= Wallet.create(state.files, Wallet.extractRoster(backup));
+      state.wallet.restoreBackup(backup);
+    }),
+
+  createBackup: (): Promise<Bytes> => callWallet((wallet) => wallet.createBackup() as Bytes),
+
+  setUsualChargers: (chargers: number[]): Promise<void> =>
+    callWallet((wallet) => wallet.setUsualChargers(Uint32Array.from(chargers), getTime())),
+
+  signOfficeRequest: (challenge: Bytes, collectedWh: number, invitationCode?: string): Promise<Bytes> =>
+    callWallet((wallet) => wallet.signOfficeRequest(challenge, collectedWh, invitationCode, getTime()) as Bytes),
+
+  applyAnswer: (answer: string): Promise<void> => callWallet((wallet) => wallet.applyAnswer(answer)),
+
+  planStop: (charger: number, amountWh: number, stopTime: number): Promise<void> =>
+    callWallet((wallet) => wallet.planStop(charger, amountWh, stopTime, getTime())),
+
+  cancelPlan: (charger: number): Promise<void> => callWallet((wallet) => wallet.cancelPlan(charger)),
+
+  /** Returns the first bytes to send. */
+  beginContact(request: ContactRequest): Promise<Bytes> {
+    isSaleRunning = true;
+    return callWallet((wallet) => wallet.beginContact(request, getTime()) as Bytes);
+  },
+
+  /** Returns the bytes to send. Input that follows the end of the sale stays buffered until the next call. */
+  receiveBytes: (bytes: Bytes): Promise<{ output: Bytes; outcome: Outcome }> =>
+    runTransaction(async (state) => {
+      while (!isSaleRunning && (await state.loadCachePartition()));
+      const output = state.getWallet().receiveBytes(bytes) as Bytes;
+      const outcome = state.getWallet().getOutcome(getTime()) as Outcome;
+      isSaleRunning = !outcome.isSaleDone;
+      return { output, outcome };
+    }),
+
+  endContact: (): Promise<void> =>
+    runTransaction(({ wallet }) => {
+      isSaleRunning = false;
+      wallet?.endContact(getTime());
+    }),
+};
+
+export type WalletWorker = typeof api;
+
+expose(api);

@@ -1,0 +1,50 @@
+import { expect } from "@playwright/test";
+import { readFile } from "node:fs/promises";
+import { CHARGER_NAMES } from "../sandbox/cooperative";
+import { HOME_CHARGER, MEMBER_ID, test } from "./fixtures";
+
+test("a new member pays without the office, stops early, and carries the payment until it is final", async ({
+  cooperative,
+  driver,
+}) => {
+  await driver.acceptInvitation(await cooperative.inviteMember(MEMBER_ID), [HOME_CHARGER, "Sawmill"]);
+  await cooperative.addPayment(MEMBER_ID, "80.00");
+  await driver.restartApp();
+  await driver.expectText("200 kWh added");
+  await driver.checkScreen("home-credit-added");
+
+  await cooperative.stopOffice();
+  await driver.restartApp();
+  await driver.expectText("CHF 80.00");
+  await driver.preparePayment(20);
+  await driver.checkScreen("pay");
+  await driver.tapControl("Pay and start");
+  await expect(driver.page.getByLabel("Charged so far")).toHaveText(/^(0\.[1-9]|[1-9])/);
+  await driver.checkScreen("session");
+  await driver.tapControl("Stop charging");
+  await driver.expectText("This session cost");
+  await driver.checkScreen("receipt-pending");
+  const receiptUrl = driver.page.url();
+  await expect(driver.getReceiptField("Status")).toHaveText("Being confirmed");
+
+  for (let round = 0; round < 4; round++) {
+    for (const name of CHARGER_NAMES) await driver.carryUpdates(name);
+    await driver.restartApp();
+  }
+  await driver.page.goto(receiptUrl);
+  await expect(driver.getReceiptField("Status")).toHaveText("Confirmed");
+  await driver.checkScreen("receipt-final");
+  const savedReceipt = (await readFile(await driver.downloadFile("Save receipt"), "utf8")).replaceAll("\u00a0", " ");
+
+  // No other phone exists, so the office too can learn of the session only from the app.
+  await cooperative.startOffice();
+  await driver.restartApp();
+  const readStatement = () => cooperative.runOffice("statement", MEMBER_ID);
+  await expect.poll(async () => (await readStatement()).sessions).toHaveLength(1);
+  const { sessions, closing } = await readStatement();
+  expect(sessions[0].spent_wh).toBeGreaterThan(0);
+  expect(sessions[0].spent_wh).toBeLessThan(20_000);
+  expect(savedReceipt).toContain(`Charged: ${sessions[0].spent_wh / 1000} kWh\n`);
+  expect(savedReceipt).toContain(`Cost: CHF ${(sessions[0].cost_minor / 100).toFixed(2)}\n`);
+  await expect(driver.page.getByLabel("Balance")).toContainText(`CHF ${(closing.credit_minor / 100).toFixed(2)}`);
+});

@@ -1,0 +1,123 @@
+import AxeBuilder from "@axe-core/playwright";
+import { test as base, expect, type Page } from "@playwright/test";
+import { cp } from "node:fs/promises";
+import { join } from "node:path";
+import { APP_DIRECTORY, Cooperative } from "../sandbox/cooperative";
+
+export const MEMBER_ID = "1001";
+export const HOME_CHARGER = "Old Bridge";
+
+/** Operates the app as a driver does. */
+export class Driver {
+  constructor(
+    public page: Page,
+    private readonly cooperative: Cooperative,
+  ) {}
+
+  async openRoute(path: string, parameters = {}) {
+    await this.page.goto(`${this.cooperative.appUrl}/#${path}?${new URLSearchParams(parameters)}`);
+  }
+
+  async restartApp() {
+    await this.page.close();
+    this.page = await this.page.context().newPage();
+    await this.openRoute("/");
+  }
+
+  async tapControl(name: string) {
+    const options = { name, exact: true };
+    await this.page.getByRole("button", options).or(this.page.getByRole("link", options)).first().tap();
+  }
+
+  async expectText(text: string | RegExp) {
+    await expect(this.page.getByRole("main")).toContainText(text);
+  }
+
+  async expectBalance(text: string) {
+    await this.openRoute("/");
+    await expect(this.page.getByLabel("Balance").locator(".figure")).toHaveText(text);
+  }
+
+  async acceptInvitation(url: string, chargers = [HOME_CHARGER]) {
+    await this.page.goto(url);
+    await this.tapControl("Join");
+    for (const name of chargers) await this.page.getByRole("checkbox", { name }).check();
+    await this.tapControl("Continue");
+    await this.expectText("Passing a charger?");
+    await this.page.waitForFunction(() => navigator.serviceWorker.controller);
+  }
+
+  async joinWithCredit(chargers?: string[]) {
+    await this.cooperative.addPayment(MEMBER_ID, "80.00");
+    await this.acceptInvitation(await this.cooperative.inviteMember(MEMBER_ID), chargers);
+    await this.expectBalance("200 kWh");
+  }
+
+  async preparePayment(kwh: number, connector = 1, charger = HOME_CHARGER) {
+    await this.openRoute("/charge", { charger, connector });
+    await this.page.getByLabel("Charge up to").fill(String(kwh));
+  }
+
+  async startSession(kwh: number, connector = 1) {
+    await this.preparePayment(kwh, connector);
+    await this.tapControl("Pay and start");
+    await this.expectText("Stop charging");
+  }
+
+  async carryUpdates(charger: string) {
+    await this.openRoute("/charger", { charger });
+    await expect(this.page.getByRole("heading", { level: 1 })).toHaveText(charger);
+    await this.tapControl("Exchange updates");
+    await this.expectText("Updates exchanged. Thank you!");
+  }
+
+  async downloadFile(control: string) {
+    const [download] = await Promise.all([this.page.waitForEvent("download"), this.tapControl(control)]);
+    return download.path();
+  }
+
+  getReceiptField(label: string) {
+    return this.page.locator(`dt:text-is("${label}") + dd`);
+  }
+
+  /** Checks the accessibility of the screen in both color schemes. SCREENSHOT_DIRECTORY also saves it. */
+  async checkScreen(name: string) {
+    for (const colorScheme of ["dark", "light"] as const) {
+      await this.page.emulateMedia({ colorScheme });
+      const axe = new AxeBuilder({ page: this.page }).setLegacyMode();
+      const { violations } = await (colorScheme === "dark" ? axe.withRules("color-contrast") : axe).analyze();
+      expect
+        .soft(violations.flatMap(({ id, nodes }) => nodes.map((node) => `${name}: ${id}: ${node.html}`)))
+        .toEqual([]);
+      const directory = process.env.SCREENSHOT_DIRECTORY;
+      if (directory) await this.page.screenshot({ path: join(directory, `${name}-${colorScheme}.png`) });
+    }
+    expect(await this.page.evaluate(() => document.documentElement.scrollWidth)).toBe(this.page.viewportSize()!.width);
+  }
+}
+
+export const test = base.extend<{ cooperative: Cooperative; driver: Driver; connectorCount: number }>({
+  connectorCount: [2, { option: true }],
+  async cooperative({ connectorCount }, use) {
+    const cooperative = await Cooperative.create();
+    try {
+      // A copy, so that a test can publish an update.
+      const appDirectory = join(cooperative.directory, "app");
+      await cp(APP_DIRECTORY, appDirectory, { recursive: true, preserveTimestamps: true });
+      await cooperative.start({ appDirectory, connectorCount });
+      await cooperative.addMember(MEMBER_ID, "Example Member");
+      await use(cooperative);
+    } finally {
+      await cooperative.stop();
+    }
+  },
+  async driver({ context, page, cooperative }, use) {
+    const problems: string[] = [];
+    context.on("weberror", (error) => problems.push(`uncaught: ${error.error()}`));
+    context.on("request", (request) => {
+      if (/^http/.test(request.url()) && !request.url().startsWith(cooperative.appUrl)) problems.push(request.url());
+    });
+    await use(new Driver(page, cooperative));
+    expect(problems).toEqual([]);
+  },
+});

@@ -1,0 +1,68 @@
+//! `cowbridge charger labels`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use cowbridge_office_service::app_config::parse_app_url;
+use cowbridge_runtime::{ChargerConfig, Meter, write_atomically};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use qrcode::render::svg;
+use qrcode::{EcLevel, QrCode};
+
+/// The network in `packaging/access-point/hostapd.conf`.
+const WIFI_NAME: &str = "Cowbridge";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The url in the office's app.toml
+    #[arg(long, value_name = "URL", value_parser = parse_app_url)]
+    app_url: String,
+    /// The page to print, with one A6 label per connector
+    #[arg(long, value_name = "FILE", default_value = "labels.html")]
+    output: PathBuf,
+}
+
+/// The error correction tolerates a quarter of the code being scratched or dirty.
+fn render_qr_code(text: &str) -> anyhow::Result<Markup> {
+    let document = QrCode::with_error_correction_level(text, EcLevel::Q)?.render::<svg::Color>().build();
+    Ok(PreEscaped(document[document.find("<svg").expect("the renderer writes SVG")..].into()))
+}
+
+fn render_label(app_url: &str, charger: &str, connector: u16) -> anyhow::Result<Markup> {
+    let query = serde_urlencoded::to_string([("charger", charger), ("connector", &connector.to_string())])?;
+    Ok(html! {
+        section {
+            header { h1 { (charger) } p { "Connector " strong { (connector) } } }
+            figure.wifi {
+                (render_qr_code(&format!("WIFI:T:nopass;S:{WIFI_NAME};;"))?)
+                figcaption { b { "1. Join the Wi-Fi " (WIFI_NAME) } "It has no internet. Stay connected anyway." }
+            }
+            figure.pay {
+                (render_qr_code(&format!("{app_url}/#/charge?{query}"))?)
+                figcaption { b { "2. Pay" } "Plug in, open the app, and tap Charge." }
+            }
+            footer { "Set up the app first, where you have internet: " (app_url) }
+        }
+    })
+}
+
+pub fn run_command(config: &ChargerConfig, Arguments { app_url, output }: Arguments) -> anyhow::Result<ExitCode> {
+    let charger = config.inspect_charger()?;
+    let name = charger.get_node().get_replica().get_directory().format_charger(charger.get_id());
+    let connectors = match &config.meter {
+        Meter::Ocpp(ocpp) => {
+            ocpp.stations.iter().flat_map(|station| &station.connectors).map(|connector| connector.number).collect()
+        }
+        Meter::Full { .. } => vec![0],
+    };
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head { meta charset="utf-8"; title { "Labels for " (name) } style { (PreEscaped(include_str!("labels.css"))) } }
+            body { @for &connector in &connectors { (render_label(&app_url, &name, connector)?) } }
+        }
+    };
+    write_atomically(&output, |file| file.write_all(page.0.as_bytes()))?;
+    println!("Wrote {} labels to {}", connectors.len(), output.display());
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,105 @@
+//! The URLs, and what applies to every request.
+
+use std::net::IpAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use cowbridge_office_service::OfficeService;
+use cowbridge_office_service::app_config::AppConfig;
+use cowbridge_runtime::{FileFormat, RosterFile};
+use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use tokio::sync::Semaphore;
+use tower_http::services::{ServeDir, ServeFile};
+
+use crate::account::serve_account;
+use crate::authentication::Authenticator;
+use crate::contact::{MAX_CONTACT_COUNT, serve_contact};
+use crate::error::ApiError;
+
+/// A request holds the wallet's latest grant for each of its chargers, at up to 600 bytes each.
+pub(crate) const MAX_BODY_BYTES: usize = 128 * 1_024;
+/// A mobile network puts many members behind one address, and installing the app takes 20 requests.
+const CLIENT_QUOTA: Quota = Quota::per_second(NonZero::new(20).unwrap()).allow_burst(NonZero::new(600).unwrap());
+
+/// An IPv4 address, or the first 64 bits of an IPv6 address.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub(crate) struct ClientNetwork(IpAddr);
+
+impl From<IpAddr> for ClientNetwork {
+    fn from(address: IpAddr) -> Self {
+        match address.to_canonical() {
+            IpAddr::V6(address) => Self(IpAddr::V6((address.to_bits() >> 64 << 64).into())),
+            address => Self(address),
+        }
+    }
+}
+
+pub(crate) struct Api {
+    pub service: Arc<OfficeService>,
+    pub config: AppConfig,
+    pub authenticator: Authenticator,
+    pub contact_permits: Semaphore,
+    limiter: DefaultKeyedRateLimiter<ClientNetwork>,
+}
+
+impl Api {
+    pub fn new(service: Arc<OfficeService>, config: AppConfig) -> anyhow::Result<Self> {
+        let network = RosterFile::read(&service.get_directory().get_roster_path())?.roster.compute_network_id();
+        Ok(Self {
+            service,
+            config,
+            authenticator: Authenticator::new(network),
+            contact_permits: Semaphore::new(MAX_CONTACT_COUNT),
+            limiter: RateLimiter::keyed(CLIENT_QUOTA),
+        })
+    }
+
+    pub fn forget_idle_clients(&self) {
+        self.limiter.retain_recent();
+        self.authenticator.limiter.retain_recent();
+    }
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(run: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(run).await.expect("a request handler panicked")
+}
+
+/// Requests need the extension `Arc<ClientNetwork>`.
+pub(crate) fn build_router(api: Arc<Api>) -> Router {
+    Router::new()
+        .route_service("/api/v1/roster", ServeFile::new(api.service.get_directory().get_roster_path()))
+        .route("/api/v1/challenge", get(async |State(api): State<Arc<Api>>| api.authenticator.issue_challenge()))
+        .route("/api/v1/account", post(serve_account))
+        .route("/api/v1/contact", get(serve_contact))
+        .fallback_service(ServeDir::new(&api.config.app_directory).precompressed_gzip())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(api.clone(), apply_policy))
+        .with_state(api)
+}
+
+async fn apply_policy(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<ClientNetwork>>,
+    request: Request,
+    next: Next,
+) -> Result<impl IntoResponse, ApiError> {
+    api.limiter.check_key(&client).map_err(|_| ApiError::reject_rate())?;
+    let headers = [
+        (
+            CONTENT_SECURITY_POLICY,
+            "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data:; base-uri 'none'; \
+             form-action 'none'; frame-ancestors 'none'",
+        ),
+        // The app's service worker is its cache.
+        (CACHE_CONTROL, "no-cache"),
+        (REFERRER_POLICY, "no-referrer"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    Ok((headers, next.run(request).await))
+}

@@ -1,0 +1,171 @@
+//! Single-use codes with which members enrol a phone without a clerk.
+
+use anyhow::{Context as _, ensure};
+use cowbridge_protocol::codec::encode;
+use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest};
+use cowbridge_treasury::{DAY_S, InvitationRow, Treasury};
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::app_config::APP_CONFIG_FILE;
+use crate::{Command, Context, ErrorKind, Query, ServiceError};
+
+const INVITATION_LIFETIME_S: i64 = 30 * DAY_S;
+/// Crockford's base 32. Sixteen characters hold 80 random bits.
+const CODE_ALPHABET: &[u8] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Invitation {
+    pub member_id: String,
+    pub name: String,
+    /// Not stored, so it cannot be shown again.
+    pub code: String,
+    /// Opens the app with the code filled in.
+    pub url: String,
+    pub expiry_time: i64,
+}
+
+fn generate_code() -> String {
+    let draw_character = || char::from(*CODE_ALPHABET.choose(&mut rand::rng()).expect("the alphabet is not empty"));
+    [(); 4].map(|()| String::from_iter([(); 4].map(|()| draw_character()))).join("-")
+}
+
+/// Ignores case and separators, and reads the letters that look like digits as those digits.
+fn hash_code(code: &str) -> String {
+    let code = code.to_uppercase().replace('O', "0").replace(['I', 'L'], "1");
+    blake3::hash(code.replace(|character: char| !character.is_alphanumeric(), "").as_bytes()).to_string()
+}
+
+impl Context<'_> {
+    fn get_app_url(&self) -> anyhow::Result<String> {
+        let config = self.directory.read_app_config()?;
+        Ok(config
+            .with_context(|| format!("the office does not serve the app yet; create {APP_CONFIG_FILE} (docs/app.md)"))?
+            .url)
+    }
+
+    /// Changes whenever the account gets a new phone or is blocked. An invitation is bound to it, so not even a restored
+    /// backup makes a used one valid again.
+    fn identify_enrolment(&self, driver: Option<DriverId>) -> anyhow::Result<Option<String>> {
+        let member = driver.map(|driver| self.books.office.get_member(driver)).transpose()?;
+        Ok(member.map(|member| hex::encode(encode(&(member.key, member.key_record)))))
+    }
+
+    fn invite_member(&self, request: &CreateInvitation, app_url: &str) -> anyhow::Result<Invitation> {
+        let (key, treasury) = (&request.member, &self.books.treasury);
+        let member = treasury.get_member(key)?;
+        ensure!(!member.is_closed, "the account of member {key:?} is closed");
+        ensure!(
+            member.driver.is_none() || request.replaces_phone,
+            "member {key:?} already has a phone; confirm that the invitation replaces it (--replace-phone)"
+        );
+        let member_id = member.member_id.with_context(|| format!("driver {key} belongs to no member"))?;
+        // The app shows money from its first screen on.
+        treasury.get_currency()?;
+        let (code, expiry_time) = (generate_code(), self.time + INVITATION_LIFETIME_S);
+        let row = InvitationRow { member_id, expiry_time, replaced_enrolment: self.identify_enrolment(member.driver)? };
+        treasury.insert_invitation(&hash_code(&code), &row)?;
+        let (name, url) = (member.name.unwrap_or_default(), format!("{app_url}/#/join?code={code}"));
+        Ok(Invitation { member_id: row.member_id, name, code, url, expiry_time })
+    }
+}
+
+/// Replaces the member's earlier invitation.
+#[derive(Deserialize, Serialize)]
+pub struct CreateInvitation {
+    pub member: String,
+    /// Required if the member has a phone: whoever uses the code then takes over the account and its credit.
+    pub replaces_phone: bool,
+}
+
+impl Command for CreateInvitation {
+    type Output = Invitation;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Invitation> {
+        context.invite_member(&self, &context.get_app_url()?)
+    }
+}
+
+/// Invites every member who has neither a phone nor a valid invitation.
+#[derive(Deserialize, Serialize)]
+pub struct InviteNewMembers;
+
+impl Command for InviteNewMembers {
+    type Output = Vec<Invitation>;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        let (app_url, members) = (context.get_app_url()?, context.books.treasury.list_uninvited_members(context.time)?);
+        let invite_member =
+            |member| context.invite_member(&CreateInvitation { member, replaces_phone: false }, &app_url);
+        members.into_iter().map(invite_member).collect()
+    }
+}
+
+/// Lists the invitations that are unused and have not expired.
+#[derive(Deserialize, Serialize)]
+pub struct ListInvitations {
+    pub member_id: Option<String>,
+}
+
+impl Query for ListInvitations {
+    type Output = Vec<InvitationRow>;
+
+    fn run(self, treasury: &Treasury, time: i64) -> anyhow::Result<Self::Output> {
+        Ok(treasury.list_invitations(self.member_id.as_deref(), time)?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct RevokeInvitation {
+    pub member: String,
+}
+
+impl Command for RevokeInvitation {
+    type Output = ();
+
+    fn run(self, context: &mut Context) -> anyhow::Result<()> {
+        let treasury = &context.books.treasury;
+        let was_invited = treasury.delete_invitation(&treasury.get_member(&self.member)?.format_key())?;
+        ensure!(was_invited, "member {:?} has no unused invitation", self.member);
+        Ok(())
+    }
+}
+
+/// Gives the invited member's account to the wallet with `key`. Fails with [`ErrorKind::Forbidden`] for an invalid code.
+#[derive(Deserialize, Serialize)]
+pub struct RedeemInvitation {
+    /// Requests are logged, so this one does not hold the code itself.
+    code_hash: String,
+    key: PublicKey,
+}
+
+impl RedeemInvitation {
+    pub fn new(code: &str, key: PublicKey) -> Self {
+        Self { code_hash: hash_code(code), key }
+    }
+}
+
+impl Command for RedeemInvitation {
+    /// The member ID.
+    type Output = String;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<String> {
+        let (key, time) = (self.key, context.time);
+        let reject_code = || ServiceError {
+            kind: ErrorKind::Forbidden,
+            message: "the invitation code is wrong, used or expired".into(),
+        };
+        let InvitationRow { member_id, replaced_enrolment, .. } =
+            context.books.treasury.find_invitation(&self.code_hash, time)?.ok_or_else(reject_code)?;
+        let driver = context.books.treasury.get_member(&member_id)?.driver;
+        ensure!(context.identify_enrolment(driver)? == replaced_enrolment, reject_code());
+        context.books.treasury.delete_invitation(&member_id)?;
+        if let Some(driver) = driver {
+            context.books.office.replace_key(driver, key, time)?;
+        } else {
+            let request = TopUpRequest { key, parts_wh: Vec::new(), last_record: None, records: Vec::new() };
+            context.books.collect_payments(&request, Some(&member_id), time)?;
+        }
+        Ok(member_id)
+    }
+}

@@ -1,0 +1,89 @@
+//! The one contact that a wallet can have at a time.
+
+use cowbridge_phone::{PhoneContact, PlugIn};
+use cowbridge_protocol::ChargerId;
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, StopRequest};
+use serde::Deserialize;
+use wasm_bindgen::prelude::*;
+
+use crate::Wallet;
+use crate::error::ErrorCode::{ContactFailed, WalletDamaged, WrongCharger};
+use crate::error::WithCode;
+use crate::views::{convert_value, describe_outcome};
+
+const NO_CONTACT: &str = "no contact has begun";
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Purchase {
+    amount_wh: u32,
+    connector: u16,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct ContactRequest {
+    expected_charger: Option<ChargerId>,
+    purchase: Purchase,
+    stop_sequence: Option<u32>,
+    requests_balance: bool,
+}
+
+pub(crate) struct Contact {
+    contact: PhoneContact,
+    expected_peer: Option<Peer>,
+    has_gossiped: bool,
+}
+
+#[wasm_bindgen]
+impl Wallet {
+    /// Returns the first bytes to send.
+    #[wasm_bindgen(js_name = beginContact)]
+    pub fn begin_contact(&mut self, request: JsValue, time: f64) -> Result<Vec<u8>, JsValue> {
+        let request: ContactRequest = serde_wasm_bindgen::from_value(request)?;
+        let Purchase { amount_wh: requested_wh, connector } = request.purchase;
+        let plug_in = PlugIn { time: time as i64, requested_wh, connector, window_bytes: DEFAULT_WINDOW_BYTES };
+        let (mut contact, output) = PhoneContact::begin(&mut self.phone, plug_in).with_code(ContactFailed)?;
+        if request.requests_balance {
+            contact.request_report();
+        }
+        if let Some(sequence) = request.stop_sequence {
+            contact.request_stop(StopRequest::Session { sequence });
+        }
+        let expected_peer = request.expected_charger.map(Peer::Charger);
+        self.contact = Some(Contact { contact, expected_peer, has_gossiped: false });
+        Ok(output)
+    }
+
+    /// Returns the bytes to send. A call stops at the end of the sale. The whole relay cache must be loaded before the
+    /// next one.
+    #[wasm_bindgen(js_name = receiveBytes)]
+    pub fn receive_bytes(&mut self, bytes: &[u8]) -> Result<Vec<u8>, JsValue> {
+        let Contact { contact, expected_peer, has_gossiped } =
+            self.contact.as_mut().ok_or(NO_CONTACT).with_code(ContactFailed)?;
+        *has_gossiped = contact.get_outcome().is_sale_done;
+        let receive = if *has_gossiped { PhoneContact::receive } else { PhoneContact::receive_sale };
+        let output = receive(contact, &mut self.phone, bytes).with_code(ContactFailed)?;
+        match contact.get_outcome().peer.zip(*expected_peer) {
+            Some((peer, expected)) if peer != expected => {
+                Err(WrongCharger.build_error(format!("peer={peer:?} is not expected_peer={expected:?}")))
+            }
+            _ => Ok(output),
+        }
+    }
+
+    #[wasm_bindgen(js_name = getOutcome)]
+    pub fn get_outcome(&self, time: f64) -> Result<JsValue, JsValue> {
+        let Contact { contact, .. } = self.contact.as_ref().ok_or(NO_CONTACT).with_code(ContactFailed)?;
+        convert_value(&describe_outcome(&self.phone, contact.get_outcome(), time as i64))
+    }
+
+    /// Ends the contact, complete or not, and saves the updates that it has brought.
+    #[wasm_bindgen(js_name = endContact)]
+    pub fn end_contact(&mut self, time: f64) -> Result<(), JsValue> {
+        match self.contact.take() {
+            Some(Contact { has_gossiped: true, .. }) => self.phone.save_relay(time as i64).with_code(WalletDamaged),
+            _ => Ok(()),
+        }
+    }
+}

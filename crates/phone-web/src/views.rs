@@ -1,0 +1,93 @@
+//! The phone's state, in the shapes of `app/src/types.ts`.
+
+use cowbridge_phone::{Credit, Outcome, PLAN_LIFETIME_S, Phone, PhoneError, PlannedStop, StoredReceipt, Transit};
+use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::codec::encode;
+use cowbridge_sync::{Peer, SessionStatus};
+use serde_json::{Value, json};
+use wasm_bindgen::JsValue;
+
+pub(crate) fn convert_value(value: &Value) -> Result<JsValue, JsValue> {
+    js_sys::JSON::parse(&value.to_string())
+}
+
+fn describe_credits(credits: &[Credit]) -> Value {
+    credits.iter().map(|credit| json!({ "charger": credit.charger, "amountWh": credit.amount_wh })).collect()
+}
+
+fn describe_transit(transit: &Transit) -> Value {
+    json!({ "charger": transit.destination, "amountWh": transit.amount_wh, "arrivalTime": transit.arrival_time })
+}
+
+fn describe_plan(plan: &PlannedStop) -> Value {
+    json!({ "charger": plan.charger, "amountWh": plan.amount_wh, "stopTime": plan.stop_time, "outlook": plan.outlook })
+}
+
+fn describe_receipt(stored: &StoredReceipt) -> Value {
+    let terms = stored.receipt.terms;
+    json!({
+        "charger": terms.charger,
+        "sequence": terms.sequence,
+        "time": stored.time,
+        "paidWh": terms.paid_wh,
+        "advancedWh": terms.advanced_wh,
+        "deliveredWh": stored.delivery.map(|delivery| delivery.delivered_wh),
+        "status": format!("{:?}", stored.status).to_lowercase(),
+        "encoded": hex::encode(encode(&stored.receipt)),
+    })
+}
+
+fn describe_session(session: &SessionStatus) -> Value {
+    json!({
+        "sequence": session.sequence,
+        "connector": session.connector,
+        "deliveredWh": session.progress.delivered_wh,
+        "phase": session.progress.phase,
+        "powerW": session.progress.power_w,
+    })
+}
+
+pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<Value, PhoneError> {
+    let balance = phone.get_balance(time);
+    Ok(json!({
+        "isEnrolled": phone.get_driver().is_some(),
+        "totalWh": balance.get_total_wh(),
+        "available": describe_credits(&balance.available),
+        "inTransit": Value::from_iter(balance.in_transit.iter().map(describe_transit)),
+        "stranded": describe_credits(&balance.stranded),
+        "debts": describe_credits(&balance.debts),
+        "plans": Value::from_iter(phone.list_plans(time).iter().map(describe_plan)),
+        "maxPlanDays": PLAN_LIFETIME_S / 86_400,
+        "receipts": Value::from_iter(phone.list_receipts()?.iter().map(describe_receipt)),
+        "unconfirmedChargers": Value::from_iter(phone.list_unanswered_payments().iter().map(|payment| payment.charger)),
+    }))
+}
+
+pub(crate) fn describe_chargers(phone: &Phone) -> Value {
+    let directory = phone.get_directory();
+    let describe_charger = |id| {
+        let (info, is_usable) = (directory.get_charger(id)?, phone.is_usable(id));
+        Some(json!({
+            "id": id, "name": info.name, "valley": info.valley, "position": info.position, "isUsable": is_usable,
+        }))
+    };
+    (0..directory.count_logs() as ChargerId).filter_map(describe_charger).collect()
+}
+
+pub(crate) fn describe_outcome(phone: &Phone, outcome: &Outcome, time: i64) -> Value {
+    let charger = match outcome.peer {
+        Some(Peer::Charger(charger)) => Some(charger),
+        _ => None,
+    };
+    let refusal = outcome.sale.as_ref().and_then(|sale| sale.as_ref().err());
+    let nearest_credit = refusal.and(charger).map(|charger| phone.find_nearest_credit(charger, time));
+    json!({
+        "charger": charger,
+        "receiptSequence": outcome.sale.as_ref().and_then(|sale| Some(sale.as_ref().ok()?.terms.sequence)),
+        "refusal": refusal,
+        "sessions": Value::from_iter(outcome.sessions.iter().map(describe_session)),
+        "nearestCredit": describe_credits(&nearest_credit.unwrap_or_default()),
+        "isSaleDone": outcome.is_sale_done,
+        "isSynced": outcome.is_synced,
+    })
+}

@@ -1,0 +1,129 @@
+//! Everything that happens away from a charger. Times are Unix seconds, as JavaScript numbers.
+
+use cowbridge_phone::{BackupFile, Phone, PortableFile, Region, RosterFile};
+use cowbridge_protocol::{ChargerId, WalletUpdate};
+use cowbridge_storage::{Disk, MemoryDisk};
+use wasm_bindgen::prelude::*;
+
+use crate::Files;
+use crate::contact::Contact;
+use crate::error::ErrorCode::{InvalidBackup, OfficeRefused, UnusableCharger, WalletDamaged};
+use crate::error::WithCode;
+use crate::views::{convert_value, describe_chargers, describe_wallet};
+
+const ROSTER_FILE: &str = "roster";
+
+#[wasm_bindgen]
+pub struct Wallet {
+    pub(crate) phone: Phone,
+    pub(crate) contact: Option<Contact>,
+}
+
+fn create_phone(region: Region, disk: impl Disk + 'static) -> Result<Phone, JsValue> {
+    Phone::create(region, rand::random::<[u8; 32]>().into(), Box::new(disk)).with_code(WalletDamaged)
+}
+
+#[wasm_bindgen]
+impl Wallet {
+    /// Returns nothing if `files` hold no wallet.
+    pub fn open(files: &Files) -> Result<Option<Wallet>, JsValue> {
+        if !Phone::is_installed(files).with_code(WalletDamaged)? {
+            return Ok(None);
+        }
+        let roster = RosterFile::decode_file(&files.read(ROSTER_FILE).with_code(WalletDamaged)?);
+        let directory = roster.with_code(WalletDamaged)?.build_directory().with_code(WalletDamaged)?;
+        let phone = Phone::open(Region::new(directory), Box::new(files.clone())).with_code(WalletDamaged)?;
+        Ok(Some(Self { phone, contact: None }))
+    }
+
+    /// Creates a wallet with a new key. `roster` is the office's roster file.
+    pub fn create(files: &Files, roster: &[u8]) -> Result<Wallet, JsValue> {
+        let directory = RosterFile::decode_file(roster).with_code(OfficeRefused)?.build_directory();
+        let phone = create_phone(Region::new(directory.with_code(OfficeRefused)?), files.clone())?;
+        files.clone().replace(ROSTER_FILE, roster).with_code(WalletDamaged)?;
+        Ok(Self { phone, contact: None })
+    }
+
+    /// Checks a backup file, and returns the roster file in it.
+    #[wasm_bindgen(js_name = extractRoster)]
+    pub fn extract_roster(backup: &[u8]) -> Result<Vec<u8>, JsValue> {
+        Ok(BackupFile::decode_file(backup).with_code(InvalidBackup)?.roster.encode_file())
+    }
+
+    /// Replaces the key and the credit by those of a backup file. The receipts stay.
+    #[wasm_bindgen(js_name = restoreBackup)]
+    pub fn restore_backup(&mut self, backup: &[u8]) -> Result<(), JsValue> {
+        let backup = BackupFile::decode_file(backup).with_code(InvalidBackup)?;
+        self.phone.restore_wallet(&backup.wallet).with_code(InvalidBackup)
+    }
+
+    /// Starts over with a new key, because the office never enrols a revoked one again. The receipts stay.
+    #[wasm_bindgen(js_name = replaceKey)]
+    pub fn replace_key(&mut self) -> Result<(), JsValue> {
+        let empty_phone = create_phone(Region::new(self.phone.get_directory().clone()), MemoryDisk::new())?;
+        self.phone.restore_wallet(&empty_phone.back_up_wallet()).with_code(WalletDamaged)
+    }
+
+    #[wasm_bindgen(js_name = createBackup)]
+    pub fn create_backup(&self) -> Vec<u8> {
+        BackupFile::new(&self.phone).encode_file()
+    }
+
+    #[wasm_bindgen(js_name = getSummary)]
+    pub fn get_summary(&self, time: f64) -> Result<JsValue, JsValue> {
+        convert_value(&describe_wallet(&self.phone, time as i64).with_code(WalletDamaged)?)
+    }
+
+    #[wasm_bindgen(js_name = listChargers)]
+    pub fn list_chargers(&self) -> Result<JsValue, JsValue> {
+        convert_value(&describe_chargers(&self.phone))
+    }
+
+    #[wasm_bindgen(js_name = setUsualChargers)]
+    pub fn set_usual_chargers(&mut self, chargers: &[ChargerId], time: f64) -> Result<(), JsValue> {
+        const TYPICAL_SESSION_WH: u32 = 20_000;
+        let visits =
+            chargers.iter().rev().chain(chargers.first()).map(|&charger| (time as i64, charger, TYPICAL_SESSION_WH));
+        self.phone.learn_history(visits).with_code(UnusableCharger)
+    }
+
+    #[wasm_bindgen(js_name = signOfficeRequest)]
+    pub fn sign_office_request(
+        &self,
+        challenge: Vec<u8>,
+        collected_wh: u32,
+        invitation_code: Option<String>,
+        time: f64,
+    ) -> Vec<u8> {
+        self.phone.sign_member_request(challenge, invitation_code, collected_wh, time as i64).encode_file()
+    }
+
+    /// `answer` is the office's answer file, in hexadecimal.
+    #[wasm_bindgen(js_name = applyAnswer)]
+    pub fn apply_answer(&mut self, answer: &str) -> Result<(), JsValue> {
+        let update = WalletUpdate::decode_file(&hex::decode(answer).with_code(OfficeRefused)?);
+        self.phone.apply_update(&update.with_code(OfficeRefused)?).with_code(OfficeRefused)
+    }
+
+    #[wasm_bindgen(js_name = planStop)]
+    pub fn plan_stop(&mut self, charger: ChargerId, amount_wh: u32, stop_time: f64, time: f64) -> Result<(), JsValue> {
+        let outlook = self.phone.plan_stop(charger, amount_wh, Some(stop_time as i64), time as i64);
+        outlook.map(drop).with_code(UnusableCharger)
+    }
+
+    #[wasm_bindgen(js_name = cancelPlan)]
+    pub fn cancel_plan(&mut self, charger: ChargerId) -> Result<(), JsValue> {
+        self.phone.cancel_plan(charger).map(drop).with_code(WalletDamaged)
+    }
+
+    /// Returns the file that must be supplied before [`Self::load_cache_partition`].
+    #[wasm_bindgen(js_name = getNextCacheFile)]
+    pub fn get_next_cache_file(&self) -> Option<String> {
+        self.phone.get_next_relay_file()
+    }
+
+    #[wasm_bindgen(js_name = loadCachePartition)]
+    pub fn load_cache_partition(&mut self) -> Result<(), JsValue> {
+        self.phone.load_relay_partition().with_code(WalletDamaged)
+    }
+}
