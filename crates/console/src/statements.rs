@@ -85,6 +85,14 @@ fn render_vat_lines(lines: &[VatLine], currency: Option<&Currency>) -> Markup {
     html! { h2 { "Total and VAT" } (render_table(["VAT rate", ">Net", ">VAT", ">Total"], rows, "Nothing is billed.")) }
 }
 
+pub fn format_payment_state(payment: &PaymentRow) -> &str {
+    match payment.state.as_str() {
+        "collected" => "credit issued",
+        "uncollected" => "credit not issued yet",
+        state => state,
+    }
+}
+
 fn render_member_statement(statement: &Statement) -> Markup {
     let Statement { member, opening, closing, .. } = statement;
     let format_amount = |minor| format_money(minor, statement.currency.as_ref());
@@ -102,7 +110,7 @@ fn render_member_statement(statement: &Statement) -> Markup {
         render_cells![
             format_date(payment.time),
             text,
-            payment.state,
+            format_payment_state(payment),
             format_kwh(payment.amount_wh),
             format_amount(payment.amount_minor)
         ]

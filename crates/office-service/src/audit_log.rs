@@ -7,8 +7,8 @@ use serde_json::Value;
 use crate::Actor;
 
 /// A field is omitted if one of these is a word of its name.
-const OMITTED_WORDS: [&str; 11] =
-    ["password", "passphrase", "secret", "token", "code", "key", "url", "link", "bytes", "contents", "update"];
+const OMITTED_WORDS: [&str; 12] =
+    ["password", "passphrase", "secret", "token", "code", "key", "url", "link", "bytes", "contents", "request", "update"];
 const MAX_TEXT_LENGTH: usize = 300;
 const MAX_ARRAY_LENGTH: usize = 10;
 
@@ -49,10 +49,12 @@ pub(crate) fn build_record(
     parameters: Value,
     result: Value,
 ) -> Option<AuditRecord> {
+    if action == "RunDuties" && is_empty(&result) {
+        return None;
+    }
     let actor = match actor {
         Actor::Staff(login) => login,
         Actor::Shell => "(shell)",
-        Actor::Daemon if is_empty(&result) => return None,
         Actor::Daemon => "(server)",
         Actor::Wallet(_) => "(phone)",
     };

@@ -92,10 +92,11 @@ pub const MAKE_GOOD: Operation = Operation {
     has_preview: true,
     render_form: |view| {
         let reason = Input::new(view, "reason", "Reason").with_hint("It appears on the member's statement.");
-        render_member_form(
-            view,
-            html! { (Input::new(view, "energy", "Energy in kWh").with_decimal_keyboard()) (reason) },
-        )
+        let inputs = html! {
+            (Input::new(view, "energy", "Energy in kWh").with_decimal_keyboard()) (reason)
+            input type="hidden" name="reference" value=[view.fields.find_text("reference")];
+        };
+        render_member_form(view, inputs)
     },
     run: |view| {
         let (member, amount_wh) = (view.fields.require_text("member")?, view.fields.parse_fixed_point("energy", 3)?);

@@ -112,10 +112,8 @@ fn render_import_summary(summary: &ImportSummary) -> Markup {
     }
 }
 
-/// A job runs once, so a random reference cannot book a correction twice.
+/// A link gives a `reference` to a correction that must not be repeated. Any other gets a random one.
 fn parse_correction(view: &View) -> anyhow::Result<Correction> {
-    Ok(Correction {
-        reference: format!("CONSOLE-{:016X}", rand::random::<u64>()),
-        reason: view.fields.require_text("reason")?,
-    })
+    let reference = view.fields.find_text("reference").unwrap_or_else(|| format!("CONSOLE-{:016X}", rand::random::<u64>()));
+    Ok(Correction { reference, reason: view.fields.require_text("reason")? })
 }

@@ -131,8 +131,9 @@ fn render_consequences<'a>(
             [driver.replaced_wh, driver.waiting_wh, driver.in_doubt_wh, driver.unclosed_wh].map(format_kwh);
         let (energy, reason) =
             (format_decimal(driver.in_doubt_wh, 3), format!("Credit in doubt at {}", charger.row.name));
+        let reference = format!("in doubt/{}/{}/{energy}", charger.row.name, driver.member);
         let button =
-            MAKE_GOOD.render_button(view, &[("member", &driver.member), ("energy", &energy), ("reason", &reason)]);
+            MAKE_GOOD.render_button(view, &[("member", &driver.member), ("energy", &energy), ("reason", &reason), ("reference", &reference)]);
         let link = render_member_link(&driver.member, driver.name.as_deref());
         render_cells![link, replaced, waiting, in_doubt, unclosed, html! { @if driver.in_doubt_wh > 0 { (button) } }]
     };

@@ -14,6 +14,7 @@ use crate::operations::accounts::{BLOCK, CLOSE_ACCOUNT, COLLECT, REFUND_ACCOUNT,
 use crate::operations::bank_files::render_account_button;
 use crate::operations::members::{MAKE_GOOD, RENAME_MEMBER};
 use crate::operations::payments::REVERSE_PAYMENT;
+use crate::statements::format_payment_state;
 use crate::view::View;
 use crate::widgets::{
     Severity, format_url, render_badge, render_cells, render_charger_link, render_facts, render_pager,
@@ -164,12 +165,13 @@ fn describe_next_step(member: &MemberRow) -> &'static str {
 
 fn render_payments(view: &View, statement: &Statement) -> Markup {
     let describe_payment = |payment: &&PaymentRow| {
+        let text = format_payment_state(payment);
         let state = match payment.state.as_str() {
-            "collected" => render_badge(Severity::Success, "credit issued"),
-            "uncollected" => {
-                html! { (render_badge(Severity::Warning, "credit not issued yet")) small { (describe_next_step(&statement.member)) } }
-            }
-            state => render_badge(Severity::Neutral, state),
+            "collected" => render_badge(Severity::Success, text),
+            "uncollected" => html! {
+                (render_badge(Severity::Warning, text)) small { (describe_next_step(&statement.member)) }
+            },
+            _ => render_badge(Severity::Neutral, text),
         };
         let reference = html! { a href=(format_url("/search", &[("q", &payment.reference)])) { (payment.reason.as_ref().unwrap_or(&payment.reference)) } };
         let button = html! {

@@ -61,7 +61,7 @@ fn describe_value(view: &View, name: &str, value: &Value, descriptions: &mut Vec
         (Value::Null, ..) => return,
         (Value::Object(fields), ..) => {
             return fields.iter().for_each(|(field, value)| {
-                describe_value(view, format!("{name} {field}").trim(), value, descriptions)
+                describe_value(view, field, value, descriptions)
             });
         }
         (Value::Array(items), ..) => {
