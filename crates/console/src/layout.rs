@@ -8,7 +8,7 @@ use crate::view::View;
 /// Each section with the path and name of its pages.
 const NAVIGATION: [(&str, &[(&str, &str)]); 6] = [
     ("Today", &[("/", "Today")]),
-    ("Members", &[("/members", "All members"), ("/disputes", "Disputes")]),
+    ("Members", &[("/members", "All members"), ("/invitations", "Invitations"), ("/disputes", "Disputes")]),
     ("Bank", &[("/payments", "Payments in"), ("/payouts", "Payments out")]),
     ("Books", &[("/books", "Periods"), ("/statements", "Statements"), ("/prices", "Prices")]),
     ("Chargers", &[("/chargers", "All chargers"), ("/network", "Map and finality"), ("/proofs", "Proofs")]),

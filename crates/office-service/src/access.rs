@@ -29,6 +29,7 @@ impl Action {
             | Self::CreateInvitation(_)
             | Self::ImportBankFile(_)
             | Self::ImportMembers(_)
+            | Self::InviteNewMembers(_)
             | Self::OpenDispute(_)
             | Self::ReplacePhone(_)
             | Self::RevokeInvitation(_) => Role::Desk,

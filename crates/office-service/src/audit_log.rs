@@ -7,8 +7,20 @@ use serde_json::Value;
 use crate::Actor;
 
 /// A field is omitted if one of these is a word of its name.
-const OMITTED_WORDS: [&str; 12] =
-    ["password", "passphrase", "secret", "token", "code", "key", "url", "link", "bytes", "contents", "request", "update"];
+const OMITTED_WORDS: [&str; 12] = [
+    "password",
+    "passphrase",
+    "secret",
+    "token",
+    "code",
+    "key",
+    "url",
+    "link",
+    "bytes",
+    "contents",
+    "request",
+    "update",
+];
 const MAX_TEXT_LENGTH: usize = 300;
 const MAX_ARRAY_LENGTH: usize = 10;
 

@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod bank_files;
 pub mod books;
 pub mod chargers;
+pub mod invitations;
 pub mod members;
 pub mod payments;
 pub mod staff;
@@ -36,6 +37,10 @@ pub const OPERATIONS: &[&Operation] = &[
     &chargers::IMPORT_CHARGERS,
     &chargers::RELEASE_PAYOUT,
     &chargers::RETIRE,
+    &invitations::INVITE,
+    &invitations::INVITE_NEW_MEMBERS,
+    &invitations::REPLACE_LOST_PHONE,
+    &invitations::REVOKE_INVITATION,
     &members::ADD_MEMBER,
     &members::IMPORT_MEMBERS,
     &members::MAKE_GOOD,
@@ -114,6 +119,7 @@ fn render_import_summary(summary: &ImportSummary) -> Markup {
 
 /// A link gives a `reference` to a correction that must not be repeated. Any other gets a random one.
 fn parse_correction(view: &View) -> anyhow::Result<Correction> {
-    let reference = view.fields.find_text("reference").unwrap_or_else(|| format!("CONSOLE-{:016X}", rand::random::<u64>()));
+    let reference =
+        view.fields.find_text("reference").unwrap_or_else(|| format!("CONSOLE-{:016X}", rand::random::<u64>()));
     Ok(Correction { reference, reason: view.fields.require_text("reason")? })
 }

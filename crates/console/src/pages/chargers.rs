@@ -132,8 +132,10 @@ fn render_consequences<'a>(
         let (energy, reason) =
             (format_decimal(driver.in_doubt_wh, 3), format!("Credit in doubt at {}", charger.row.name));
         let reference = format!("in doubt/{}/{}/{energy}", charger.row.name, driver.member);
-        let button =
-            MAKE_GOOD.render_button(view, &[("member", &driver.member), ("energy", &energy), ("reason", &reason), ("reference", &reference)]);
+        let button = MAKE_GOOD.render_button(
+            view,
+            &[("member", &driver.member), ("energy", &energy), ("reason", &reason), ("reference", &reference)],
+        );
         let link = render_member_link(&driver.member, driver.name.as_deref());
         render_cells![link, replaced, waiting, in_doubt, unclosed, html! { @if driver.in_doubt_wh > 0 { (button) } }]
     };

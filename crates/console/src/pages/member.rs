@@ -2,6 +2,7 @@
 
 use cowbridge_office_service::bank::FindBankAccount;
 use cowbridge_office_service::inspection::{DriverActivity, InspectDriver, PendingSession};
+use cowbridge_office_service::invitations::ListInvitations;
 use cowbridge_office_service::lookup::GetPaymentInstructions;
 use cowbridge_office_service::reports::GetStatement;
 use cowbridge_treasury::banking::AccountHolder;
@@ -12,6 +13,7 @@ use crate::format::{format_code, format_count, format_date, format_kwh, format_t
 use crate::layout::Page;
 use crate::operations::accounts::{BLOCK, CLOSE_ACCOUNT, COLLECT, REFUND_ACCOUNT, REPLACE_PHONE};
 use crate::operations::bank_files::render_account_button;
+use crate::operations::invitations::{INVITE, REPLACE_LOST_PHONE};
 use crate::operations::members::{MAKE_GOOD, RENAME_MEMBER};
 use crate::operations::payments::REVERSE_PAYMENT;
 use crate::statements::format_payment_state;
@@ -64,6 +66,8 @@ pub fn render_member(view: &View) -> anyhow::Result<Page> {
 fn render_actions(view: &View, Statement { member, closing, .. }: &Statement) -> Markup {
     let (has_phone, is_blocked, is_open) = (member.driver.is_some(), member.block_time.is_some(), !member.is_closed);
     let operations = [
+        (INVITE, !has_phone),
+        (REPLACE_LOST_PHONE, has_phone && is_open && member.member_id.is_some()),
         (BLOCK, has_phone && !is_blocked && is_open),
         (CLOSE_ACCOUNT, is_blocked && is_open),
         (REFUND_ACCOUNT, !is_open && closing.written_off_minor > 0),
@@ -119,7 +123,9 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
         @if member.member_id.is_some() {
             @let holder = AccountHolder::Member(key.clone());
             @let iban = view.query(FindBankAccount(holder.clone()))?.map(|account| format_code(&account.iban));
+            @let invitation = view.query(ListInvitations { member_id: Some(key.clone()) })?.pop();
             (render_facts! {
+                "Invited until" => invitation.map(|row| format_date(row.expiry_time)).unwrap_or_default(),
                 "Payment reference" => format_code(&view.query(GetPaymentInstructions { member: key.clone() })?.reference),
                 "Refunds go to" => html! { (iban.as_deref().unwrap_or("the paying account")) " " (render_account_button(view, "Change", &holder)) },
             })

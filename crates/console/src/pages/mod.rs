@@ -4,6 +4,7 @@ pub mod bank;
 mod books;
 mod charger_health;
 mod chargers;
+mod invitations;
 mod member;
 mod network;
 mod office;
@@ -26,6 +27,7 @@ pub const PAGES: &[Route<Page>] = &[
     ("/charger", chargers::render_charger),
     ("/chargers", chargers::render_chargers),
     ("/disputes", receipt::render_disputes),
+    ("/invitations", invitations::render_invitations),
     ("/member", member::render_member),
     ("/members", search::render_members),
     ("/network", network::render_network),

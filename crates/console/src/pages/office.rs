@@ -60,9 +60,7 @@ fn describe_value(view: &View, name: &str, value: &Value, descriptions: &mut Vec
     let (label, text) = match (value, name.rsplit_once('_'), value.as_i64()) {
         (Value::Null, ..) => return,
         (Value::Object(fields), ..) => {
-            return fields.iter().for_each(|(field, value)| {
-                describe_value(view, field, value, descriptions)
-            });
+            return fields.iter().for_each(|(field, value)| describe_value(view, field, value, descriptions));
         }
         (Value::Array(items), ..) => {
             return items.iter().for_each(|item| describe_value(view, name, item, descriptions));

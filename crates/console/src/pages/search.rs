@@ -37,7 +37,10 @@ pub fn render_search(view: &View) -> anyhow::Result<Page> {
         (view.fields.get_page_index()?, SearchPattern::new(&text), view.query(ListChargers)?);
     all_chargers.sort_by_key(|charger| charger.name.len());
     let receipt = parse_receipt(&text, &all_chargers);
-    let chargers = Paged::select(all_chargers.iter().filter(|charger| receipt.is_none() && matches_charger(&pattern, charger)), page_index);
+    let chargers = Paged::select(
+        all_chargers.iter().filter(|charger| receipt.is_none() && matches_charger(&pattern, charger)),
+        page_index,
+    );
     let members = view.query(SearchMembers { text: text.clone(), page_index })?;
     let (transactions, payments) = view.query(SearchPayments { text: text.clone(), page_index })?;
     let describe_payment = |payment: &PaymentMatch| {
