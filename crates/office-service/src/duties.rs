@@ -3,6 +3,7 @@
 use cowbridge_office::Replacement;
 use serde::{Deserialize, Serialize};
 
+use crate::delivery::{Delivery, deliver_due_payments};
 use crate::{Command, Context};
 
 struct Duty {
@@ -18,6 +19,7 @@ const DUTIES: &[Duty] = &[
     Duty { name: "corrections", needs_all_records: false, run: sign_corrections },
     // Duties above read the office alone. Those below can read current reports.
     Duty { name: "reports", needs_all_records: false, run: |context, _| Ok(context.books.refresh(context.time)?) },
+    Duty { name: "delivery", needs_all_records: true, run: deliver_due_payments },
 ];
 
 /// Runs every duty once. One that fails is rolled back and reported, and the others still run.
@@ -28,6 +30,7 @@ pub struct RunDuties;
 pub struct DutyReport {
     pub retired_chargers: Vec<String>,
     pub replacements: Vec<Replacement>,
+    pub delivery: Delivery,
     pub failures: Vec<DutyFailure>,
 }
 

@@ -18,6 +18,7 @@ pub mod bank;
 pub mod charger_keys;
 mod client;
 mod daemon;
+pub mod delivery;
 mod directory;
 pub mod disputes;
 pub mod duties;

@@ -173,6 +173,7 @@ define_actions! {
     Query disputes::ListDisputes,
     Command disputes::OpenDispute,
     Command disputes::ResolveDispute,
+    Command delivery::DeliverPayments,
 
     Command duties::RunDuties,
 

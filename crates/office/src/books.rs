@@ -163,8 +163,8 @@ impl Office {
         position
     }
 
-    /// Returns the chargers at which the driver has credit, as of the last [`Self::catch_up_books`].
-    pub(crate) fn list_holdings(&self, driver: DriverId) -> Vec<(ChargerId, i64)> {
+    /// Returns the chargers at which the driver has credit, as of the last [`Self::list_balances`].
+    pub fn list_holdings(&self, driver: DriverId) -> Vec<(ChargerId, i64)> {
         let chargers = 0..self.node.get_replica().count_logs();
         let holdings = chargers.map(|charger| (charger, self.get_position(driver, charger).sum_credit_wh()));
         holdings.filter(|&(_, amount_wh)| amount_wh > 0).collect()

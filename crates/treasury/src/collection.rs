@@ -36,6 +36,15 @@ impl Bookkeeper {
             self.link_phone(member, request.key, time)?;
         }
         let driver = self.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownPhone)?;
+        if !request.parts_wh.is_empty() {
+            let parts_wh = &request.parts_wh[..request.parts_wh.len().min(MAX_GRANT_PART_COUNT)];
+            self.treasury.store_requested_parts(driver, parts_wh)?;
+        }
+        self.credit_payments(driver, request, time)
+    }
+
+    /// Like [`Self::collect_payments`], for a `request` that need not come from the driver's phone.
+    pub fn credit_payments(&mut self, driver: DriverId, request: &TopUpRequest, time: i64) -> Result<Collection> {
         let (owner, held_id) = (self.treasury.get_owner(driver)?, self.treasury.find_held_payment_id()?);
         let (mut payments, held): (Vec<_>, _) = self
             .treasury

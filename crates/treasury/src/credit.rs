@@ -77,6 +77,22 @@ impl Treasury {
         self.store_credit(driver, credit, time).map(|()| value)
     }
 
+    /// Takes energy out of the driver's credit without a session, against `account`.
+    pub(crate) fn remove_credit(
+        &self,
+        driver: DriverId,
+        energy_wh: i64,
+        kind: &str,
+        account: Account,
+        time: i64,
+    ) -> Result<()> {
+        let tariff = self.load_tariffs()?.get_at(time);
+        let (lots, overdrawn_minor) = self.change_credit(driver, time, |credit| credit.spend(energy_wh, tariff))?;
+        let entry = self.begin_entry(kind, time).with_driver(driver)?;
+        entry.post(Account::Overdrafts, account, overdrawn_minor)?;
+        entry.with_energy(energy_wh).post(Account::PrepaidCredit, account, lots.sum_value_minor() - overdrawn_minor)
+    }
+
     /// Makes the money follow the energy that the balances show as written off. A closed account's overdraft is a loss.
     pub(crate) fn book_write_offs(&self, time: i64) -> Result<()> {
         let sql = "SELECT driver, written_off_wh, is_closed FROM balances JOIN credit USING (driver)

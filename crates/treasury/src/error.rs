@@ -31,7 +31,7 @@ pub enum TreasuryError {
     #[error("{0}; whatever could count credit twice waits for `office resume`")]
     Held(String),
     #[error("{0} grants have no payment; import the bank files again, or pass --write-off-unmatched")]
-    UnmatchedGrants(usize),
+    UnmatchedGrants(u32),
     #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error(transparent)]

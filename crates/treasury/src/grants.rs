@@ -17,7 +17,7 @@ pub struct Grant {
     pub record: RecordNumber,
     pub driver: DriverId,
     pub amount_wh: i64,
-    reference_hash: Option<i64>,
+    pub(crate) reference_hash: Option<i64>,
     /// Its value at the price of the day on which it came back, while its payment is unknown.
     pub unmatched_minor: Option<i64>,
 }
@@ -96,7 +96,7 @@ impl Treasury {
         self.add_lot(grant, Lot::new(grant.amount_wh, value_minor, false), Account::UnmatchedGrants, time)
     }
 
-    fn match_grant(&self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
+    pub(crate) fn match_grant(&self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
         let sql = "UPDATE payments SET record = ?, collect_period = (SELECT period FROM open_period) WHERE id = ?";
         self.execute(sql, (grant.record, payment.id))?;
         let Some(provisional_minor) = grant.unmatched_minor else { return self.credit_payment(grant, payment, time) };

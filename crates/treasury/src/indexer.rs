@@ -14,7 +14,7 @@ impl Treasury {
     /// Stores whether the account is blocked or closed. A new one starts with its opening balance.
     pub(crate) fn store_account(&self, office: &Office, driver: DriverId, time: i64) -> Result<()> {
         let member = office.get_member(driver)?;
-        let opening_wh = office.sum_granted_wh(driver) - member.sum_top_ups_wh() as i64;
+        let opening_wh = office.sum_granted_wh(driver) - (member.sum_top_ups_wh() + member.sum_missing_wh()) as i64;
         let sql = "INSERT OR IGNORE INTO balances (driver, granted_wh, escrow_wh) VALUES (?1, ?2, ?2)";
         if self.execute(sql, (driver, opening_wh))? > 0 {
             self.book_opening_balance(driver, opening_wh, time)?;
@@ -45,6 +45,7 @@ impl Treasury {
                 (granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, balance.is_balanced(), driver),
             )?;
         }
+        self.store_missing_credit(office, time)?;
         self.execute("DELETE FROM stranded_credit", [])?;
         for credit in office.list_stranded_credit()? {
             let StrandedCredit { driver, charger, waiting_wh, replaceable_wh, in_doubt_wh, unclosed_wh } = credit;

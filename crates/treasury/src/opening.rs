@@ -33,11 +33,7 @@ impl Treasury {
                         WHERE period < ?1 GROUP BY driver";
         let period = [self.resolve_period(None)?];
         for (driver, energy_wh) in self.query_rows(used_sql, period)? {
-            let (lots, overdrawn_minor) = self.change_credit(driver, time, |credit| credit.spend(energy_wh, tariff))?;
-            let entry = self.begin_entry("sessions of closed periods", time).with_driver(driver)?;
-            entry.post(Account::Overdrafts, Account::OpeningBalance, overdrawn_minor)?;
-            let prepaid_minor = lots.sum_value_minor() - overdrawn_minor;
-            entry.with_energy(energy_wh).post(Account::PrepaidCredit, Account::OpeningBalance, prepaid_minor)?;
+            self.remove_credit(driver, energy_wh, "sessions of closed periods", Account::OpeningBalance, time)?;
         }
         let list_sessions = |condition| {
             self.query_rows::<Session>(

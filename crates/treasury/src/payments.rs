@@ -173,8 +173,8 @@ impl Treasury {
         let (kind, match_key) = (<&str>::from(payment.kind), compute_match_key(reference));
         self.execute(
             "INSERT INTO payments
-             VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, (SELECT period FROM open_period), NULL, NULL, NULL, NULL)",
-            (kind, reference, match_key, text, member_id, driver, payment.time, is_dated, amount_minor, value_minor, amount_wh, reason),
+             VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, (SELECT period FROM open_period), NULL, NULL, NULL, NULL, ?)",
+            (kind, reference, match_key, text, member_id, driver, payment.time, is_dated, amount_minor, value_minor, amount_wh, reason, time),
         )?;
         let payment = Payment { id: self.connection.last_insert_rowid(), ..payment };
         self.post_payment(&payment, source, time).map(|()| payment)

@@ -149,7 +149,9 @@ impl Treasury {
             return Ok(discrepancies);
         }
         let sql = "SELECT count(*) FROM balances LEFT JOIN debts USING (driver) LEFT JOIN credit USING (driver)
-                   WHERE granted_wh - spent_wh - coalesce(owed_wh, 0) != coalesce(undelivered_wh, 0)";
+                   LEFT JOIN missing_credit USING (driver)
+                   WHERE granted_wh - coalesce(missing_wh - made_good_wh, 0) - spent_wh - coalesce(owed_wh, 0)
+                         != coalesce(undelivered_wh, 0)";
         if let driver_count @ 1.. = self.query_row(sql, [])? {
             discrepancies.push(Discrepancy::DriverMoney { driver_count });
         }
@@ -173,7 +175,7 @@ impl Treasury {
         let (ledger_time, problem, record_problem): (Option<i64>, Option<String>, Option<String>) =
             self.query_row("SELECT ledger_time, problem, record_problem FROM status", [])?;
         let age_days = ledger_time.map_or(0, |ledger_time| (time - ledger_time) / DAY_S);
-        let grant_count = self.query_row("SELECT count(*) FROM grants WHERE unmatched_minor IS NOT NULL", [])?;
+        let grant_count = self.count_unmatched_grants()?;
         let caveats = [
             (age_days > MAX_LEDGER_AGE_DAYS).then_some(Caveat::StaleLedger { age_days }),
             problem.map(|problem| Caveat::IncompleteLedger { problem }),

@@ -17,7 +17,7 @@ pub struct Resumption {
     pub released_payment_count: u32,
     pub released_minor: i64,
     /// Grants without a payment that have become make-goods.
-    pub written_off_count: usize,
+    pub written_off_count: u32,
     pub written_off_minor: i64,
 }
 
@@ -114,15 +114,18 @@ impl Bookkeeper {
     /// Takes the treasurer's word that no more lost records will come back. Unless this is a dry run, the caller
     /// passes it on to the office.
     pub fn end_hold(&mut self, writes_off_unmatched: bool, time: i64) -> Result<Resumption> {
+        self.refresh_if_complete(time)?;
+        let written_off_count = self.treasury.count_unmatched_grants()?;
         let (treasury, grants) = (&self.treasury, self.treasury.list_unmatched_grants()?);
-        if !grants.is_empty() && !writes_off_unmatched {
-            return Err(TreasuryError::UnmatchedGrants(grants.len()));
+        if written_off_count > 0 && !writes_off_unmatched {
+            return Err(TreasuryError::UnmatchedGrants(written_off_count));
         }
         grants.iter().try_for_each(|grant| treasury.make_good_grant(grant, "its payment was never found", time))?;
         let sql = "SELECT count(*), coalesce(sum(value_minor), 0) FROM uncollected_payments WHERE +id <= ?";
         let (released_payment_count, released_minor) = treasury.query_row(sql, [treasury.find_held_payment_id()?])?;
         treasury.execute("UPDATE status SET held_payment_id = NULL", [])?;
-        let written_off_minor = grants.iter().filter_map(|grant| grant.unmatched_minor).sum();
-        Ok(Resumption { released_payment_count, released_minor, written_off_count: grants.len(), written_off_minor })
+        let written_off_minor = grants.iter().filter_map(|grant| grant.unmatched_minor).sum::<i64>()
+            + treasury.make_good_missing_credit(time)?;
+        Ok(Resumption { released_payment_count, released_minor, written_off_count, written_off_minor })
     }
 }

@@ -141,7 +141,6 @@ impl Treasury {
         self.read_atomically(|| {
             let (current, first, last) = (self.get_member(key)?, period.unwrap_or(0), self.resolve_period(period)?);
             let close_time = self.find_close_time(last)?;
-            // The driver comes first: a member who got this driver later had no sessions of their own.
             let select_summary = |columns, table| {
                 format!(
                     "SELECT {columns} FROM {table} WHERE period = ?1 AND driver = ?2
@@ -149,7 +148,9 @@ impl Treasury {
                 )
             };
             let (table, columns) = if close_time.is_some() { ("statements", "number, owed_wh") } else { ("open_statements", "NULL, owed_wh") };
-            let (summary_sql, keys) = (select_summary("*", table), (last, current.driver, &current.member_id));
+            // A member and a driver who were linked after the close keep their separate statements.
+    let keys = if key.trim().starts_with('#') { (last, current.driver, &None) } else { (last, None, &current.member_id) };
+    let summary_sql = select_summary("*", table);
             let (number, owed_wh) = self
                 .find_row(&select_summary(columns, table), keys)?
                 .ok_or_else(|| TreasuryError::NoStatement { party: key.into(), period: last })?;

@@ -20,13 +20,13 @@ INSERT INTO grants SELECT *, iif(stranded_at IS NULL, 'top-up', 'replacement'), 
 INSERT INTO payments
 SELECT NULL, iif(reason IS NULL, 'bank', 'make_good'), reference, replace(reference, ' ', ''), NULL, member_id, NULL,
        time, time % 86400 = 0, amount_minor, amount_minor, amount_wh, reason, period, record,
-       iif(record IS NULL, NULL, period), iif(void_period IS NULL, NULL, 'void'), void_period
+       iif(record IS NULL, NULL, period), iif(void_period IS NULL, NULL, 'void'), void_period, time
 FROM v1_payments ORDER BY rowid;
 
 -- Version 1 recorded no payment for `office top-up`.
 INSERT INTO payments
 SELECT NULL, 'opening', 'RECORD-' || record, 'RECORD-' || record, NULL, NULL, driver,
-       (SELECT coalesce(refresh_time, 0) FROM v1_status), 0, 0, 0, amount_wh, NULL, period, record, period, NULL, NULL
+       (SELECT coalesce(refresh_time, 0) FROM v1_status), 0, 0, 0, amount_wh, NULL, period, record, period, NULL, NULL, 0
 FROM v1_grants, (SELECT coalesce(max(period), 0) + 1 AS period FROM v1_periods)
 WHERE stranded_at IS NULL AND record NOT IN (SELECT record FROM v1_payments WHERE record IS NOT NULL);
 

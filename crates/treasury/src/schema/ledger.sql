@@ -40,6 +40,9 @@ CREATE INDEX grants_by_driver ON grants (driver);
 CREATE INDEX grants_by_reference ON grants (reference_hash) WHERE reference_hash IS NOT NULL;
 CREATE INDEX unmatched_grants ON grants (record) WHERE unmatched_minor IS NOT NULL;
 
+-- Credit that later grants' totals include, but whose own record is lost. `made_good_wh` of it is booked.
+CREATE TABLE missing_credit (driver INTEGER PRIMARY KEY, missing_wh INTEGER NOT NULL, made_good_wh INTEGER NOT NULL) STRICT;
+
 -- `block_time` is when the database first saw the account without a key.
 CREATE TABLE balances (
     driver INTEGER PRIMARY KEY, granted_wh INTEGER NOT NULL DEFAULT 0, spent_wh INTEGER NOT NULL DEFAULT 0,

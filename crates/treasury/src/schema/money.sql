@@ -44,7 +44,8 @@ CREATE TABLE payments (
     period INTEGER NOT NULL,
     -- The grant, once the payment has been collected.
     record INTEGER, collect_period INTEGER,
-    void_kind TEXT CHECK (void_kind IN ('void', 'charged back', 'refunded')), void_period INTEGER
+    void_kind TEXT CHECK (void_kind IN ('void', 'charged back', 'refunded')), void_period INTEGER,
+    record_time INTEGER NOT NULL
 ) STRICT;
 CREATE INDEX payments_by_key ON payments (match_key);
 CREATE INDEX payments_by_member ON payments (member_id);

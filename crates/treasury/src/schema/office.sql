@@ -21,6 +21,9 @@ CREATE TABLE records (record INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
 
 CREATE TABLE members (member_id TEXT PRIMARY KEY, name TEXT NOT NULL, driver INTEGER UNIQUE) STRICT;
 
+-- The split of each wallet's last request, as JSON. It places credit for a driver who has no sessions yet.
+CREATE TABLE requested_parts (driver INTEGER PRIMARY KEY, parts_wh TEXT NOT NULL) STRICT;
+
 CREATE TABLE sites (
     name TEXT PRIMARY KEY, payee TEXT NOT NULL, address TEXT, city TEXT, postal_code TEXT, evse_id TEXT,
     connector_standard TEXT, connector_format TEXT, connector_power_type TEXT

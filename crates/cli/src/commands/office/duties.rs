@@ -1,6 +1,7 @@
 //! `cowbridge office retire` and `office run-duties`.
 
 use anyhow::ensure;
+use cowbridge_office_service::delivery::{DeliverPayments, Delivery};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::retirement::{CancelRetirement, ScheduleRetirement};
 use cowbridge_treasury::{DEFAULT_WAITING_DAYS, RetirementCause};
@@ -16,6 +17,8 @@ pub enum Command {
     Retire(RetireArguments),
     /// Sign the records that are due, and update the reports. `office serve` does this by itself
     RunDuties,
+    /// Credit all uncollected payments now, with no request from the phones. The duties do so after a day
+    DeliverPayments,
 }
 
 #[derive(clap::Args)]
@@ -41,6 +44,9 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
     match command {
         Command::Retire(arguments) => retire_charger(client, arguments),
         Command::RunDuties => run_duties(client),
+        Command::DeliverPayments => {
+            client.call(DeliverPayments).map(|delivery| Output::new(&delivery, describe_delivery(&delivery)))
+        }
     }
 }
 
@@ -69,5 +75,10 @@ fn run_duties(client: &Client) -> anyhow::Result<Output> {
     let replaced_wh: u64 = duties.replacements.iter().map(|replacement| replacement.amount_wh).sum();
     let mut lines = Vec::from_iter(duties.retired_chargers.iter().map(|name| format!("Retired {name}")));
     lines.push(format!("Signed {} replacement grants for {}", duties.replacements.len(), format_kwh(replaced_wh)));
+    lines.extend((duties.delivery.payment_count > 0).then(|| describe_delivery(&duties.delivery)));
     Ok(Output::new(&duties, lines.join("\n")))
+}
+
+fn describe_delivery(delivery: &Delivery) -> String {
+    format!("Credited {} from {} uncollected payments", format_kwh(delivery.amount_wh), delivery.payment_count)
 }

@@ -1,0 +1,188 @@
+//! The books in money.
+
+use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::allowance::SignAllowances;
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::imports::{ImportChargers, ImportPayments};
+use cowbridge_office_service::money::*;
+use cowbridge_office_service::reports::{ListPayables, ListPayouts};
+use cowbridge_treasury::Account::*;
+use cowbridge_treasury::{Correction, DAY_S, Organization, Treasury, VatLine};
+
+use crate::cooperative::{Cooperative, build_file, build_price};
+
+#[test]
+fn energy_keeps_its_price_and_a_sale_keeps_the_payout_rate_of_its_time() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, 0, "A", "100.00");
+    cooperative.charge_car(0, 0, 20_000);
+    cooperative.call(build_price(60, 45));
+    cooperative.buy_credit(0, 0, "B", "6.00");
+    [100_000, 100_000, 35_000].into_iter().for_each(|energy_wh| cooperative.charge_car(0, 0, energy_wh));
+    cooperative.spread_updates();
+    let costs_minor =
+        Vec::from_iter(cooperative.get_statement(0, None).sessions.iter().map(|session| session.cost_minor));
+    assert_eq!(costs_minor, [800, 4_000, 4_000, 1_200 + 300]);
+    let balances_minor = cooperative.get_balances_minor([Bank, PrepaidCredit, Revenue, Vat, OwedToHosts]);
+    assert_eq!(balances_minor, [10_600, -300, -9_528, -772, -(20 * 30 + 235 * 45)]);
+}
+
+#[test]
+fn payment_is_priced_at_its_booking_date() {
+    let cooperative = Cooperative::new(1);
+    cooperative.call(SetPrice { effective_time: Some(cooperative.advance_time(0) + 3 * DAY_S), ..build_price(50, 30) });
+    cooperative.import_payments("A,M0,10");
+    cooperative.advance_time(6 * DAY_S);
+    cooperative
+        .call(ImportPayments(build_file("reference,member_id,amount,date\nB,M0,10,2027-01-02\nC,M0,10,2027-01-05")));
+    let payments = cooperative.get_statement(0, None).payments;
+    assert_eq!(Vec::from_iter(payments.iter().map(|payment| payment.amount_wh)), [25_000, 25_000, 20_000]);
+}
+
+#[test]
+fn payout_above_the_price_needs_confirmation() {
+    let cooperative = Cooperative::new(1);
+    cooperative.assert_refusal(build_price(4, 300), "3.00 CHF for a kWh that costs 0.04 CHF");
+    cooperative.call(SetPrice { allows_loss: true, ..build_price(4, 300) });
+}
+
+#[test]
+fn closed_period_survives_a_late_close_new_names_and_a_conviction() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, 5, "A", "20.00");
+    cooperative.charge_car(0, 5, 5_000);
+    let sequence = cooperative.start_session(0, 5, 10_000);
+    cooperative.spread_updates();
+    cooperative.call(ClosePeriod::default());
+    let expected = cooperative.export_period(1);
+
+    cooperative.close_session(5, sequence, 4_000);
+    cooperative.charge_car(0, 5, 16_000);
+    cooperative.spread_updates();
+    cooperative.import_names("Renamed");
+    cooperative.call(SetOrganization {
+        organization: Organization { name: "N".into(), address: "A".into(), vat_number: None },
+    });
+    cooperative.fork_log(0, 5);
+    cooperative.spread_updates();
+    cooperative.call(ClosePeriod::default());
+    assert_eq!(cooperative.export_period(1), expected);
+    let [first, second] = [1, 2].map(|period| cooperative.get_statement(0, Some(period)));
+    assert_eq!(
+        [first.closing.credit_minor, second.opening.credit_minor, second.closing.credit_minor],
+        [1_400, 1_400, 1_000]
+    );
+    assert_eq!([first, second].map(|statement| statement.vat_lines[0].gross_minor), [600, 640 - 240]);
+    assert_eq!(cooperative.get_balances_minor([OwedToHosts, WithheldPayouts]), [-450, -300]);
+
+    let build_release = || ReleasePayout { charger: "C5".into(), is_forfeited: false };
+    assert_eq!(cooperative.call(build_release()), 300);
+    cooperative.assert_refusal(build_release(), "no closed period withholds");
+    assert_eq!(cooperative.call(ListPayouts { period: None }).1[0].payable_minor, 300);
+    cooperative.call(ClosePeriod::default());
+    let ids = Vec::from_iter(cooperative.call(ListPayables).iter().map(|payable| payable.id));
+    assert_eq!(cooperative.call(MarkPaid { ids: ids.clone(), reference: "ORDER".into() }), 750);
+    cooperative.assert_refusal(MarkPaid { ids, reference: "AGAIN".into() }, "already paid");
+    assert_eq!(cooperative.get_balances_minor([Bank, OwedToHosts, WithheldPayouts]), [1_250, 0, 0]);
+}
+
+#[test]
+fn statements_are_numbered_without_gaps_and_show_vat() {
+    let mut cooperative = Cooperative::new(2);
+    cooperative.call(ImportChargers(build_file("charger_id,payee,vat_number\nC0,Dairy,CHE-1\nC1,Dairy,")));
+    for index in 0..2 {
+        cooperative.buy_credit(index, index as u32, &format!("P{index}"), "40.00");
+        cooperative.charge_car(index, index, 50_000);
+    }
+    cooperative.spread_updates();
+    (0..2).for_each(|_| _ = cooperative.call(ClosePeriod::default()));
+    let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
+    let summaries = [1, 2].map(|period| treasury.list_statements(period, 0, 10).unwrap());
+    let rows = Vec::from_iter(summaries.iter().flatten().map(|row| (row.number, row.gross_minor, row.vat_minor)));
+    assert_eq!(rows, [(1, 2_000, 150), (2, 2_000, 150), (3, 3_000, 225), (4, 0, 0), (5, 0, 0)]);
+    let statement = treasury.build_host_statement("Dairy", 1).unwrap();
+    assert_eq!(
+        statement.total,
+        VatLine { vat_basis_points: 810, net_minor: 2_775, vat_minor: 225, gross_minor: 3_000 }
+    );
+    assert_eq!(cooperative.get_balances_minor([Vat, HostCosts]), [225 - 300, 2_775]);
+}
+
+#[test]
+fn desk_top_up_is_a_payment_and_cannot_take_the_reference_of_another() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.try_collect(0, 0).unwrap();
+    cooperative.import_payments("A,M0,80.00");
+    assert!(cooperative.try_top_up(0, &[(0, 5_000)], "a").unwrap_err().message.contains("80.00 CHF for 200 kWh"));
+    assert_eq!([(); 2].map(|()| cooperative.try_top_up(0, &[(0, 5_000)], "B").unwrap().is_repeated), [false, true]);
+    assert_eq!(cooperative.try_collect(0, 0).unwrap().amount_wh, 200_000);
+    assert_eq!(cooperative.get_statement(0, None).payments[1].kind, "desk");
+    assert_eq!(cooperative.get_balances_minor([Bank, Cash, PrepaidCredit]), [8_000, 200, -8_200]);
+}
+
+#[test]
+fn restart_after_a_conviction_changes_no_figure() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, 5, "A", "20.00");
+    let sequence = cooperative.start_session(0, 5, 30_000);
+    cooperative.close_session(5, sequence, 5_000);
+    cooperative.spread_updates();
+    cooperative.fork_log(0, 5);
+    cooperative.spread_updates();
+    let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
+    let read_figures = |cooperative: &Cooperative| {
+        format!("{:?}", (cooperative.reconcile_books(), treasury.list_chargers(), treasury.list_stranded_credit()))
+    };
+    let expected = read_figures(&cooperative);
+    cooperative.restart_office();
+    cooperative.call(RunDuties);
+    assert_eq!(read_figures(&cooperative), expected);
+    assert_eq!(cooperative.call(ClosePeriod::default()).closing.written_off_wh, 25_000);
+    assert_eq!(cooperative.get_balances_minor([WrittenOffCredit]), [-1_000]);
+}
+
+#[test]
+fn next_payments_repay_a_chargeback_of_collected_credit() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, 0, "A", "20.00");
+    assert_eq!([(); 2].map(|()| cooperative.call(ChargeBack { reference: "A".into() }).debt_minor), [2_000; 2]);
+    assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks]), [0, 2_000]);
+    cooperative.import_payments("B,M0,15.00\nC,M0,15.00");
+    assert_eq!(cooperative.try_collect(0, 0).unwrap().amount_wh, 25_000);
+    assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks, PrepaidCredit]), [3_000, 0, -3_000]);
+}
+
+#[test]
+fn closed_account_is_refunded_once_at_its_purchase_price_and_takes_no_payment() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, 0, "A", "20.00");
+    let correction = Correction { reference: "G".into(), reason: "outage".into() };
+    cooperative.call(MakeGood { member: "M0".into(), amount_wh: 7_000, correction });
+    cooperative.try_collect(0, 0).unwrap();
+    cooperative.call(build_price(90, 30));
+    cooperative.charge_car(0, 0, 10_000);
+    cooperative.spread_updates();
+    cooperative.charge_car(0, 0, 1_000);
+    let build_refund = || RefundAccount { member: "M0".into(), is_forfeited: false };
+    cooperative.assert_refusal(build_refund(), "close the account first");
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+    assert_eq!([(); 2].map(|()| cooperative.call(build_refund()).amount_minor), [1_600, 0]);
+    cooperative.assert_refusal(ImportPayments(build_file("reference,member_id,amount\nB,M0,5")), "closed account");
+    cooperative.spread_updates();
+    assert_eq!(cooperative.get_balances_minor([RefundsOwed, MakeGoods, Losses, PrepaidCredit]), [-1_600, 0, 90, 0]);
+}
+
+#[test]
+fn advance_beyond_all_credit_is_repaid_by_the_next_payment() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.call(SignAllowances { cap_wh: 100_000, driver_limit_wh: None, chargers: Vec::new() });
+    cooperative.buy_credit(0, 0, "A", "4.00");
+    cooperative.spread_updates();
+    (0..2).for_each(|charger| cooperative.charge_car(0, charger, 8_000));
+    cooperative.spread_updates();
+    assert_eq!(cooperative.get_balances_minor([Overdrafts, PrepaidCredit, OwedToHosts]), [240, 0, -480]);
+    cooperative.call(build_price(50, 30));
+    cooperative.buy_credit(0, 0, "B", "5.00");
+    assert_eq!(cooperative.get_balances_minor([Overdrafts, PrepaidCredit, Losses]), [0, -200, -60]);
+}
