@@ -53,6 +53,9 @@ impl Command for EnrollCharger {
             Some(charger) => charger,
             None => enroll_new_charger(directory, office, &self, context.time)?,
         };
+        // The files below quote the enrolment.
+        context.books.office.commit()?;
+        let office = &context.books.office;
         let roster = office.get_node().get_replica().get_directory();
         let key_path = directory.get_key_path(roster.get_key(charger)?);
         ensure!(

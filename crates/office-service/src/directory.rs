@@ -12,6 +12,7 @@ use cowbridge_storage::FileDisk;
 use cowbridge_treasury::{Bookkeeper, Treasury};
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::load_checkpoint;
 use crate::epoch_lease::SharedMemoryLease;
 
 use crate::Query;
@@ -93,6 +94,7 @@ impl OfficeDirectory {
     pub(crate) fn open_bookkeeper(&self, time: i64) -> anyhow::Result<Bookkeeper> {
         let mut books = Bookkeeper::open(self.open_office(time)?, self.open_treasury()?, time)?;
         books.mirror_path = self.read_mirror_database_path()?;
+        load_checkpoint(self, &mut books)?;
         Ok(books)
     }
 

@@ -3,6 +3,7 @@
 use cowbridge_office::Replacement;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::write_due_checkpoint;
 use crate::delivery::{Delivery, deliver_due_payments};
 use crate::{Command, Context};
 
@@ -20,6 +21,7 @@ const DUTIES: &[Duty] = &[
     // Duties above read the office alone. Those below can read current reports.
     Duty { name: "reports", needs_all_records: false, run: |context, _| Ok(context.books.refresh(context.time)?) },
     Duty { name: "delivery", needs_all_records: true, run: deliver_due_payments },
+    Duty { name: "checkpoint", needs_all_records: false, run: write_due_checkpoint },
 ];
 
 /// Runs every duty once. One that fails is rolled back and reported, and the others still run.

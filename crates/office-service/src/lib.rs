@@ -16,6 +16,7 @@ mod audit_log;
 pub mod backup;
 pub mod bank;
 pub mod charger_keys;
+mod checkpoint;
 mod client;
 mod daemon;
 pub mod delivery;

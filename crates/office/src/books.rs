@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use cowbridge_ledger::{Citations, LogState, Posting, PostingKind};
 use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::{ChargerId, DriverId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
 
@@ -34,7 +34,7 @@ impl Balance {
 }
 
 /// What has left one account along one branch of a log.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Outflow {
     spent_wh: i64,
     transferred_wh: i64,
@@ -53,8 +53,8 @@ impl Outflow {
 }
 
 /// The final postings that concern one driver at one charger.
-#[derive(Clone, Copy, Default)]
-struct Flows {
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub(crate) struct Flows {
     account_index: Option<u32>,
     outflow: Outflow,
     /// Transfers out, in other logs, with this charger as their destination.
@@ -94,7 +94,9 @@ pub(crate) struct Books {
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
     /// A transfer may name any destination, enrolled or not.
-    flows: BTreeMap<ChargerId, HashMap<DriverId, Flows>>,
+    pub flows: BTreeMap<ChargerId, HashMap<DriverId, Flows>>,
+    /// The entries that the last checkpoint covers.
+    pub checkpoint_entry_count: u64,
 }
 
 fn get_flows_mut(

@@ -4,6 +4,7 @@
 mod accounts;
 mod allowance;
 mod books;
+mod checkpoint;
 mod contact;
 mod error;
 mod guard;

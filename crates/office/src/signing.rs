@@ -56,13 +56,20 @@ impl Office {
         &mut self,
         sign: impl FnOnce(&mut Self) -> Result<T, E>,
     ) -> Result<T, E> {
-        let is_nested = std::mem::replace(&mut self.is_in_batch, true);
+        let is_nested = self.begin_batch();
         let result = sign(self);
-        self.is_in_batch = is_nested;
-        if !is_nested {
-            self.commit()?;
-        }
+        self.end_batch(is_nested)?;
         result
+    }
+
+    /// Returns whether a batch was already running. Pass that to [`Self::end_batch`] before any record leaves.
+    pub fn begin_batch(&mut self) -> bool {
+        std::mem::replace(&mut self.is_in_batch, true)
+    }
+
+    pub fn end_batch(&mut self, is_nested: bool) -> Result<(), OfficeError> {
+        self.is_in_batch = is_nested;
+        if is_nested { Ok(()) } else { self.commit().map(drop) }
     }
 
     /// For an office without a mirror.

@@ -1,5 +1,6 @@
 //! The office together with its database.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -52,6 +53,17 @@ impl Bookkeeper {
         self.restore_records(time)
     }
 
+    /// Lets the office and the index continue from a checkpoint of the office's books.
+    pub fn load_checkpoint(&mut self, bytes: &[u8]) -> Result<()> {
+        let cursors: HashMap<u32, u32> = self.treasury.query_rows("SELECT * FROM cursors", [])?.into_iter().collect();
+        let select_state = |state: &LogState| match cursors.get(&state.get_log()) {
+            Some(&cursor) if cursor >= state.get_length() => state.clone(),
+            _ => LogState::new(state.get_log()),
+        };
+        self.position.states = self.office.load_checkpoint(bytes).iter().map(select_state).map(Arc::new).collect();
+        Ok(())
+    }
+
     /// Runs `run` in a transaction, which is rolled back after an error or if `is_dry_run`. Calls nest.
     ///
     /// Records that have arrived before it, and those that `run` signs, are stored and booked.
@@ -64,7 +76,10 @@ impl Bookkeeper {
         self.commit_records(time)?;
         self.load_retirements()?;
         let result = self.run_atomically::<_, E>(is_dry_run, |books| {
-            let value = run(books)?;
+            let is_nested = books.office.begin_batch();
+            let result = run(books);
+            books.office.end_batch(is_nested).map_err(TreasuryError::from)?;
+            let value = result?;
             books.store_records(time)?;
             books.treasury.match_returned_grants(&books.office, time)?;
             Ok(value)

@@ -64,7 +64,11 @@ pub fn build_price(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetPr
 }
 
 pub fn copy_directory(source: &Path, target: &Path) {
-    assert!(std::process::Command::new("cp").arg("-R").args([source, target]).status().unwrap().success());
+    fs::create_dir(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let (source, target) = (entry.path(), target.join(entry.file_name()));
+        if source.is_dir() { copy_directory(&source, &target) } else { _ = fs::copy(source, target).unwrap() }
+    }
 }
 
 fn run_contact(phone: &mut Phone, time: i64, requested_wh: u32, mut respond: impl FnMut(&[u8]) -> Vec<u8>) -> Outcome {
@@ -244,7 +248,7 @@ impl Cooperative {
     #[track_caller]
     pub fn start_session(&mut self, member: usize, charger: usize, paid_wh: u32) -> u32 {
         let phone = self.clear_relay_cache(member);
-let terms = self.plug_in(member, charger, paid_wh).expect("the charger sells");
+        let terms = self.plug_in(member, charger, paid_wh).expect("the charger sells");
         self.phones[member] = phone;
         assert_eq!(terms.paid_wh, paid_wh);
         terms.sequence

@@ -12,23 +12,25 @@ fn driver_with_a_standing_order_charges_for_three_months_without_the_office() {
     cooperative.try_collect(0, 0).unwrap();
     for day in 0..92 {
         if day % 30 == 0 {
-            let text = format!("transaction_id,reference,member_id,amount\nT{day},STANDING ORDER,M0,150.00");
+            let text = format!("transaction_id,reference,member_id,amount\nT{day},STANDING ORDER,M0,180.00");
             cooperative.call(ImportPayments(build_file(&text)));
         }
         // The first grant is signed on day 1, and carried on day 2. From day 20 on, the driver also uses C1.
         let mut remaining_wh = if day > 2 { 10_000 } else { 0 };
-    for charger in if day >= 20 && day % 3 == 0 { [1, 0] } else { [0, 1] } {
-        if remaining_wh > 0 && let Some(terms) = cooperative.plug_in(0, charger, remaining_wh) {
-            cooperative.close_session(charger, terms.sequence, terms.paid_wh);
-            remaining_wh -= terms.paid_wh;
+        for charger in if day >= 20 && day % 3 == 0 { [1, 0] } else { [0, 1] } {
+            if remaining_wh > 0
+                && let Some(terms) = cooperative.plug_in(0, charger, remaining_wh)
+            {
+                cooperative.close_session(charger, terms.sequence, terms.paid_wh);
+                remaining_wh -= terms.paid_wh;
+            }
         }
-    }
-    assert_eq!(remaining_wh, 0, "day={day}");
-    assert_eq!(cooperative.spread_updates().failures, []);
+        assert_eq!(remaining_wh, 0, "day={day}");
+        assert_eq!(cooperative.spread_updates().failures, []);
         cooperative.advance_time(DAY_S);
     }
     assert_eq!(
         cooperative.get_balances_minor([Bank, UncollectedCredit, PrepaidCredit]),
-        [60_000, 0, 89 * 400 - 60_000]
+        [72_000, 0, 89 * 400 - 72_000]
     );
 }

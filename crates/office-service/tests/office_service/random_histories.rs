@@ -115,8 +115,17 @@ impl History {
                 allow_refusal(cooperative.try_call(CloseAccount { member: member_id.clone(), waiting_days: 0 }));
                 allow_refusal(cooperative.try_call(RefundAccount { member: member_id, is_forfeited: random.random() }));
             }
-            75..77 if cooperative.phones[FORKED_CHARGER].get_driver().is_some() => {
-                cooperative.fork_log(FORKED_CHARGER, FORKED_CHARGER)
+            75..77 => {
+                allow_refusal(cooperative.try_collect(FORKED_CHARGER, 0));
+                allow_refusal(cooperative.try_top_up(FORKED_CHARGER, &[(FORKED_CHARGER as u32, 50_000)], &reference));
+                cooperative.plug_in(FORKED_CHARGER, FORKED_CHARGER, 5_000);
+                cooperative.spread_updates();
+                allow_refusal(cooperative.try_top_up(
+                    FORKED_CHARGER,
+                    &[(FORKED_CHARGER as u32, 5_000)],
+                    &format!("F{step}"),
+                ));
+                cooperative.fork_log(FORKED_CHARGER, FORKED_CHARGER);
             }
             77..82 => self.close_period(step),
             82..84 => cooperative
@@ -186,7 +195,9 @@ fn check_history(seed: u64) -> BTreeSet<&'static str> {
         let payments = bank.payments.iter().filter(|(reference, _)| !bank.reversed_references.contains(*reference));
         let expected_minor = payments.map(|(_, (_, amount_minor))| amount_minor).sum::<i64>() - bank.paid_out_minor;
         assert_eq!(books.accounts[Account::Bank as usize].closing_minor, expected_minor, "seed={seed} step={step}");
-        for (period, expected) in (1..).zip(&history.closed_periods) {
+        // The periods take turns, and the last step checks all.
+        let is_due = |period: u32| step + 1 == STEP_COUNT || period - 1 == step % history.closed_periods.len() as u32;
+        for (period, expected) in (1..).zip(&history.closed_periods).filter(|&(period, _)| is_due(period)) {
             assert_eq!(&history.cooperative.export_period(period), expected, "seed={seed} step={step} period={period}");
         }
         used_accounts

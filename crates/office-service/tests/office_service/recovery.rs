@@ -124,7 +124,8 @@ fn credit_whose_record_stays_lost_is_made_good_until_it_returns() {
     assert_eq!(cooperative.get_balances_minor([MakeGoods, UncollectedCredit, PrepaidCredit]), [0, 0, -200]);
 }
 
-#[test] fn stale_copy_serves_members_and_books_what_it_lacked() {
+#[test]
+fn stale_copy_serves_members_and_books_what_it_lacked() {
     let mut cooperative = Cooperative::new(2);
     copy_directory(&cooperative.get_path("office"), &cooperative.get_path("copy"));
     cooperative.call(build_price(50, 30));

@@ -1,0 +1,45 @@
+//! A cache of the final ledger's state, so that a start replays only the entries since.
+
+use cowbridge_protocol::Hash;
+use cowbridge_runtime::{FileFormat, PortableFile};
+use cowbridge_treasury::Bookkeeper;
+use serde::{Deserialize, Serialize};
+
+use crate::duties::DutyReport;
+use crate::{Context, OfficeDirectory};
+
+const CHECKPOINT_FILE: &str = "checkpoint";
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Deserialize, Serialize)]
+struct CheckpointFile {
+    network: Hash,
+    /// Another release replays the ledger, so the contents need no migration.
+    release: String,
+    #[serde(with = "serde_bytes")]
+    books: Vec<u8>,
+}
+
+impl PortableFile for CheckpointFile {
+    const KIND: &'static str = "checkpoint";
+    const VERSION: u16 = 1;
+}
+
+/// A file that is missing, damaged or foreign costs only time.
+pub(crate) fn load_checkpoint(directory: &OfficeDirectory, books: &mut Bookkeeper) -> anyhow::Result<()> {
+    match CheckpointFile::read(&directory.path.join(CHECKPOINT_FILE)) {
+        Ok(file) if file.release == RELEASE && file.network == books.office.get_node().get_identity().network => {
+            Ok(books.load_checkpoint(&file.books)?)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn write_due_checkpoint(context: &mut Context, _: &mut DutyReport) -> anyhow::Result<()> {
+    if let Some(books) = context.books.office.encode_due_checkpoint() {
+        let network = context.books.office.get_node().get_identity().network;
+        CheckpointFile { network, release: RELEASE.into(), books }
+            .write(&context.directory.path.join(CHECKPOINT_FILE))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! Saves and loads the books' state. Final entries never change, so a checkpoint is never wrong, only old.
+
+use cowbridge_ledger::LogState;
+use cowbridge_protocol::codec::{decode, encode};
+
+use crate::Office;
+
+fn count_entries(states: &[LogState]) -> u64 {
+    states.iter().map(|state| u64::from(state.get_length())).sum()
+}
+
+impl Office {
+    /// Returns a checkpoint once the entries since the last one outnumber the accounts, when replaying them costs about
+    /// as much as loading it.
+    pub fn encode_due_checkpoint(&mut self) -> Option<Vec<u8>> {
+        let books = &mut self.books;
+        let account_count: usize = books.states.iter().map(|state| state.list_accounts().len()).sum();
+        (count_entries(&books.states) > books.checkpoint_entry_count + account_count as u64).then(|| {
+            books.checkpoint_entry_count = count_entries(&books.states);
+            encode(&(&books.states, &books.flows))
+        })
+    }
+
+    /// Returns the state of each log, or none if `bytes` are malformed or ahead of the data directory.
+    pub fn load_checkpoint(&mut self, bytes: &[u8]) -> &[LogState] {
+        let replica = self.node.get_replica();
+        let is_held = |state: &LogState| {
+            state.get_log() < replica.count_logs() && state.get_length() <= replica.get_final_length(state.get_log())
+        };
+        match decode::<(Vec<LogState>, _)>(bytes) {
+            Ok((states, flows)) if states.iter().all(is_held) => {
+                self.books.checkpoint_entry_count = count_entries(&states);
+                (self.books.states, self.books.flows) = (states, flows);
+                &self.books.states
+            }
+            _ => &[],
+        }
+    }
+}
