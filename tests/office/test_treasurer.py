@@ -1,8 +1,10 @@
 """The treasurer's commands."""
 
 import csv
+import os
 import shutil
 import sqlite3
+import subprocess
 from contextlib import closing
 
 import pytest
@@ -51,10 +53,54 @@ def test_gives_payments_only_to_their_members_phone(cooperative: Cooperative) ->
     cooperative.create_phone("other")
     for arguments, expected_message in [
         (["other.request"], "not enrolled"),
+        (["other.request", "--member=M2", "--name=Änna Beispiel"], "not --name"),
         (["other.request", "--member=M1"], "already has another phone"),
         (["phone.request", "--member=M2"], 'belongs to member="M1"'),
     ]:
         assert expected_message in cooperative.get_office_error("collect", "--output=answer", *arguments)
+
+
+def test_confirms_a_first_phone_by_name(cooperative: Cooperative) -> None:
+    cooperative.create_phone("phone")
+    arguments = ["office", "collect", "phone.request", "--output=answer", "--member=M1"]
+    controller, terminal = os.openpty()
+    os.write(controller, b"n\n")
+    command = [cooperative.executable, *arguments]
+    assert subprocess.run(command, cwd=cooperative.directory, stdin=terminal, stderr=terminal).returncode == 1
+    os.close(terminal)
+    os.close(controller)
+    assert cooperative.run_office("statement", "M1")["member"]["driver"] is None
+    assert "to Änna Beispiel" in cooperative.run_command(*arguments, "--name=beispiel, änna")
+
+
+def test_enrols_a_charger_and_moves_to_a_new_machine_as_documented(cooperative: Cooperative) -> None:
+    cooperative.start_all()
+    cooperative.write_file("passphrase", cooperative.run_command("office", "passphrase"))
+    cooperative.run_office("mirror", "mirror")
+    cooperative.run_office("enroll-charger", "C4", "--valley=Upper", "--output-directory=C4")
+    cooperative.fund_phone()
+    expected_accounts = cooperative.run_office("reconcile")["accounts"]
+    cooperative.stop_process("office")
+    shutil.rmtree(cooperative.directory / "office")
+    assert not cooperative.run_office("restore", "mirror", "--passphrase-file=passphrase")["is_held"]
+    assert cooperative.run_office("reconcile")["accounts"] == expected_accounts
+    cooperative.answer_request("phone", "top-up", "--kwh=1", "--reference=DESK")
+    assert cooperative.plug_in("phone", "C0", "--kwh=51")["receipt"]["paid_wh"] == 51_000
+
+
+def test_first_price_values_earlier_top_ups_and_sessions(cooperative: Cooperative) -> None:
+    shutil.rmtree(cooperative.directory / "office/treasury")
+    cooperative.run_office("restore", "--empty-treasury")
+    cooperative.run_office("resume")
+    cooperative.start_all()
+    cooperative.create_phone("phone")
+    cooperative.run_office("enroll-driver", "phone.request")
+    cooperative.answer_request("phone", "top-up", "--kwh=1", "--reference=DESK")
+    cooperative.plug_in("phone", "C0", "--kwh=0.5")
+    cooperative.spread_news()
+    cooperative.set_price(40)
+    balances = {row["account"]: row["closing_minor"] for row in cooperative.run_office("reconcile")["accounts"]}
+    assert [balances[name] for name in ["cash", "prepaid_credit", "revenue", "owed_to_hosts"]] == [40, -20, -20, -15]
 
 
 def test_books_late_entries_and_corrections_in_the_next_period(cooperative: Cooperative) -> None:

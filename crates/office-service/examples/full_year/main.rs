@@ -47,7 +47,7 @@ fn main() -> Result<()> {
     );
     let file = InputFile { name: "bank.csv".into(), bytes: format!("reference,member_id,amount\n{rows}").into() };
     measure_action("import of a day's payments", ImportPayments(file).into())?;
-    measure_action("close of the month", ClosePeriod { allows_stale_ledger: true }.into())?;
+    measure_action("close of the month", ClosePeriod { allows_stale_ledger: true, ..Default::default() }.into())?;
     if !is_dry_run {
         measure_action("grants for a day's payments", DeliverPayments.into())?;
         let output = directory.path.join("statements.jsonl");

@@ -54,5 +54,5 @@ fn stale_ledger_is_not_confirmed_and_closes_only_on_request() {
     let books = cooperative.reconcile_books();
     assert_eq!((books.is_balanced, books.caveats), (false, vec![Caveat::StaleLedger { age_days: 40 }]));
     cooperative.assert_refusal(ClosePeriod::default(), "40 days old");
-    cooperative.call(ClosePeriod { allows_stale_ledger: true });
+    cooperative.call(ClosePeriod { allows_stale_ledger: true, ..Default::default() });
 }
