@@ -29,8 +29,13 @@ pub struct Sample {
 fn forward_messages(world: &World, bytes: &[u8], [input, output]: [&mut Link; 2], load: &mut Load) -> Result<Vec<u8>> {
     load.byte_count += bytes.len() as f64;
     input.push(bytes)?;
+    let messages = Result::<Vec<_>, _>::from_iter(std::iter::from_fn(|| input.receive().transpose()))?;
+    let statements = Vec::from_iter(messages.iter().map(|message| match message {
+        Message::Statement(bytes) => Statement::decode(bytes).ok(),
+        _ => None,
+    }));
     let mut encoder = StatementEncoder::default();
-    while let Some(mut message) = input.receive()? {
+    for (mut message, statement) in messages.into_iter().zip(&statements) {
         let sign_binding = |party, index| {
             let handshake_hash = *output.get_handshake_hash().expect("messages follow the handshake");
             let binding = LinkBinding { handshake_hash, peer: Peer::Charger(MEASURED_CHARGER) };
@@ -41,13 +46,8 @@ fn forward_messages(world: &World, bytes: &[u8], [input, output]: [&mut Link; 2]
             Message::Customer(customer) => customer.signature = sign_binding("driver", customer.driver),
             message => load.add_message(message)?,
         }
-        if let Message::Statement(bytes) = &message {
-            encoder.send_statement(&Statement::decode(bytes)?, |coding| {
-                message = Message::CodedStatement(coding);
-                true
-            });
-        }
-        output.send(&message)?;
+        let coding = statement.as_ref().and_then(|statement| encoder.encode_statement(statement));
+        output.send(&coding.map_or(message, Message::CodedStatement))?;
     }
     Ok(output.take_output())
 }

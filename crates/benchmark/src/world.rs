@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Founding, ScriptedCharger, derive_key};
+use cowbridge_harness::{Founding, ScriptedCharger, UniformDraft, derive_key};
 use cowbridge_node::{Network, provision_identity};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, PlugIn, Region};
 use cowbridge_protocol::{
-    ChargerId, Claim, Directory, GROUP_SIZE, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord,
-    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SegmentWriter, SharedCache, Statement, StatementDraft,
+    ChargerId, Claim, Directory, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord,
+    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SegmentWriter, SharedCache,
 };
 use cowbridge_runtime::{FileFormat, GenesisFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
@@ -208,8 +208,8 @@ impl World {
         });
         let claims = Vec::from_iter(voted.iter().zip(accepted).map(|(&voted, &accepted)| [voted, accepted]));
         let counter = 1 + (signing_s.max(self.history_s.min(self.elapsed_s)) / 60) as u32;
-        let draft = StatementDraft { signer, counter, quorum_set: &self.quorum_set, claims: &claims, singles: &[] };
-        Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
+        let draft = UniformDraft { signer, counter, quorum_set: &self.quorum_set, claims: &claims, singles: &[] };
+        self.founding.sign_statement(&draft).as_bytes().to_vec()
     }
 
     fn list_signers(&self) -> impl Iterator<Item = ChargerId> {
@@ -229,7 +229,7 @@ impl World {
         messages.par_extend(signers.into_par_iter().map(|signer| Message::Statement(self.sign_statement(signer))));
         let authorized_start = if self.elapsed_s <= self.history_s { u32::MAX } else { 0 };
         let mut writer = SegmentWriter::default();
-        for origin in self.origins.iter().filter(|origin| is_selected(origin.log / GROUP_SIZE as u32)) {
+        for origin in self.origins.iter().filter(|origin| is_selected(origin.log / 32)) {
             for segment in origin.list_undelivered() {
                 writer.write(segment, origin.delivered_length, authorized_start, true);
                 if writer.count_bytes() >= MESSAGE_BYTES {
@@ -245,8 +245,12 @@ impl World {
     pub fn load_phone(&self, phone: &mut Phone, news: &[Message]) -> Result<()> {
         let plug_in = PlugIn { window_bytes: 3 * DEFAULT_WINDOW_BYTES, ..self.plan_plug_in(0) };
         let (mut source, _) = ScriptedCharger::connect(&self.founding, 1, phone, plug_in)?;
-        let request_statement =
-            |signer| StatementPosition { signer, counter: u32::MAX, fingerprint: 0, interest_age_hours: 0 };
+        let request_statement = |signer| StatementPosition {
+            signer,
+            counter: u32::MAX,
+            interest_age_hours: 0,
+            ..StatementPosition::default()
+        };
         let summary = Summary {
             records: std::iter::once(0..u64::MAX).collect(),
             statements: self.list_signers().map(request_statement).collect(),

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, RecordNumber};
@@ -44,8 +44,8 @@ pub struct Charger {
 }
 
 impl Charger {
-    pub fn open(network: Network, quorum_set: QuorumSet, disks: Disks) -> Result<Self, NodeError> {
-        let node = Node::open(network, quorum_set, disks)?;
+    pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
+        let node = Node::open(network, policy, disks)?;
         let Peer::Charger(id) = node.get_identity().peer else { return Err(Unavailable::NoLog.into()) };
         let sessions = match node.get_guarded_data() {
             [] => Vec::new(),

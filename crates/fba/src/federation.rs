@@ -61,6 +61,10 @@ impl Federation {
         self.fast_set = self.own_set.derive_fast_set(fast_margin).ok();
     }
 
+    pub fn get_own_node(&self) -> Option<NodeIndex> {
+        self.own_node
+    }
+
     pub fn get_own_set(&self) -> &QuorumSet {
         &self.own_set
     }

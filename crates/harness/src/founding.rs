@@ -38,6 +38,18 @@ impl Founding {
         Self::from_chargers((0..charger_count).map(Self::describe_charger).collect())
     }
 
+    /// The valleys are named `valley-0`, `valley-1` and so on.
+    pub fn from_valley_sizes(sizes: &[usize]) -> Self {
+        let valleys =
+            sizes.iter().enumerate().flat_map(|(index, &size)| std::iter::repeat_n(format!("valley-{index}"), size));
+        Self::from_chargers(
+            (0..)
+                .zip(valleys)
+                .map(|(charger, valley)| ChargerInfo { valley, ..Self::describe_charger(charger) })
+                .collect(),
+        )
+    }
+
     pub fn from_chargers(chargers: Vec<ChargerInfo>) -> Self {
         let charger_count = chargers.len() as u32;
         let open_accounts = |driver| {

@@ -7,9 +7,11 @@ mod founding;
 pub mod fuzzing;
 mod machine;
 mod scripted;
+mod statements;
 
 pub use branch::Branch;
 pub use cooperative::{Cooperative, Exchange, run_contact};
 pub use founding::{DRIVER_COUNT, Founding, OPENING_WH, derive_key};
 pub use machine::Machine;
 pub use scripted::{ScriptedCharger, ScriptedPhone};
+pub use statements::UniformDraft;

@@ -1,7 +1,7 @@
 //! A charger with its two disks.
 
 use cowbridge_charger::Charger;
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::{LogState, Posting, PostingKind};
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError, provision_identity};
 use cowbridge_protocol::{ChargerId, Claim, DriverId};
@@ -14,33 +14,33 @@ pub struct Machine {
     /// Shared by both disks.
     pub fault_plan: FaultPlan,
     /// Takes effect at the next restart.
-    pub quorum_set: QuorumSet,
+    pub policy: QuorumPolicy,
     network: Network,
 }
 
 impl Machine {
-    pub fn provision(network: &Network, identity: &Identity, quorum_set: QuorumSet) -> Self {
+    pub fn provision(network: &Network, identity: &Identity, policy: impl Into<QuorumPolicy>) -> Self {
         let mut secure = MemoryDisk::new();
         provision_identity(&mut secure, identity).unwrap();
-        Self::open(network, quorum_set, MemoryDisk::new(), secure).unwrap()
+        Self::open(network, policy, MemoryDisk::new(), secure).unwrap()
     }
 
     pub fn open(
         network: &Network,
-        quorum_set: QuorumSet,
+        policy: impl Into<QuorumPolicy>,
         data: MemoryDisk,
         secure: MemoryDisk,
     ) -> Result<Self, NodeError> {
-        let fault_plan = FaultPlan::new();
+        let (policy, fault_plan) = (policy.into(), FaultPlan::new());
         [&data, &secure].iter().for_each(|disk| disk.set_fault_plan(&fault_plan));
         let disks = Disks { data: Box::new(data.clone()), secure: Box::new(secure.clone()) };
-        let charger = Charger::open(network.clone(), quorum_set.clone(), disks)?;
-        Ok(Self { charger, data, secure, fault_plan, quorum_set, network: network.clone() })
+        let charger = Charger::open(network.clone(), policy.clone(), disks)?;
+        Ok(Self { charger, data, secure, fault_plan, policy, network: network.clone() })
     }
 
     /// Starts a second machine from copies of both disks.
     pub fn duplicate(&self) -> Result<Self, NodeError> {
-        Self::open(&self.network, self.quorum_set.clone(), self.data.copy_contents(), self.secure.copy_contents())
+        Self::open(&self.network, self.policy.clone(), self.data.copy_contents(), self.secure.copy_contents())
     }
 
     /// Cuts the power, and starts again without any injected fault. `seed` decides which unsynced bytes survive.

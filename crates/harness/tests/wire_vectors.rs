@@ -113,16 +113,16 @@ fn build_vectors() -> Vec<Value> {
         vectors.add_vector(name, terms, encode(&Receipt::sign(network, &charger_key, terms)));
     }
 
-    let (quorum_set, claims) = (&QuorumSet::new_flat(1, 0..1), &[[Some(Claim { length: 1, hash: entry_hash }), None]]);
-    let draft = StatementDraft { signer: 0, counter: 90, quorum_set, claims, singles: &[] };
+    let logs = vec![LogClaims { claims: [Some(Claim { length: 1, hash: entry_hash }), None], ..LogClaims::default() }];
+    let quorum_set = &QuorumSet::new_flat(1, 0..1);
+    let draft =
+        StatementDraft { counter: 90, sections: vec![SectionDraft { quorum_set, logs }], ..StatementDraft::default() };
     let statement = Statement::sign(&directory, &charger_key, &draft);
     vectors.add_vector("statement", "charger 0, counter 90, trusts itself, votes for entry 0", statement.as_bytes());
     let mut encoder = StatementEncoder::default();
     for name in ["first in a flight", "repeated in that flight"] {
-        encoder.send_statement(&statement, |coding| {
-            vectors.add_message(&format!("the statement above, {name}"), Message::CodedStatement(coding));
-            true
-        });
+        let coding = encoder.encode_statement(&statement).unwrap();
+        vectors.add_message(&format!("the statement above, {name}"), Message::CodedStatement(coding));
     }
     let summary =
         Summary { logs: vec![LogPosition { end: 1, fingerprint: 9, ..Default::default() }], ..Default::default() };

@@ -10,12 +10,13 @@ pub struct Chain {
     segments: Vec<Segment>,
     /// A function of `segments`. Every contact reads it for every log, so it is stored inline.
     last_run: LastRun,
-    /// No entry at or beyond this length has ever been held without its authorizations.
-    stripped_end: u32,
+    /// Shorter segments with authorizations that `segments` lacks. Authorizations verify only up to a signed head, so a
+    /// copy without them that has overtaken them cannot absorb them.
+    overtaken: Box<[Segment]>,
 }
 
-/// As much of a hash as a fingerprint needs.
-pub type HashPrefix = [u8; 16];
+/// Only the last few blocks of a log are being voted on.
+const MAX_OVERTAKEN_COUNT: usize = 4;
 
 /// The contiguous entries that end at the tip. All zero in an empty chain.
 #[derive(Clone, Debug, Default)]
@@ -24,7 +25,7 @@ struct LastRun {
     previous_end: u32,
     start: u32,
     end: u32,
-    end_hash_prefix: HashPrefix,
+    end_hash: Hash,
 }
 
 impl LastRun {
@@ -33,23 +34,24 @@ impl LastRun {
         let gap =
             segments.windows(2).map(|pair| (pair[0].get_end(), pair[1].get_start())).rfind(|(end, start)| end != start);
         let (previous_end, start) = gap.unwrap_or((0, segments[0].get_start()));
-        Self { previous_end, start, end: tip.get_end(), end_hash_prefix: *get_prefix(&tip.get_head().value.hash) }
+        Self { previous_end, start, end: tip.get_end(), end_hash: tip.get_head().value.hash }
     }
 }
 
 #[inline]
-fn get_prefix(hash: &Hash) -> &HashPrefix {
-    hash.first_chunk().expect("a hash is longer than its prefix")
+fn has_authorizations(segment: &Segment, sequence: u32) -> bool {
+    (segment.get_authorized_start()..segment.get_end()).contains(&sequence)
 }
 
 impl Chain {
-    pub const fn new() -> Self {
-        let last_run = LastRun { previous_end: 0, start: 0, end: 0, end_hash_prefix: [0; _] };
-        Self { segments: Vec::new(), last_run, stripped_end: 0 }
-    }
-
     pub fn list_segments(&self) -> &[Segment] {
         &self.segments
+    }
+
+    /// Returns the segments that hold authorizations beyond those of [`Self::list_segments`], at most one per block and
+    /// in order. Inserting both lists in turn restores the chain.
+    pub fn list_overtaken(&self) -> &[Segment] {
+        &self.overtaken
     }
 
     pub fn get_tip(&self) -> Option<&Segment> {
@@ -99,12 +101,27 @@ impl Chain {
         &segments[..segments.iter().take_while(is_contiguous).count()]
     }
 
-    /// Returns the first segment that lacks the authorizations of an entry at or beyond `length`. In the usual case
-    /// that there is none, it follows no pointer.
+    /// Returns the segment that holds the entry at `sequence`, and if possible the authorizations from
+    /// `authorized_start` on.
     #[inline]
-    pub fn find_stripped_segment(&self, length: u32) -> Option<&Segment> {
-        let segments = if length < self.stripped_end { self.list_after(length) } else { &[] };
-        segments.iter().find(|segment| segment.get_authorized_start() > length.max(segment.get_start()))
+    pub fn select_segment(&self, sequence: u32, authorized_start: u32) -> Option<&Segment> {
+        let (segment, authorized_start) = (self.find_segment(sequence)?, authorized_start.max(sequence));
+        let is_better = |other: &&Segment| {
+            authorized_start < segment.get_authorized_start()
+                && other.get_start() <= sequence
+                && has_authorizations(other, authorized_start)
+        };
+        Some(self.overtaken.iter().find(is_better).unwrap_or(segment))
+    }
+
+    /// Returns the first sequence number from `start` on whose authorizations the chain lacks.
+    #[inline]
+    pub fn find_authorized_end(&self, mut start: u32) -> u32 {
+        while let Some(segment) = self.select_segment(start, start).filter(|segment| has_authorizations(segment, start))
+        {
+            start = segment.get_end();
+        }
+        start
     }
 
     /// Returns the segment that holds the entry at `sequence`.
@@ -115,16 +132,10 @@ impl Chain {
 
     #[inline]
     pub fn get_hash(&self, length: u32) -> Option<&Hash> {
-        self.list_after(length.saturating_sub(1)).iter().take(2).find_map(|segment| segment.get_hash(length))
-    }
-
-    /// Like [`Self::get_hash`], but follows no pointer if `length` is the end.
-    #[inline]
-    pub fn get_hash_prefix(&self, length: u32) -> Option<&HashPrefix> {
-        match length > 0 && length == self.get_end() {
-            true => Some(&self.last_run.end_hash_prefix),
-            false => self.get_hash(length).map(get_prefix),
+        if length > 0 && length == self.get_end() {
+            return Some(&self.last_run.end_hash);
         }
+        self.list_after(length.saturating_sub(1)).iter().take(2).find_map(|segment| segment.get_hash(length))
     }
 
     /// Returns a segment of this chain that conflicts with `segment`.
@@ -139,7 +150,14 @@ impl Chain {
         let index = self.segments.len() - self.list_after(block_index * BLOCK_LENGTH).len();
         match self.segments.get_mut(index).filter(|held| held.get_block_index() == block_index) {
             Some(held) => match held.merge(&segment) {
-                Some(merged) => *held = merged,
+                Some(merged) => {
+                    let authorized_start = merged.get_authorized_start();
+                    for part in [std::mem::replace(held, merged), segment] {
+                        if part.get_authorized_start() < part.get_end().min(authorized_start) {
+                            self.keep_overtaken(part);
+                        }
+                    }
+                }
                 None if segment.get_end() > held.get_end() => *held = segment,
                 None => {}
             },
@@ -149,10 +167,6 @@ impl Chain {
                 }
                 self.segments.insert(index, segment);
             }
-        }
-        let inserted = &self.segments[index];
-        if inserted.get_authorized_start() > inserted.get_start() {
-            self.stripped_end = self.stripped_end.max(inserted.get_authorized_start());
         }
         // Usually the last run has only grown at its end, which the last two segments show.
         let recent_run = LastRun::from_segments(&self.segments[self.segments.len().saturating_sub(2)..]);
@@ -164,18 +178,34 @@ impl Chain {
         };
     }
 
+    fn keep_overtaken(&mut self, segment: Segment) {
+        match self.overtaken.binary_search_by_key(&segment.get_block_index(), Segment::get_block_index) {
+            Ok(index) => self.overtaken[index] = self.overtaken[index].merge(&segment).unwrap_or(segment),
+            Err(index) => {
+                let mut overtaken = std::mem::take(&mut self.overtaken).into_vec();
+                overtaken.insert(index, segment);
+                self.overtaken = overtaken.split_off(overtaken.len().saturating_sub(MAX_OVERTAKEN_COUNT)).into();
+            }
+        }
+    }
+
+    fn retain_overtaken(&mut self, is_kept: impl Fn(&Segment) -> bool) {
+        self.overtaken = std::mem::take(&mut self.overtaken).into_iter().filter(is_kept).collect();
+    }
+
     /// Drops the authorizations of the segments that end at or before `length`.
     pub fn strip_until(&mut self, length: u32) {
         let count = self.segments.len() - self.list_after(length).len();
         let authorized = self.segments[..count].iter_mut().filter(|held| held.get_authorized_start() < held.get_end());
         authorized.for_each(|segment| *segment = segment.narrow(0, u32::MAX));
-        self.stripped_end = self.stripped_end.max(length);
+        self.retain_overtaken(|segment| segment.get_end() > length);
     }
 
     /// Removes and returns the segments that end at or before `length`.
     pub fn drain_until(&mut self, length: u32) -> std::vec::Drain<'_, Segment> {
         let count = self.segments.len() - self.list_after(length).len();
         self.last_run = LastRun::from_segments(&self.segments[count..]);
+        self.retain_overtaken(|segment| segment.get_end() > length);
         self.segments.drain(..count)
     }
 
@@ -183,6 +213,8 @@ impl Chain {
     pub fn drain_after(&mut self, length: u32) -> std::vec::Drain<'_, Segment> {
         let count = self.segments.len() - self.list_after(length).len();
         self.last_run = LastRun::from_segments(&self.segments[..count]);
+        let end = self.get_end();
+        self.retain_overtaken(|segment| segment.get_end() <= end);
         self.segments.drain(count..)
     }
 }

@@ -13,7 +13,7 @@ pub mod v1;
 pub use account::{Account, Channel, OpenSession};
 pub use accounts::Accounts;
 pub use advances::Advances;
-pub use chain::{Chain, HashPrefix};
+pub use chain::Chain;
 pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};
 pub use state::{Authorizations, Citations, DatedReport, LogState, Posting, PostingKind, Transfer};

@@ -14,10 +14,8 @@ const MAX_SEGMENT_COUNT: usize = 4;
 /// What a loop is about to read of one chain.
 #[derive(Clone, Copy)]
 pub enum ChainAccess {
-    /// [`Chain::get_hash_prefix`] at a length.
+    /// [`Chain::get_hash`] at a length.
     Hash(u32),
-    /// The size of the entries from `start` on.
-    Size { start: u32, authorized_start: u32 },
     /// The entries from `start` on.
     Entries { start: u32, authorized_start: u32 },
 }
@@ -25,7 +23,7 @@ pub enum ChainAccess {
 impl ChainAccess {
     #[inline]
     fn get_start(self) -> u32 {
-        let (Self::Hash(start) | Self::Size { start, .. } | Self::Entries { start, .. }) = self;
+        let (Self::Hash(start) | Self::Entries { start, .. }) = self;
         start
     }
 }
@@ -51,9 +49,6 @@ fn prefetch_batch(accesses: &[(&Chain, ChainAccess)]) {
     for &(chain, access) in accesses {
         let (depth, start, authorized_start, segment_count) = match access {
             ChainAccess::Hash(length) => (PrefetchDepth::Hash, length, 0, 1),
-            ChainAccess::Size { start, authorized_start } => {
-                (PrefetchDepth::Hash, start, authorized_start, MAX_SEGMENT_COUNT)
-            }
             ChainAccess::Entries { start, authorized_start } => {
                 (PrefetchDepth::Streams, start, authorized_start, MAX_SEGMENT_COUNT)
             }

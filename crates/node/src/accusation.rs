@@ -92,7 +92,7 @@ impl Node {
                 let id = segment.get_log();
                 if !self.evidence.contains_key(&id) && self.find_violation(&segment, *sequence, replay_count).is_some()
                 {
-                    self.convict(id, Evidence::Accusation(accusation.clone()));
+                    self.convict(id, Evidence::Accusation(Accusation::from_invalid_entry(&segment, *sequence)));
                 }
                 Ok(())
             }
@@ -105,11 +105,6 @@ impl Node {
         let log = &self.replica.logs[id as usize];
         let is_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && self.evidence.contains_key(&id);
         if is_invalid { log.held.min(log.get_settled().max(log.get_checked() + 1)) } else { log.held }
-    }
-
-    /// Returns the length up to which phones get the entries of a log.
-    pub(crate) fn find_relay_end(&self, id: ChargerId) -> u32 {
-        self.replica.logs[id as usize].find_relayable_length().min(self.find_useful_length(id))
     }
 
     /// Returns the rule that the entry at `sequence` of `segment` breaks, if the replica holds its prefix.

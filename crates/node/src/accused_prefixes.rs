@@ -2,10 +2,16 @@
 //!
 //! A node sends them only for accusations that it has confirmed, so a false one causes no download.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Evidence};
-use cowbridge_sync::{LogPosition, Salt, Sender, Summary};
+use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use cowbridge_sync::{
+    EvidencePosition, LogPosition, MAX_ACCUSATION_BYTES_PER_CONTACT, NO_AUTHORIZATIONS, Piece, Salt, Sender, Summary,
+};
 
 use crate::Node;
 
@@ -13,18 +19,77 @@ use crate::Node;
 const MAX_PREFIX_ENTRY_COUNT: u32 = 4_096;
 /// Outlasts a road closure. Without an end, phones would fetch every prefix again after each eviction.
 const PREFIX_RELAY_DURATION_S: u64 = 30 * 86_400;
-/// Prefixes leave at least this fraction of the window to the entries that exist nowhere else.
-const RESERVE_DIVISOR: usize = 32;
+const ACCUSATION_TIMES_FILE: &str = "accusation-times";
+const ACCUSATION_TIMES_VERSION: u16 = 2;
+
+pub(crate) fn load_accusation_times(disk: &dyn Disk) -> Result<BTreeMap<ChargerId, i64>, StorageError> {
+    match load_value(disk, ACCUSATION_TIMES_FILE, ACCUSATION_TIMES_VERSION) {
+        Err(StorageError::Corrupt { .. }) => Ok(BTreeMap::new()),
+        result => result.map(Option::unwrap_or_default),
+    }
+}
 
 impl Node {
-    /// Sends the entries of recently accused logs that the phone lacks, newest first, and moves its tips in `phone`.
-    pub(crate) fn send_accused_prefixes(&mut self, sender: &mut Sender, phone: &mut Summary, salt: &Salt, time: i64) {
+    /// Notes the time of each new accusation, durably.
+    pub(crate) fn save_accusation_times(&mut self, time: i64) -> Result<(), StorageError> {
+        let old_count = self.accusation_times.len();
         let accusations = self.evidence.iter().filter(|(_, evidence)| matches!(***evidence, Evidence::Accusation(_)));
         accusations.for_each(|(&id, _)| _ = self.accusation_times.entry(id).or_insert(time));
-        for (&id, &accusation_time) in &self.accusation_times {
-            if time.abs_diff(accusation_time) < PREFIX_RELAY_DURATION_S
-                && let Some(position) = phone.logs.get_mut(id as usize)
-            {
+        if self.accusation_times.len() == old_count {
+            return Ok(());
+        }
+        save_value(
+            &mut *self.replica.archive.disk,
+            ACCUSATION_TIMES_FILE,
+            ACCUSATION_TIMES_VERSION,
+            &self.accusation_times,
+        )
+    }
+
+    fn is_recently_accused(&self, id: ChargerId, time: i64) -> bool {
+        self.evidence.get(&id).is_some_and(|evidence| matches!(**evidence, Evidence::Accusation(_)))
+            && self
+                .accusation_times
+                .get(&id)
+                .is_none_or(|&first_time| time.abs_diff(first_time) < PREFIX_RELAY_DURATION_S)
+    }
+
+    /// Lists the evidence that a phone with the sorted `positions` lacks, smallest first.
+    pub(crate) fn list_missing_evidence(
+        &self,
+        positions: &[EvidencePosition],
+        salt: &Salt,
+        time: i64,
+    ) -> Vec<(ChargerId, Arc<Evidence>)> {
+        let is_missing = |&(&id, evidence): &(&ChargerId, &Arc<Evidence>)| {
+            let held = &positions[positions.partition_point(|position| position.accused < id)..];
+            match held.first().filter(|position| position.accused == id) {
+                None => true,
+                Some(EvidencePosition { accusation_fingerprint: None, .. }) => false,
+                // What the phone holds may be false. Once chargers have had time to convict, that no longer matters.
+                Some(_) if self.is_recently_accused(id, time) => {
+                    held.binary_search(&EvidencePosition::new(id, evidence, salt)).is_err()
+                }
+                Some(_) => matches!(**evidence, Evidence::Proof(_)),
+            }
+        };
+        let missing = self.evidence.iter().filter(is_missing);
+        let mut missing = Vec::from_iter(missing.map(|(&id, evidence)| (encode(evidence).len(), id, evidence.clone())));
+        missing.sort_by_key(|&(byte_count, id, _)| (byte_count, id));
+        let mut accusation_bytes = 0;
+        missing.retain(|(byte_count, _, evidence)| {
+            matches!(**evidence, Evidence::Proof(_)) || {
+                accusation_bytes += byte_count;
+                accusation_bytes <= MAX_ACCUSATION_BYTES_PER_CONTACT
+            }
+        });
+        missing.into_iter().map(|(_, id, evidence)| (id, evidence)).collect()
+    }
+
+    /// Sends the entries of recently accused logs that the phone lacks, newest first, and moves its tips in `phone`.
+    pub(crate) fn send_accused_prefixes(&self, sender: &mut Sender, phone: &mut Summary, salt: &Salt, time: i64) {
+        for &id in self.evidence.keys().filter(|&&id| self.is_recently_accused(id, time)) {
+            if let Some(position) = phone.logs.get_mut(id as usize) {
                 self.send_prefix(sender, id, position, salt);
             }
         }
@@ -32,8 +97,8 @@ impl Node {
 
     fn send_prefix(&self, sender: &mut Sender, id: ChargerId, position: &mut LogPosition, salt: &Salt) {
         let chain = &self.replica.logs[id as usize].chain;
-        let compute_fingerprint = |length| chain.get_hash_prefix(length).map(|hash| salt.compute_fingerprint(hash));
-        let (end, is_empty) = (self.find_relay_end(id), position.start == position.end);
+        let compute_fingerprint = |length| chain.get_hash(length).map(|hash| salt.compute_fingerprint(hash));
+        let (end, is_empty) = (self.find_useful_length(id), position.start == position.end);
         // A fork yields a proof, which needs no prefix. And `position` says nothing about the entries before a gap.
         let is_forked = !is_empty && compute_fingerprint(position.end).is_some_and(|own| own != position.fingerprint);
         if is_forked || position.start > end {
@@ -53,17 +118,18 @@ impl Node {
 
     /// Sends as many of the last blocks of `entries` as fit, and returns the sequence number at which they start.
     fn send_suffix(&self, sender: &mut Sender, id: ChargerId, entries: Range<u32>) -> u32 {
-        let reserved_bytes = sender.get_window_bytes() / RESERVE_DIVISOR;
-        let mut budget_bytes = sender.count_remaining_bytes().saturating_sub(reserved_bytes) * 3 / 4;
+        let build_piece =
+            |entries| Piece { log: id, entries, authorized_start: NO_AUTHORIZATIONS, has_start_hash: true };
+        let mut budget_bytes = sender.count_remaining_bytes();
         let mut start = entries.end.max(entries.start);
         while start > entries.start {
             let block = ((start - 1) / BLOCK_LENGTH * BLOCK_LENGTH).max(entries.start)..start;
-            let Some(rest_bytes) = budget_bytes.checked_sub(self.measure_entries(id, block.clone(), true)) else {
+            let Some(rest_bytes) = budget_bytes.checked_sub(self.replica.get_log(id).measure_operations(&block)) else {
                 break;
             };
             (start, budget_bytes) = (block.start, rest_bytes);
         }
-        self.send_entries(sender, id, start..entries.end, true);
+        self.send_entries(sender, &build_piece(start..entries.end), usize::MAX);
         start
     }
 }

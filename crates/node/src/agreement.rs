@@ -1,11 +1,11 @@
 //! Federated voting on the followed branch of every log: vote, accept, finalize.
 
 use cowbridge_ledger::{Dependency, Rejection};
-use cowbridge_protocol::{Accusation, ChargerId, Evidence, GROUP_SIZE, Lanes, SegmentWriter, Side};
+use cowbridge_protocol::{Accusation, ChargerId, Evidence, Scope, Side, ValleyIndex};
 
 use crate::Node;
+use crate::consensus::LANE_COUNT;
 use crate::log::Log;
-use crate::peers::collect_lanes;
 
 impl Node {
     /// Applies the voting rules until nothing changes. The result is in memory only: see [`Node::commit`].
@@ -17,36 +17,49 @@ impl Node {
         self.wake_blocked_logs();
         // A dependency that is present and does not match wakes its log once, so only new finality repeats the loop.
         loop {
-            let is_voter = self.is_voter();
-            self.peers.verify_pending(&mut self.replica, is_voter, self.is_one_exchange);
-            let group_count = self.replica.dirty_groups.len();
-            let dirty_groups = std::mem::replace(&mut self.replica.dirty_groups, vec![false; group_count]);
-            let mut has_finalized = false;
-            for group in (0..group_count).filter(|&group| dirty_groups[group]) {
-                has_finalized |= self.tally_group(group);
+            self.verify_statements(0..self.committees.list_committees().len());
+            let (dirty_valleys, mut has_finalized) = (self.replica.take_dirty_valleys(), false);
+            if dirty_valleys.is_empty() {
+                return;
             }
-            self.resolve_forks(&dirty_groups);
+            for &valley in &dirty_valleys {
+                (0..self.replica.count_batches(valley))
+                    .for_each(|batch| has_finalized |= self.tally_batch(valley, batch));
+                self.resolve_forks(valley);
+            }
             if has_finalized {
                 self.wake_blocked_logs();
             }
-            if !self.replica.dirty_groups.contains(&true) {
-                return;
-            }
+        }
+    }
+
+    pub(crate) fn verify_statements(&mut self, committee_indexes: std::ops::Range<usize>) {
+        for index in committee_indexes {
+            let is_voter =
+                self.is_publishing(self.committees.find_own_scope(&self.committees.list_committees()[index]));
+            self.committees.list_committees_mut()[index].verify_statements(&mut self.replica, is_voter);
+        }
+    }
+
+    /// Returns whether some charger requests this node's statements of `scope`.
+    pub(crate) fn is_publishing(&self, scope: Scope) -> bool {
+        !self.own_guard.is_halted
+            && self.replica.own_log.is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
+    }
+
+    /// Notes that what the node claims of log `id` has changed since its last statement.
+    pub(crate) fn mark_claim_changed(&mut self, id: ChargerId) {
+        if let Some(committee) = self.committees.find_committee(id, &self.replica) {
+            self.is_statement_stale[self.committees.find_own_scope(committee) as usize] = true;
         }
     }
 
     /// Raises each log's settled length to what a blocking set claims, so that at least one honest member does.
     pub(crate) fn update_settled_lengths(&mut self) {
-        if !std::mem::take(&mut self.peers.has_new_claims) {
-            return;
-        }
-        for (group, logs) in self.replica.logs.chunks_mut(GROUP_SIZE).enumerate() {
-            let get_claimed = |id| {
-                self.peers.get_latest(id).map_or(Lanes::default(), |latest| latest.get_lengths(group, Side::Accepted))
-            };
-            let lengths = self.federation.get_own_set().find_blocking_lengths(&get_claimed);
-            logs.iter_mut().zip(lengths).for_each(|(log, length)| log.settled = log.settled.max(length));
-        }
+        self.committees
+            .list_committees_mut()
+            .iter_mut()
+            .for_each(|committee| committee.count_claims(&mut self.replica));
     }
 
     pub(crate) fn wake_blocked_logs(&mut self) {
@@ -64,31 +77,38 @@ impl Node {
         }
     }
 
-    /// Returns whether any log of the group has a longer final prefix than before.
-    fn tally_group(&mut self, group: usize) -> bool {
-        let ids =
-            (group * GROUP_SIZE) as ChargerId..self.replica.count_logs().min(((group + 1) * GROUP_SIZE) as ChargerId);
+    /// Returns whether any log of the batch has a longer final prefix than before.
+    fn tally_batch(&mut self, valley: ValleyIndex, batch: usize) -> bool {
+        let ids = Vec::from_iter(
+            self.replica.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..]
+                .iter()
+                .copied()
+                .take(LANE_COUNT),
+        );
+        let ids = ids.iter().copied();
         let describe = |node: &Self| {
-            [Log::get_voted, Log::get_accepted, Log::get_finalized].map(|get| collect_lanes(&node.replica, group, get))
+            [Log::get_voted, Log::get_accepted, Log::get_finalized]
+                .map(|get| node.replica.collect_lanes(valley, batch, get))
         };
         let before = describe(self);
         for id in ids.clone() {
             self.recover_ballot(id);
             if !self.replica.logs[id as usize].ballot.is_stopped() && !self.is_in_good_standing(id) {
                 self.replica.logs[id as usize].ballot.stop_voting();
-                self.is_statement_stale = true;
+                self.mark_claim_changed(id);
             }
             self.check_and_vote(id, 0);
         }
         let mut lengths = describe(self);
         // Opening a node writes nothing, so it must not conclude more than the guard holds.
-        if self.last_commit.is_some() && collect_lanes(&self.replica, group, |log| log.held) != lengths[2] {
+        if self.last_commit.is_some() && self.replica.collect_lanes(valley, batch, |log| log.held) != lengths[2] {
             // An accept by the blocking rule can unlock entries to vote for, and that vote can complete a quorum.
             let mut has_voted = true;
             while std::mem::take(&mut has_voted) {
-                let acceptable = self.federation.find_acceptable_lengths(
-                    |id| self.get_backed_lengths(id, Side::Voted, group, &lengths[0]),
-                    |id| self.get_backed_lengths(id, Side::Accepted, group, &lengths[1]),
+                let committee = &self.committees.list_committees()[usize::from(valley)];
+                let acceptable = committee.get_federation().find_acceptable_lengths(
+                    |id| committee.get_backed_lengths(id, Side::Voted, batch, &lengths[0]),
+                    |id| committee.get_backed_lengths(id, Side::Accepted, batch, &lengths[1]),
                 );
                 for (id, acceptable) in ids.clone().zip(acceptable) {
                     let log = &self.replica.logs[id as usize];
@@ -98,20 +118,18 @@ impl Node {
                 }
                 lengths = describe(self);
             }
-            let quorum = self.federation.find_final_lengths(
-                |id| self.get_backed_lengths(id, Side::Voted, group, &lengths[0]),
-                |id| self.get_backed_lengths(id, Side::Accepted, group, &lengths[1]),
+            let committee = &self.committees.list_committees()[usize::from(valley)];
+            let quorum = committee.get_federation().find_final_lengths(
+                |id| committee.get_backed_lengths(id, Side::Voted, batch, &lengths[0]),
+                |id| committee.get_backed_lengths(id, Side::Accepted, batch, &lengths[1]),
             );
-            ids.zip(quorum).for_each(|(id, length)| self.replica.logs[id as usize].ballot.finalize(length));
-            lengths[2] = collect_lanes(&self.replica, group, Log::get_finalized);
+            ids.clone().zip(quorum).for_each(|(id, length)| self.replica.logs[id as usize].ballot.finalize(length));
+            lengths[2] = self.replica.collect_lanes(valley, batch, Log::get_finalized);
         }
-        self.is_statement_stale |= lengths[..2] != before[..2];
+        if lengths[..2] != before[..2] {
+            ids.take(1).for_each(|id| self.mark_claim_changed(id));
+        }
         lengths[2] != before[2]
-    }
-
-    #[inline]
-    pub(crate) fn get_backed_lengths(&self, id: ChargerId, side: Side, group: usize, own_lengths: &Lanes) -> Lanes {
-        if Some(id) == self.replica.own_log { *own_lengths } else { self.peers.get_backed_lengths(id, side, group) }
     }
 
     /// Checks new entries, accepts those below `acceptable_length`, and votes for the rest. Returns whether the checked
@@ -131,10 +149,12 @@ impl Node {
             log.ballot.vote(checked);
         }
         if is_invalid && !self.evidence.contains_key(&id) {
-            let segment = self.replica.read_segment(id, checked).map(|segment| SegmentWriter::encode_all([&*segment]));
-            if let Some(segment) = segment {
-                self.convict(id, Evidence::Accusation(Accusation::InvalidEntry { sequence: checked, segment }));
-            }
+            let accusation =
+                self.replica.get_log(id).chain.select_segment(checked, checked).map(std::borrow::Cow::Borrowed);
+            let accusation = accusation
+                .or_else(|| self.replica.read_segment(id, checked))
+                .map(|segment| Accusation::from_invalid_entry(&segment, checked));
+            accusation.into_iter().for_each(|accusation| self.convict(id, Evidence::Accusation(accusation)));
         }
         has_grown
     }
@@ -149,7 +169,7 @@ impl Node {
         let accepted = log.unrecovered_accept.and_then(|_| compute_fingerprint(log.ballot.get_accepted()));
         let voted = log.unrecovered_vote.and_then(|_| compute_fingerprint(log.ballot.get_voted()));
         let log = &mut self.replica.logs[id as usize];
-        self.is_statement_stale |= log.unrecovered_accept.is_some() && log.unrecovered_accept == accepted;
+        let has_recovered_accept = log.unrecovered_accept.is_some() && log.unrecovered_accept == accepted;
         // A mismatch here means that the data holds the wrong branch of a fork: `resolve_forks` finds the right one.
         log.unrecovered_accept = log.unrecovered_accept.filter(|&expected| Some(expected) != accepted);
         if log.unrecovered_accept.is_none() && voted.is_some() {
@@ -158,9 +178,11 @@ impl Node {
             log.unrecovered_vote = log.unrecovered_vote.filter(|&expected| Some(expected) != voted);
             if log.unrecovered_vote.is_some() && !log.ballot.is_stopped() {
                 log.ballot.stop_voting();
-                self.is_statement_stale = true;
+                return self.mark_claim_changed(id);
             }
         }
-        self.is_statement_stale |= log.can_claim_vote();
+        if has_recovered_accept || log.can_claim_vote() {
+            self.mark_claim_changed(id);
+        }
     }
 }

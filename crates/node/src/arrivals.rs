@@ -9,8 +9,8 @@ use crate::Replica;
 pub(crate) const HORIZON_S: i64 = 96 * 3_600;
 const QUIET_INTERVAL_S: i64 = 2 * 3_600;
 const MIN_INTERVAL_S: i64 = 1_800;
-/// Snapshots of a given age are kept about this fraction of that age apart.
-const INTERVAL_DIVISOR: i64 = 6;
+/// Snapshots of a given age are kept at most this fraction of that age apart.
+const INTERVAL_DIVISOR: i64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
@@ -40,15 +40,14 @@ impl Arrivals {
         let shift_s = elapsed_s - elapsed_s.clamp(MIN_INTERVAL_S, HORIZON_S / 8);
         self.snapshots.iter_mut().for_each(|(snapshot_time, _)| *snapshot_time += shift_s);
         self.snapshots.push_front((time, previous.1));
-        let (mut kept_time, oldest_time) = (time + HORIZON_S, self.snapshots.back().map_or(time, |oldest| oldest.0));
-        self.snapshots.retain(|&(snapshot_time, _)| {
-            let is_spaced = kept_time - snapshot_time >= (time - kept_time) / INTERVAL_DIVISOR;
-            let is_kept = time - kept_time <= HORIZON_S && (is_spaced || snapshot_time == oldest_time);
-            if is_kept {
-                kept_time = snapshot_time;
+        let recent_count = self.snapshots.partition_point(|(snapshot_time, _)| time - snapshot_time < HORIZON_S);
+        self.snapshots.truncate(recent_count + 1);
+        for index in (1..self.snapshots.len() - 1).rev() {
+            let (newer_time, older_time) = (self.snapshots[index - 1].0, self.snapshots[index + 1].0);
+            if newer_time - older_time <= (time - newer_time) / INTERVAL_DIVISOR {
+                self.snapshots.remove(index);
             }
-            is_kept
-        });
+        }
     }
 
     /// Returns whether so few phones come here that the node matters little as a relay.

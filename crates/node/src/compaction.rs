@@ -8,10 +8,10 @@
 //! was encoded, and replaying it is idempotent, so the two together restore the latest state. Until the last step the
 //! previous snapshot and the whole journal stay in place, so a crash only discards the staging file.
 
-use cowbridge_protocol::{ChargerId, GROUP_SIZE};
+use cowbridge_protocol::ChargerId;
 use cowbridge_storage::StorageError;
 
-use crate::store::{JOURNAL_FILE, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, Store, name_journal};
+use crate::store::{JOURNAL_FILE, LOGS_PER_FRAME, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, Store, name_journal};
 use crate::{Node, NodeError};
 
 const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
@@ -136,7 +136,7 @@ impl Node {
             self.replica.archive.disk.append(STAGED_SNAPSHOT_FILE, bytes.as_slice()).map_err(name_staged_snapshot)?;
             max_bytes -= bytes.count();
             if unwritten_bytes.is_empty() && remaining_logs.start < remaining_logs.end {
-                let group = remaining_logs.start..remaining_logs.end.min(remaining_logs.start + GROUP_SIZE);
+                let group = remaining_logs.start..remaining_logs.end.min(remaining_logs.start + LOGS_PER_FRAME);
                 remaining_logs.start = group.end;
                 *unwritten_bytes = self.encode_snapshot_group(group);
             }

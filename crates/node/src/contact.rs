@@ -1,12 +1,14 @@
 //! The answering end of a contact.
 
+use std::sync::Arc;
+
 use cowbridge_protocol::{Accusation, ChargerId, Evidence};
+use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
-    ContactError, Hello, Link, LinkBinding, LogPosition, MAX_RECEIPT_QUERY_COUNT, MAX_WANTED_HEAD_COUNT, Message, Salt,
-    Sender, Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    ContactError, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender, Summary,
+    check_invalid_signature_count, tolerate_unknown_charger,
 };
 
-use crate::log::Log;
 use crate::{Durable, Node, Outbox};
 
 const MAX_ACCUSATION_COUNT: usize = 64;
@@ -34,8 +36,10 @@ pub struct Contact {
     link: Link,
     phase: Phase,
     salt: Salt,
-    /// Those against which the phone has evidence.
-    accused: Vec<ChargerId>,
+    /// The evidence that the phone lacks, and that has not been sent yet.
+    unsent_evidence: Vec<(ChargerId, Arc<Evidence>)>,
+    /// The chargers that were convicted here or accused by the phone when the gossip began.
+    known_convictions: Vec<ChargerId>,
     /// Checked after the entries that come with them.
     accusations: Vec<Accusation>,
     /// Each receipt can cost a replay of its log, so the limit is per contact.
@@ -51,7 +55,8 @@ impl Contact {
             link: Link::respond(&node.identity.network, window_bytes)?,
             phase: Phase::Handshake,
             salt: Salt(node.identity.secret_key.derive("contact salt", &(time, node.statistics.contact_count))),
-            accused: Vec::new(),
+            unsent_evidence: Vec::new(),
+            known_convictions: Vec::new(),
             accusations: Vec::new(),
             receipt_count: 0,
             invalid_signature_count: 0,
@@ -117,10 +122,11 @@ impl Contact {
                 return Ok(Some(Event::Committed));
             }
             (Phase::Download(summary), _) => {
+                let new_evidence = node.get_evidence().iter().filter(|(id, _)| !self.known_convictions.contains(id));
+                self.unsent_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
                 // Room for `End`.
-                let mut sender = Sender::new(&mut self.link, 4);
-                node.send_accused_prefixes(&mut sender, summary, &self.salt, time);
-                node.send_news(sender, summary, &self.accused, &self.salt);
+                let sender = Sender::new(&mut self.link, 4);
+                node.send_download(sender, summary, std::mem::take(&mut self.unsent_evidence), &self.salt, time);
                 self.link.send(&Message::End)?;
                 self.phase = Phase::Done;
             }
@@ -141,21 +147,16 @@ impl Contact {
                 self.invalid_signature_count += node.receive_records(records, time)?;
             }
             (Phase::Sale, message) if message.is_sale_request() => return Ok(Some(Event::Sale(message))),
-            (Phase::Sale, Message::Begin { accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
-                self.accused = accused;
-                self.accused.sort_unstable();
+            (Phase::Sale, Message::Begin { mut accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
+                accused.sort_unstable();
+                self.unsent_evidence = node.list_missing_evidence(&accused, &self.salt, time);
                 let statuses = receipts.iter().map(|receipt| node.get_receipt_status(receipt)).collect();
                 self.link.send(&Message::ReceiptStatuses(statuses))?;
-                let reserved_bytes = self.link.count_remaining_bytes() / 4;
-                let mut sender = Sender::new(&mut self.link, reserved_bytes);
-                self.accused.extend(node.send_evidence(&mut sender, &self.accused));
-                self.accused.sort_unstable();
-                sender.finish();
-                let mut summary = node.summarize(&self.salt, time);
-                if summary.is_starved(self.link.get_window_bytes()) {
-                    // It has no bytes to spare for other chargers' interests.
-                    summary.statements.retain(|position| position.interest_age_hours == 0);
-                }
+                let budget_bytes = LIMITS.evidence.scale_bytes(self.link.get_window_bytes());
+                Sender::new(&mut self.link, 0).send_evidence(&mut self.unsent_evidence, budget_bytes);
+                let summary = node.summarize(&self.salt, time);
+                self.known_convictions =
+                    summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
                 self.link.send(&Message::Summary(summary.encode(None)))?;
                 self.phase = Phase::Upload(summary.into());
             }
@@ -183,7 +184,7 @@ impl Contact {
             }
             (Phase::Upload(own_summary), Message::Summary(wire)) => {
                 let summary = Summary::decode(*wire, Some(own_summary))?.retain_known_signers(&node.replica.directory);
-                node.board.merge_interest(&summary.statements, time);
+                node.committees.merge_interest(&summary.statements, &mut node.replica, time);
                 node.note_taken_entries(&summary);
                 self.phase = Phase::Commit(summary.into());
                 return Ok(Some(Event::NewsReceived));
@@ -205,64 +206,5 @@ impl Node {
             }
         }
         self.evidence.len() > conviction_count
-    }
-
-    /// Notes that this node wants to hear from the members of its possible quorums.
-    pub(crate) fn note_own_interest(&mut self, time: i64) {
-        // Entries are worth more to a node that lags than hundreds of statements.
-        let defers_peripheral = self.stall_checkpoint.is_stalled() && self.count_lag_entries() > 0;
-        for &member in self.federation.get_members() {
-            // A liar's quorum set can name chargers that do not exist.
-            let is_enrolled = self.replica.directory.get_charger(member).is_some();
-            if !is_enrolled || (Some(member) == self.replica.own_log && !self.is_self_named) {
-                continue;
-            }
-            if defers_peripheral && self.federation.is_peripheral(member) {
-                self.board.note_weak_interest(member, time);
-            } else {
-                self.board.note_interest(member, time);
-            }
-        }
-    }
-
-    fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
-        self.note_own_interest(time);
-        // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
-        self.detached_blocks.list_runs().iter().for_each(|run| self.attach_blocks(run.log));
-        let logs = &self.replica.logs;
-        let describe_log = |id: ChargerId| LogPosition {
-            start: 0,
-            end: logs[id as usize].held,
-            fingerprint: logs[id as usize]
-                .chain
-                .get_hash_prefix(logs[id as usize].chain.get_end())
-                .map_or(0, |prefix| salt.compute_fingerprint(prefix)),
-            is_closed: self.is_log_closed(id),
-            unauthorized_count: logs[id as usize].count_unauthorized_entries(),
-            missing_count: logs[id as usize].count_missing_entries(),
-        };
-        let mut wanted_heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.wanted).copied());
-        let rotation = salt.select_index(wanted_heads.len());
-        wanted_heads.rotate_left(rotation);
-        wanted_heads.sort_by_key(|&(side, _)| side);
-        let lag_entry_count = self.count_lag_entries();
-        Summary {
-            logs: (0..self.replica.count_logs()).map(describe_log).collect(),
-            records: self.replica.records.held.clone(),
-            wanted_heads: wanted_heads.into_iter().map(|(_, wanted)| wanted).take(MAX_WANTED_HEAD_COUNT).collect(),
-            convicted: self.evidence.keys().copied().collect(),
-            lag_entry_count,
-            priority_groups: if lag_entry_count > 0 { self.replica.list_priority_groups() } else { Vec::new() },
-            detached_blocks: self.detached_blocks.list_runs(),
-            takes_stripped: self.takes_stripped_entries(),
-            statements: self.board.summarize(time, salt),
-            ..Summary::default()
-        }
-    }
-
-    /// Counts the entries that this node lacks, or lacks a record for, although it, or a blocking set, has accepted them.
-    pub(crate) fn count_lag_entries(&self) -> u32 {
-        let lags = self.replica.logs.iter().map(Log::count_lagging_entries);
-        lags.fold(0, u32::saturating_add)
     }
 }

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{Attestation, ChargerId, Claim, Evidence, GROUP_SIZE, Path, Proof, Side, Statement};
+use cowbridge_protocol::{Attestation, ChargerId, Claim, Evidence, Path, Proof, Side, Statement};
 
 use crate::Node;
-use crate::fork::{Branch, Fork, Trace};
-use crate::peers::{ForeignClaim, collect_hashes};
+use crate::fork::{Branch, ForeignClaim, Fork, Trace};
 
 /// Keeps a proof within one message. The members that backed closer heads yield smaller proofs.
 const MAX_PATH_BYTES: usize = 32 * 1_024;
@@ -39,7 +38,11 @@ impl Node {
         }
         for (&(member, side), (claim, statement)) in &fork.witnesses {
             let Some(branch) = get_branch(claim) else { continue };
-            for witness in self.peers.list_witnesses(member, side, id) {
+            let (committee, valleys) =
+                (self.committees.find_committee(id, &self.replica), self.replica.directory.get_valleys());
+            for witness in
+                committee.into_iter().flat_map(|committee| committee.list_witnesses(member, side, id, valleys))
+            {
                 let length = witness.get_length(id, side);
                 let followed = Branch { common_length: length, length, segments: Vec::new() };
                 proofs.extend(self.build_conflict(id, side, (witness, &followed), (statement, branch)));
@@ -72,10 +75,9 @@ impl Node {
             start = end;
         }
         let attest = |statement: &Statement| {
-            let group = id as usize / GROUP_SIZE;
             let opening = match statement.find_single(id) {
                 Some(_) => Vec::new(),
-                None => collect_hashes(&self.replica, group, &statement.get_digested_lengths(group, side))?,
+                None => self.replica.collect_hashes(statement.find_section(id)?.0.list_digested(side))?,
             };
             Some(Box::new(Attestation::Statement { statement: statement.as_bytes().to_vec(), log: id, side, opening }))
         };

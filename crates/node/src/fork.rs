@@ -8,12 +8,18 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, LogState};
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, GROUP_SIZE, Hash, Segment, Side, Statement};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Hash, Segment, Side, Statement, ValleyIndex};
 use cowbridge_sync::{WantedHead, trace_branch};
 
 use crate::Node;
-use crate::peers::ForeignClaim;
 use crate::validation::AppliedEntry;
+
+/// A claim in a member's latest statement that is not on the followed branch, or not yet.
+pub(crate) struct ForeignClaim {
+    pub statement: Arc<Statement>,
+    pub side: Side,
+    pub claim: Claim,
+}
 
 #[derive(Default)]
 pub(crate) struct Fork {
@@ -109,13 +115,15 @@ impl Node {
         if branch.common_length < floor.min(branch.length) { Trace::Dead } else { Trace::Complete(branch) }
     }
 
-    pub(crate) fn resolve_forks(&mut self, dirty_groups: &[bool]) {
-        let mut foreign_claims = self.peers.collect_foreign_claims();
-        let ids: BTreeSet<ChargerId> = foreign_claims.keys().chain(self.forks.keys()).copied().collect();
-        for id in ids {
-            if id >= self.replica.count_logs() || !dirty_groups[id as usize / GROUP_SIZE] {
-                continue;
-            }
+    pub(crate) fn resolve_forks(&mut self, valley: ValleyIndex) {
+        let mut foreign_claims = BTreeMap::<_, Vec<_>>::new();
+        for (single, statement) in self.committees.list_committees()[usize::from(valley)].list_foreign_claims() {
+            let claim = ForeignClaim { statement: statement.clone(), side: single.side, claim: single.claim };
+            foreign_claims.entry(single.log).or_default().push(claim);
+        }
+        let forked =
+            self.forks.keys().filter(|&&id| self.replica.directory.get_valleys().find_valley(id) == Some(valley));
+        for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).copied()) {
             // A busy honest log is listed singly too, and is often merely ahead of the replica.
             let log = &self.replica.logs[id as usize];
             let mut claims = foreign_claims.remove(&id).unwrap_or_default();
@@ -149,9 +157,7 @@ impl Node {
         }
         self.find_double_votes(id, fork, &claims, &traces);
         for (&(member, side), branch) in &backed_branches {
-            if self.peers.raise_backing(member, side, id, branch.common_length) {
-                self.replica.mark_dirty(id);
-            }
+            self.committees.raise_backing(member, side, id, branch.common_length, &mut self.replica);
         }
         for trace in traces.values() {
             if let Trace::Complete(branch) = trace
@@ -189,16 +195,17 @@ impl Node {
             }
             None
         } else {
+            let Some(committee) = self.committees.find_committee(id, &self.replica) else { return false };
             let get_length = |member: ChargerId, side: Side| {
                 let followed = match (Some(member) == self.replica.own_log, side) {
                     (true, Side::Voted) => log.get_voted(),
                     (true, Side::Accepted) => log.get_accepted(),
-                    (false, _) => self.peers.get_backed_length(member, side, id),
+                    (false, _) => committee.get_backed_length(member, side, id, self.replica.directory.get_valleys()),
                 };
                 let foreign = backed.get(&(member, side)).map_or(0, |other| other.count_common_entries(branch));
                 [followed.min(common_length).max(foreign)]
             };
-            let [length] = self.federation.find_acceptable_lengths(
+            let [length] = committee.get_federation().find_acceptable_lengths(
                 |member| get_length(member, Side::Voted),
                 |member| get_length(member, Side::Accepted),
             );
@@ -256,8 +263,9 @@ impl Node {
         log.archived.truncate(chain.get_run_start() / BLOCK_LENGTH);
         (log.held, log.chain, log.state, log.notices, log.obstacle) = (chain.get_end(), chain, state, notices, None);
         fork.segments.extend(dropped);
-        self.peers.truncate_backing(id, branch.common_length);
-        (self.store.is_snapshot_due, self.is_statement_stale) = (true, true);
+        self.committees.truncate_backing(id, branch.common_length, &self.replica);
+        self.store.is_snapshot_due = true;
+        self.mark_claim_changed(id);
         true
     }
 }

@@ -19,35 +19,12 @@ impl Node {
         if Some(statement.signer) == self.replica.own_log && statement.counter > self.vote_guard.statement_counter {
             self.halt("a statement");
         }
-        if self.federation.is_member(statement.signer) && Some(statement.signer) != self.replica.own_log {
-            self.board.note_interest(statement.signer, time);
-        }
-        match self.board.insert(&statement) {
+        match self.committees.insert_statement(&statement, &mut self.replica, time) {
             Insertion::Ignored => {}
             Insertion::Conflict(proof) => self.convict(statement.signer, Evidence::Proof(proof)),
-            // The board evicts the statements of peripheral members while this node lags, so one that is not newer can be new to it.
-            Insertion::New
-                if let Some(latest) = self.peers.get_latest(statement.signer)
-                    && latest.counter >= statement.counter =>
-            {
-                if let Some(proof) = Proof::from_statements(latest, &statement) {
-                    self.convict(statement.signer, Evidence::Proof(proof));
-                }
-            }
-            Insertion::New => {
-                self.statistics.learned_statement_bytes += bytes.len() as u64;
-                if self.federation.declare_quorum_set(statement.signer, &statement.quorum_set) {
-                    self.update_members();
-                }
-                self.peers.add_statement(&statement);
-            }
+            Insertion::New => self.statistics.learned_statement_bytes += statement.estimate_coded_bytes() as u64,
         }
         Ok(())
-    }
-
-    pub(crate) fn update_members(&mut self) {
-        self.peers.update_members(&self.federation, &self.board, self.replica.own_log);
-        self.replica.dirty_groups.fill(true);
     }
 
     /// Takes a list of segments. Returns the number of invalid signatures in it.
@@ -56,7 +33,7 @@ impl Node {
         self.update_settled_lengths();
         for segment in &segments {
             self.insert_segment(segment);
-            self.keep_detached_block(segment);
+            self.keep_out_of_order_block(segment);
             self.attach_blocks(segment.get_log());
         }
         Ok(invalid_count)
@@ -64,7 +41,7 @@ impl Node {
 
     pub(crate) fn verify_segments(&self, bytes: &[u8]) -> Result<(Vec<Segment>, usize), DecodeError> {
         SegmentReader::new(&self.replica.directory).read_verified(bytes, |log, length| {
-            self.replica.get_hash(log, length).or_else(|| self.detached_blocks.get_end_hash(log, length))
+            self.replica.get_hash(log, length).or_else(|| self.out_of_order_blocks.get_end_hash(log, length))
         })
     }
 
@@ -88,7 +65,7 @@ impl Node {
         let evidence = Arc::new(evidence);
         self.store.evidence.push((charger, evidence.clone()));
         self.evidence.insert(charger, evidence);
-        self.drop_detached_blocks(charger);
+        self.drop_out_of_order_blocks(charger);
         self.replica.mark_dirty(charger);
         if Some(charger) == self.replica.own_log {
             self.halt("conflicting or invalid data");
@@ -116,24 +93,9 @@ impl Node {
             }
             return;
         }
-        // Entries without authorizations cannot be voted for. Taking them before they are settled would let a liar keep
-        // the authorized ones away from a voter. The exception is a segment that also holds a missing settled entry: a
-        // `Chain` keeps only the last head of each block, so no phone may have a shorter segment with that entry.
-        let log = &self.replica.logs[id as usize];
-        let is_usable = self.takes_stripped_entries()
-            || segment.get_authorized_start() <= log.held
-            || log.count_missing_entries() > 0;
-        if is_usable && !self.is_log_closed(id) {
+        if !self.is_log_closed(id) {
             self.append_segment(segment);
         }
-    }
-
-    /// Returns whether the node takes unsettled entries without their authorizations, which are two thirds of the
-    /// bytes. It can finalize them by the blocking rule, but neither vote for them nor relay them, so it does only if
-    /// neither matters.
-    pub(crate) fn takes_stripped_entries(&self) -> bool {
-        // Not `is_voter`: any phone can claim interest in this node, and would triple what it has to receive.
-        self.arrivals.is_quiet() && !self.is_self_named
     }
 
     /// Returns whether `segment` agrees with the tip of the followed branch and goes beyond it.
@@ -163,8 +125,10 @@ impl Node {
             && Some(id) != self.replica.own_log
             && log.held >= needed_length
             && self
-                .peers
-                .list_latest()
+                .committees
+                .find_committee(id, &self.replica)
+                .into_iter()
+                .flat_map(|committee| committee.list_latest())
                 .all(|statement| Side::BOTH.iter().all(|&side| statement.get_length(id, side) <= log.held))
     }
 }

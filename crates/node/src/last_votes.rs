@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use cowbridge_ledger::{LogState, Rejection};
-use cowbridge_protocol::{ChargerId, Claim};
+use cowbridge_protocol::{ChargerId, Claim, Side};
 
 use crate::fork::{Fork, Trace};
 use crate::{AppliedEntry, Node};
@@ -15,9 +15,19 @@ impl Node {
     /// Returns the members whose latest statement says that they will never again vote for `log`, each with its voted
     /// and its accepted prefix.
     pub fn list_last_claims(&self, log: ChargerId) -> impl Iterator<Item = (ChargerId, [Option<Claim>; 2])> {
-        self.peers.list_latest().filter_map(move |statement| {
-            let single = statement.find_single(log).filter(|single| single.is_stopped)?;
-            Some((statement.signer, single.claims))
+        let latest = self
+            .committees
+            .find_committee(log, &self.replica)
+            .into_iter()
+            .flat_map(|committee| committee.list_latest());
+        latest.filter(move |statement| statement.has_stopped(log)).filter_map(move |statement| {
+            if let Some(single) = statement.find_single(log) {
+                return Some((statement.signer, single.claims));
+            }
+            // A claim under a digest has no hash of its own. Within the final prefix it needs none.
+            let final_claim = self.replica.get_final_claim(log)?;
+            let is_final = Side::BOTH.iter().all(|&side| statement.get_length(log, side) <= final_claim.length);
+            is_final.then_some((statement.signer, [None, Some(final_claim)]))
         })
     }
 

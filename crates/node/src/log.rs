@@ -2,7 +2,7 @@
 
 use cowbridge_fba::Ballot;
 use cowbridge_ledger::{Chain, Dependency, LogState, Rejection};
-use cowbridge_protocol::{ChargerId, DriverId, Segment, Signed, TransferOrder};
+use cowbridge_protocol::{ChargerId, DriverId, SegmentWriter, Signed, TransferOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::archiving::ArchivedBlocks;
@@ -100,10 +100,12 @@ impl Log {
         self.settled.max(self.ballot.get_accepted())
     }
 
-    /// Returns the length up to which entries are settled or held with their authorizations. Only those are passed on,
-    /// so that a copy without authorizations cannot overtake the one that voters need.
-    pub fn find_relayable_length(&self) -> u32 {
-        self.chain.find_stripped_segment(self.get_settled()).map_or(self.held, Segment::get_start)
+    /// Returns about the bytes that `entries` take without their authorizations, with a start hash.
+    pub fn measure_operations(&self, entries: &std::ops::Range<u32>) -> usize {
+        let in_memory =
+            self.chain.list_after(entries.start).iter().take_while(|segment| segment.get_start() < entries.end);
+        let measure = |segment| SegmentWriter::measure(segment, entries.start, u32::MAX, true);
+        self.archived.estimate_bytes(entries) + in_memory.map(measure).sum::<usize>()
     }
 
     pub fn count_missing_entries(&self) -> u32 {
@@ -116,10 +118,6 @@ impl Log {
             Some(Rejection::Pending(Dependency::Record(_))) => self.get_settled().saturating_sub(self.get_checked()),
             _ => self.count_missing_entries(),
         }
-    }
-
-    pub fn count_unauthorized_entries(&self) -> u32 {
-        self.held.saturating_sub(self.find_relayable_length().max(self.get_settled()))
     }
 
     /// Returns the length below which no other branch can matter.

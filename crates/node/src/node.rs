@@ -3,26 +3,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_fba::{Federation, QuorumSet};
-use cowbridge_protocol::{ChargerId, Claim, Directory, Evidence, Openings, Statement, StatementDraft};
+use cowbridge_fba::{Federation, QuorumPolicy};
+use cowbridge_protocol::{ChargerId, Directory, Evidence, Openings, Scope, Statement};
 use cowbridge_storage::Disk;
-use cowbridge_sync::{Board, Peer};
+use cowbridge_sync::{Peer, StatementCache};
 
 use crate::archive::{Archive, Damage};
 use crate::arrivals::Arrivals;
-use crate::detached::DetachedBlocks;
+use crate::consensus::Committees;
 use crate::fork::Fork;
 use crate::guard::{BlockGuard, GuardFile, GuardedBallot, MAX_GUARDED_VOTE_COUNT, OwnGuard, VoteGuard};
 use crate::log::Log;
-use crate::peers::{Peers, collect_lanes};
+use crate::out_of_order::OutOfOrderBlocks;
 use crate::stall::StallCheckpoint;
 use crate::store::Store;
 use crate::unmatched_receipts::UnmatchedReceipts;
 use crate::{Identity, NodeError, Replica, Unavailable};
-
-/// A log with this many entries voted but not accepted is listed singly in statements, so that a flood or an unusually
-/// busy charger does not delay the other logs of its group.
-const SINGLE_VOTE_LEAD: u32 = 512;
 
 const TYPICAL_GUARDED_BALLOT_BYTES: u64 = 19;
 const FLASH_PAGE_BYTES: u64 = 4_096;
@@ -61,17 +57,13 @@ impl Statistics {
 pub struct Node {
     pub(crate) identity: Identity,
     pub(crate) replica: Replica,
-    pub(crate) federation: Federation,
-    /// Whether the own quorum set names this node, as that of a backbone member does.
-    pub(crate) is_self_named: bool,
-    pub(crate) board: Board,
-    pub(crate) peers: Peers,
+    pub(crate) committees: Committees,
     pub(crate) forks: BTreeMap<ChargerId, Fork>,
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
-    /// Per accused charger, the first download since the start of this node at which it held the accusation.
+    /// Per accused charger, the first commit at which this node held the accusation.
     pub(crate) accusation_times: BTreeMap<ChargerId, i64>,
     pub(crate) unmatched_receipts: UnmatchedReceipts,
-    pub(crate) detached_blocks: DetachedBlocks,
+    pub(crate) out_of_order_blocks: OutOfOrderBlocks,
     pub(crate) stall_checkpoint: StallCheckpoint,
     pub(crate) arrivals: Arrivals,
     pub(crate) store: Store,
@@ -83,14 +75,13 @@ pub struct Node {
     pub(crate) is_block_guard_dirty: bool,
     pub(crate) vote_guard: VoteGuard,
     is_vote_guard_dirty: bool,
-    /// What this node claims has changed since its last statement.
-    pub(crate) is_statement_stale: bool,
+    /// Per scope: what this node claims has changed since its last statement.
+    pub(crate) is_statement_stale: [bool; 2],
     /// Phones have reported holding the own entries below this length.
     pub(crate) taken_length: u32,
     pub(crate) has_failed: bool,
     /// The time of the last commit, and the bytes learned until then.
     pub(crate) last_commit: Option<(i64, u64)>,
-    pub(crate) is_one_exchange: bool,
     pub(crate) statistics: Statistics,
     #[cfg(feature = "tamper")]
     pub(crate) collusion: crate::tamper::Collusion,
@@ -99,12 +90,17 @@ pub struct Node {
 impl Node {
     /// Starts a node from whatever its data directory holds. Where that is behind the guard, the node recovers log by
     /// log from phones. It writes nothing before the first commit, so read-only disks do for inspection.
-    pub fn open(network: Network, quorum_set: QuorumSet, disks: Disks) -> Result<Self, NodeError> {
+    pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
         let identity = Identity::load(&*disks.secure)?;
         if identity.network != *network.directory.get_network() {
             return Err(NodeError::ForeignNetwork("secure directory"));
         }
-        Statement::check_quorum_set(&quorum_set).map_err(NodeError::QuorumSet)?;
+        let policy = policy.into();
+        policy
+            .list_rules()
+            .try_for_each(|rule| Statement::check_quorum_set(&rule.quorum_set))
+            .map_err(NodeError::QuorumSet)?;
+        let accusation_times = crate::accused_prefixes::load_accusation_times(&*disks.data)?;
         let own_log = match identity.peer {
             Peer::Charger(charger) => Some(charger),
             Peer::Office => None,
@@ -119,18 +115,15 @@ impl Node {
                 logs: Vec::new(),
                 records: Default::default(),
                 archive: Archive::new(disks.data),
-                dirty_groups: Vec::new(),
+                dirty_valleys: Vec::new(),
             },
             identity,
-            is_self_named: own_log.is_some_and(|log| quorum_set.collect_nodes().contains(&log)),
-            federation: Federation::new(own_log, quorum_set),
-            board: Board::default(),
-            peers: Peers::default(),
+            committees: Committees::new(policy, stall_checkpoint.is_stalled()),
             forks: BTreeMap::new(),
             evidence: BTreeMap::new(),
-            accusation_times: BTreeMap::new(),
+            accusation_times,
             unmatched_receipts: UnmatchedReceipts::default(),
-            detached_blocks: DetachedBlocks::default(),
+            out_of_order_blocks: OutOfOrderBlocks::default(),
             stall_checkpoint,
             arrivals: Arrivals::default(),
             store: Store::default(),
@@ -142,11 +135,10 @@ impl Node {
             vote_guard: VoteGuard::load(&*disks.secure)?,
             is_vote_guard_dirty: false,
             secure_disk: disks.secure,
-            is_statement_stale: true,
+            is_statement_stale: [true; 2],
             taken_length: 0,
             has_failed: false,
             last_commit: None,
-            is_one_exchange: false,
             statistics: Statistics::default(),
             #[cfg(feature = "tamper")]
             collusion: Default::default(),
@@ -155,14 +147,13 @@ impl Node {
         if let Some(enrolment) = node.identity.enrolment.clone() {
             node.replica.apply_public_record(&enrolment);
         }
-        node.federation.follow_wide_sets(node.stall_checkpoint.is_stalled());
-        node.update_members();
         node.load_store()?;
+        node.committees.update_roster(&mut node.replica);
         for (log, guarded) in node.replica.logs.iter_mut().zip(&node.vote_guard.ballots) {
             begin_recovery(log, guarded);
         }
         node.settle();
-        node.replica.dirty_groups.fill(true);
+        node.replica.mark_all_dirty();
         node.taken_length = own_log.map_or(0, |log| node.replica.logs[log as usize].get_accepted());
         Ok(node)
     }
@@ -175,12 +166,27 @@ impl Node {
         &self.replica
     }
 
-    pub fn get_federation(&self) -> &Federation {
-        &self.federation
+    pub fn get_policy(&self) -> &QuorumPolicy {
+        self.committees.get_policy()
     }
 
-    pub fn get_board(&self) -> &Board {
-        &self.board
+    /// Returns the quorum rules for `log`, if it is enrolled.
+    pub fn find_federation(&self, log: ChargerId) -> Option<&Federation> {
+        Some(self.committees.find_committee(log, &self.replica)?.get_federation())
+    }
+
+    /// Returns the other chargers whose statements can matter here, for any log.
+    pub fn collect_members(&self) -> std::collections::BTreeSet<ChargerId> {
+        self.committees
+            .list_committees()
+            .iter()
+            .flat_map(|committee| committee.list_members())
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    pub fn get_statements(&self) -> &StatementCache {
+        self.committees.get_statements()
     }
 
     /// Returns the checked evidence against each convicted charger.
@@ -203,12 +209,6 @@ impl Node {
     /// Fails for good once a write has failed. What is in memory may then be ahead of the disk, so it must not be used.
     pub fn require_storage(&self) -> Result<(), Unavailable> {
         if self.has_failed { Err(Unavailable::StorageFailed) } else { Ok(()) }
-    }
-
-    /// Finalizes on a fast quorum of votes too. See [`Federation::enable_one_exchange`] for when that is safe.
-    pub fn enable_one_exchange(&mut self, fast_margin: u32) {
-        self.federation.enable_one_exchange(fast_margin);
-        self.is_one_exchange = true;
     }
 
     /// Commits, unless the node has just done so and has learned less since than the guard would take to rewrite. At a
@@ -234,15 +234,16 @@ impl Node {
         self.settle();
         self.unmatched_receipts.remove_held(&self.replica);
         self.arrivals.record(&self.replica, time);
-        let signer = self
-            .replica
-            .own_log
-            .filter(|&log| self.is_voter() && (self.is_statement_stale || self.board.get_statement(log).is_none()));
-        if signer.is_some() {
-            let minute = self.replica.directory.get_roster().count_minutes(time);
-            self.vote_guard.statement_counter = minute.max(self.vote_guard.statement_counter + 1);
-            self.is_vote_guard_dirty = true;
-        }
+        let counters = Scope::BOTH.map(|scope| {
+            let is_cached =
+                self.replica.own_log.is_some_and(|id| self.get_statements().get_statement(id, scope).is_some());
+            (self.is_publishing(scope) && (self.is_statement_stale[scope as usize] || !is_cached)).then(|| {
+                let minute = self.replica.directory.get_roster().count_minutes(time);
+                self.vote_guard.statement_counter = minute.max(self.vote_guard.statement_counter + 1);
+                self.is_vote_guard_dirty = true;
+                (scope, self.vote_guard.statement_counter)
+            })
+        });
         self.update_vote_guard();
         self.write_durably(|node| {
             node.write_own_guard()?;
@@ -251,10 +252,14 @@ impl Node {
                 node.vote_guard.save(&mut *node.secure_disk)?;
             }
             node.update_stall_checkpoint(time)?;
+            node.save_accusation_times(time)?;
             node.compact_store(time)
         })?;
-        if let Some(signer) = signer {
-            self.sign_statement(signer);
+        for (scope, counter) in counters.into_iter().flatten() {
+            if let Some(statement) = self.sign_statement(scope, counter) {
+                self.committees.insert_statement(&statement, &mut self.replica, time);
+                self.is_statement_stale[scope as usize] = false;
+            }
         }
         Ok(())
     }
@@ -270,11 +275,6 @@ impl Node {
             tracing::error!(%error, "storage failed; refusing all contacts until restarted");
             self.has_failed = true;
         })
-    }
-
-    /// Returns whether some charger's quorums can contain this one.
-    pub(crate) fn is_voter(&self) -> bool {
-        !self.own_guard.is_halted && self.replica.own_log.is_some_and(|log| self.board.is_wanted(log))
     }
 
     /// Copies changed ballots into the in-memory guard.
@@ -316,42 +316,6 @@ impl Node {
         Some(())
     }
 
-    /// Returns the last vote on a stopped log, if only the guard still knows it.
-    fn find_lost_vote(&self, id: ChargerId) -> Option<Claim> {
-        let log = &self.replica.logs[id as usize];
-        let is_lost = log.ballot.is_stopped() && log.unrecovered_accept.is_none() && log.unrecovered_vote.is_some();
-        let &hash = is_lost.then(|| self.vote_guard.vote_hashes.get(&id))??;
-        Some(Claim { length: log.ballot.get_voted(), hash })
-    }
-
-    fn sign_statement(&mut self, signer: ChargerId) {
-        let (mut claims, mut singles) = (Vec::with_capacity(self.replica.logs.len()), Vec::new());
-        let group_claims = (0..self.replica.dirty_groups.len()).flat_map(|group| {
-            let [voted, accepted] = [Log::get_voted, Log::get_accepted].map(|get_length| {
-                let lengths = collect_lanes(&self.replica, group, get_length);
-                let hashes = self.replica.get_group_hashes(group, &lengths);
-                hashes.into_iter().zip(lengths).map(|(hash, length)| Some(Claim { length, hash: hash? }))
-            });
-            voted.zip(accepted)
-        });
-        for ((id, log), (voted, accepted)) in (0..).zip(&self.replica.logs).zip(group_claims) {
-            let lost_vote = self.find_lost_vote(id);
-            claims.push([voted.or(lost_vote), accepted]);
-            if log.ballot.is_stopped() || log.get_voted() > log.get_accepted() + SINGLE_VOTE_LEAD {
-                // "Stopped" tells the office that the vote in this statement is the last one, so it needs that vote.
-                singles.push((id, log.ballot.is_stopped() && (log.can_claim_vote() || lost_vote.is_some())));
-            }
-        }
-        // A hash that the archive has lost would make a last vote look shorter than it was.
-        if !self.replica.archive.damage.borrow().is_empty() {
-            return;
-        }
-        let (counter, quorum_set) = (self.vote_guard.statement_counter, self.federation.get_own_set());
-        let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &singles };
-        self.board.insert(&Statement::sign(&self.replica.directory, &self.identity.secret_key, &draft));
-        self.is_statement_stale = false;
-    }
-
     /// Forgets whatever the archive could not return, so that the summary asks phones for it.
     pub(crate) fn repair_damage(&mut self) {
         for damage in self.replica.archive.damage.take() {
@@ -365,7 +329,7 @@ impl Node {
                     let mut log = Log { settled: self.replica.logs[id as usize].settled, ..Log::new(id) };
                     begin_recovery(&mut log, &self.vote_guard.ballots[id as usize]);
                     self.replica.logs[id as usize] = log;
-                    self.peers.truncate_backing(id, 0);
+                    self.committees.truncate_backing(id, 0, &self.replica);
                     self.replica.mark_dirty(id);
                 }
             }

@@ -110,6 +110,9 @@ impl Node {
             let signature_bytes = record.signature.map_or(0, |signature| signature.as_bytes().len());
             self.statistics.learned_record_bytes += (record.value.measure_body_bytes() + signature_bytes) as u64;
             self.replica.records.arrivals.push_back((time, record.value.number));
+            if !record.value.is_sealed {
+                self.committees.update_roster(&mut self.replica);
+            }
             self.store.records.push(record);
         }
     }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, Transfer, prefetch_chains};
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, GROUP_SIZE, Hash, Lanes, LedgerKey, MAX_ENTRY_BYTES, Openings,
-    PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, WireSegment,
+    BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, Hash, LedgerKey, MAX_ENTRY_BYTES, MAX_SECTION_LOG_COUNT,
+    Openings, PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, ValleyIndex,
+    WireSegment,
 };
 
 use crate::archive::{Archive, Damage};
+use crate::consensus::{LANE_COUNT, Lanes};
 use crate::log::{Log, Notice};
 use crate::records::Records;
 
@@ -22,8 +24,8 @@ pub struct Replica {
     pub(crate) logs: Vec<Log>,
     pub(crate) records: Records,
     pub(crate) archive: Archive,
-    /// Per group of logs: something has changed since it was last tallied.
-    pub(crate) dirty_groups: Vec<bool>,
+    /// Per valley: something has changed since it was last tallied.
+    pub(crate) dirty_valleys: Vec<bool>,
 }
 
 impl Replica {
@@ -73,18 +75,47 @@ impl Replica {
         }
     }
 
-    /// Returns [`Self::get_hash`] for each log of `group` that has a nonzero length in `lengths`.
-    pub(crate) fn get_group_hashes(&self, group: usize, lengths: &Lanes) -> [Option<Hash>; GROUP_SIZE] {
-        // Each hash is three cache misses away. One pass per miss lets the processor overlap those of all lanes.
-        let segments: [_; GROUP_SIZE] = std::array::from_fn(|lane| {
-            let sequence = lengths[lane].checked_sub(1)?;
-            self.logs.get(group * GROUP_SIZE + lane)?.chain.find_segment(sequence)
-        });
-        let in_memory: [_; GROUP_SIZE] = std::array::from_fn(|lane| segments[lane]?.get_hash(lengths[lane]));
-        std::array::from_fn(|lane| match in_memory[lane] {
-            None if lengths[lane] > 0 => self.get_hash((group * GROUP_SIZE + lane) as ChargerId, lengths[lane]),
-            hash => hash.copied(),
-        })
+    #[inline]
+    pub(crate) fn get_log(&self, id: ChargerId) -> &Log {
+        &self.logs[id as usize]
+    }
+
+    /// Returns the hashes of up to [`MAX_SECTION_LOG_COUNT`] logs at nonzero lengths, if the replica holds them all.
+    #[inline]
+    pub(crate) fn collect_hashes(&self, claims: impl Iterator<Item = (ChargerId, u32)>) -> Option<Vec<Hash>> {
+        let mut held = Vec::with_capacity(MAX_SECTION_LOG_COUNT);
+        for (id, length) in claims {
+            held.push((id, self.logs.get(id as usize).filter(|log| length <= log.held)?, length));
+        }
+        // Each hash is three cache misses away. One pass per miss lets the processor overlap those of all logs.
+        let segments = Vec::from_iter(held.iter().map(|&(_, log, length)| log.chain.find_segment(length - 1)));
+        let in_memory =
+            Vec::from_iter(segments.into_iter().zip(&held).map(|(segment, claim)| segment?.get_hash(claim.2)));
+        let mut hashes = Vec::with_capacity(held.len());
+        for (hash, (id, _, length)) in in_memory.into_iter().zip(held) {
+            hashes.push(hash.copied().or_else(|| self.get_hash(id, length))?);
+        }
+        Some(hashes)
+    }
+
+    pub(crate) fn count_batches(&self, valley: ValleyIndex) -> usize {
+        self.directory.get_valleys().get_valley(valley).logs.len().div_ceil(LANE_COUNT)
+    }
+
+    #[inline]
+    pub(crate) fn collect_lanes(&self, valley: ValleyIndex, batch: usize, get_length: impl Fn(&Log) -> u32) -> Lanes {
+        let (ids, mut lanes) =
+            (&self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..], Lanes::default());
+        lanes.iter_mut().zip(ids).for_each(|(lane, &id)| *lane = get_length(self.get_log(id)));
+        lanes
+    }
+
+    pub(crate) fn raise_claimed_accepted(&mut self, valley: ValleyIndex, batch: usize, lengths: Lanes) {
+        for (&id, length) in
+            self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..].iter().zip(lengths)
+        {
+            self.logs[id as usize].settled = length.max(self.logs[id as usize].settled);
+        }
     }
 
     pub(crate) fn get_claim(&self, log: ChargerId, length: u32) -> Option<Claim> {
@@ -157,12 +188,30 @@ impl Replica {
     }
 
     pub(crate) fn mark_dirty(&mut self, log: ChargerId) {
-        self.dirty_groups[log as usize / GROUP_SIZE] = true;
+        self.directory.get_valleys().find_valley(log).into_iter().for_each(|valley| self.mark_valley_dirty(valley));
+    }
+
+    pub(crate) fn mark_valley_dirty(&mut self, valley: ValleyIndex) {
+        self.dirty_valleys[usize::from(valley)] = true;
+    }
+
+    pub(crate) fn mark_all_dirty(&mut self) {
+        self.dirty_valleys.fill(true);
+    }
+
+    pub(crate) fn is_dirty(&self, valley: ValleyIndex) -> bool {
+        self.dirty_valleys[usize::from(valley)]
+    }
+
+    /// Returns the dirty valleys, and marks them as clean.
+    pub(crate) fn take_dirty_valleys(&mut self) -> Vec<ValleyIndex> {
+        let valleys = self.directory.get_valleys().list_valleys().zip(&mut self.dirty_valleys);
+        valleys.filter_map(|((valley, _), is_dirty)| std::mem::take(is_dirty).then_some(valley)).collect()
     }
 
     pub(crate) fn extend_logs(&mut self, log_count: usize) {
         self.logs.extend((self.logs.len()..log_count).map(|log| Log::new(log as ChargerId)));
-        self.dirty_groups.resize(self.logs.len().div_ceil(GROUP_SIZE), true);
+        self.dirty_valleys.resize(self.directory.get_valleys().list_valleys().len(), true);
     }
 
     pub(crate) fn apply_public_record(&mut self, record: &Arc<Record>) {
@@ -181,7 +230,8 @@ impl Replica {
     pub(crate) fn restore_authorizations(&mut self, segment: &Segment) {
         let log = &mut self.logs[segment.get_log() as usize];
         let lacks_them = |held: &Segment| {
-            segment.get_authorized_start() < held.get_authorized_start() && segment.get_end() <= held.get_end()
+            segment.get_authorized_start() < held.get_authorized_start().min(segment.get_end())
+                && segment.get_end() <= held.get_end()
         };
         if log.chain.find_segment(segment.get_start()).is_some_and(lacks_them) {
             log.chain.insert(segment.clone());

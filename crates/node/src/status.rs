@@ -1,6 +1,6 @@
 //! What a technician or the treasurer needs to know about a node.
 
-use cowbridge_protocol::{ChargerId, Side};
+use cowbridge_protocol::{ChargerId, Scope, Side};
 use serde::Serialize;
 
 use crate::{Node, Statistics, Unavailable};
@@ -75,28 +75,34 @@ impl Node {
 
     pub fn get_status(&self) -> NodeStatus {
         let logs = &self.replica.logs;
-        let describe_member = |&charger: &ChargerId| MemberStatus {
-            charger,
-            statement_time: self.peers.get_latest(charger).map(|statement| self.convert_minute(statement.counter)),
-            unaccepted_entry_count: (0..)
-                .zip(logs)
-                .filter(|(_, log)| !log.ballot.is_stopped())
-                .map(|(id, log)| {
-                    log.held.saturating_sub(log.get_finalized().max(self.peers.get_backed_length(
-                        charger,
-                        Side::Accepted,
-                        id,
-                    )))
-                })
-                .map(u64::from)
-                .sum(),
-        };
-        let others = self.federation.get_members().iter().filter(|&&member| Some(member) != self.replica.own_log);
-        let mut members: Vec<_> = others.map(describe_member).collect();
+        let (valleys, mut members) = (self.replica.directory.get_valleys(), std::collections::BTreeMap::new());
+        for committee in self.committees.list_committees() {
+            for (charger, latest) in committee.list_members() {
+                let status = members.entry(charger).or_insert(MemberStatus {
+                    charger,
+                    statement_time: None,
+                    unaccepted_entry_count: 0,
+                });
+                status.statement_time =
+                    status.statement_time.max(latest.map(|statement| self.convert_minute(statement.counter)));
+                for &id in valleys
+                    .get_valley(committee.get_valley())
+                    .logs
+                    .iter()
+                    .filter(|&&id| !logs[id as usize].ballot.is_stopped())
+                {
+                    let (log, accepted) =
+                        (&logs[id as usize], committee.get_backed_length(charger, Side::Accepted, id, valleys));
+                    status.unaccepted_entry_count +=
+                        u64::from(log.held.saturating_sub(log.get_finalized().max(accepted)));
+                }
+            }
+        }
+        let mut members = Vec::from_iter(members.into_values());
         members.sort_by_key(|member| std::cmp::Reverse(member.unaccepted_entry_count));
         NodeStatus {
             unavailable: self.get_own_state().err(),
-            is_voter: self.is_voter(),
+            is_voter: self.is_publishing(Scope::Primary),
             held_entry_count: logs.iter().map(|log| u64::from(log.held)).sum(),
             final_entry_count: logs.iter().map(|log| u64::from(log.get_finalized())).sum(),
             missing_entry_count: self.count_lag_entries(),

@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::codec::{Reader, encode};
-use cowbridge_protocol::{
-    ChargerId, Evidence, GROUP_SIZE, Hash, Record, RecordNumber, Segment, SegmentReader, SegmentWriter,
-};
+use cowbridge_protocol::{ChargerId, Evidence, Hash, Record, RecordNumber, Segment, SegmentReader, SegmentWriter};
 use cowbridge_storage::frames::{encode_frame, read_next_frame};
 use cowbridge_storage::{StorageError, decode_migrated};
 use serde::{Deserialize, Serialize};
@@ -22,6 +20,7 @@ use crate::records::RecordIndex;
 use crate::{Node, NodeError};
 
 const STORE_VERSION: u16 = 2;
+pub(crate) const LOGS_PER_FRAME: usize = 32;
 pub const SNAPSHOT_FILE: &str = "snapshot";
 pub const JOURNAL_FILE: &str = "journal";
 /// The next snapshot, until it is complete.
@@ -168,7 +167,7 @@ impl Node {
         self.evidence = snapshot.evidence.into_owned();
         replica.extend_logs(snapshot.log_count);
         let report_corruption = |_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() };
-        for first_id in (0..snapshot.log_count).step_by(GROUP_SIZE) {
+        for first_id in (0..snapshot.log_count).step_by(LOGS_PER_FRAME) {
             let Some(payload) = read_next_frame(&*replica.archive.disk, SNAPSHOT_FILE, offset)? else { break };
             let LogGroup(group) = decode_migrated::<LogGroup, LogGroupV1>(SNAPSHOT_FILE, version, &payload)?;
             for (id, stored) in (first_id..snapshot.log_count).zip(group) {

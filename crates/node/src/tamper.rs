@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_ledger::{Authorizations, LogState};
-use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Statement, StatementDraft};
+use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Scope, Statement};
 use cowbridge_storage::{Disk, MemoryDisk};
 
 use crate::archive::ARCHIVE_FILE;
@@ -97,25 +97,24 @@ impl Node {
         Ok(self.sign_entry(id, [&entry.encode(), authorizations]))
     }
 
-    /// Signs the node's true position, except that each log in `false_claims` is listed singly with those claims.
+    /// Signs the node's true position, except that each log in `false_claims` is listed singly with those claims, and
+    /// that it declares `quorum_set` if there is one.
     pub fn sign_false_statement(
         &mut self,
         false_claims: &BTreeMap<ChargerId, [Option<Claim>; 2]>,
-        quorum_set: &QuorumSet,
+        quorum_set: Option<&QuorumSet>,
         reused_counter: Option<u32>,
     ) -> Option<Arc<Statement>> {
         self.vote_guard.statement_counter += 1;
-        let get_claims = |(id, log): (ChargerId, &crate::log::Log)| {
-            let true_claims = || [log.get_voted(), log.get_accepted()].map(|length| self.replica.get_claim(id, length));
-            false_claims.get(&id).copied().unwrap_or_else(true_claims)
-        };
-        let draft = StatementDraft {
-            signer: self.replica.own_log?,
-            counter: reused_counter.unwrap_or(self.vote_guard.statement_counter),
-            quorum_set,
-            claims: &Vec::from_iter((0..).zip(&self.replica.logs).map(get_claims)),
-            singles: &Vec::from_iter(false_claims.keys().map(|&id| (id, false))),
-        };
+        let mut draft =
+            self.draft_statement(Scope::Primary, reused_counter.unwrap_or(self.vote_guard.statement_counter))?;
+        for section in &mut draft.sections {
+            section.quorum_set = quorum_set.unwrap_or(section.quorum_set);
+            for log in &mut section.logs {
+                (log.is_stopped, log.is_single) = (false, false_claims.contains_key(&log.log));
+                log.claims = false_claims.get(&log.log).copied().unwrap_or(log.claims);
+            }
+        }
         Some(Statement::sign(&self.replica.directory, &self.identity.secret_key, &draft))
     }
 }

@@ -1,5 +1,7 @@
 //! Runs the ledger's validity rules over stored entries.
 
+use std::borrow::Cow;
+
 use cowbridge_ledger::{Authorizations, Chain, LogState, Posting, PostingKind, Rejection};
 use cowbridge_protocol::{ChargerId, Entry, EntryId, Hash, MAX_ENTRY_BYTES, Segment, Stream};
 
@@ -26,11 +28,14 @@ impl Replica {
         (trusted_length, end): (u32, u32),
         mut visit: impl FnMut(AppliedEntry),
     ) -> Result<(), Rejection> {
-        while state.get_length() < end
-            && let Some(segment) = self.read_branch_segment(state.get_log(), chain, state.get_length())
-        {
+        while state.get_length() < end {
+            let length = state.get_length();
+            let in_memory = chain.select_segment(length, trusted_length).map(Cow::Borrowed);
+            let Some(segment) = in_memory.or_else(|| self.read_branch_segment(state.get_log(), chain, length)) else {
+                break;
+            };
             self.apply_segment(state, &segment, (trusted_length, end), &mut visit)?;
-            if state.get_length() < segment.get_end() {
+            if state.get_length() == length {
                 break;
             }
         }
@@ -82,7 +87,8 @@ impl Replica {
         let log = &mut self.logs[id as usize];
         let checked = log.get_checked();
         let is_known_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && trusted_length <= checked;
-        if checked >= log.held || is_known_invalid {
+        let lacks_authorizations = || trusted_length <= checked && log.chain.find_authorized_end(checked) == checked;
+        if checked >= log.held || is_known_invalid || lacks_authorizations() {
             return false;
         }
         // No entry cites its own log, so nothing reads the placeholder.

@@ -50,7 +50,7 @@ impl OfficeDirectory {
         let policy = self.read_config()?.resolve_policy(&network.directory, &config_path)?;
         let disks =
             Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
-        let mut office = Office::open(network, (*policy.default_rule.quorum_set).clone(), disks, time)?;
+        let mut office = Office::open(network, policy.clone(), disks, time)?;
         office.lease_epoch_from(SharedMemoryLease::new(office.get_node().get_identity().secret_key.clone()));
         Ok(office)
     }

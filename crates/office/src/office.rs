@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
@@ -45,8 +45,13 @@ pub fn create_genesis(
 }
 
 impl Office {
-    pub fn open(network: Network, quorum_set: QuorumSet, disks: Disks, time: i64) -> Result<Self, OfficeError> {
-        let mut node = Node::open(network, quorum_set, disks)?;
+    pub fn open(
+        network: Network,
+        policy: impl Into<QuorumPolicy>,
+        disks: Disks,
+        time: i64,
+    ) -> Result<Self, OfficeError> {
+        let mut node = Node::open(network, policy, disks)?;
         if node.get_identity().peer != Peer::Office {
             return Err(OfficeError::NotOffice);
         }

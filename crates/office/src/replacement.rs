@@ -92,6 +92,7 @@ impl Office {
     }
 
     fn assess_log(&self, charger: ChargerId) -> Vec<StrandedCredit> {
+        let Some(federation) = self.node.find_federation(charger) else { return Vec::new() };
         let last_claims: HashMap<_, _> = self.node.list_last_claims(charger).collect();
         let mut branches = BTreeMap::new();
         for &claim in last_claims.values().flatten().flatten() {
@@ -117,9 +118,7 @@ impl Office {
             // Any one quorum bounds what can become final, so take the one that leaves the driver most. Then a liar
             // that backs an invented or unobtainable branch withholds nothing. 0 stands for a member that has not
             // stopped.
-            let [quorum_value] = self
-                .node
-                .get_federation()
+            let [quorum_value] = federation
                 .find_quorum_lengths(|member| [find_lowest_escrow(member).map_or(0, |escrow_wh| escrow_wh + 1)]);
             let known_doubt_wh =
                 self.books.doubts_wh.get(&(driver, charger)).map_or(0, |&doubt_wh| doubt_wh.min(credit_wh.max(0)));

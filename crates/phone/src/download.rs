@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     ChargerId, DecodeError, Evidence, Proof, PublicRecord, Record, RecordRun, Segment, SegmentReader, Statement,
     VerifyError,
@@ -11,11 +10,6 @@ use cowbridge_sync::Insertion;
 
 use crate::relay::MAX_BRANCH_SEGMENT_COUNT;
 use crate::{Phone, Region};
-
-/// Accusations are taken on trust and uploaded ahead of all news, so both their number and their total size are
-/// bounded.
-const MAX_ACCUSATION_COUNT: usize = 128;
-const MAX_ACCUSATION_BYTES: usize = 128 * 1_024;
 
 impl Phone {
     /// Takes records that each have their signature, up to the first invalid one.
@@ -54,32 +48,21 @@ impl Phone {
         evidence: Arc<Evidence>,
         time: i64,
     ) -> Result<(), VerifyError> {
-        match &*evidence {
-            Evidence::Proof(proof) => {
-                _ = self.relay.evidence.insert(proof.verify(&self.region.directory)?, (evidence, time))
-            }
-            Evidence::Accusation(_) => {
-                self.region.directory.get_key(accused)?;
-                let held = self.relay.evidence.values().filter(|(held, _)| matches!(**held, Evidence::Accusation(_)));
-                let sizes =
-                    Vec::from_iter(held.map(|(held, _)| held).chain([&evidence]).map(|item| encode(item).len()));
-                if sizes.len() <= MAX_ACCUSATION_COUNT && sizes.iter().sum::<usize>() <= MAX_ACCUSATION_BYTES {
-                    self.relay.evidence.entry(accused).or_insert((evidence, time));
-                }
-            }
-        }
+        let accused = match &*evidence {
+            Evidence::Proof(proof) => proof.verify(&self.region.directory)?,
+            Evidence::Accusation(_) => self.region.directory.get_key(accused).map(|_| accused)?,
+        };
+        self.relay.evidence.insert_evidence(accused, evidence, time);
         Ok(())
     }
 
     fn keep_proof(&mut self, accused: ChargerId, proof: Proof, time: i64) {
-        if self.relay.evidence.get(&accused).is_none_or(|(held, _)| matches!(**held, Evidence::Accusation(_))) {
-            self.relay.evidence.insert(accused, (Evidence::Proof(proof).into(), time));
-        }
+        self.relay.evidence.insert_evidence(accused, Evidence::Proof(proof).into(), time);
     }
 
     pub(crate) fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
         let statement = Statement::verify(&self.region.directory, bytes)?;
-        if let Insertion::Conflict(proof) = self.relay.board.insert(&statement) {
+        if let Insertion::Conflict(proof) = self.relay.statements.insert(&statement) {
             self.keep_proof(statement.signer, proof, time);
         }
         Ok(())
@@ -102,7 +85,7 @@ impl Phone {
             if proof.is_some() {
                 chain.drain_after(0);
             }
-            self.relay.insert_segment(segment);
+            chain.insert(segment);
             if let Some(held) = self.relay.get_chain(log).find_segment(last_sequence) {
                 held.share_run(&self.region.directory);
             }

@@ -7,6 +7,7 @@ use cowbridge_sync::{
 };
 
 use crate::Phone;
+use crate::upload_plan::Recipient;
 
 /// Per contact. These receipts go ahead of the entries, and most are merely waiting for a lagging charger.
 const MAX_UNMATCHED_RECEIPT_COUNT: usize = 4;
@@ -32,8 +33,7 @@ pub(crate) struct PhoneGossip {
 
 impl PhoneGossip {
     pub fn new(phone: &mut Phone, time: i64) -> Self {
-        phone.relay.stripe = u8::from_le_bytes(phone.wallet.key.derive("stripe", &()));
-        phone.relay.expire_accusations(time);
+        phone.relay.partition = u8::from_le_bytes(phone.wallet.key.derive("partition", &()));
         phone.relay.records.evict_records();
         Self {
             time,
@@ -67,7 +67,7 @@ impl PhoneGossip {
         }
         self.queries = receipts.into_iter().take(MAX_RECEIPT_QUERY_COUNT).cloned().collect();
         link.send(&Message::Begin {
-            accused: phone.relay.evidence.keys().copied().collect(),
+            accused: phone.relay.evidence.summarize(&self.salt),
             receipts: self.queries.clone(),
         })
     }
@@ -89,7 +89,7 @@ impl PhoneGossip {
                 receipts.truncate(MAX_RECEIPT_QUERY_COUNT);
                 let receipts = (!receipts.is_empty()).then_some(Message::Receipts(receipts));
                 phone.relay.evict_segments(link.get_window_bytes());
-                let peer = (self.charger, &summary, &self.salt);
+                let peer = Recipient { charger: self.charger, summary: &summary, salt: &self.salt };
                 phone.relay.upload(link, &phone.region.directory, peer, receipts.as_slice(), time)?;
                 self.phase = Phase::Download;
             }

@@ -2,11 +2,11 @@
 //! and bytes come out.
 
 mod account_view;
-mod authorizations;
 mod balance;
 mod contact;
 mod download;
 mod error;
+mod evidence_cache;
 mod files;
 mod gossip;
 mod grant_view;
@@ -23,7 +23,6 @@ mod relay_store;
 mod remote_purchase;
 mod report;
 mod sale;
-mod segment_upload;
 mod upload;
 mod upload_plan;
 mod visits;

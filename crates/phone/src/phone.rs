@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{
-    AccountRow, ChannelId, ChargerId, Directory, DriverId, Evidence, Opening, OpeningMember, PublicKey, SecretKey,
-    TopUpRequest, WalletUpdate, merge_parts,
+    AccountRow, ChannelId, ChargerId, Directory, DriverId, Opening, OpeningMember, PublicKey, SecretKey, TopUpRequest,
+    WalletUpdate, merge_parts,
 };
 use cowbridge_storage::{Disk, StorageError, decode_migrated, load_migrated, save_value};
 
@@ -97,8 +97,7 @@ impl Phone {
 
     /// Returns whether the charger is enrolled, not retired, and not convicted by a proof that this phone has verified.
     pub fn is_usable(&self, charger: ChargerId) -> bool {
-        let is_convicted =
-            self.relay.evidence.get(&charger).is_some_and(|(evidence, _)| matches!(**evidence, Evidence::Proof(_)));
+        let is_convicted = self.relay.evidence.has_proof(charger);
         self.region.directory.get_charger(charger).is_some()
             && !self.region.directory.is_retired(charger)
             && !is_convicted
@@ -106,7 +105,7 @@ impl Phone {
 
     /// Returns whether new credit should go to the charger. A mere accusation is reason enough to place it elsewhere.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
-        self.is_usable(charger) && !self.relay.evidence.contains_key(&charger)
+        self.is_usable(charger) && !self.relay.evidence.is_accused(charger)
     }
 
     /// The forecast counts time from the roster's start.

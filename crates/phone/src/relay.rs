@@ -1,12 +1,13 @@
-//! The cache of news that a phone carries. All of it is verified, and all of it is disposable.
+//! The cache of updates that a phone carries. All of it is verified, and all of it is disposable.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::LazyLock;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{ChargerId, Evidence, GROUP_SIZE, Segment, SegmentWriter, Side};
-use cowbridge_sync::{Board, WantedHead};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Segment, SegmentWriter};
+use cowbridge_sync::{StatementCache, WantedHead};
 
+use crate::evidence_cache::EvidenceCache;
 use crate::record_cache::RecordCache;
 use crate::relay_store::RelayStore;
 use crate::visits::Visits;
@@ -14,9 +15,8 @@ use crate::visits::Visits;
 /// Bounds the segments. With records, statements, evidence and branches the cache stays below 32 MB.
 pub const DEFAULT_CACHE_BYTES: usize = 20_000_000;
 
-const DAY_S: i64 = 86_400;
-/// A phone cannot check an accusation, so it must not keep a false one in place of a true one for long.
-const ACCUSATION_LIFETIME_S: i64 = 2 * DAY_S;
+/// Several days of all but the busiest logs. Votes on earlier entries are long over.
+const AUTHORIZED_ENTRY_COUNT: u32 = 3 * BLOCK_LENGTH;
 pub(crate) const MAX_BRANCH_SEGMENT_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -30,15 +30,12 @@ pub(crate) struct Relay {
     /// Newest first.
     pub wanted_heads: Vec<WantedHead>,
     pub records: RecordCache,
-    pub board: Board,
-    /// With the time of arrival.
-    pub evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
-    /// The chargers whose accusations expired when the current contact began. The peer usually renews them.
-    pub expired_accused: Vec<ChargerId>,
+    pub statements: StatementCache,
+    pub evidence: EvidenceCache,
     pub visits: Visits,
     pub store: RelayStore,
-    /// See [`Summary::stripe`](cowbridge_sync::Summary::stripe).
-    pub stripe: u8,
+    /// See [`Summary::partition`](cowbridge_sync::Summary::partition).
+    pub partition: u8,
 }
 
 fn measure_segment(segment: &Segment) -> usize {
@@ -47,16 +44,16 @@ fn measure_segment(segment: &Segment) -> usize {
 
 impl Relay {
     pub fn get_chain(&self, log: ChargerId) -> &Chain {
-        static EMPTY: Chain = Chain::new();
-        self.chains.get(log as usize).unwrap_or(&EMPTY)
+        static EMPTY: LazyLock<Chain> = LazyLock::new(Chain::default);
+        self.chains.get(log as usize).unwrap_or_else(|| &EMPTY)
     }
 
     pub fn get_chain_mut(&mut self, log: ChargerId) -> &mut Chain {
         if self.chains.len() <= log as usize {
             // The roster hardly grows, so doubling would only waste memory.
-            let chain_count = (log as usize + 1).next_multiple_of(GROUP_SIZE);
+            let chain_count = (log as usize + 1).next_multiple_of(32);
             self.chains.reserve_exact(chain_count - self.chains.len());
-            self.chains.resize(log as usize + 1, Chain::new());
+            self.chains.resize(log as usize + 1, Chain::default());
         }
         &mut self.chains[log as usize]
     }
@@ -66,32 +63,6 @@ impl Relay {
         self.branches.iter().filter(move |segment| segment.get_log() == log).chain(self.get_chain(log).list_segments())
     }
 
-    pub fn expire_accusations(&mut self, time: i64) {
-        let expired = self.evidence.extract_if(.., |_, (evidence, arrival_time)| {
-            matches!(**evidence, Evidence::Accusation(_))
-                && time.abs_diff(*arrival_time) >= ACCUSATION_LIFETIME_S as u64
-        });
-        self.expired_accused = expired.map(|(accused, _)| accused).collect();
-    }
-
-    /// Lists how much of `log` each cached statement has accepted.
-    pub fn list_accepted_lengths(&self, log: ChargerId) -> impl Iterator<Item = u32> {
-        self.board.list_statements().map(move |statement| statement.get_length(log, Side::Accepted))
-    }
-
-    /// Drops the authorizations of the entries that most signers have accepted. They are three quarters of the bytes,
-    /// and history is what lets a chance visitor help a charger that is weeks behind.
-    fn strip_accepted_entries(&mut self) {
-        let mut lengths = Vec::new();
-        for log in 0..self.chains.len() {
-            lengths.clear();
-            lengths.extend(self.list_accepted_lengths(log as ChargerId));
-            if let Some(index) = lengths.len().checked_sub(1).map(|last_index| last_index / 2) {
-                self.chains[log].strip_until(*lengths.select_nth_unstable(index).1);
-            }
-        }
-    }
-
     /// Makes room for `incoming_bytes`, first by dropping authorizations. Then each log gives up its oldest blocks in
     /// proportion to its size; what a lagging charger lacks goes last.
     pub fn evict_segments(&mut self, incoming_bytes: usize) {
@@ -99,7 +70,10 @@ impl Relay {
         if self.chain_bytes <= target_bytes {
             return;
         }
-        self.strip_accepted_entries();
+        // They are three quarters of the bytes, and history is what lets a visitor help a charger that is weeks behind.
+        self.chains
+            .iter_mut()
+            .for_each(|chain| chain.strip_until(chain.get_end().saturating_sub(AUTHORIZED_ENTRY_COUNT)));
         for round in 0.. {
             self.chain_bytes = 0;
             for (log, chain) in (0..).zip(&mut self.chains) {

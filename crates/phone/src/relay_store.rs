@@ -8,10 +8,9 @@ mod chain_changes;
 mod partition;
 mod version_1;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Evidence, Record, SegmentReader, SegmentWriter};
+use cowbridge_protocol::{Record, SegmentReader, SegmentWriter};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{StorageError, load_value, save_value};
 use cowbridge_sync::{Salt, StatementPosition, WantedHead};
@@ -19,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use self::partition::{Baseline, PARTITION_COUNT, Partition};
+use crate::evidence_cache::EvidenceCache;
 use crate::visits::Visits;
 use crate::{Phone, PhoneError, Region};
 
@@ -34,7 +34,7 @@ struct RelayRegister {
     branches: ByteBuf,
     wanted_heads: Vec<WantedHead>,
     interest: Vec<StatementPosition>,
-    evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
+    evidence: EvidenceCache,
     visits: Visits,
 }
 
@@ -60,7 +60,7 @@ impl Phone {
             public_records: self.region.directory.list_public_records().cloned().collect(),
             branches: SegmentWriter::encode_all(&relay.branches).into(),
             wanted_heads: relay.wanted_heads.clone(),
-            interest: relay.board.summarize(time, &Salt::default()),
+            interest: relay.statements.summarize(time, &Salt::default()),
             evidence: relay.evidence.clone(),
             visits: relay.visits.clone(),
         };
@@ -112,7 +112,7 @@ impl Phone {
         }
         let (reader, relay) = (SegmentReader::new(&self.region.directory), &mut self.relay);
         relay.branches = reader.read_stored(&register.branches, |_, _| None).unwrap_or_default().into();
-        relay.board.merge_interest(&register.interest, register.time);
+        relay.statements.merge_interest(&register.interest, register.time);
         (relay.wanted_heads, relay.store.save_time) = (register.wanted_heads, register.time);
         (relay.evidence, relay.visits) = (register.evidence, register.visits);
     }

@@ -1,51 +1,122 @@
-//! How an upload is divided between the entries and everything else, depending on how far the charger lags.
-//! `journal/carry-policy.md` has the measurements behind each value.
+//! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees
+//! few phones, and those set the 99th percentile of the time to finality. These functions read only their arguments.
 
-use cowbridge_sync::Summary;
+use std::cmp::Reverse;
 
-/// What is *deferred* goes after the entries, and so gets only spare budget.
+use cowbridge_ledger::{Chain, ChainAccess, prefetch_chains};
+use cowbridge_protocol::{ChargerId, Segment, Valleys};
+use cowbridge_sync::{LogPosition, MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Summary};
+
+/// The other end of a contact.
 #[derive(Clone, Copy)]
-pub(crate) struct UploadPlan {
-    /// The download keeps this fraction (one over the field) of the window, so that every charger gets its news out.
-    pub reserve_divisor: usize,
-    /// Statements take at most this fraction of what is left at their turn.
-    pub statement_divisor: usize,
-    /// Most heads that a lagging charger wants are merely ahead of its replica, and come cheaper as plain entries.
-    pub defers_branches: bool,
-    /// A charger that is far behind cannot yet use the statements that it holds, so it needs newer ones only rarely, to
-    /// finalize its priority groups.
-    pub defers_statements: bool,
-    /// See [`Summary::is_starved`]. All accusations but one are deferred, spare budget carries detached blocks, and the
-    /// phone's summary is short unless bytes are left.
-    pub is_starved: bool,
+pub(crate) struct Recipient<'a> {
+    /// `None` for the office.
+    pub charger: Option<ChargerId>,
+    pub summary: &'a Summary,
+    pub salt: &'a Salt,
 }
 
-impl UploadPlan {
-    const BUSY: Self = Self {
-        reserve_divisor: 16,
-        statement_divisor: 3,
-        defers_branches: false,
-        defers_statements: false,
-        is_starved: false,
-    };
-    /// A quiet charger has little to pass on, and entries are worth more to it than fresh statements.
-    const QUIET: Self = Self { reserve_divisor: 64, statement_divisor: 6, ..Self::BUSY };
-    const STARVED: Self = Self {
-        reserve_divisor: 256,
-        statement_divisor: 8,
-        defers_branches: true,
-        defers_statements: true,
-        is_starved: true,
-    };
-
-    /// `needs_prefix`: the download has to bring the entries before an accused one. The phones that bridge two valleys
-    /// are those whose uploads would fill a short window.
-    pub fn select(charger: &Summary, window_bytes: usize, needs_prefix: bool) -> Self {
-        let plan = match (charger.takes_stripped, charger.is_far_behind(window_bytes)) {
-            (false, is_far_behind) => Self { defers_statements: is_far_behind, ..Self::BUSY },
-            (true, false) => Self { defers_branches: charger.lag_entry_count > 0, ..Self::QUIET },
-            (true, true) => Self::STARVED,
-        };
-        if needs_prefix && !plan.is_starved { Self { reserve_divisor: 3, ..plan } } else { plan }
+/// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that.
+fn plan_pieces(log: ChargerId, chain: &Chain, recipient: Recipient, is_stripped: bool) -> [Option<Piece>; 2] {
+    let position = recipient.summary.get_log(log);
+    if position.is_closed {
+        return [None, None];
     }
+    let hash = chain.get_hash(position.end).filter(|_| position.end > 0);
+    if hash.is_some_and(|hash| recipient.salt.compute_fingerprint(hash) != position.fingerprint) {
+        let length = if chain.find_segment(position.end - 1).is_some() { position.end } else { position.end + 1 };
+        return [None, (!recipient.summary.convicted.contains(&log)).then(|| Piece::expose_fork(log, length))];
+    }
+    let authorized_start =
+        if position.requests_authorizations && !is_stripped { position.authorized_end } else { NO_AUTHORIZATIONS };
+    let end = chain.list_contiguous(position.end).last().map_or(position.end, Segment::get_end);
+    let piece = Piece { log, entries: position.end..end, authorized_start, has_start_hash: false };
+    piece.include_authorizations(if authorized_start < position.end {
+        chain.find_authorized_end(authorized_start)
+    } else {
+        0
+    })
+}
+
+/// Plans the entries in `chains` that the recipient lacks, in order of priority. `accused` are the logs against which
+/// the upload brings an accusation; they come first.
+pub(crate) fn plan_upload(
+    chains: &[Chain],
+    valleys: &Valleys,
+    recipient: Recipient,
+    accused: &[ChargerId],
+    budget_bytes: usize,
+) -> Vec<Piece> {
+    let Recipient { charger, summary, salt } = recipient;
+    let plan_all = |is_stripped| {
+        let logs = 0..chains.len().min(summary.logs.len()) as ChargerId;
+        let logs = prefetch_chains(logs, |log| (&chains[log as usize], ChainAccess::Hash(summary.get_log(log).end)));
+        Vec::from_iter(logs.flat_map(|log| plan_pieces(log, &chains[log as usize], recipient, is_stripped)).flatten())
+    };
+    let mut pieces = plan_all(false);
+    let is_short = pieces.iter().map(Piece::estimate_bytes).sum::<usize>() > budget_bytes;
+    if is_short {
+        if summary.is_low_traffic {
+            pieces = plan_all(true);
+        }
+        let leads = compute_valley_leads(chains, valleys, &summary.logs, salt);
+        pieces.sort_by_cached_key(|piece| {
+            let valley = valleys.find_valley(piece.log);
+            let rank = summary.priority_logs.iter().position(|&log| valleys.find_valley(log) == valley);
+            // A recovering charger sells again once it has its own log.
+            (
+                Some(piece.log) != charger,
+                rank.unwrap_or(usize::MAX),
+                Reverse(valley.map(|valley| leads[usize::from(valley)])),
+                valley,
+            )
+        });
+    }
+    if !accused.is_empty() {
+        // The smallest first, so that a false accusation against a flood cannot delay a true one.
+        pieces
+            .sort_by_cached_key(|piece| if accused.contains(&piece.log) { piece.estimate_bytes() } else { usize::MAX });
+    }
+    pieces
+}
+
+/// Returns per valley how far the phone is ahead of the charger, as a share of its entries. Logs grow steadily, so that
+/// share is proportional to the lead in time. Without the noise from `salt`, all phones would bring the same valleys
+/// into an area that has been cut off.
+fn compute_valley_leads(chains: &[Chain], valleys: &Valleys, positions: &[LogPosition], salt: &Salt) -> Vec<u64> {
+    let compute_lead = |(index, logs): (usize, &[ChargerId])| {
+        let ends = logs
+            .iter()
+            .filter_map(|&log| Some((chains.get(log as usize)?.get_end(), positions.get(log as usize)?.end)));
+        let lead_count: u64 = ends.clone().map(|(own_end, end)| u64::from(own_end.saturating_sub(end))).sum();
+        let entry_count: u64 = ends.map(|(own_end, end)| u64::from(own_end.max(end))).sum();
+        (lead_count << 20) / (1 + entry_count) * (64 + u64::from(salt.0[index % 16].rotate_left(index as u32 / 16)))
+    };
+    valleys.list_valleys().map(|(_, valley)| &valley.logs[..]).enumerate().map(compute_lead).collect()
+}
+
+/// Plans the whole blocks beyond a gap after `lengths`, which the charger keeps until other phones close the gap.
+pub(crate) fn plan_out_of_order_blocks(chains: &[Chain], summary: &Summary, lengths: &[u32]) -> Vec<Piece> {
+    let mut pieces = Vec::<Piece>::new();
+    for ((log, chain), (position, &length)) in (0..).zip(chains).zip(summary.logs.iter().zip(lengths)) {
+        let is_missing = |segment: &&Segment| {
+            segment.is_whole_block()
+                && length < segment.get_start()
+                && segment.get_end() <= position.end.max(position.claimed_length).saturating_add(MAX_OUT_OF_ORDER_LEAD)
+                && !summary.has_out_of_order_block(log, segment.get_block_index())
+                && !summary.convicted.contains(&log)
+        };
+        for segment in chain.list_after(length).iter().filter(is_missing) {
+            match pieces.last_mut() {
+                Some(piece) if (piece.log, piece.entries.end) == (log, segment.get_start()) => {
+                    piece.entries.end = segment.get_end()
+                }
+                _ => {
+                    let entries = segment.get_start()..segment.get_end();
+                    pieces.push(Piece { log, entries, authorized_start: NO_AUTHORIZATIONS, has_start_hash: true });
+                }
+            }
+        }
+    }
+    pieces
 }

@@ -1,10 +1,12 @@
 //! What the phone's usual chargers lacked when it last left them. This is all that it knows about its next stop.
 
-use cowbridge_protocol::{ChargerId, Directory};
+use cowbridge_protocol::ChargerId;
 use cowbridge_sync::{RecordSet, Salt};
 use serde::{Deserialize, Serialize};
 
 const MAX_VISIT_COUNT: usize = 8;
+/// A tampered charger can claim any lag. One visit decays to this weight in 20 contacts, and then matters ever less.
+const CERTAIN_DRAW_WEIGHT: usize = 64;
 
 #[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct Visit {
@@ -15,14 +17,12 @@ pub(crate) struct Visit {
     pub records: RecordSet,
     /// Entries that it lacked although its quorum had accepted them.
     pub lag_entry_count: u32,
-    /// Per log, the first entry that it has not taken from this phone, which holds it without authorizations.
-    pub refused_entries: Vec<(ChargerId, u32)>,
     /// Recent visits, decayed: 256 each.
-    weight: u32,
+    pub weight: u32,
 }
 
 #[derive(Clone, Default, Deserialize, Serialize)]
-pub(crate) struct Visits(Vec<Visit>);
+pub(crate) struct Visits(pub Vec<Visit>);
 
 impl Visit {
     pub fn get_length(&self, log: ChargerId) -> u32 {
@@ -37,35 +37,23 @@ impl Visits {
         lengths: Box<[u32]>,
         records: RecordSet,
         lag_entry_count: u32,
-        refused_entries: Vec<(ChargerId, u32)>,
     ) {
-        self.0.iter_mut().for_each(|visit| visit.weight -= visit.weight / 16);
+        self.0.iter_mut().for_each(|visit| visit.weight -= visit.weight.div_ceil(16));
         let old_weight = self.0.extract_if(.., |visit| visit.charger == charger).next().map_or(0, |visit| visit.weight);
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);
-        self.0.push(Visit { charger, lengths, records, lag_entry_count, refused_entries, weight: old_weight + 256 });
-    }
-
-    pub fn find_visit(&self, charger: Option<ChargerId>) -> Option<&Visit> {
-        self.0.iter().find(|visit| visit.charger == charger)
+        self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + 256 });
     }
 
     pub fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {
         self.0.iter().filter(move |visit| visit.charger != current)
     }
 
-    /// Returns the valley of the most visited charger outside the valley of `current`.
-    pub fn find_other_valley(&self, current: Option<ChargerId>, directory: &Directory) -> Option<String> {
-        let get_valley = |charger: Option<ChargerId>| Some(&directory.get_charger(charger?)?.valley);
-        let valleys = self.0.iter().filter_map(|visit| Some((visit.weight, get_valley(visit.charger)?)));
-        let (_, valley) = valleys.filter(|&(_, valley)| Some(valley) != get_valley(current)).max()?;
-        Some(valley.clone())
-    }
-
     /// Draws one of the lagging chargers, the more often visited the likelier.
     pub fn select_lagging(&self, current: Option<ChargerId>, salt: &Salt) -> Option<&Visit> {
         let mut lagging = self.list_others(current).filter(|visit| visit.lag_entry_count > 0);
-        let mut draw = salt.select_index(lagging.clone().map(|visit| visit.weight as usize).sum());
+        let mut draw = salt
+            .select_index(lagging.clone().map(|visit| visit.weight as usize).sum::<usize>().max(CERTAIN_DRAW_WEIGHT));
         lagging.find(|visit| draw.checked_sub(visit.weight as usize).map(|rest| draw = rest).is_none())
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::{
     ChargerId, ChargerInfo, DecodeError, Hash, LedgerFormat, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record,
-    RecordNumber, Roster, SharedCache, Signable, Signed,
+    RecordNumber, Roster, SharedCache, Signable, Signed, Valleys,
 };
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -26,6 +26,7 @@ pub enum VerifyError {
 pub struct Directory {
     network: Hash,
     roster: Arc<Roster>,
+    valleys: Arc<Valleys>,
     joined: BTreeMap<ChargerId, (ChargerInfo, RecordNumber)>,
     retired: BTreeSet<ChargerId>,
     active_format: LedgerFormat,
@@ -35,7 +36,10 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(roster: Roster) -> Self {
+        let mut valleys = Valleys::default();
+        (0..).zip(&roster.chargers).for_each(|(charger, info)| valleys.insert_charger(charger, &info.valley));
         Self {
+            valleys: valleys.into(),
             network: roster.compute_network_id(),
             roster: Arc::new(roster),
             joined: BTreeMap::new(),
@@ -57,6 +61,11 @@ impl Directory {
 
     pub fn get_roster(&self) -> &Roster {
         &self.roster
+    }
+
+    #[inline]
+    pub fn get_valleys(&self) -> &Arc<Valleys> {
+        &self.valleys
     }
 
     /// Returns one more than the greatest known charger index. Records arrive in any order, so lower ones may be
@@ -147,6 +156,7 @@ impl Directory {
                 if (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&(*charger as usize)) {
                     // Two copies of the office can enrol one index. A log never changes its key.
                     self.joined.entry(*charger).or_insert_with(|| (info.clone(), record.value.number));
+                    Arc::make_mut(&mut self.valleys).insert_charger(*charger, &info.valley);
                 }
             }
             PublicRecord::RetireCharger { charger } => _ = self.retired.insert(*charger),

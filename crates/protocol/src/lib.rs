@@ -25,9 +25,9 @@ mod run_index;
 mod segment;
 mod segment_wire;
 mod statement;
-mod statement_wire;
 mod stream_item;
 mod top_up;
+mod valleys;
 
 pub use account_report::{AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer};
 pub use cache::SharedCache;
@@ -50,12 +50,15 @@ pub use record_run::{RecordRun, RunEnd};
 pub use release::{ChargerReport, LedgerFormat, SoftwareVersion};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
-pub use statement::{Claim, GROUP_SIZE, Lanes, Side, Single, Statement, StatementDraft};
-pub use statement_wire::{StatementDecoder, StatementEncoder};
+pub use statement::{
+    Claim, LogClaims, MAX_SECTION_LOG_COUNT, Scope, Section, SectionDraft, Side, Single, Statement, StatementDecoder,
+    StatementDraft, StatementEncoder,
+};
 pub use stream_item::estimate_authorizations_item;
 pub use top_up::{
     AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, WalletUpdate, merge_parts,
 };
+pub use valleys::{Valley, ValleyIndex, Valleys};
 
 /// Index of a charger in the roster. It also names the charger's log.
 pub type ChargerId = u32;

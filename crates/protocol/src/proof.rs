@@ -6,8 +6,8 @@ use crate::codec::{Reader, decode, encode};
 use crate::segment::hash_entry;
 use crate::stream_item::read_items;
 use crate::{
-    ChargerId, Claim, Directory, Hash, Head, LedgerKey, Receipt, ReceiptCommitment, Segment, Side, Signed, Statement,
-    Stream, VerifyError,
+    ChargerId, Claim, Directory, Hash, Head, LedgerKey, Receipt, ReceiptCommitment, Segment, SegmentWriter, Side,
+    Signed, Statement, Stream, VerifyError,
 };
 
 /// The capacity in which a charger signed. Within one role, all that an honest charger signs lies on one branch.
@@ -27,7 +27,7 @@ pub enum Attestation {
         statement: Vec<u8>,
         log: ChargerId,
         side: Side,
-        /// The hashes under the digest of the log's group; empty if the log is listed singly.
+        /// The hashes under the digest of the log's section; empty if the log is listed singly.
         opening: Vec<Hash>,
     },
 }
@@ -162,6 +162,15 @@ pub enum Accusation {
 }
 
 impl Accusation {
+    /// Accuses the entry at `sequence` of `segment`, with no more bytes than its signed head needs.
+    pub fn from_invalid_entry(segment: &Segment, sequence: u32) -> Self {
+        Self::InvalidEntry { sequence, segment: SegmentWriter::encode_all([&segment.narrow(sequence, 0)]) }
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        blake3::hash(&encode(self)).into()
+    }
+
     pub fn seal_receipt(receipt: &Receipt, key: &LedgerKey) -> Self {
         let mut sealed_receipt = encode(receipt);
         let nonce = blake3::keyed_hash(&key.0, &sealed_receipt).into();

@@ -7,7 +7,9 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 
 use crate::segment::Run;
-use crate::{ChargerId, GROUP_SIZE, MAX_CHARGER_COUNT, Signature};
+use crate::{ChargerId, MAX_CHARGER_COUNT, Signature};
+
+const LOGS_PER_SHARD: usize = 32;
 
 /// Keyed by a prefix of the head's signature. A collision replaces the older run, which only costs a verification.
 type Shard = RwLock<HashMap<u64, Weak<Run>>>;
@@ -17,7 +19,7 @@ pub(crate) struct RunIndex(Box<[Shard]>);
 
 impl Default for RunIndex {
     fn default() -> Self {
-        Self((0..MAX_CHARGER_COUNT.div_ceil(GROUP_SIZE)).map(|_| Shard::default()).collect())
+        Self((0..MAX_CHARGER_COUNT.div_ceil(LOGS_PER_SHARD)).map(|_| Shard::default()).collect())
     }
 }
 
@@ -26,7 +28,7 @@ fn truncate_signature(signature: &Signature) -> u64 {
 }
 
 fn get_shard_index(log: ChargerId) -> usize {
-    log as usize / GROUP_SIZE
+    log as usize / LOGS_PER_SHARD
 }
 
 impl RunIndex {

@@ -2,6 +2,7 @@
 //!
 //! Hashes that the receiver can compute are left out: a segment costs its streams, a signature and about 20 bytes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::codec::{Reader, Writer, require_range};
@@ -216,41 +217,47 @@ impl<'a> SegmentReader<'a> {
     /// Verifies a list from an untrusted peer, with one batch for all signatures. `get_hash` gives the receiver's own
     /// hash of a log at a length.
     ///
-    /// Returns the valid segments and the number of invalid signatures. An honest peer causes one when it continues
-    /// from a hash that is on the other side of an undiscovered fork. Segments of unknown chargers, and those that
-    /// continue from an unknown hash, are skipped.
+    /// Returns the valid segments and the number of logs with an invalid signature. An honest peer causes one when it
+    /// continues from a hash that is on the other side of an undiscovered fork. Segments of unknown chargers, and those
+    /// that continue from an unknown hash or a false initial one, are skipped.
     pub fn read_verified(
         &self,
         bytes: &[u8],
         get_hash: impl Fn(ChargerId, u32) -> Option<Hash>,
     ) -> Result<(Vec<Segment>, usize), DecodeError> {
         let mut segments = self.resolve(bytes, get_hash)?;
+        segments.retain(|(segment, _)| {
+            segment.get_hash(0).is_none_or(|hash| *hash == self.directory.compute_initial_hash(segment.get_log()))
+        });
         let network = self.directory.get_network();
         let get_key =
             |segment: &Segment| self.directory.get_key(segment.get_log()).expect("resolve skips unknown logs");
         let unverified = segments.iter().filter(|(_, is_verified)| !is_verified).map(|(segment, _)| {
             (get_key(segment), segment.get_head().value.compute_digest(network), &segment.get_head().signature)
         });
-        let count_before = segments.len();
+        let mut invalid_logs = BTreeSet::new();
         if !verify_batch(unverified) {
             segments.retain(|(segment, is_verified)| {
                 let head = segment.get_head();
-                *is_verified || get_key(segment).verify(network, &head.value, &head.signature)
+                let is_valid = *is_verified || get_key(segment).verify(network, &head.value, &head.signature);
+                invalid_logs.extend((!is_valid).then_some(head.value.log));
+                is_valid
             });
         }
-        let invalid_count = count_before - segments.len();
         if let Some(cache) = &self.directory.cache {
             for (segment, _) in segments.iter().filter(|(_, is_verified)| !is_verified) {
                 cache.runs.insert(&segment.run);
             }
         }
-        Ok((segments.into_iter().map(|(segment, _)| segment).collect(), invalid_count))
+        Ok((segments.into_iter().map(|(segment, _)| segment).collect(), invalid_logs.len()))
     }
 
     /// Verifies a list of exactly one segment that has its start hash.
     pub fn read_single(&self, bytes: &[u8]) -> Result<Segment, VerifyError> {
+        let segment_count = Self::decode(bytes)?.len();
+        require_range(segment_count == 1, "segment_count", segment_count)?;
         let (mut segments, _) = self.read_verified(bytes, |_, _| None)?;
-        segments.pop().filter(|_| segments.is_empty()).ok_or(VerifyError::Signature("segment"))
+        segments.pop().ok_or(VerifyError::Signature("segment"))
     }
 
     /// Reads a list that this node verified before it stored it under a checksum.

@@ -154,9 +154,9 @@ pub fn import_bundle(
 /// repeats until the members stop growing. Returns the number of invalid statements.
 fn receive_statements(node: &mut Node, statements: &[ByteBuf], time: i64) -> usize {
     loop {
-        let member_count = node.get_federation().get_members().len();
+        let member_count = node.collect_members().len();
         let invalid_count = statements.iter().filter(|bytes| node.receive_statement(bytes, time).is_err()).count();
-        if node.get_federation().get_members().len() <= member_count {
+        if node.collect_members().len() <= member_count {
             return invalid_count;
         }
     }

@@ -135,11 +135,7 @@ impl ChargerConfig {
         let mut secure = FileDisk::open(&self.secure_directory)?;
         check_quorum_change(&mut secure, &policy, &self.path)?;
         let disks = Disks { data: Box::new(FileDisk::open(&self.data_directory)?), secure: Box::new(secure) };
-        let mut charger = Charger::open(network, (*policy.default_rule.quorum_set).clone(), disks)?;
-        if let Some(fast_margin) = policy.default_rule.fast_margin {
-            charger.get_node_mut().enable_one_exchange(fast_margin);
-        }
-        Ok(charger)
+        Ok(Charger::open(network, policy, disks)?)
     }
 
     /// Records the configured quorum set without checking the change.
@@ -164,7 +160,7 @@ impl ChargerConfig {
             Err(error) if error.kind() == ErrorKind::NotFound => Box::new(MemoryDisk::default()),
             disk => Box::new(disk?),
         };
-        Ok(Charger::open(network, (*policy.default_rule.quorum_set).clone(), Disks { data, secure: Box::new(secure) })?)
+        Ok(Charger::open(network, policy.clone(), Disks { data, secure: Box::new(secure) })?)
     }
 
     fn load_network(&self) -> Result<(Network, QuorumPolicy), RuntimeError> {

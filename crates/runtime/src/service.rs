@@ -139,7 +139,7 @@ impl ChargerService {
     fn get_live_state(&self) -> LiveState {
         let contacts = self.history.lock().get_status(self.get_uptime_hours());
         let charger = self.charger.lock();
-        let statements = charger.get_node().get_board().list_statements();
+        let statements = charger.get_node().get_statements().list_statements();
         LiveState {
             status: ChargerStatus::new(&charger, Some(contacts), self.stations.as_ref().map(StatusHandle::get_status)),
             statements: statements.map(|statement| statement.as_bytes().to_vec().into()).collect(),

@@ -107,7 +107,7 @@ impl Cooperative {
 
     fn export_history(&self, index: usize, path: &Path) {
         let node = self.chargers[index].get_node();
-        let statements = node.get_board().list_statements().map(|statement| statement.as_bytes().to_vec().into());
+        let statements = node.get_statements().list_statements().map(|statement| statement.as_bytes().to_vec().into());
         export_bundle(node, statements.collect(), path, |_| {}).unwrap();
     }
 

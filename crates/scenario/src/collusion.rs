@@ -3,12 +3,14 @@
 use crate::{Fault, FaultKind, Scenario};
 
 impl Scenario {
-    /// In each run of `group_size` chargers, gives a fault of `kind` from `time` on to the least visited charger of even
+    /// In each run of `group_size` chargers of a valley, gives a fault of `kind` from `time` on to the least visited charger of even
     /// index and to that of odd index. It skips the first charger and those that have a fault.
     pub fn add_colluding_pairs(&mut self, kind: &FaultKind, time: i64, group_size: usize) {
         let mut contact_counts = vec![0; self.chargers.len()];
         self.contacts.iter().for_each(|contact| contact_counts[contact.charger as usize] += 1);
-        for group in Vec::from_iter(0..self.chargers.len() as u32).chunks(group_size) {
+        let mut valleys = std::collections::BTreeMap::<_, Vec<u32>>::new();
+        (0..).zip(&self.chargers).for_each(|(id, charger)| valleys.entry(&charger.valley).or_default().push(id));
+        for group in valleys.values().flat_map(|chargers| chargers.chunks(group_size)) {
             for parity in [0, 1] {
                 let has_fault =
                     |charger| self.faults.iter().any(|fault| fault.target == charger && !fault.kind.targets_driver());

@@ -12,14 +12,18 @@
 //! A phone that has no business at the charger starts at `Begin`.
 
 mod account;
-mod board;
 mod branch;
+mod evidence;
 mod link;
 mod message;
+mod piece;
+pub mod policy;
+mod positions;
 mod record_packer;
 mod sale;
 mod sender;
 mod session;
+mod statement_cache;
 mod summary;
 mod tolerance;
 mod traffic;
@@ -28,17 +32,20 @@ mod wire_version;
 pub use account::{
     AccountQuery, AccountReport, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, ReissuedReceipts, ReportedClose,
 };
-pub use board::{Board, Insertion, StatementPosition};
 pub use branch::{MAX_WANTED_HEAD_COUNT, WantedHead, trace_branch};
+pub use evidence::{EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link};
 pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};
+pub use piece::{NO_AUTHORIZATIONS, Piece};
+pub use positions::LogPosition;
 pub use record_packer::pack_records;
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Purchase, Refusal};
 pub use sender::Sender;
 pub use session::{SessionPhase, SessionProgress, SessionStatus, StopRequest};
+pub use statement_cache::{Insertion, StatementCache, StatementPosition};
 pub use summary::{
-    BlockRun, LogPosition, MAX_DETACHED_BLOCK_COUNT, MAX_DETACHED_LEAD, MAX_PRIORITY_GROUP_COUNT, Need, RecordSet,
-    Salt, Summary, WireSummary,
+    BlockRun, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD, MAX_PRIORITY_LOG_COUNT, Need, RecordSet, Salt,
+    Summary, WireSummary,
 };
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger};
 pub use traffic::{Item, Traffic};

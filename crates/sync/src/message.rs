@@ -8,7 +8,10 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountQuery, AccountReport, Customer, Item, Offer, OrderResult, Payment, Refusal, Salt, WireSummary};
+use crate::{
+    AccountQuery, AccountReport, Customer, EvidencePosition, Item, Offer, OrderResult, Payment, Refusal, Salt,
+    WireSummary,
+};
 
 pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
 
@@ -58,9 +61,9 @@ pub enum Message {
     Refusal(Refusal),
     Orders(Vec<Signed<TransferOrder>>),
     OrderResults(Vec<OrderResult>),
-    /// Starts the gossip. `accused` are the chargers against which the phone has evidence.
+    /// Starts the gossip. `accused` lists the evidence that the phone holds.
     Begin {
-        accused: Vec<ChargerId>,
+        accused: Vec<EvidencePosition>,
         receipts: Vec<Receipt>,
     },
     ReceiptStatuses(Vec<ReceiptStatus>),

@@ -1,20 +1,24 @@
-//! Packs news into messages until the budget is used up.
+//! Packs updates into messages until the budget is used up.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use cowbridge_ledger::Chain;
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    ChargerId, Evidence, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature, WireSegment,
+    ChargerId, Evidence, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature, Statement,
+    StatementEncoder, WireSegment,
 };
 
-use crate::{Board, Link, Message, RecordSet, Salt, StatementPosition, pack_records};
+use crate::policy::Share;
+use crate::{Link, Message, Piece, RecordSet, pack_records};
 
 /// Large enough for batched signature checks, small enough that a cut loses little and no lock is held for long.
 const BATCH_BYTES: usize = 32 * 1_024;
 /// Upper bound on a message's length prefix, tag and item count.
 const ENVELOPE_BYTES: usize = 8;
 
-/// One end's turn to send news. Call [`Sender::finish`] at its end.
+/// One end's turn to send updates. Call [`Sender::finish`] at its end.
 pub struct Sender<'a> {
     link: &'a mut Link,
     /// What must be left of the window after this turn.
@@ -43,16 +47,60 @@ impl<'a> Sender<'a> {
         self.link.try_send(message, self.reserved_bytes)
     }
 
-    pub fn send_evidence<'e>(&mut self, items: impl IntoIterator<Item = (ChargerId, &'e Arc<Evidence>)>) {
-        for (accused, evidence) in items {
-            self.send_message(&Message::Evidence(accused, evidence.clone()));
-        }
+    /// Returns `share` of the bytes that are left.
+    pub fn allot_bytes(&self, share: Share) -> usize {
+        share.scale_bytes(self.count_remaining_bytes())
     }
 
-    /// Sends the statements that a peer with `positions` lacks, within `1 / divisor` of what is left.
-    pub fn send_statements(&mut self, board: &Board, positions: &[StatementPosition], salt: &Salt, divisor: usize) {
-        let budget_bytes = self.count_remaining_bytes() / divisor;
-        board.send_statements(positions, salt, budget_bytes, |message| self.send_message(message));
+    /// Runs `send` with at most `budget_bytes` available to it.
+    pub fn limit_bytes<T>(&mut self, budget_bytes: usize, send: impl FnOnce(&mut Self) -> T) -> T {
+        let withheld_bytes = self.count_remaining_bytes().saturating_sub(budget_bytes);
+        self.reserved_bytes += withheld_bytes;
+        let result = send(self);
+        self.reserved_bytes -= withheld_bytes;
+        result
+    }
+
+    /// Sends those of `items` that fit into `budget_bytes`, and removes them.
+    pub fn send_evidence(&mut self, items: &mut Vec<(ChargerId, Arc<Evidence>)>, mut budget_bytes: usize) {
+        items.retain(|(accused, evidence)| {
+            let Some(rest_bytes) = budget_bytes.checked_sub(encode(evidence).len()) else { return true };
+            budget_bytes = rest_bytes;
+            !self.send_message(&Message::Evidence(*accused, evidence.clone()))
+        });
+    }
+
+    /// Sends the first statements of `flight` until they have filled `share` of what is left. Returns their number.
+    pub fn send_statements<'s>(&mut self, flight: impl IntoIterator<Item = &'s Statement>, share: Share) -> usize {
+        let (floor_bytes, mut encoder) =
+            (self.count_remaining_bytes() - self.allot_bytes(share), StatementEncoder::default());
+        let send_statement = |&statement: &&'s Statement| {
+            self.count_remaining_bytes() > floor_bytes
+                && self.send_message(&match encoder.encode_statement(statement) {
+                    Some(coding) => Message::CodedStatement(coding),
+                    None => Message::Statement(statement.as_bytes().to_vec()),
+                })
+        };
+        flight.into_iter().take_while(send_statement).count()
+    }
+
+    /// Sends `piece` from `chain` until it ends, has a gap, no longer fits or has taken `max_bytes`. Returns the length
+    /// reached.
+    pub fn send_piece(&mut self, chain: &Chain, piece: &Piece, max_bytes: usize) -> u32 {
+        let (floor_bytes, mut length) = (self.count_remaining_bytes().saturating_sub(max_bytes), piece.entries.start);
+        while length < piece.entries.end
+            && self.count_remaining_bytes() > floor_bytes
+            && let Some(segment) = chain.select_segment(length, piece.authorized_start)
+            && self.send_segment(
+                segment,
+                length,
+                piece.authorized_start,
+                piece.has_start_hash && length == piece.entries.start,
+            )
+        {
+            length = segment.get_end();
+        }
+        length
     }
 
     /// Sends what [`pack_records`] selects, and adds it to `peer_records`.
@@ -102,7 +150,7 @@ impl<'a> Sender<'a> {
         true
     }
 
-    /// Sends the whole blocks of a wanted branch, each once per contact, as long as `floor_bytes` stay available.
+    /// Sends the whole blocks of a requested branch, each once per contact, as long as `floor_bytes` stay available.
     pub fn send_branch<'s>(&mut self, segments: impl IntoIterator<Item = &'s Segment>, floor_bytes: usize) {
         for segment in segments {
             if self.count_remaining_bytes() > floor_bytes && self.sent_branch_heads.insert(segment.get_head().signature)

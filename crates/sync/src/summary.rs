@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
-use cowbridge_protocol::codec::{Reader, Writer, require_range};
-use cowbridge_protocol::{ChargerId, DecodeError, Directory, MAX_CHARGER_COUNT, RECORD_CHAIN_LENGTH, RecordNumber};
+use cowbridge_protocol::codec::require_range;
+use cowbridge_protocol::{
+    ChargerId, DecodeError, Directory, Extensions, Hash, MAX_CHARGER_COUNT, RECORD_CHAIN_LENGTH, RecordNumber,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::positions::{LogPosition, decode_logs, decode_statements, encode_logs, encode_statements};
 use crate::{MAX_WANTED_HEAD_COUNT, StatementPosition, WantedHead};
 
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
@@ -14,14 +17,11 @@ pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
 /// A full window of entries without authorizations, and about 17 MB of memory.
-pub const MAX_DETACHED_BLOCK_COUNT: usize = 4_096;
-/// How far a detached block may end beyond the settled length. A starved charger's statements are up to a week old, and
-/// a liar can fill only 16 slots with its own log.
-pub const MAX_DETACHED_LEAD: u32 = 1_024;
-pub const MAX_PRIORITY_GROUP_COUNT: usize = 8;
-
-/// The typical size of an entry without authorizations.
-const FINAL_ENTRY_BYTES: usize = 8;
+pub const MAX_OUT_OF_ORDER_BLOCK_COUNT: usize = 4_096;
+/// How far an out-of-order block may end beyond the claimed length. A bandwidth-limited charger's statements are up to a
+/// week old, and a Byzantine node can fill only 16 slots with its own log.
+pub const MAX_OUT_OF_ORDER_LEAD: u32 = 1_024;
+pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -31,32 +31,17 @@ impl Salt {
     /// Returns one byte that tells two different hashes or signatures apart at 255 of 256 contacts. Safety never
     /// depends on it: a miss only delays the discovery of a fork until the next contact.
     #[inline]
-    pub fn compute_fingerprint(&self, bytes: &[u8]) -> u8 {
-        let value = u128::from_le_bytes(*bytes.first_chunk().expect("at least 16 bytes"));
-        (value.wrapping_mul(u128::from_le_bytes(self.0) | 1) >> 120) as u8
+    pub fn compute_fingerprint(&self, hash: &Hash) -> u8 {
+        let (multiplier, (halves, _)) = (u128::from_le_bytes(self.0) | 1, hash.as_chunks());
+        let mix =
+            |state: u128, half: &[u8; 16]| state.wrapping_add(u128::from_le_bytes(*half)).wrapping_mul(multiplier);
+        (halves.iter().fold(0, mix) >> 120) as u8
     }
 
     /// Returns a pseudorandom index below `count`, or 0.
     pub fn select_index(&self, count: usize) -> usize {
         (u128::from_le_bytes(self.0) >> 64) as usize % count.max(1)
     }
-}
-
-/// The contiguous entries of a log that end at a party's tip.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
-pub struct LogPosition {
-    /// Always 0 for a charger.
-    pub start: u32,
-    pub end: u32,
-    /// Of the hash at `end`.
-    pub fingerprint: u8,
-    /// A charger takes no more of this log: it is convicted, or far ahead of its votes.
-    pub is_closed: bool,
-    /// A charger lacks authorizations among this many last entries, which are not yet settled.
-    pub unauthorized_count: u32,
-    /// A charger lacks this many entries that are settled, and so need no authorizations. 0 if `unauthorized_count` is
-    /// not.
-    pub missing_count: u32,
 }
 
 /// Entries that a phone fetches for a charger that lagged at an earlier visit.
@@ -83,24 +68,23 @@ pub struct Summary {
     pub wanted_heads: Vec<WantedHead>,
     /// From a charger: those against which it has evidence.
     pub convicted: Vec<ChargerId>,
-    /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old news.
+    /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old entries.
     /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its needs are not urgent.
     pub lag_entry_count: u32,
-    /// From a charger that lags: the groups of logs that its own drivers wait for, most urgent first.
-    pub priority_groups: Vec<u8>,
+    /// From a charger that lags: one log of each valley that its own drivers wait for, most urgent first.
+    pub priority_logs: Vec<ChargerId>,
     /// From a charger: the blocks that it holds beyond a gap, in ascending order.
-    pub detached_blocks: Vec<BlockRun>,
-    /// From a charger: if the window is too short, it prefers more entries to their authorizations.
-    pub takes_stripped: bool,
-    /// From a phone: where, in 256ths of the roster, the groups start that it keeps up with when it cannot keep up with
+    pub out_of_order_blocks: Vec<BlockRun>,
+    /// From a charger: it validates nothing, and has too few visitors to matter as a relay.
+    pub is_low_traffic: bool,
+    /// From a phone: where, in 256ths of all valleys, those start that it keeps up with when it cannot keep up with
     /// all.
-    pub stripe: u8,
-    /// From a phone: the valley, other than the charger's, that its driver visits most.
-    pub other_valley: Option<String>,
+    pub partition: u8,
     /// From a phone, most urgent first.
     pub needs: Vec<Need>,
     /// From a phone.
     pub needed_records: RecordSet,
+    pub extensions: Extensions,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -109,17 +93,18 @@ pub struct WireSummary {
     pub logs: Vec<u8>,
     /// (gap, length) per run.
     pub records: Vec<(u64, u64)>,
-    pub statements: Vec<StatementPosition>,
+    #[serde(with = "serde_bytes")]
+    pub statements: Vec<u8>,
     pub wanted_heads: Vec<WantedHead>,
     pub convicted: Vec<ChargerId>,
     pub lag_entry_count: u32,
-    pub priority_groups: Vec<u8>,
-    pub detached_blocks: Vec<BlockRun>,
-    pub takes_stripped: bool,
-    pub stripe: u8,
-    pub other_valley: Option<String>,
+    pub priority_logs: Vec<ChargerId>,
+    pub out_of_order_blocks: Vec<BlockRun>,
+    pub is_low_traffic: bool,
+    pub partition: u8,
     pub needs: Vec<Need>,
     pub needed_records: Vec<(u64, u64)>,
+    pub extensions: Extensions,
 }
 
 fn encode_runs(set: &RecordSet) -> Vec<(u64, u64)> {
@@ -141,12 +126,6 @@ fn decode_runs(runs: &[(u64, u64)]) -> Result<RecordSet, DecodeError> {
 }
 
 impl Summary {
-    /// Returns whether the lag is more than one window could make up. Then old entries and records are worth more than
-    /// fresh news, which cannot be used before them.
-    pub fn is_far_behind(&self, window_bytes: usize) -> bool {
-        self.lag_entry_count as usize > window_bytes / FINAL_ENTRY_BYTES
-    }
-
     /// A phone lists all records of the chains up to its last eviction, cached or not. A record that it lists and needs
     /// too lies in those chains, so no run may rely on the phone holding a record of that chain or an earlier one.
     pub fn remove_evicted_records(&self, records: &mut RecordSet) {
@@ -155,16 +134,11 @@ impl Summary {
         }
     }
 
-    /// Returns whether the charger's own visitors are the bottleneck of its finality.
-    pub fn is_starved(&self, window_bytes: usize) -> bool {
-        self.takes_stripped && self.is_far_behind(window_bytes)
-    }
-
-    pub fn has_detached_block(&self, log: ChargerId, block_index: u32) -> bool {
-        let count = self.detached_blocks.partition_point(|run| (run.log, run.first_index) <= (log, block_index));
+    pub fn has_out_of_order_block(&self, log: ChargerId, block_index: u32) -> bool {
+        let count = self.out_of_order_blocks.partition_point(|run| (run.log, run.first_index) <= (log, block_index));
         let contains_block =
             |run: &BlockRun| run.log == log && block_index.wrapping_sub(run.first_index) < run.block_count;
-        self.detached_blocks[..count].last().is_some_and(contains_block)
+        self.out_of_order_blocks[..count].last().is_some_and(contains_block)
     }
 
     /// Returns the position of `log`. A party that has not heard of a charger holds nothing of its log.
@@ -181,88 +155,58 @@ impl Summary {
 
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
-        let mut logs = Vec::with_capacity(4 * self.logs.len());
-        for (log, position) in (0..).zip(&self.logs) {
-            match reference {
-                None => {
-                    let has_counts = position.unauthorized_count != position.missing_count;
-                    logs.write_varint(position.end << 2 | u32::from(has_counts) << 1 | u32::from(position.is_closed));
-                    if has_counts {
-                        logs.write_difference(position.missing_count, position.unauthorized_count);
-                    }
-                }
-                Some(reference) => {
-                    logs.write_difference(position.end, reference.get_log(log).end);
-                    logs.write_varint(position.end - position.start);
-                }
-            }
-            logs.push(position.fingerprint);
-        }
         Box::new(WireSummary {
-            logs,
+            logs: encode_logs(&self.logs, reference),
             records: encode_runs(&self.records),
-            statements: self.statements.clone(),
+            statements: encode_statements(&self.statements),
             wanted_heads: self.wanted_heads.clone(),
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
-            priority_groups: self.priority_groups.clone(),
-            detached_blocks: self.detached_blocks.clone(),
-            takes_stripped: self.takes_stripped,
-            stripe: self.stripe,
-            other_valley: self.other_valley.clone(),
+            priority_logs: self.priority_logs.clone(),
+            out_of_order_blocks: self.out_of_order_blocks.clone(),
+            is_low_traffic: self.is_low_traffic,
+            partition: self.partition,
+            extensions: self.extensions.clone(),
             needs: self.needs.clone(),
             needed_records: encode_runs(&self.needed_records),
         })
     }
 
     pub fn decode(wire: WireSummary, reference: Option<&Summary>) -> Result<Self, DecodeError> {
-        let (mut reader, mut logs) = (Reader::new(&wire.logs), Vec::new());
-        while !reader.is_empty() {
-            require_range(logs.len() < MAX_CHARGER_COUNT, "log_count", logs.len())?;
-            let mut position = LogPosition::default();
-            if let Some(reference) = reference {
-                position.end = reader.read_difference(reference.get_log(logs.len() as ChargerId).end)?;
-                position.start = position.end - reader.read_bounded("run_length", position.end as usize)?;
-            } else {
-                let field = reader.read_varint()?;
-                (position.end, position.is_closed) = (field >> 2, field & 1 == 1);
-                if field & 2 != 0 {
-                    let count = reader.read_difference(0)? as i32;
-                    (position.missing_count, position.unauthorized_count) =
-                        (count.max(0) as u32, count.min(0).unsigned_abs());
-                    require_range(
-                        position.unauthorized_count <= position.end,
-                        "unauthorized_count",
-                        position.unauthorized_count,
-                    )?;
-                }
-            }
-            logs.push(LogPosition { fingerprint: reader.read_byte()?, ..position });
-        }
         for (field, count, maximum) in [
-            ("statement_count", wire.statements.len(), MAX_CHARGER_COUNT),
             ("wanted_head_count", wire.wanted_heads.len(), MAX_WANTED_HEAD_COUNT),
             ("convicted_count", wire.convicted.len(), MAX_CHARGER_COUNT),
-            ("priority_group_count", wire.priority_groups.len(), MAX_PRIORITY_GROUP_COUNT),
-            ("detached_run_count", wire.detached_blocks.len(), MAX_DETACHED_BLOCK_COUNT),
+            ("priority_log_count", wire.priority_logs.len(), MAX_PRIORITY_LOG_COUNT),
+            ("out_of_order_run_count", wire.out_of_order_blocks.len(), MAX_OUT_OF_ORDER_BLOCK_COUNT),
             ("need_count", wire.needs.len(), MAX_CHARGER_COUNT),
         ] {
             require_range(count <= maximum, field, count)?;
         }
         Ok(Self {
-            logs,
+            logs: decode_logs(&wire.logs, reference)?,
             records: decode_runs(&wire.records)?,
-            statements: wire.statements,
+            statements: decode_statements(&wire.statements)?,
             wanted_heads: wire.wanted_heads,
             convicted: wire.convicted,
             lag_entry_count: wire.lag_entry_count,
-            priority_groups: wire.priority_groups,
-            detached_blocks: wire.detached_blocks,
-            takes_stripped: wire.takes_stripped,
-            stripe: wire.stripe,
-            other_valley: wire.other_valley,
+            priority_logs: wire.priority_logs,
+            out_of_order_blocks: wire.out_of_order_blocks,
+            is_low_traffic: wire.is_low_traffic,
+            partition: wire.partition,
+            extensions: wire.extensions,
             needs: wire.needs,
             needed_records: decode_runs(&wire.needed_records)?,
         })
+    }
+}
+
+#[cfg(feature = "tamper")]
+impl WireSummary {
+    pub fn rewrite_statements(&mut self, rewrite: impl FnOnce(&mut Vec<StatementPosition>)) {
+        let mut positions = decode_statements(&self.statements).unwrap_or_default();
+        rewrite(&mut positions);
+        positions.sort_by_key(|position| (position.signer, position.scope));
+        positions.dedup_by_key(|position| (position.signer, position.scope));
+        self.statements = encode_statements(&positions);
     }
 }

@@ -51,7 +51,7 @@ impl OfficeClerk {
             kind: audit::GrantKind::Topup,
         });
         Ok(Self {
-            office: Office::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks, 0)?,
+            office: Office::open(world.network.clone(), policy.clone(), disks, 0)?,
             courier: Phone::create(
                 world.region.clone(),
                 derive_key(world.seed, "courier", 0, 0),

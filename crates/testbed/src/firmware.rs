@@ -95,11 +95,8 @@ impl HonestFirmware {
         disks: Disks,
         meter_disk: Box<dyn Disk>,
     ) -> Result<Self, NodeError> {
-        let mut charger = Charger::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks)?;
+        let mut charger = Charger::open(world.network.clone(), policy.clone(), disks)?;
         charger.tuning = world.tuning;
-        if let Some(fast_margin) = policy.default_rule.fast_margin {
-            charger.get_node_mut().enable_one_exchange(fast_margin);
-        }
         Self::new(charger, meter_disk)
     }
 

@@ -163,7 +163,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::AddColluders(ColluderArguments { scenario, kind, time, output }) => write_scenario(&output, || {
             anyhow::ensure!(kind.is_tampering(), "--kind {} is not a fault of tampered chargers", kind.get_name());
             let mut scenario = Scenario::load(&scenario)?;
-            scenario.add_colluding_pairs(&kind, time.into(), cowbridge_protocol::GROUP_SIZE);
+            scenario.add_colluding_pairs(&kind, time.into(), cowbridge_protocol::MAX_SECTION_LOG_COUNT);
             Ok(scenario)
         }),
         Command::Demo(output) => write_scenario(&output, || Ok(build_demo_scenario())),

@@ -11,14 +11,13 @@ use cowbridge_node::Identity;
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
     Accusation, Allowance, Attestation, ChargerId, Claim, Entry, Evidence, MAX_ENTRY_BYTES, PrivateRecord, Proof,
-    Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter, Side, Statement, StatementDraft,
-    TopUpRequest,
+    Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter, Side, TopUpRequest,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{LogPosition, Message, Need, RecordSet, StatementPosition, Summary, WantedHead, pack_records};
 
 use super::values::{generate_bytes, generate_list, generate_number, generate_operation, generate_quorum_set};
-use crate::{Branch, Cooperative, Founding, derive_key};
+use crate::{Branch, Cooperative, Founding, UniformDraft, derive_key};
 
 pub const HONEST_CHARGERS: [ChargerId; 2] = [0, 1];
 const LIARS: [ChargerId; 2] = [2, 3];
@@ -52,7 +51,7 @@ pub static HISTORY: LazyLock<History> = LazyLock::new(|| {
     office.enroll_charger(Founding::describe_charger(4), 0).unwrap();
     office.retire_charger(3, 0).unwrap();
     let (machine, office_replica) = (&cooperative.machines[0], cooperative.office.get_node().get_replica());
-    let (replica, board) = (machine.get_node().get_replica(), machine.get_node().get_board());
+    let (replica, board) = (machine.get_node().get_replica(), machine.get_node().get_statements());
     let mut records = Vec::from_iter((0..4).map(|number| office_replica.read_record(number).unwrap()));
     let Identity { network, secret_key, ledger_key, .. } = &cooperative.founding.office_identity;
     let allowance = Allowance { driver_limit_wh: 20_000, caps_wh: (0..4).map(|charger| (charger, 30_000)).collect() };
@@ -202,8 +201,8 @@ impl Adversary {
         singles: &[(ChargerId, bool)],
     ) -> Vec<Message> {
         let sign = |&signer: &ChargerId| {
-            let draft = StatementDraft { signer, counter: self.counter, quorum_set, claims, singles };
-            Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
+            let draft = UniformDraft { signer, counter: self.counter, quorum_set, claims, singles };
+            self.founding.sign_statement(&draft).as_bytes().to_vec()
         };
         let statements = Vec::from_iter(signers.iter().map(sign));
         self.statements.extend_from_slice(&statements);
@@ -266,17 +265,18 @@ impl Adversary {
     /// Returns a phone's summary if there is a charger's `reference` to code it against, and else a charger's.
     pub fn generate_summary(&self, input: &mut Unstructured, reference: Option<&Summary>) -> Result<Message> {
         let mut summary =
-            Summary { takes_stripped: input.arbitrary()?, stripe: input.arbitrary()?, ..Summary::default() };
+            Summary { is_low_traffic: input.arbitrary()?, partition: input.arbitrary()?, ..Summary::default() };
         let generate_position = |input: &mut Unstructured| {
             let (end, (fingerprint, is_closed)) = (generate_number(input)?, input.arbitrary()?);
-            let (start, unauthorized_count) = (generate_number(input)?.min(end), generate_number(input)?.min(end));
+            let start = generate_number(input)?.min(end);
             Ok(LogPosition {
                 start,
                 end,
                 fingerprint,
                 is_closed,
-                unauthorized_count,
-                missing_count: generate_number(input)?,
+                requests_authorizations: input.arbitrary()?,
+                authorized_end: generate_number(input)?,
+                claimed_length: generate_number(input)?,
             })
         };
         summary.logs = generate_list(input, 6, generate_position)?;
@@ -284,7 +284,12 @@ impl Adversary {
         summary.statements = generate_list(input, 4, |input| {
             let (signer, counter, age_hours) =
                 (generate_number(input)?, generate_number(input)?, generate_number(input)?);
-            Ok(StatementPosition { signer, counter, fingerprint: 0, interest_age_hours: age_hours as u16 })
+            Ok(StatementPosition {
+                signer,
+                counter,
+                interest_age_hours: age_hours as u16,
+                ..StatementPosition::default()
+            })
         })?;
         summary.wanted_heads = generate_list(input, 3, |input| {
             let (log, claim) = self.select_claim(input)?;
@@ -309,8 +314,7 @@ impl Adversary {
                 )?;
             set.extend(runs.into_iter().filter(|run| !run.is_empty()));
         }
-        (summary.takes_stripped, summary.stripe) = input.arbitrary()?;
-        summary.other_valley = input.choose(&[None, Some("valley"), Some("unknown")])?.map(String::from);
+        summary.priority_logs = generate_list(input, 2, generate_number)?;
         Ok(Message::Summary(summary.encode(reference)))
     }
 }

@@ -92,7 +92,12 @@ impl Run {
     fn run_gossip(&mut self, phone: &mut ScriptedPhone, input: &mut Unstructured) -> Result<()> {
         let (charger, adversary) = (&mut self.machine.charger, &mut self.adversary);
         let receipts = generate_list(input, 2, |input| adversary.generate_receipt(input))?;
-        let accused = generate_list(input, 2, generate_number)?;
+        let accused = generate_list(input, 2, |input| {
+            Ok(cowbridge_sync::EvidencePosition {
+                accused: generate_number(input)?,
+                accusation_fingerprint: input.arbitrary()?,
+            })
+        })?;
         let begin = Message::Begin { accused, receipts: receipts.clone() };
         let Some(Message::Summary(wire)) = phone.exchange(charger, &[begin]).unwrap_or_default().pop() else {
             return Ok(());

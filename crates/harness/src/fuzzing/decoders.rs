@@ -35,7 +35,7 @@ pub fn fuzz_segments(bytes: &[u8]) {
     let reader = SegmentReader::new(Founding::get_default().get_directory());
     let Ok(segments) = reader.read_stored(bytes, |_, _| Some([0; 32])) else { return };
     assert!(reader.read_verified(bytes, |_, _| Some([0; 32])).unwrap().0.is_empty());
-    let mut chain = Chain::new();
+    let mut chain = Chain::default();
     for segment in segments.iter().filter(|segment| segment.get_log() == 0) {
         match chain.find_conflict(segment) {
             Some(held) => assert!(Proof::from_segments(held, segment).is_some()),
@@ -54,16 +54,12 @@ pub fn fuzz_statement(bytes: &[u8]) {
     let Ok(statement) = Statement::decode(bytes) else { return };
     let mut encoder = StatementEncoder::default();
     for _ in 0..2 {
-        encoder.send_statement(&statement, |coding| {
-            assert_eq!(decoder.decode_statement(&coding).unwrap(), bytes);
-            true
-        });
+        assert_eq!(decoder.decode_statement(&encoder.encode_statement(&statement).unwrap()).unwrap(), bytes);
     }
-    Statement::check_quorum_set(&statement.quorum_set).unwrap();
     for side in Side::BOTH {
-        for group in 0..statement.count_groups() {
-            let (digested, all) = (statement.get_digested_lengths(group, side), statement.get_lengths(group, side));
-            assert!(digested.iter().zip(all).all(|(&digested, length)| digested == 0 || digested == length));
+        for section in statement.list_sections() {
+            section.decode_quorum_set().iter().for_each(|quorum_set| Statement::check_quorum_set(quorum_set).unwrap());
+            assert!(section.list_digested(side).all(|(log, length)| length == statement.get_length(log, side)));
         }
         for log in (0..40).chain([u32::MAX]) {
             let claim = statement.open_claim(log, side, &[[0; 32]]);

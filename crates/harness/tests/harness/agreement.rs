@@ -6,7 +6,7 @@ use cowbridge_phone::PlugIn;
 use cowbridge_protocol::SegmentWriter;
 
 fn set_quorum_set(cooperative: &mut Cooperative, charger: usize, quorum_set: QuorumSet) {
-    cooperative.machines[charger].quorum_set = quorum_set;
+    cooperative.machines[charger].policy = quorum_set.into();
     cooperative.machines[charger].restart(0);
 }
 
@@ -103,7 +103,6 @@ fn old_own_entry_that_no_phone_has_delivered_leaves_with_a_short_download() {
 #[test]
 fn vote_for_an_already_accepted_entry_completes_a_fast_quorum() {
     let mut cooperative = Cooperative::default();
-    cooperative.machines[2].charger.get_node_mut().enable_one_exchange(1);
     cooperative.converge();
     cooperative.buy_energy(0, 0, 1_000).unwrap();
     for (route, expected_payment_count) in [([0, 1, 2], 0), ([0, 3, 2], 1)] {

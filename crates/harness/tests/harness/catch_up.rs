@@ -26,7 +26,7 @@ fn create_cooperative(fork_length: u32) -> (Cooperative, Claim) {
     let mut late_branch = branch.fork_at(fork_length);
     late_branch.append_filler(HELD_LENGTH - fork_length, 1);
     let stripped = Vec::from_iter(late_branch.list_blocks().map(|block| block.narrow(0, u32::MAX)));
-    let statements = Vec::from_iter(cooperative.machines[0].get_node().get_board().list_statements().cloned());
+    let statements = Vec::from_iter(cooperative.machines[0].get_node().get_statements().list_statements().cloned());
 
     let machine = &mut cooperative.machines[LATE];
     let node = machine.charger.get_node_mut();

@@ -285,7 +285,7 @@ fn crash_at_any_write_of_a_snapshot_loses_nothing() {
 fn data_directory_of_another_cooperative_is_refused() {
     let (foreign, mut cooperative) = (Founding::new(5), Cooperative::default());
     let mut machine =
-        Machine::provision(&foreign.network, &foreign.derive_identity(0), cooperative.machines[0].quorum_set.clone());
+        Machine::provision(&foreign.network, &foreign.derive_identity(0), cooperative.machines[0].policy.clone());
     let content = RecordContent::new_public(0, &PublicRecord::RetireCharger { charger: 1 });
     let node = machine.charger.get_node_mut();
     node.receive_record(Record::sign(content, foreign.get_network(), &derive_key("office", 0)).into(), 0).unwrap();

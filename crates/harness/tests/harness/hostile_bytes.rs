@@ -41,7 +41,7 @@ fn interest_in_invented_signers_does_not_spread() {
     let mut phone = ScriptedPhone::connect(cooperative.founding, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
     let mut answers = phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]).unwrap();
     let Some(Message::Summary(wire)) = answers.pop() else { panic!("{answers:?}") };
-    let invent = |signer| StatementPosition { signer, counter: 0, fingerprint: 0, interest_age_hours: 0 };
+    let invent = StatementPosition::request_signer;
     let summary = Summary { statements: (4..8_000).map(invent).collect(), ..Summary::default() };
     let reference = Summary::decode(*wire, None).unwrap();
     phone.exchange(charger, &[Message::Summary(summary.encode(Some(&reference)))]).unwrap();

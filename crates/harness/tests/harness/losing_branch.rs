@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Branch, Cooperative, Founding, Machine, ScriptedPhone, derive_key};
+use cowbridge_harness::{Branch, Cooperative, Founding, Machine, ScriptedPhone, UniformDraft};
 use cowbridge_ledger::LogState;
 use cowbridge_node::{ARCHIVE_FILE, Disks, JOURNAL_FILE, Node, SNAPSHOT_FILE, ScrubCursor, provision_identity};
 use cowbridge_office::Office;
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Hash, SegmentWriter, Side, Statement, StatementDraft};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Hash, SegmentWriter, Side, Statement};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
 use rand::seq::IndexedRandom;
@@ -37,7 +37,7 @@ static HISTORY: LazyLock<History> = LazyLock::new(|| {
         branch.append_filler(length - branch.get_length(), 0);
         cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
         cooperative.gossip_among(&[0, 1, 2]);
-        cooperative.machines[0].get_node().get_board().list_statements().cloned().collect()
+        cooperative.machines[0].get_node().get_statements().list_statements().cloned().collect()
     }));
     let copy_disks = |machine: &Machine| [&machine.data, &machine.secure].map(MemoryDisk::copy_contents);
     History { branch, statements, disks: cooperative.machines.iter().map(copy_disks).collect() }
@@ -216,7 +216,9 @@ impl Run {
             let origin = machine.get_node().get_replica();
             hashes.extend((hashes.len() as u32 + 1..).map_while(|length| origin.get_hash(log, length)));
         }
-        let Some(statement) = node.get_board().get_statement(LATE) else { return };
+        let Some(statement) = node.get_statements().get_statement(LATE, cowbridge_protocol::Scope::Primary) else {
+            return;
+        };
         for side in Side::BOTH {
             let length = statement.get_length(LIAR, side);
             if length <= self.fork_length {
@@ -293,8 +295,8 @@ fn sign_claim(signer: ChargerId, counter: u32, side: Side, claim: Claim) -> Arc<
     let mut claims = [[None; 2]; LIAR as usize + 1];
     claims[LIAR as usize][side as usize] = Some(claim);
     let quorum_set = &QuorumSet::new_flat(3, 0..4);
-    let draft = StatementDraft { signer, counter, quorum_set, claims: &claims, singles: &[(LIAR, false)] };
-    Statement::sign(FOUNDING.get_directory(), &derive_key("charger", signer), &draft)
+    let draft = UniformDraft { signer, counter, quorum_set, claims: &claims, singles: &[(LIAR, false)] };
+    FOUNDING.sign_statement(&draft)
 }
 
 #[test]
@@ -368,8 +370,8 @@ fn last_vote_is_not_understated_when_its_block_is_damaged() {
     damage_blocks(&machine.data);
     let mut commit_last_vote = || {
         node.commit(0).unwrap();
-        let single = node.get_board().get_statement(LATE).and_then(|statement| statement.find_single(LIAR));
-        single.filter(|single| single.is_stopped).map(|single| single.claims[Side::Voted as usize])
+        let statement = node.get_statements().get_statement(LATE, cowbridge_protocol::Scope::Primary);
+        Some(statement.filter(|statement| statement.has_stopped(LIAR))?.find_single(LIAR)?.claims[Side::Voted as usize])
     };
     let last_votes = Vec::from_iter((0..2).filter_map(|_| commit_last_vote()));
     assert_eq!(last_votes, [Some(HISTORY.branch.get_claim(320))]);

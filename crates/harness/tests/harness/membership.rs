@@ -14,7 +14,7 @@ fn late_charger_sells_at_once_and_catches_up() {
     cooperative.converge();
     let (id, record) = cooperative.office.enroll_charger(Founding::describe_charger(4), cooperative.time).unwrap();
     let identity = Identity { enrolment: Some(record), ..cooperative.founding.derive_identity(id) };
-    let quorum_set = cooperative.machines[0].quorum_set.clone();
+    let quorum_set = cooperative.machines[0].policy.clone();
     cooperative.machines.push(Machine::provision(&cooperative.founding.network, &identity, quorum_set));
     let request = TopUpRequest {
         key: cooperative.phones[0].get_public_key(),

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Branch, Cooperative, Founding, derive_key};
+use cowbridge_harness::{Branch, Cooperative, Founding, UniformDraft, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
-    Accusation, Attestation, Claim, Path, Proof, Receipt, ReceiptTerms, SegmentWriter, Side, Statement, StatementDraft,
+    Accusation, Attestation, Claim, Path, Proof, Receipt, ReceiptTerms, SegmentWriter, Side, Statement,
 };
 
 /// Returns two branches of `log` that share 3 of their 6 entries.
@@ -22,8 +22,8 @@ fn sign_statement(counter: u32, log: u32, claims: [Option<Claim>; 2], is_single:
     let mut all_claims = [[None; 2]; 4];
     all_claims[log as usize] = claims;
     let (singles, quorum_set) = (Vec::from_iter(is_single.then_some((log, true))), &QuorumSet::new_flat(3, 0..4));
-    let draft = StatementDraft { signer: 0, counter, quorum_set, claims: &all_claims, singles: &singles };
-    Statement::sign(Founding::get_default().get_directory(), &derive_key("charger", 0), &draft)
+    let draft = UniformDraft { signer: 0, counter, quorum_set, claims: &all_claims, singles: &singles };
+    Founding::get_default().sign_statement(&draft)
 }
 
 fn sign_receipt(branch: &Branch, length: u32, driver: u32, paid_wh: u32) -> Receipt {

@@ -142,8 +142,6 @@ fn check_chain_queries(chain: &Chain, branch: &Branch, greatest_end: u32, seed: 
     for length in 1..=LENGTH {
         let hash = (held.contains(&length) || held.contains(&(length - 1))).then(|| branch.get_claim(length).hash);
         assert_eq!(chain.get_hash(length).copied(), hash, "seed={seed}, length={length}");
-        let prefix = hash.as_ref().and_then(|hash| hash.first_chunk());
-        assert_eq!(chain.get_hash_prefix(length), prefix, "seed={seed}, length={length}");
         assert_eq!(chain.find_segment(length).is_some(), held.contains(&length), "seed={seed}, length={length}");
         let contiguous_end = chain.list_contiguous(length).last().map_or(length, Segment::get_end);
         assert_eq!(Some(contiguous_end), (length..).find(|sequence| !held.contains(sequence)), "seed={seed}");
@@ -154,7 +152,7 @@ fn check_chain_queries(chain: &Chain, branch: &Branch, greatest_end: u32, seed: 
 fn chain_answers_as_the_set_of_entries_that_it_holds() {
     let (branch, _) = generate_log(&mut ChaCha8Rng::seed_from_u64(5));
     for seed in 0..200 {
-        let (mut random, mut chain, mut greatest_end) = (ChaCha8Rng::seed_from_u64(seed), Chain::new(), 0);
+        let (mut random, mut chain, mut greatest_end) = (ChaCha8Rng::seed_from_u64(seed), Chain::default(), 0);
         for _ in 0..random.random_range(1..8) {
             let end = [64, 128, random.random_range(1..=LENGTH)][random.random_range(0..4).min(2)];
             let view = generate_view(&mut random, &branch, end);

@@ -6,10 +6,10 @@ use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedCharger, Scripted
 use cowbridge_node::Replica;
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, SegmentWriter};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, MAX_DETACHED_LEAD, Message, Payment, Summary};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, MAX_OUT_OF_ORDER_LEAD, Message, Payment, Summary};
 
-/// Four groups of logs. The last one holds `LAGGING` and `NEIGHBOR`.
-static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(100));
+/// Four valleys. The last one holds `LAGGING` and `NEIGHBOR`.
+static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[32, 32, 32, 4]));
 const LAGGING: ChargerId = 99;
 const NEIGHBOR: ChargerId = 98;
 const DISTANT: [ChargerId; 9] = [5, 6, 7, 40, 41, 42, 70, 71, 72];
@@ -69,7 +69,7 @@ fn load_segments(cooperative: &mut Cooperative, bytes: Vec<u8>) {
 
 #[test]
 fn lagging_charger_finalizes_its_own_drivers_receipts_first() {
-    // Its own group is the one in which it lags least, so only the priority can put that group first.
+    // Its own valley is the one in which it lags least, so only the priority can put that valley first.
     let mut cooperative = create_backlog();
     (0..4).for_each(|_| visit_lagging(&mut cooperative, 3_000));
     assert!(get_lagging_replica(&cooperative).get_final_length(LAGGING) >= SESSION_COUNT);
@@ -79,7 +79,7 @@ fn lagging_charger_finalizes_its_own_drivers_receipts_first() {
 }
 
 #[test]
-fn starved_charger_keeps_blocks_that_arrive_before_their_predecessors() {
+fn bandwidth_limited_charger_keeps_blocks_that_arrive_before_their_predecessors() {
     let mut cooperative = create_backlog();
     (0..2).for_each(|_| visit_lagging(&mut cooperative, 2_500));
     let list_lengths = |cooperative: &_| DISTANT.map(|log| get_lagging_replica(cooperative).get_held_length(log));
@@ -95,11 +95,11 @@ fn starved_charger_keeps_blocks_that_arrive_before_their_predecessors() {
 }
 
 #[test]
-fn starved_charger_keeps_unsettled_blocks_up_to_the_lead() {
+fn bandwidth_limited_charger_keeps_unsettled_blocks_up_to_the_lead() {
     let mut cooperative = create_backlog();
     (0..2).for_each(|_| visit_lagging(&mut cooperative, 2_500));
     let mut branch = Branch::new(&FOUNDING, 20);
-    branch.append_filler(MAX_DETACHED_LEAD + BLOCK_LENGTH, 0);
+    branch.append_filler(MAX_OUT_OF_ORDER_LEAD + BLOCK_LENGTH, 0);
     let blocks = Vec::from_iter(branch.list_blocks());
     let last_index = blocks.len() - 1;
     load_segments(&mut cooperative, SegmentWriter::encode_all(blocks[last_index - 1..].iter().copied()));
@@ -109,5 +109,5 @@ fn starved_charger_keeps_unsettled_blocks_up_to_the_lead() {
     for delivered in [&blocks[last_index..], &blocks[..last_index - 1]] {
         node.receive_segments(&SegmentWriter::encode_all(delivered.iter().copied())).unwrap();
     }
-    assert_eq!(node.get_replica().get_held_length(20), MAX_DETACHED_LEAD);
+    assert_eq!(node.get_replica().get_held_length(20), MAX_OUT_OF_ORDER_LEAD);
 }

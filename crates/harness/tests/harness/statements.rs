@@ -1,9 +1,9 @@
 //! Seeded properties of statements and summaries.
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Founding, derive_key};
-use cowbridge_protocol::{Claim, GROUP_SIZE, Side, Statement, StatementDraft};
-use cowbridge_sync::{LogPosition, Summary};
+use cowbridge_harness::{Founding, UniformDraft};
+use cowbridge_protocol::{Claim, Scope, Side, Statement};
+use cowbridge_sync::{LogPosition, StatementPosition, Summary};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,7 +14,7 @@ fn generate_length(random: &mut ChaCha8Rng) -> u32 {
 
 #[test]
 fn statement_opens_to_exactly_the_claims_that_were_signed() {
-    let (directory, key) = (Founding::get_default().get_directory(), derive_key("charger", 1));
+    let directory = Founding::get_default().get_directory();
     let quorum_set =
         &QuorumSet { inner_sets: vec![QuorumSet::new_flat(2, [9, 3, 700])], ..QuorumSet::new_flat(2, 0..2) };
     for seed in 0..60 {
@@ -28,14 +28,17 @@ fn statement_opens_to_exactly_the_claims_that_were_signed() {
         let claims = Vec::from_iter((0..log_count).map(&mut generate_claims));
         let singles = Vec::from_iter((0..log_count).filter(|_| random.random_bool(0.1)).map(|log| (log, log % 2 == 0)));
         let draft =
-            StatementDraft { signer: 1, counter: random.random(), quorum_set, claims: &claims, singles: &singles };
-        let mut bytes = Statement::sign(directory, &key, &draft).as_bytes().to_vec();
+            UniformDraft { signer: 1, counter: random.random(), quorum_set, claims: &claims, singles: &singles };
+        let mut bytes = Founding::get_default().sign_statement(&draft).as_bytes().to_vec();
         let statement = Statement::verify(directory, &bytes).unwrap();
-        assert_eq!((statement.signer, statement.counter, &statement.quorum_set), (1, draft.counter, quorum_set));
-        assert_eq!(Vec::from_iter(statement.singles.iter().map(|single| (single.log, single.is_stopped))), singles);
+        assert_eq!((statement.signer, statement.counter), (1, draft.counter));
+        assert!(statement.list_sections().all(|section| section.decode_quorum_set().as_ref() == Ok(quorum_set)));
+        assert!(
+            statement.list_singles().iter().map(|single| (single.log, statement.has_stopped(single.log))).eq(singles)
+        );
         for (log, side) in (0..log_count).flat_map(|log| Side::BOTH.map(|side| (log, side))) {
             let is_digested = |log: &u32| statement.find_single(*log).is_none();
-            let group = (0..log_count).filter(|other| other / GROUP_SIZE as u32 == log / GROUP_SIZE as u32);
+            let group = statement.find_section(log).unwrap().0.list_logs();
             let get_claim = |log: u32| claims[log as usize][side as usize];
             let mut opening = Vec::from_iter(group.filter(is_digested).filter_map(get_claim).map(|claim| claim.hash));
             assert_eq!(statement.open_claim(log, side, &opening), get_claim(log), "seed={seed}, log={log}");
@@ -58,19 +61,31 @@ fn summaries_keep_lengths_and_record_sets() {
         let log_count = random.random_range(0..80);
         let mut generate_summary = |is_phone: bool| {
             let mut summary = Summary::default();
-            for _ in 0..log_count {
+            for log in 0..log_count {
                 let (end, is_closed) = (generate_length(&mut random), !is_phone && random.random());
                 let start = if is_phone { end.saturating_sub(generate_length(&mut random)) } else { 0 };
-                let count = if is_phone { 0 } else { generate_length(&mut random).min(end) };
-                let (unauthorized_count, missing_count) = if random.random() { (count, 0) } else { (0, count) };
+                let requests_authorizations = !is_phone && log % 3 == 0;
+                let claimed_length = if is_phone || log % 3 == 1 { 0 } else { end + 1 + generate_length(&mut random) };
+                let authorized_end = if log % 3 == 0 { generate_length(&mut random) } else { 0 };
                 let fingerprint = random.random();
                 summary.logs.push(LogPosition {
                     start,
                     end,
                     fingerprint,
                     is_closed,
-                    unauthorized_count,
-                    missing_count,
+                    requests_authorizations,
+                    claimed_length,
+                    authorized_end,
+                });
+                let (scope, counter) = (Scope::BOTH[log as usize % 2], generate_length(&mut random));
+                let (fingerprint, interest_age_hours) =
+                    (fingerprint * u8::from(counter > 0), random.random_range(0..3));
+                summary.statements.push(StatementPosition {
+                    signer: log / 2 * 7,
+                    scope,
+                    counter,
+                    fingerprint,
+                    interest_age_hours,
                 });
                 summary.records.insert(end.into()..(end + random.random_range(1..9)).into());
             }
@@ -79,6 +94,7 @@ fn summaries_keep_lengths_and_record_sets() {
         let (charger, phone) = (generate_summary(false), generate_summary(true));
         for (summary, reference) in [(&charger, None), (&phone, Some(&charger))] {
             let decoded = Summary::decode(*summary.encode(reference), reference).unwrap();
+            assert_eq!(decoded.statements, summary.statements, "seed={seed}");
             assert_eq!((&decoded.logs, &decoded.records), (&summary.logs, &summary.records), "seed={seed}");
         }
     }

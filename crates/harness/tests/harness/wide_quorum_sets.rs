@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Cooperative, Founding, ScriptedPhone, derive_key};
-use cowbridge_protocol::{Claim, Statement, StatementDraft};
+use cowbridge_harness::{Cooperative, Founding, ScriptedPhone, UniformDraft};
+use cowbridge_protocol::Claim;
 use cowbridge_sync::Message;
 
 /// Four inner chargers, and more outer ones than a phone keeps relayed statements of.
@@ -17,11 +17,12 @@ static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(CHARGER_COU
 fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for (id, machine) in (0..).zip(&mut cooperative.machines) {
-        machine.quorum_set = match id {
+        machine.policy = match id {
             0..3 => QuorumSet::new_flat(3, 0..4),
             3 => QuorumSet::new_flat(CHARGER_COUNT - 3, 3..CHARGER_COUNT),
             _ => QuorumSet::new_flat(4, (0..4).chain([id])),
-        };
+        }
+        .into();
         machine.restart(0);
     }
     cooperative.buy_energy(0, 0, 1_000).unwrap();
@@ -37,7 +38,7 @@ fn run_day(cooperative: &mut Cooperative, silent: Option<u32>) -> usize {
 }
 
 fn count_members(cooperative: &Cooperative) -> usize {
-    cooperative.machines[0].get_node().get_federation().get_members().len()
+    cooperative.machines[0].get_node().find_federation(0).unwrap().get_members().len()
 }
 
 #[test]
@@ -91,8 +92,8 @@ fn deliver_partial_statement(cooperative: &mut Cooperative, counter: u32) {
     let length = replica.get_held_length(1);
     let claims = [[None; 2], [None, replica.get_hash(1, length).map(|hash| Claim { length, hash })]];
     let quorum_set = &QuorumSet::new_flat(3, 0..4);
-    let draft = StatementDraft { signer: SILENT, counter, quorum_set, claims: &claims, singles: &[] };
-    let statement = Statement::sign(FOUNDING.get_directory(), &derive_key("charger", SILENT), &draft);
+    let draft = UniformDraft { signer: SILENT, counter, quorum_set, claims: &claims, singles: &[] };
+    let statement = FOUNDING.sign_statement(&draft);
     let charger = &mut cooperative.machines[0].charger;
     let mut phone = ScriptedPhone::connect(&FOUNDING, charger, 2_000_000, cooperative.time).unwrap();
     let begin = Message::Begin { accused: Vec::new(), receipts: Vec::new() };

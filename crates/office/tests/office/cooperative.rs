@@ -67,12 +67,17 @@ impl Cooperative {
 
     /// Starts a machine with the key of `charger` and returns its index. A second one for a key forks the log.
     pub fn install_charger(&mut self, charger: ChargerId) -> usize {
+        self.chargers.push(self.open_charger(charger, cowbridge_fba::FULL_FAST_MARGIN));
+        self.chargers.len() - 1
+    }
+
+    pub fn open_charger(&self, charger: ChargerId, fast_margin: u32) -> Charger {
+        let policy = cowbridge_fba::QuorumPolicy::from(build_quorum_set()).with_fast_margin(Some(fast_margin));
         let (peer, secret_key) = (Peer::Charger(charger), derive_key("charger", charger));
         let mut secure_disk = MemoryDisk::new();
         provision_identity(&mut secure_disk, &Identity { peer, secret_key, ..self.identity.clone() }).unwrap();
         let disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(secure_disk) };
-        self.chargers.push(Charger::open(self.network.clone(), build_quorum_set(), disks).unwrap());
-        self.chargers.len() - 1
+        Charger::open(self.network.clone(), policy, disks).unwrap()
     }
 
     pub fn restart_office(&mut self, data_disk: MemoryDisk) {

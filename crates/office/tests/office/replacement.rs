@@ -84,7 +84,7 @@ fn replaces_the_lowest_escrow_over_both_branches_of_a_fork() {
 #[test]
 fn never_replaces_a_transfer_that_a_fast_quorum_made_final_at_its_destination_alone() {
     let mut cooperative = Cooperative::new();
-    cooperative.chargers[5].get_node_mut().enable_one_exchange(0);
+    cooperative.chargers[5] = cooperative.open_charger(5, 0);
     let phone = cooperative.enroll_phone(&[(4, 10_000), (5, 1_000)]);
     cooperative.charge(&phone, 4, 1_000, 1_000);
     cooperative.spread_news(&ALL_CHARGERS);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, DecodeError, Record, SegmentWriter, Statement};
+use cowbridge_protocol::{ChargerId, DecodeError, Record, Segment, SegmentWriter, Statement};
 use serde_bytes::{ByteBuf, Bytes};
 
 use super::chain_changes::{ChangeWriter, apply_changes};
@@ -66,7 +66,7 @@ impl Partition {
     pub fn measure(self, relay: &Relay) -> usize {
         match self {
             Self::Records => relay.records.list_records().map(|record| record.value.measure_stored_bytes()).sum(),
-            Self::Statements => relay.board.list_statements().map(|statement| statement.as_bytes().len()).sum(),
+            Self::Statements => relay.statements.list_statements().map(|statement| statement.as_bytes().len()).sum(),
             Self::Segments(remainder) => list_logs(remainder, relay.chains.len())
                 .flat_map(|log| relay.chains[log].list_segments())
                 .map(|segment| SegmentWriter::measure(segment, 0, 0, true))
@@ -85,20 +85,22 @@ impl Partition {
                 (!records.is_empty()).then(|| encode(&records))
             }
             Self::Statements => {
-                let current = relay.board.list_statements().cloned().collect();
+                let current = relay.statements.list_statements().cloned().collect();
                 let statements = take_additions(&mut baseline.statements, current, is_rewrite);
                 let statements = Vec::from_iter(statements.iter().map(|statement| Bytes::new(statement.as_bytes())));
                 (!statements.is_empty()).then(|| encode(&statements))
             }
             Self::Segments(remainder) => {
-                baseline.chains.resize(relay.chains.len(), Chain::new());
-                let mut writer = ChangeWriter::default();
+                baseline.chains.resize(relay.chains.len(), Chain::default());
+                let mut writers = SEGMENT_LISTS.map(|_| ChangeWriter::default());
                 for log in list_logs(remainder, relay.chains.len()) {
                     let saved = std::mem::replace(&mut baseline.chains[log], relay.chains[log].clone());
-                    let saved = if is_rewrite { &[] } else { saved.list_segments() };
-                    writer.write_difference(saved, relay.chains[log].list_segments());
+                    for (writer, list) in writers.iter_mut().zip(SEGMENT_LISTS) {
+                        writer.write_difference(if is_rewrite { &[] } else { list(&saved) }, list(&relay.chains[log]));
+                    }
                 }
-                writer.finish()
+                let changes = writers.map(|writer| writer.finish().map(ByteBuf::from));
+                changes.iter().any(Option::is_some).then(|| encode(&changes))
             }
         }
     }
@@ -118,7 +120,7 @@ impl Partition {
             Self::Statements => frames.iter().try_for_each(|frame| {
                 let encodings: Vec<ByteBuf> = decode(frame)?;
                 for statement in encodings.iter().filter_map(|bytes| Statement::verify(directory, bytes).ok()) {
-                    relay.board.insert(&statement);
+                    relay.statements.insert(&statement);
                     relay.store.baseline.statements.push(statement);
                 }
                 Ok(())
@@ -129,19 +131,28 @@ impl Partition {
     }
 }
 
+const SEGMENT_LISTS: [fn(&Chain) -> &[Segment]; 2] = [Chain::list_segments, Chain::list_overtaken];
+
 fn replay_segments(phone: &mut Phone, remainder: usize, frames: &[&[u8]]) -> Result<(), DecodeError> {
-    let mut blocks = Default::default();
-    let result = frames.iter().try_for_each(|frame| apply_changes(&mut blocks, &phone.region.directory, frame));
-    if blocks.is_empty() {
+    let mut blocks = SEGMENT_LISTS.map(|_| std::collections::BTreeMap::new());
+    let result = frames.iter().try_for_each(|frame| {
+        let changes: [Option<ByteBuf>; 2] = decode(frame)?;
+        let mut changes = blocks.iter_mut().zip(changes).filter_map(|(blocks, changes)| Some((blocks, changes?)));
+        changes.try_for_each(|(blocks, changes)| apply_changes(blocks, &phone.region.directory, &changes))
+    });
+    if blocks[0].is_empty() {
         return result;
     }
     // Segments that came with a receipt before this load are received again after it, so that a fork yields its proof.
     let relay = &mut phone.relay;
     let early_chains =
         Vec::from_iter(list_logs(remainder, relay.chains.len()).map(|log| std::mem::take(&mut relay.chains[log])));
-    blocks.into_values().for_each(|segment| relay.get_chain_mut(segment.get_log()).insert(segment));
+    blocks
+        .into_iter()
+        .flat_map(|blocks| blocks.into_values())
+        .for_each(|segment| relay.get_chain_mut(segment.get_log()).insert(segment));
     relay.chain_bytes += Partition::Segments(remainder).measure(relay);
-    relay.store.baseline.chains.resize(relay.chains.len(), Chain::new());
+    relay.store.baseline.chains.resize(relay.chains.len(), Chain::default());
     for log in list_logs(remainder, relay.chains.len()) {
         relay.store.baseline.chains[log] = relay.get_chain(log as ChargerId).clone();
     }

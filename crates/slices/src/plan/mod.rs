@@ -27,7 +27,7 @@ pub const DEFAULT_FAST_MARGIN: u32 = TARGET_LIAR_TOLERANCE as u32;
 
 /// Returns the quorum sets to use where the operator supplies none.
 pub fn plan_default(traffic: &TrafficHistory) -> QuorumPlan {
-    plan_search(traffic).into()
+    plan_regional(traffic, DEFAULT_VALLEY_TOLERANCE)
 }
 
 /// Gives every charger the same backbone: the 4 chargers with the most cross-valley visits in each of the 13

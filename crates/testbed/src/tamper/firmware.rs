@@ -86,8 +86,8 @@ impl TamperedFirmware {
         while self.histories.len() < history_count {
             let node = self.histories[0].get_node();
             let disks = node.copy_disks().map_err(|error| ContactError::Storage(error.to_string()))?;
-            let quorum_set = node.get_federation().get_own_set().clone();
-            let mut charger = Charger::open(self.world.network.clone(), quorum_set, disks)?;
+            let policy = node.get_policy().clone();
+            let mut charger = Charger::open(self.world.network.clone(), policy, disks)?;
             charger.get_node_mut().collude_with(self.accomplices.chargers.clone());
             self.histories.push(HonestFirmware::new(charger, Box::new(MemoryDisk::new()))?);
         }

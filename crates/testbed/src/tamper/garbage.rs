@@ -26,7 +26,7 @@ fn draw_extreme(rng: &mut impl Rng) -> u32 {
 }
 
 fn want_signer(signer: ChargerId) -> StatementPosition {
-    StatementPosition { signer, counter: 0, fingerprint: 0, interest_age_hours: 0 }
+    StatementPosition { signer, counter: 0, interest_age_hours: 0, ..StatementPosition::default() }
 }
 
 fn draw_wanted_head(log: ChargerId, rng: &mut impl Rng) -> WantedHead {
@@ -146,10 +146,12 @@ impl Garbler {
                 (summary.records, summary.needed_records) =
                     (vec![(draw_extreme(rng).into(), u64::MAX)], vec![(0, u64::MAX)])
             }
-            2 => summary.statements.iter_mut().for_each(|position| position.counter = draw_extreme(rng)),
+            2 => summary.rewrite_statements(|positions| {
+                positions.iter_mut().for_each(|position| position.counter = draw_extreme(rng))
+            }),
             3 => summary.wanted_heads = Vec::from_iter((0..16).map(|_| draw_wanted_head(draw_extreme(rng), rng))),
             4 => summary.convicted = (0..64).collect(),
-            5 => summary.statements.extend((8_000..8_064).map(want_signer)),
+            5 => summary.rewrite_statements(|positions| positions.extend((8_000..8_064).map(want_signer))),
             _ => {
                 let draw_need =
                     |_| Need { log: draw_extreme(rng), start: draw_extreme(rng), entry_count: draw_extreme(rng) };
@@ -224,9 +226,7 @@ pub(super) fn flood_requests(node: &Node, messages: &mut [Message], rng: &mut im
 
 /// Makes the summary of `charger` ask for its own statements, so that phones carry them although nobody trusts it.
 pub(super) fn request_own_statements(charger: ChargerId, messages: &mut [Message]) {
-    if let Some(Message::Summary(wire)) = messages.last_mut()
-        && let Err(index) = wire.statements.binary_search_by_key(&charger, |position| position.signer)
-    {
-        wire.statements.insert(index, want_signer(charger));
+    if let Some(Message::Summary(wire)) = messages.last_mut() {
+        wire.rewrite_statements(|positions| positions.push(want_signer(charger)));
     }
 }

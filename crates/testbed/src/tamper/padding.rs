@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use cowbridge_node::{Node, NodeError};
-use cowbridge_protocol::{Accusation, ChargerId, Claim, Evidence, Operation, SegmentWriter, Statement, StatementDraft};
+use cowbridge_protocol::{
+    Accusation, ChargerId, Claim, Evidence, LogClaims, Operation, SectionDraft, SegmentWriter, Statement,
+    StatementDraft,
+};
 use cowbridge_sync::Message;
 
 use super::entries::sign_next_entry;
@@ -25,12 +28,13 @@ pub(super) fn sign_padded_statement(node: &Node, signer: ChargerId, window_bytes
     let mut claims = vec![[2, 1].map(|length| Some(Claim { length, hash: [1; 32] })); single_count];
     // A false head of its own log would convict the signer.
     claims.get_mut(signer as usize).into_iter().for_each(|own_claims| *own_claims = [None; 2]);
+    let logs =
+        (0..).zip(claims).map(|(log, claims)| LogClaims { log, claims, is_stopped: false, is_single: true }).collect();
     let draft = StatementDraft {
         signer,
         counter: directory.get_roster().count_minutes(time),
-        quorum_set: node.get_federation().get_own_set(),
-        claims: &claims,
-        singles: &Vec::from_iter((0..single_count as ChargerId).map(|log| (log, false))),
+        sections: vec![SectionDraft { quorum_set: &node.get_policy().default_rule.quorum_set, logs }],
+        ..StatementDraft::default()
     };
     Statement::sign(directory, &node.get_identity().secret_key, &draft)
 }

@@ -21,7 +21,7 @@ fn collect_conflicting_heads(node: &Node) -> BTreeMap<ChargerId, Vec<Claim>> {
         }
     }
     for (&log, claims) in &mut heads {
-        let singles = node.get_board().list_statements().filter_map(|statement| statement.find_single(log));
+        let singles = node.get_statements().list_statements().filter_map(|statement| statement.find_single(log));
         claims.extend(singles.flat_map(|single| single.claims).flatten());
         claims.sort_unstable();
         claims.dedup();
@@ -37,14 +37,9 @@ pub(super) fn sign_double_vote(
     previous_counter: Option<u32>,
     rng: &mut impl Rng,
 ) -> Option<Arc<Statement>> {
-    let quorum_set = node.get_federation().get_own_set().clone();
     if !expects_fork {
         let omitted_log = rng.random_range(0..node.get_replica().count_logs());
-        return node.sign_false_statement(
-            &FalseClaims::from([(omitted_log, [None; 2])]),
-            &quorum_set,
-            previous_counter,
-        );
+        return node.sign_false_statement(&FalseClaims::from([(omitted_log, [None; 2])]), None, previous_counter);
     }
     let back_branch = |(log, heads): (ChargerId, Vec<Claim>)| {
         let head = heads.choose(rng).copied();
@@ -52,7 +47,7 @@ pub(super) fn sign_double_vote(
         (log, if rng.random_ratio(1, 4) { [head, None] } else { [None, head] })
     };
     let false_claims = FalseClaims::from_iter(collect_conflicting_heads(node).into_iter().map(back_branch));
-    if false_claims.is_empty() { None } else { node.sign_false_statement(&false_claims, &quorum_set, None) }
+    if false_claims.is_empty() { None } else { node.sign_false_statement(&false_claims, None, None) }
 }
 
 /// Claims to have accepted heads of random logs that nobody signed, at times with a quorum set of one random charger.
@@ -65,23 +60,14 @@ pub(super) fn sign_fabricated_statement(node: &mut Node, rng: &mut impl Rng) -> 
         (log, [None, Some(Claim { length, hash: rng.random() })])
     };
     let false_claims = (0..replica.count_logs().div_ceil(4)).map(fabricate_claim).collect();
-    let quorum_set = match rng.random() {
-        true => node.get_federation().get_own_set().clone(),
-        false => {
-            let validators = vec![rng.random_range(0..replica.count_logs() + 2)];
-            QuorumSet { threshold: 1, validators, inner_sets: Vec::new() }
-        }
-    };
-    node.sign_false_statement(&false_claims, &quorum_set, None)
+    let quorum_set =
+        rng.random::<bool>().then(|| QuorumSet::new_flat(1, [rng.random_range(0..replica.count_logs() + 2)]));
+    node.sign_false_statement(&false_claims, quorum_set.as_ref(), None)
 }
 
 /// Declares a quorum set of as many chargers as a statement can name, so that every charger that trusts this one asks
 /// for all of their statements.
 pub(super) fn sign_statement_naming_everyone(node: &mut Node) -> Option<Arc<Statement>> {
     let validators = Vec::from_iter(0..node.get_replica().count_logs().min(1_024));
-    node.sign_false_statement(
-        &FalseClaims::new(),
-        &QuorumSet { threshold: 1, validators, inner_sets: Vec::new() },
-        None,
-    )
+    node.sign_false_statement(&FalseClaims::new(), Some(&QuorumSet::new_flat(1, validators)), None)
 }

@@ -52,9 +52,32 @@ fn add_bursts(scenario: &mut Scenario, rng: &mut impl Rng) {
     }
 }
 
+/// Adds chargers that nobody trusts or visits, so that progress is still demanded.
+fn add_colluding_chargers(replay: &mut Replay, rng: &mut impl Rng) {
+    let scenario = &mut replay.scenario;
+    let choices =
+        [&[][..], &[FaultKind::HiddenFork], &[FaultKind::SplitAuthorizations, FaultKind::SplitAuthorizations]];
+    let time = rng.random_range(1..scenario.get_end_time() / 10);
+    for kind in *choices.choose(rng).unwrap() {
+        let target = scenario.chargers.len() as u32;
+        scenario
+            .chargers
+            .push(cowbridge_scenario::Charger { id: format!("X{target}"), ..scenario.chargers[0].clone() });
+        scenario.faults.push(Fault { time, until: None, target, kind: kind.clone() });
+        replay.quorum_sets.default_sets.push(replay.quorum_sets.default_sets[0].clone());
+    }
+}
+
 fn draw_burst_replay(seed: u64) -> Replay {
     let (mut replay, rng) = (draw_replay(seed), &mut ChaCha8Rng::seed_from_u64(seed));
     rng.set_stream(2);
+    for fault in replay.scenario.faults.iter_mut().filter(|fault| fault.kind.is_tampering()) {
+        let kinds = [FaultKind::Padding, FaultKind::FalseInitialHash];
+        if rng.random() {
+            fault.kind = kinds.choose(rng).unwrap().clone();
+        }
+    }
+    add_colluding_chargers(&mut replay, rng);
     add_cheating_drivers(&mut replay.scenario, rng);
     add_bursts(&mut replay.scenario, rng);
     replay.scenario.sort_by_time();

@@ -11,7 +11,8 @@ fn interest_in_chargers_that_do_not_exist_is_not_adopted() {
     trace.add_fault(FaultKind::Garbage, 3, 0..99).add_fault(FaultKind::GarbagePhone, 2, 0..99);
     trace.add_tours(0, 0..10, &route, 500).add_tours(2, 0..10, &route, 500).add_drain(10..16);
     let inspect = |charger, _, node: &cowbridge_node::Node| {
-        let signer = (CHARGER_COUNT..MAX_CHARGER_COUNT as u32).find(|&signer| node.get_board().is_wanted(signer));
+        let signer = (CHARGER_COUNT..MAX_CHARGER_COUNT as u32)
+            .find(|&signer| node.get_statements().is_requested(signer, cowbridge_protocol::Scope::Primary));
         assert_eq!(signer, None, "charger={charger}");
     };
     trace.build_replay().run_checked(inspect).unwrap();

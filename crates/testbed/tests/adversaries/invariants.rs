@@ -55,7 +55,7 @@ impl Invariants {
         let framed = node.get_evidence().keys().find(|charger| !self.tampered.contains(charger));
         anyhow::ensure!(framed.is_none(), "honest charger={framed:?} is convicted");
         anyhow::ensure!(node.get_own_state().err() != Some(Unavailable::Halted), "it has halted");
-        let statement_sizes = node.get_board().list_statements().map(|statement| statement.as_bytes().len());
+        let statement_sizes = node.get_statements().list_statements().map(|statement| statement.as_bytes().len());
         let item_bytes =
             node.get_evidence().values().map(|evidence| encode(evidence).len()).chain(statement_sizes).max();
         anyhow::ensure!(

@@ -19,7 +19,7 @@ impl Twins {
         let open_twin = || -> anyhow::Result<HonestFirmware> {
             let mut disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
             provision_identity(&mut *disks.secure, &world.derive_charger_identity(charger))?;
-            let charger = Charger::open(world.network.clone(), (*policy.default_rule.quorum_set).clone(), disks)?;
+            let charger = Charger::open(world.network.clone(), policy.clone(), disks)?;
             Ok(HonestFirmware::new(charger, Box::new(MemoryDisk::new()))?)
         };
         Ok(Self { twins: [open_twin()?, open_twin()?], index: 0 })

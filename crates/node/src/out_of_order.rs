@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Hash, Segment};
-use cowbridge_sync::{BlockRun, MAX_DETACHED_BLOCK_COUNT, MAX_DETACHED_LEAD};
+use cowbridge_sync::{BlockRun, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD};
 
 use crate::Node;
 
@@ -15,9 +15,9 @@ const MAX_BLOCK_BYTES: usize = 2_048;
 
 /// Keyed by log and block index.
 #[derive(Default)]
-pub(crate) struct DetachedBlocks(BTreeMap<(ChargerId, u32), Segment>);
+pub(crate) struct OutOfOrderBlocks(BTreeMap<(ChargerId, u32), Segment>);
 
-impl DetachedBlocks {
+impl OutOfOrderBlocks {
     /// Returns the hash at `length`, if a block ends there.
     pub fn get_end_hash(&self, log: ChargerId, length: u32) -> Option<Hash> {
         self.0.get(&(log, length.checked_sub(1)? / BLOCK_LENGTH))?.get_hash(length).copied()
@@ -36,17 +36,18 @@ impl DetachedBlocks {
 }
 
 impl Node {
-    /// Keeps `segment` if it is a whole block beyond the tip, within [`MAX_DETACHED_LEAD`]. A convicted log is left out,
+    /// Keeps `segment` if it is a whole block beyond the tip, within [`MAX_OUT_OF_ORDER_LEAD`]. A convicted log is left out,
     /// because its blocks may lie on any branch.
-    pub(crate) fn keep_detached_block(&mut self, segment: &Segment) {
+    pub(crate) fn keep_out_of_order_block(&mut self, segment: &Segment) {
         let (id, log) = (segment.get_log(), &self.replica.logs[segment.get_log() as usize]);
         let is_missing = log.held < segment.get_start()
-            && segment.get_end() <= log.get_settled().max(log.held).saturating_add(MAX_DETACHED_LEAD);
+            && segment.get_end() <= log.get_settled().max(log.held).saturating_add(MAX_OUT_OF_ORDER_LEAD);
         let fits = || {
-            self.detached_blocks.0.len() < MAX_DETACHED_BLOCK_COUNT && segment.measure_streams(0, 0) <= MAX_BLOCK_BYTES
+            self.out_of_order_blocks.0.len() < MAX_OUT_OF_ORDER_BLOCK_COUNT
+                && segment.measure_streams(0, 0) <= MAX_BLOCK_BYTES
         };
         if is_missing && segment.is_whole_block() && fits() && !self.evidence.contains_key(&id) {
-            self.detached_blocks.0.entry((id, segment.get_block_index())).or_insert_with(|| segment.clone());
+            self.out_of_order_blocks.0.entry((id, segment.get_block_index())).or_insert_with(|| segment.clone());
         }
     }
 
@@ -54,12 +55,12 @@ impl Node {
     pub(crate) fn attach_blocks(&mut self, id: ChargerId) {
         loop {
             let reached = (id, 0)..=(id, self.replica.get_held_length(id) / BLOCK_LENGTH);
-            let Some((_, block)) = self.detached_blocks.0.extract_if(reached, |_, _| true).next() else { return };
+            let Some((_, block)) = self.out_of_order_blocks.0.extract_if(reached, |_, _| true).next() else { return };
             self.insert_segment(&block);
         }
     }
 
-    pub(crate) fn drop_detached_blocks(&mut self, id: ChargerId) {
-        self.detached_blocks.0.retain(|&(log, _), _| log != id);
+    pub(crate) fn drop_out_of_order_blocks(&mut self, id: ChargerId) {
+        self.out_of_order_blocks.0.retain(|&(log, _), _| log != id);
     }
 }

@@ -1,0 +1,35 @@
+//! Signs any claims with a charger's key.
+
+use std::sync::Arc;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_protocol::{ChargerId, Claim, LogClaims, SectionDraft, Statement, StatementDraft};
+
+use crate::{Founding, derive_key};
+
+/// A statement on the logs from 0 on, with one quorum set for all of them.
+pub struct UniformDraft<'a> {
+    pub signer: ChargerId,
+    pub counter: u32,
+    pub quorum_set: &'a QuorumSet,
+    /// Per log, indexed by side.
+    pub claims: &'a [[Option<Claim>; 2]],
+    /// The logs to list singly, each with its `is_stopped`.
+    pub singles: &'a [(ChargerId, bool)],
+}
+
+impl Founding {
+    pub fn sign_statement(&self, draft: &UniformDraft) -> Arc<Statement> {
+        let &UniformDraft { signer, counter, quorum_set, claims, singles } = draft;
+        let mut logs =
+            Vec::from_iter((0..).zip(claims).map(|(log, &claims)| LogClaims { log, claims, ..LogClaims::default() }));
+        for &(log, is_stopped) in singles {
+            (logs[log as usize].is_single, logs[log as usize].is_stopped) = (true, is_stopped);
+        }
+        let find_valley = |claims: &LogClaims| self.get_directory().get_valleys().find_valley(claims.log);
+        let valleys = logs.chunk_by(|claims, next| find_valley(claims) == find_valley(next));
+        let sections = valleys.map(|logs| SectionDraft { quorum_set, logs: logs.to_vec() }).collect();
+        let draft = StatementDraft { signer, counter, sections, ..StatementDraft::default() };
+        Statement::sign(self.get_directory(), &derive_key("charger", signer), &draft)
+    }
+}

@@ -1,0 +1,266 @@
+//! The chargers whose statements decide the logs of one valley at this node.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cowbridge_fba::{Federation, QuorumPolicy};
+use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
+
+use super::lanes::{LANE_COUNT, Lanes, combine_lanes};
+use super::member::{Member, SingleClaim, UsefulRange};
+use crate::Replica;
+use crate::log::Log;
+
+pub(crate) struct Committee {
+    valley: ValleyIndex,
+    federation: Federation,
+    /// Whether the node's own quorum set for this valley names the node.
+    is_validator: bool,
+    is_nearby: bool,
+    /// The federation's members but this node, in ascending order.
+    members: Vec<(ChargerId, Member)>,
+    /// Maps a charger to its index in `members`. Other chargers have an index beyond it.
+    member_indexes: Vec<u16>,
+    has_unverified_statements: bool,
+    has_uncounted_claims: bool,
+}
+
+impl Committee {
+    pub(super) fn new(
+        valley: ValleyIndex,
+        policy: &QuorumPolicy,
+        replica: &Replica,
+        follows_oversized_sets: bool,
+    ) -> Self {
+        let name = &replica.get_directory().get_valleys().get_valley(valley).name;
+        let mut federation = policy.get_rule(name).build_federation(replica.own_log);
+        federation.follow_wide_sets(follows_oversized_sets);
+        let is_validator = replica.own_log.is_some_and(|id| federation.get_own_set().collect_nodes().contains(&id));
+        let mut committee = Self {
+            valley,
+            federation,
+            is_validator,
+            is_nearby: false,
+            members: Vec::new(),
+            member_indexes: Vec::new(),
+            has_unverified_statements: false,
+            has_uncounted_claims: false,
+        };
+        committee.update_members();
+        committee
+    }
+
+    /// Takes in the chargers that have enrolled since the last call.
+    pub(super) fn update_roster(&mut self, policy: &QuorumPolicy, replica: &Replica) {
+        let valleys = replica.get_directory().get_valleys();
+        let own_valley = replica.own_log.and_then(|id| valleys.find_valley(id));
+        // The members of one set for all valleys are spread out, and what they vote on has to cross the valleys between.
+        self.is_nearby = !policy.valley_rules.contains_key(&valleys.get_valley(self.valley).name)
+            || own_valley == Some(self.valley)
+            || self.federation.get_own_set().collect_nodes().iter().any(|&id| valleys.find_valley(id) == own_valley);
+        self.reopen_statements(valleys);
+    }
+
+    fn reopen_statements(&mut self, valleys: &Valleys) {
+        self.members.iter_mut().for_each(|(_, member)| member.reopen_latest(valleys, self.valley));
+        (self.has_unverified_statements, self.has_uncounted_claims) = (true, true);
+    }
+
+    pub fn get_valley(&self) -> ValleyIndex {
+        self.valley
+    }
+
+    pub fn get_federation(&self) -> &Federation {
+        &self.federation
+    }
+
+    pub fn is_validator(&self) -> bool {
+        self.is_validator
+    }
+
+    /// Returns whether the node lies on the way from the valley's logs to their validators, so that it relays their
+    /// authorizations.
+    pub fn is_nearby(&self) -> bool {
+        self.is_nearby
+    }
+
+    /// Returns whether the committee has gained a member.
+    pub(super) fn follow_oversized_sets(&mut self, follows_them: bool) -> bool {
+        self.federation.follow_wide_sets(follows_them) && self.update_members()
+    }
+
+    fn update_members(&mut self) -> bool {
+        let (mut old_members, mut has_new_member) = (std::mem::take(&mut self.members), false);
+        let old_indexes = std::mem::take(&mut self.member_indexes);
+        self.members.reserve_exact(self.federation.get_members().len());
+        for &id in self.federation.get_members().iter().filter(|&&id| Some(id) != self.federation.get_own_node()) {
+            let old_member = old_indexes.get(id as usize).and_then(|&index| old_members.get_mut(usize::from(index)));
+            has_new_member |= old_member.is_none();
+            let mut member = old_member.map(|(_, member)| std::mem::take(member)).unwrap_or_default();
+            member.is_peripheral = self.federation.is_peripheral(id);
+            self.member_indexes.resize(id as usize, u16::MAX);
+            self.member_indexes.push(self.members.len() as u16);
+            self.members.push((id, member));
+        }
+        has_new_member
+    }
+
+    #[inline]
+    fn find_member(&self, id: ChargerId) -> Option<&Member> {
+        Some(&self.members.get(usize::from(*self.member_indexes.get(id as usize)?))?.1)
+    }
+
+    fn find_member_mut(&mut self, id: ChargerId) -> Option<&mut Member> {
+        Some(&mut self.members.get_mut(usize::from(*self.member_indexes.get(id as usize)?))?.1)
+    }
+
+    /// Lists the members but this node, each with its latest statement that covers the valley.
+    pub fn list_members(&self) -> impl Iterator<Item = (ChargerId, Option<&Arc<Statement>>)> {
+        self.members.iter().map(|(id, member)| (*id, member.get_latest()))
+    }
+
+    pub fn list_latest(&self) -> impl Iterator<Item = &Arc<Statement>> {
+        self.list_members().filter_map(|(_, latest)| latest)
+    }
+
+    /// Takes the `sections` of a statement, if its signer is a member and it is new. Returns whether the quorum set that
+    /// it declares has added a member.
+    pub(super) fn add_statement(
+        &mut self,
+        statement: &Arc<Statement>,
+        sections: Range<u16>,
+        replica: &mut Replica,
+    ) -> bool {
+        let (valley, section) = (self.valley, statement.get_section(sections.start.into()));
+        let is_newer =
+            |member: &&mut Member| member.get_latest().is_none_or(|latest| latest.counter < statement.counter);
+        let Some(member) = self.find_member_mut(statement.signer).filter(is_newer) else { return false };
+        let is_changed = member.get_declared_bytes() != Some(section.get_quorum_set_bytes());
+        let Ok(quorum_set) = is_changed.then(|| section.decode_quorum_set()).transpose() else { return false };
+        member.add_statement(statement, sections, replica.get_directory().get_valleys(), valley);
+        (self.has_unverified_statements, self.has_uncounted_claims) = (true, true);
+        let Some(quorum_set) = quorum_set else { return false };
+        replica.mark_valley_dirty(valley);
+        self.federation.declare_quorum_set(statement.signer, &quorum_set) && self.update_members()
+    }
+
+    pub fn find_latest(&self, id: ChargerId) -> Option<&Arc<Statement>> {
+        self.find_member(id)?.get_latest()
+    }
+
+    #[inline]
+    pub fn get_claimed_lengths(&self, id: ChargerId, side: Side, batch: usize) -> Lanes {
+        self.find_member(id).map_or_else(Lanes::default, |member| member.get_claimed_lengths(side, batch))
+    }
+
+    /// Returns what `id` has backed on the followed branches. For this node, that is `own_lengths`.
+    #[inline]
+    pub fn get_backed_lengths(&self, id: ChargerId, side: Side, batch: usize, own_lengths: &Lanes) -> Lanes {
+        match self.find_member(id) {
+            Some(member) => member.get_verified_lengths(side, batch),
+            None if Some(id) == self.federation.get_own_node() => *own_lengths,
+            None => Lanes::default(),
+        }
+    }
+
+    /// Returns what another charger has backed of the followed branch of `log`.
+    pub fn get_backed_length(&self, id: ChargerId, side: Side, log: ChargerId, valleys: &Valleys) -> u32 {
+        let index = self.get_log_index(log, valleys);
+        self.get_backed_lengths(id, side, index / LANE_COUNT, &Lanes::default())[index % LANE_COUNT]
+    }
+
+    pub fn get_log_index(&self, log: ChargerId, valleys: &Valleys) -> usize {
+        valleys.find_log_index(self.valley, log).expect("a log is looked up in its own valley's committee")
+    }
+
+    /// Returns statements in which the member backed the followed branch of `log`.
+    pub fn list_witnesses(
+        &self,
+        id: ChargerId,
+        side: Side,
+        log: ChargerId,
+        valleys: &Valleys,
+    ) -> impl Iterator<Item = &Arc<Statement>> {
+        let index = self.get_log_index(log, valleys);
+        self.find_member(id).into_iter().flat_map(move |member| member.list_witnesses(side, log, index))
+    }
+
+    /// Returns the singles in latest statements that are not on the followed branches, or not yet.
+    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (SingleClaim, &Arc<Statement>)> {
+        self.members.iter().flat_map(|(_, member)| member.list_foreign_claims())
+    }
+
+    pub(super) fn raise_backing(
+        &mut self,
+        id: ChargerId,
+        side: Side,
+        log: ChargerId,
+        length: u32,
+        valleys: &Valleys,
+    ) -> bool {
+        let index = self.get_log_index(log, valleys);
+        self.find_member_mut(id).is_some_and(|member| member.raise_backing(side, index, length))
+    }
+
+    pub(super) fn truncate_backing(&mut self, log: ChargerId, length: u32, valleys: &Valleys) {
+        let index = self.get_log_index(log, valleys);
+        self.members.iter_mut().for_each(|(_, member)| member.truncate_backing(log, index, length));
+        self.reopen_statements(valleys);
+    }
+
+    /// Raises each log's claimed accepted length to what a blocking set claims, so that at least one honest member does.
+    pub fn count_claims(&mut self, replica: &mut Replica) {
+        if std::mem::take(&mut self.has_uncounted_claims) {
+            for batch in 0..replica.count_batches(self.valley) {
+                let get_claimed = |id| self.get_claimed_lengths(id, Side::Accepted, batch);
+                replica.raise_claimed_accepted(
+                    self.valley,
+                    batch,
+                    self.federation.get_own_set().find_blocking_lengths(&get_claimed),
+                );
+            }
+        }
+    }
+
+    /// Returns per side how far its claims could help to finalize, if they all lay on the followed branches.
+    fn find_finalizable_lengths(&self, batch: usize) -> [Lanes; 2] {
+        let get_claimed = |id, side| match Some(id) == self.federation.get_own_node() {
+            true => [u32::MAX; LANE_COUNT],
+            false => self.get_claimed_lengths(id, side, batch),
+        };
+        let get_backed = |id| combine_lanes(&get_claimed(id, Side::Voted), &get_claimed(id, Side::Accepted), u32::max);
+        let fast_lengths = self.federation.find_fast_lengths(get_backed);
+        let quorum_lengths = self.federation.find_quorum_lengths(|id| get_claimed(id, Side::Accepted));
+        [fast_lengths, combine_lanes(&fast_lengths, &quorum_lengths, u32::max)]
+    }
+
+    /// Verifies what new statements and entries allow, and marks the valley as dirty if that can change a conclusion.
+    ///
+    /// A voter's accept helps others, so it verifies every claim beyond the final lengths. Any other node verifies
+    /// only as far as the claims could finalize, which spares it most digests of the members that are ahead.
+    pub fn verify_statements(&mut self, replica: &mut Replica, is_voter: bool) {
+        if !std::mem::take(&mut self.has_unverified_statements) && !replica.is_dirty(self.valley) {
+            return;
+        }
+        let is_eager = is_voter || self.federation.has_peripheral_members();
+        let mut ranges = Side::BOTH.map(|_| Vec::new());
+        for batch in 0..replica.count_batches(self.valley) {
+            let ceilings = if is_eager { [[u32::MAX; LANE_COUNT]; 2] } else { self.find_finalizable_lengths(batch) };
+            let held = replica.collect_lanes(self.valley, batch, |log| log.held);
+            let floor = replica.collect_lanes(self.valley, batch, Log::get_finalized);
+            for (ranges, ceiling) in ranges.iter_mut().zip(ceilings) {
+                ranges.push(UsefulRange { floor, ceiling: combine_lanes(&ceiling, &held, u32::min) });
+            }
+        }
+        let mut needs_tally = false;
+        for (_, member) in &mut self.members {
+            for side in Side::BOTH {
+                needs_tally |= member.verify_digests(replica, self.valley, side, &ranges[side as usize]);
+            }
+            needs_tally |= member.verify_singles(replica, self.valley);
+        }
+        if needs_tally {
+            replica.mark_valley_dirty(self.valley);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The committees of all valleys, and the statements that they draw on.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cowbridge_fba::QuorumPolicy;
+use cowbridge_protocol::{ChargerId, Proof, Scope, Side, Statement, ValleyIndex};
+use cowbridge_sync::{Insertion, Salt, StatementCache, StatementPosition};
+
+use super::committee::Committee;
+use crate::Replica;
+
+pub(crate) struct Committees {
+    policy: QuorumPolicy,
+    /// Indexed by valley.
+    committees: Vec<Committee>,
+    statements: StatementCache,
+    follows_oversized_sets: bool,
+    /// The enrolled chargers that `committees` accounts for.
+    charger_count: usize,
+    is_validator: bool,
+}
+
+impl Committees {
+    pub fn new(policy: QuorumPolicy, follows_oversized_sets: bool) -> Self {
+        Self {
+            policy,
+            committees: Vec::new(),
+            statements: StatementCache::default(),
+            follows_oversized_sets,
+            charger_count: 0,
+            is_validator: false,
+        }
+    }
+
+    /// Takes in new chargers and valleys. It must follow every change of the directory.
+    pub fn update_roster(&mut self, replica: &mut Replica) {
+        let valleys = replica.get_directory().get_valleys().list_valleys();
+        let charger_count = valleys.clone().map(|(_, valley)| valley.logs.len()).sum();
+        if std::mem::replace(&mut self.charger_count, charger_count) != charger_count {
+            let create = |(valley, _)| Committee::new(valley, &self.policy, replica, self.follows_oversized_sets);
+            self.committees.extend(valleys.skip(self.committees.len()).map(create));
+            self.committees.iter_mut().for_each(|committee| committee.update_roster(&self.policy, replica));
+            self.is_validator = self.committees.iter().any(Committee::is_validator);
+            self.distribute_cached_statements(replica);
+        }
+    }
+
+    pub fn get_policy(&self) -> &QuorumPolicy {
+        &self.policy
+    }
+
+    pub fn get_statements(&self) -> &StatementCache {
+        &self.statements
+    }
+
+    pub fn list_committees(&self) -> &[Committee] {
+        &self.committees
+    }
+
+    pub fn list_committees_mut(&mut self) -> &mut [Committee] {
+        &mut self.committees
+    }
+
+    /// Returns `None` for a log whose enrolment has not arrived.
+    pub fn find_committee(&self, log: ChargerId, replica: &Replica) -> Option<&Committee> {
+        self.committees.get(usize::from(replica.get_directory().get_valleys().find_valley(log)?))
+    }
+
+    /// Counts a member's claim on another branch for the prefix that it shares with the followed one.
+    pub fn raise_backing(&mut self, member: ChargerId, side: Side, log: ChargerId, length: u32, replica: &mut Replica) {
+        let valleys = replica.get_directory().get_valleys();
+        let raise = |valley| self.committees[usize::from(valley)].raise_backing(member, side, log, length, valleys);
+        if valleys.find_valley(log).is_some_and(raise) {
+            replica.mark_dirty(log);
+        }
+    }
+
+    /// Cuts what was verified for `log` back to `length`, after the followed branch has changed there.
+    pub fn truncate_backing(&mut self, log: ChargerId, length: u32, replica: &Replica) {
+        let valleys = replica.get_directory().get_valleys();
+        if let Some(valley) = valleys.find_valley(log) {
+            self.committees[usize::from(valley)].truncate_backing(log, length, valleys);
+        }
+    }
+
+    /// Returns whether the node validates any valley by its own quorum sets.
+    pub fn is_validator(&self) -> bool {
+        self.is_validator
+    }
+
+    /// Returns the scope of this node's statements that covers the valley of `committee`.
+    pub fn find_own_scope(&self, committee: &Committee) -> Scope {
+        if committee.is_validator() || !self.is_validator() { Scope::Primary } else { Scope::Secondary }
+    }
+
+    pub fn follow_oversized_sets(&mut self, follows_them: bool, replica: &mut Replica) {
+        if std::mem::replace(&mut self.follows_oversized_sets, follows_them) != follows_them {
+            tracing::warn!(follows_them, "the need for oversized quorum sets has changed");
+            self.committees.iter_mut().for_each(|committee| _ = committee.follow_oversized_sets(follows_them));
+            self.distribute_cached_statements(replica);
+        }
+    }
+
+    /// Takes a verified statement, this node's own included.
+    pub fn insert_statement(&mut self, statement: &Arc<Statement>, replica: &mut Replica, time: i64) -> Insertion {
+        let Statement { signer, scope, .. } = **statement;
+        if !self.statements.is_requested(signer, scope)
+            && Some(signer) != replica.own_log
+            && self.committees.iter().any(|committee| committee.get_federation().is_member(signer))
+        {
+            self.statements.note_interest(signer, scope, time);
+        }
+        let is_uncached = self.statements.get_statement(signer, scope).is_none();
+        let insertion = self.statements.insert(statement);
+        if matches!(insertion, Insertion::New) {
+            // The cache may have evicted a statement that a committee still holds.
+            let mut held = self.committees.iter().filter_map(|committee| committee.find_latest(signer));
+            if is_uncached && let Some(proof) = held.find_map(|held| Proof::from_statements(held, statement)) {
+                return Insertion::Conflict(proof);
+            }
+            if distribute_statement(&mut self.committees, statement, replica) {
+                self.distribute_cached_statements(replica);
+            }
+        }
+        insertion
+    }
+
+    /// Gives new members their statements, which can name further members.
+    fn distribute_cached_statements(&mut self, replica: &mut Replica) {
+        let mut distribute =
+            |has_changed, statement| distribute_statement(&mut self.committees, statement, replica) | has_changed;
+        while self.statements.list_statements().fold(false, &mut distribute) {}
+        replica.mark_all_dirty();
+    }
+
+    /// Adopts the interest in a phone's summary.
+    pub fn merge_interest(&mut self, positions: &[StatementPosition], replica: &mut Replica, time: i64) {
+        let own_log = replica.own_log;
+        let list_requests =
+            |cache: &StatementCache| own_log.map(|id| Scope::BOTH.map(|scope| cache.is_requested(id, scope)));
+        let old_requests = list_requests(&self.statements);
+        self.statements.merge_interest(positions, time);
+        // A new voter verifies more.
+        if list_requests(&self.statements) != old_requests {
+            replica.mark_all_dirty();
+        }
+    }
+
+    /// Requests the statements of every member. With `defers_peripheral`, peripheral ones get a low priority.
+    pub fn request_statements(&mut self, replica: &Replica, defers_peripheral: bool, time: i64) {
+        let mut is_requested = vec![false; replica.count_logs() as usize];
+        for committee in &self.committees {
+            // A Byzantine node's quorum set can name chargers that do not exist.
+            for (id, latest) in
+                committee.list_members().filter(|(id, _)| replica.get_directory().get_charger(*id).is_some())
+            {
+                let is_weak = defers_peripheral && committee.get_federation().is_peripheral(id);
+                let request = if is_weak { StatementCache::note_weak_interest } else { StatementCache::note_interest };
+                if is_weak || !std::mem::replace(&mut is_requested[id as usize], true) {
+                    request(&mut self.statements, id, Scope::Primary, time);
+                }
+                let omits_valley = |primary: &Arc<Statement>| {
+                    latest.is_none_or(|latest| {
+                        !Arc::ptr_eq(latest, primary)
+                            && (latest.scope != Scope::Primary || latest.counter < primary.counter)
+                    })
+                };
+                if self.statements.get_statement(id, Scope::Primary).is_some_and(omits_valley) {
+                    request(&mut self.statements, id, Scope::Secondary, time);
+                }
+            }
+        }
+        if let Some(id) = replica.own_log.filter(|_| self.is_validator()) {
+            self.statements.note_interest(id, Scope::Primary, time);
+        }
+    }
+
+    pub fn summarize_statements(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+        self.statements.summarize(time, salt)
+    }
+}
+
+/// Hands each committee the sections that cover its valley. Returns whether one has gained a member.
+fn distribute_statement(committees: &mut [Committee], statement: &Arc<Statement>, replica: &mut Replica) -> bool {
+    let (valleys, mut parts) = (replica.get_directory().get_valleys(), Vec::<(ValleyIndex, Range<u16>)>::new());
+    for (index, section) in (0..).zip(statement.list_sections()) {
+        for valley in section.list_logs().filter_map(|log| valleys.find_valley(log)) {
+            match parts.iter_mut().rfind(|(other, _)| *other == valley) {
+                Some((_, sections)) => sections.end = index + 1,
+                None => parts.push((valley, index..index + 1)),
+            }
+        }
+    }
+    let add_part = |(valley, sections): (ValleyIndex, _)| {
+        committees[usize::from(valley)].add_statement(statement, sections, replica)
+    };
+    parts.into_iter().map(add_part).fold(false, |has_grown, is_new| has_grown | is_new)
+}

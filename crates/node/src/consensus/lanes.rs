@@ -1,0 +1,16 @@
+//! Lengths of several logs of one valley, which the voting rules process together in vector registers.
+
+pub(crate) const LANE_COUNT: usize = 32;
+
+/// One length for each log of a *batch*: [`LANE_COUNT`] consecutive logs of a valley.
+pub(crate) type Lanes = [u32; LANE_COUNT];
+
+#[inline]
+pub(crate) fn exceeds_anywhere(lengths: &Lanes, bounds: &Lanes) -> bool {
+    lengths.iter().zip(bounds).fold(false, |exceeds, (length, bound)| exceeds | (length > bound))
+}
+
+#[inline]
+pub(crate) fn combine_lanes(left: &Lanes, right: &Lanes, combine: impl Fn(u32, u32) -> u32) -> Lanes {
+    std::array::from_fn(|lane| combine(left[lane], right[lane]))
+}

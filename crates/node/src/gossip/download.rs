@@ -1,0 +1,162 @@
+//! Sends a phone its download. [`super::download_plan`] chooses the entries.
+
+use std::sync::Arc;
+
+use cowbridge_ledger::ChainAccess;
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Evidence};
+use cowbridge_sync::policy::{DownloadPolicy, LIMITS};
+use cowbridge_sync::{LogPosition, Message, Piece, Salt, Sender, Summary, WantedHead, trace_branch};
+
+use super::download_plan::{Inventory, LogOffer, ValleyOffer, plan_download, plan_requested_entries};
+use crate::Node;
+
+impl Node {
+    /// `evidence` is what the phone still lacks of it.
+    pub(crate) fn send_download(
+        &mut self,
+        mut sender: Sender,
+        phone: &mut Summary,
+        mut evidence: Vec<(ChargerId, Arc<Evidence>)>,
+        salt: &Salt,
+        time: i64,
+    ) {
+        let (policy, window_bytes) = (DownloadPolicy::select(phone), sender.get_window_bytes());
+        if sender.count_remaining_bytes() < policy.untaken_entries_threshold.scale_bytes(window_bytes) {
+            sender.send_message(&Message::Segments(self.encode_untaken_entries()));
+        }
+        sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
+        sender.limit_bytes(sender.allot_bytes(policy.accused_prefixes), |sender| {
+            self.send_accused_prefixes(sender, phone, salt, time)
+        });
+        self.send_records(&mut sender, phone, salt, &policy);
+        let flight = self.committees.get_statements().plan_flight(&phone.statements, salt, window_bytes);
+        let statement_count = sender.send_statements(flight.iter().map(|&(_, statement)| statement), policy.statements);
+        let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);
+        phone.wanted_heads.iter().for_each(|wanted| self.send_wanted_branch(&mut sender, wanted, floor_bytes));
+
+        let (inventory, budget_bytes) = (self.take_inventory(phone, salt), sender.allot_bytes(policy.latest_entries));
+        let (pieces, mut sent_starts) =
+            (plan_download(&inventory, phone.partition, &policy, budget_bytes), vec![u32::MAX; inventory.logs.len()]);
+        sender.limit_bytes(budget_bytes, |sender| {
+            let describe_access = |piece: &Piece| ChainAccess::Entries {
+                start: piece.entries.start,
+                authorized_start: piece.authorized_start,
+            };
+            for piece in cowbridge_ledger::prefetch_chains(pieces.iter(), |piece| {
+                (&self.replica.get_log(piece.log).chain, describe_access(piece))
+            }) {
+                if self.send_entries(sender, piece, LIMITS.log.scale_bytes(window_bytes)) {
+                    sent_starts[piece.log as usize] = piece.entries.start;
+                }
+            }
+        });
+        sender.send_statements(flight[statement_count..].iter().map(|&(_, statement)| statement), policy.statements);
+        for piece in plan_requested_entries(&inventory, phone, &sent_starts) {
+            let max_bytes = sender.allot_bytes(policy.requested_log);
+            self.send_entries(&mut sender, &piece, max_bytes);
+        }
+        sender.send_evidence(&mut evidence, usize::MAX);
+        sender.finish();
+    }
+
+    fn take_inventory(&self, phone: &Summary, salt: &Salt) -> Inventory<'_> {
+        let (replica, valleys) = (&self.replica, self.replica.get_directory().get_valleys());
+        let floors = self.list_authorization_floors();
+        // A phone that holds nothing of a log has no fingerprint to compare.
+        let find_tip = |position: LogPosition| if position.end > position.start { position.end } else { u32::MAX };
+        let describe_log = |id: ChargerId| {
+            let (log, position, authorization_floor) = (replica.get_log(id), phone.get_log(id), floors[id as usize]);
+            let matches_tip = log
+                .chain
+                .get_hash(find_tip(position))
+                .map(|hash| salt.compute_fingerprint(hash) == position.fingerprint);
+            let is_proved_fork = matches_tip == Some(false) && self.evidence.contains_key(&id);
+            LogOffer {
+                end: self.find_useful_length(id),
+                authorization_floor,
+                authorized_end: authorization_floor
+                    .map_or(0, |floor| log.chain.find_authorized_end(floor.max(position.authorized_end))),
+                matches_tip: matches_tip.filter(|_| !is_proved_fork),
+                phone: if is_proved_fork { LogPosition::default() } else { position },
+            }
+        };
+        let ids =
+            replica.prefetch_logs(0..replica.count_logs(), |id, _| ChainAccess::Hash(find_tip(phone.get_log(id))));
+        let own_valley = replica.own_log.and_then(|id| valleys.find_valley(id));
+        let describe_valley = |committee: &crate::consensus::Committee| ValleyOffer {
+            logs: &valleys.get_valley(committee.get_valley()).logs,
+            is_own: Some(committee.get_valley()) == own_valley,
+            is_nearby: committee.is_nearby(),
+        };
+        let find_unique_start = |log: &crate::log::Log| log.get_settled().max(log.held.saturating_sub(BLOCK_LENGTH));
+        Inventory {
+            logs: ids.map(describe_log).collect(),
+            own_suffix: replica.own_log.map(|id| (id, find_unique_start(replica.get_log(id)))),
+            valleys: self.committees.list_committees().iter().map(describe_valley).collect(),
+            snapshots: self.arrivals.list_snapshots().collect(),
+        }
+    }
+
+    /// Sends the records that arrived last, then those that a lagging charger needs.
+    fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt, policy: &DownloadPolicy) {
+        let (records, budget_bytes) = (&self.replica.records, sender.allot_bytes(policy.latest_records));
+        let latest = self.replica.list_latest_records(&phone.records);
+        let (read_record, mut cached) = (|number| self.replica.read_record(number), phone.records.clone());
+        sender.send_records(latest, read_record, &mut cached, budget_bytes);
+        phone.remove_evicted_records(&mut cached);
+        let mut needed = Vec::from_iter(phone.needed_records.intersection(&records.held));
+        let rotation = salt.select_index(needed.len());
+        needed.rotate_left(rotation);
+        let budget_bytes = sender.allot_bytes(policy.requested_records);
+        sender.send_records(needed.into_iter().flatten(), read_record, &mut cached, budget_bytes);
+    }
+
+    fn send_wanted_branch(&self, sender: &mut Sender, wanted: &WantedHead, floor_bytes: usize) {
+        let id = wanted.log;
+        let is_known = |claim: &Claim| claim.length <= wanted.floor || self.replica.holds_claim(id, claim);
+        let candidates = self.forks.get(&id).map_or(&[][..], |fork| &fork.segments);
+        let (segments, base) = trace_branch(candidates.iter(), wanted.claim, is_known);
+        sender.send_branch(segments, floor_bytes);
+        if base.length > wanted.floor && self.replica.holds_claim(id, &base) {
+            for block in (wanted.floor / BLOCK_LENGTH..base.length.div_ceil(BLOCK_LENGTH)).rev() {
+                if sender.count_remaining_bytes() <= floor_bytes {
+                    break;
+                }
+                let segment = self.replica.read_segment(id, block * BLOCK_LENGTH);
+                let stripped = segment.map(|segment| segment.narrow(0, self.replica.get_final_length(id)));
+                sender.send_branch(&stripped, floor_bytes);
+            }
+        }
+    }
+
+    /// Sends about `max_bytes` of `piece`, from the archive and then from memory. Returns whether all of it went.
+    pub(crate) fn send_entries(&self, sender: &mut Sender, piece: &Piece, max_bytes: usize) -> bool {
+        let (log, mut piece) = (self.replica.get_log(piece.log), piece.clone());
+        let floor_bytes = sender.count_remaining_bytes().saturating_sub(max_bytes);
+        while piece.entries.start < piece.entries.end.min(log.get_archived_length()) {
+            let (start, block) = (piece.entries.start, piece.entries.start / BLOCK_LENGTH);
+            let is_sent = match start % BLOCK_LENGTH {
+                _ if sender.count_remaining_bytes()
+                    <= floor_bytes.max(log.archived.estimate_bytes(&(start..start + 1)) / 2) =>
+                {
+                    None
+                }
+                // A whole archived block is already in the form in which it travels, so it needs no hashing.
+                0 => self.replica.read_archived_block(piece.log, block, |_, mut wire| {
+                    wire.start_hash.take_if(|_| !piece.has_start_hash);
+                    Some(sender.send_stored_segment(&wire))
+                }),
+                _ => self
+                    .replica
+                    .read_segment(piece.log, start)
+                    .map(|segment| sender.send_segment(&segment, start, 0, piece.has_start_hash)),
+            };
+            if is_sent != Some(true) {
+                return false;
+            }
+            (piece.entries.start, piece.has_start_hash) = ((block + 1) * BLOCK_LENGTH, false);
+        }
+        let max_bytes = sender.count_remaining_bytes().saturating_sub(floor_bytes);
+        sender.send_piece(&log.chain, &piece, max_bytes) >= piece.entries.end
+    }
+}

@@ -1,0 +1,99 @@
+//! The evidence that a phone carries: proofs, which it has verified, and accusations, which it cannot check.
+//!
+//! A tampered charger can hand out false accusations. They displace neither a proof nor another charger's accusation,
+//! in the cache or in an upload.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_protocol::codec::encode;
+use cowbridge_protocol::{ChargerId, Evidence};
+use cowbridge_sync::{EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, Salt};
+use serde::{Deserialize, Serialize};
+
+/// After this time an accusation stays only while chargers report the conviction.
+const ACCUSATION_LIFETIME_S: u64 = 2 * 86_400;
+const MAX_ACCUSATION_BYTES: usize = 64 * MAX_ACCUSATION_BYTES_PER_CONTACT;
+/// What an accusation counts for at least, which bounds their number.
+const MIN_ACCUSATION_BYTES: usize = 256;
+
+#[derive(Clone, Deserialize, PartialEq, Serialize)]
+struct CachedAccusation {
+    accused: ChargerId,
+    evidence: Arc<Evidence>,
+    /// Identifies the contact that brought it.
+    arrival_time: i64,
+    byte_count: usize,
+}
+
+#[derive(Clone, Default, Deserialize, PartialEq, Serialize)]
+pub(crate) struct EvidenceCache {
+    proofs: BTreeMap<ChargerId, Arc<Evidence>>,
+    /// Oldest first.
+    accusations: Vec<CachedAccusation>,
+}
+
+impl EvidenceCache {
+    /// Takes a verified proof, or any accusation.
+    pub fn insert_evidence(&mut self, accused: ChargerId, evidence: Arc<Evidence>, time: i64) {
+        if self.proofs.contains_key(&accused)
+            || self.accusations.iter().any(|held| held.accused == accused && held.evidence == evidence)
+        {
+            return;
+        }
+        if matches!(*evidence, Evidence::Proof(_)) {
+            self.accusations.retain(|held| held.accused != accused);
+            self.proofs.insert(accused, evidence);
+            return;
+        }
+        let byte_count = encode(&evidence).len().max(MIN_ACCUSATION_BYTES);
+        let same_contact = self.accusations.iter().filter(|held| held.arrival_time == time);
+        if byte_count + same_contact.map(|held| held.byte_count).sum::<usize>() <= MAX_ACCUSATION_BYTES_PER_CONTACT {
+            self.accusations.push(CachedAccusation { accused, evidence, arrival_time: time, byte_count });
+        }
+        while self.accusations.iter().map(|held| held.byte_count).sum::<usize>() > MAX_ACCUSATION_BYTES {
+            self.accusations.remove(0);
+        }
+    }
+
+    /// Returns whether the phone holds a proof or an accusation against `charger`.
+    pub fn is_accused(&self, charger: ChargerId) -> bool {
+        self.has_proof(charger) || self.accusations.iter().any(|held| held.accused == charger)
+    }
+
+    pub fn has_proof(&self, charger: ChargerId) -> bool {
+        self.proofs.contains_key(&charger)
+    }
+
+    pub fn list_evidence(&self) -> impl Iterator<Item = (ChargerId, &Arc<Evidence>)> {
+        let proofs = self.proofs.iter().map(|(&accused, evidence)| (accused, evidence));
+        proofs.chain(self.accusations.iter().map(|held| (held.accused, &held.evidence)))
+    }
+
+    pub fn summarize(&self, salt: &Salt) -> Vec<EvidencePosition> {
+        self.list_evidence().map(|(accused, evidence)| EvidencePosition::new(accused, evidence, salt)).collect()
+    }
+
+    /// Lists the chargers whose accusations arrived in the contact at `time`.
+    pub fn list_newly_accused(&self, time: i64) -> impl Iterator<Item = ChargerId> {
+        self.accusations.iter().filter(move |held| held.arrival_time == time).map(|held| held.accused)
+    }
+
+    /// Returns the evidence against chargers outside `convicted`: the proofs, and then the accusations, taking turns
+    /// among the contacts that brought them. Drops the expired ones among the latter.
+    pub fn take_upload(&mut self, convicted: &[ChargerId], salt: &Salt, time: i64) -> Vec<(ChargerId, Arc<Evidence>)> {
+        let mut accusations = Vec::from_iter(self.accusations.iter().filter(|held| !convicted.contains(&held.accused)));
+        let (rotation, mut counts) = (salt.select_index(accusations.len()), BTreeMap::<i64, usize>::new());
+        accusations.rotate_left(rotation);
+        accusations.sort_by_cached_key(|held| {
+            *counts.entry(held.arrival_time).and_modify(|count| *count += held.byte_count).or_insert(held.byte_count)
+        });
+        let proofs = self.proofs.iter().filter(|(accused, _)| !convicted.contains(accused));
+        let mut upload = Vec::from_iter(proofs.map(|(&accused, evidence)| (accused, evidence.clone())));
+        upload.extend(accusations.into_iter().map(|held| (held.accused, held.evidence.clone())));
+        self.accusations.retain(|held| {
+            convicted.contains(&held.accused) || time.abs_diff(held.arrival_time) < ACCUSATION_LIFETIME_S
+        });
+        upload
+    }
+}

@@ -1,0 +1,249 @@
+//! A voter's signed position on the logs that it validates.
+//!
+//! A statement consists of sections, each with the signer's quorum set for up to [`MAX_SECTION_LOG_COUNT`] logs of one
+//! valley and two lengths per log. One digest per side binds a section's lengths to content, so a receiver can count
+//! them once it holds those logs that far. Logs that would hold their section back are listed singly, with full hashes.
+
+mod draft;
+mod flight;
+mod header;
+mod section;
+mod v1;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::draft::{LogClaims, SectionDraft, StatementDraft};
+pub use self::flight::{StatementDecoder, StatementEncoder};
+pub use self::section::Section;
+use self::section::SectionLayout;
+use crate::codec::{Reader, require_range};
+use crate::{ChargerId, DecodeError, Directory, Extensions, Hash, MAX_CHARGER_COUNT, Signable, Signature, VerifyError};
+
+pub const MAX_SECTION_LOG_COUNT: usize = 64;
+const MAX_SECTION_COUNT: usize = 2_048;
+/// Enough for 8,192 logs in 400 valleys. Two statements fit into the message of one proof.
+const MAX_STATEMENT_BYTES: usize = 112 * 1_024;
+/// Enrolments travel ahead of statements, so more logs than this beyond the roster are padding.
+const MAX_UNKNOWN_LOG_COUNT: usize = 512;
+const SIGNATURE_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Side {
+    Voted = 0,
+    Accepted = 1,
+}
+
+impl Side {
+    pub const BOTH: [Self; 2] = [Self::Voted, Self::Accepted];
+}
+
+/// Which valleys a statement covers. A statement replaces the signer's previous one of the same scope.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Scope {
+    /// The valleys for which the signer's own quorum sets name it, or all valleys if they never do.
+    #[default]
+    Primary = 0,
+    /// The other valleys. Only an owner who trusts a validator beyond its own valleys requests these.
+    Secondary = 1,
+}
+
+impl Scope {
+    pub const BOTH: [Self; 2] = [Self::Primary, Self::Secondary];
+}
+
+/// A prefix of a log, named by its hash.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Claim {
+    pub length: u32,
+    pub hash: Hash,
+}
+
+/// A log that is outside its section's digests.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Single {
+    pub log: ChargerId,
+    /// Indexed by [`Side`].
+    pub claims: [Option<Claim>; 2],
+}
+
+/// The fields before the sections.
+#[derive(Deserialize, Serialize)]
+struct Preamble {
+    signer: ChargerId,
+    counter: u32,
+    salt: [u8; 16],
+    scope: Scope,
+    extensions: Extensions,
+    section_count: u32,
+}
+
+impl Preamble {
+    fn read(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let preamble: Self = reader.read_value()?;
+        let count = preamble.section_count;
+        require_range(count as usize <= MAX_SECTION_COUNT, "section_count", count).map(|()| preamble)
+    }
+}
+
+/// A statement whose signature has been verified.
+#[derive(Debug)]
+pub struct Statement {
+    pub signer: ChargerId,
+    pub scope: Scope,
+    /// Rises with each statement of either scope. It follows the signer's clock in minutes where it can, so that a
+    /// difference tells how stale a copy is.
+    pub counter: u32,
+    pub extensions: Extensions,
+    /// Unknown to origins until after the voter has chosen its branches, so they cannot search for colliding digests.
+    salt: [u8; 16],
+    signature: Signature,
+    estimated_bytes: usize,
+    /// The body, followed by the signature.
+    bytes: Box<[u8]>,
+    /// What the signer signed, if `bytes` is a translation from version 1.
+    v1_bytes: Option<Box<[u8]>>,
+    preamble_length: usize,
+    sections: Box<[SectionLayout]>,
+    /// Those of all sections, in their order. No log occurs twice.
+    logs: Box<[u16]>,
+    singles: Box<[Single]>,
+}
+
+#[derive(Serialize)]
+struct Body<'a>(#[serde(with = "serde_bytes")] &'a [u8]);
+
+impl Signable for Body<'_> {
+    const DOMAIN: &'static str = "cowbridge statement v2";
+}
+
+impl Statement {
+    /// Decodes `bytes` and verifies the signature. Proofs and bundles may hold statements of version 1.
+    pub fn verify(directory: &Directory, bytes: &[u8]) -> Result<Arc<Self>, VerifyError> {
+        let statement = Self::verify_signature(directory, bytes)?;
+        match statement.logs.len() <= directory.count_logs() + MAX_UNKNOWN_LOG_COUNT {
+            true => Ok(statement),
+            false => Err(VerifyError::UnknownCharger(statement.logs.iter().copied().fold(0, u16::max).into())),
+        }
+    }
+
+    fn verify_signature(directory: &Directory, bytes: &[u8]) -> Result<Arc<Self>, VerifyError> {
+        let (body, signature) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        let signature = Signature::from_bytes(*signature);
+        let key = directory.get_key(Reader::new(body).read_varint()?)?;
+        let cached = directory.cache.as_ref().and_then(|cache| cache.statements.get(&signature));
+        if let Some(cached) = cached.filter(|cached| cached.as_bytes() == bytes) {
+            return Ok(cached);
+        }
+        let statement = if key.verify(directory.get_network(), &Body(body), &signature) {
+            require_range(bytes.len() <= MAX_STATEMENT_BYTES, "statement_bytes", bytes.len())?;
+            Self::decode(bytes)?
+        } else if key.verify(directory.get_network(), &v1::Body(body), &signature) {
+            Self { v1_bytes: Some(bytes.into()), estimated_bytes: bytes.len(), ..Self::decode(&v1::translate(bytes)?)? }
+        } else {
+            return Err(VerifyError::Signature("statement"));
+        };
+        Ok(statement.intern(directory))
+    }
+
+    fn intern(self, directory: &Directory) -> Arc<Self> {
+        let statement = Arc::new(self);
+        if let Some(cache) = directory.cache.as_ref().filter(|_| statement.bytes.len() <= MAX_STATEMENT_BYTES) {
+            cache.statements.insert(statement.signature, &statement);
+        }
+        statement
+    }
+
+    /// Decodes `bytes` without checking the signature.
+    #[doc(hidden)]
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let Preamble { signer, counter, salt, scope, extensions, section_count } = Preamble::read(&mut reader)?;
+        let preamble_length = bytes.len() - reader.get_rest().len();
+        let (mut logs, mut singles) = (Vec::new(), Vec::new());
+        let read_section = |_| SectionLayout::read(&mut reader, bytes.len(), &mut logs, &mut singles);
+        let sections: Box<[_]> = (0..section_count).map(read_section).collect::<Result<_, _>>()?;
+        let signature = Signature::from_bytes(reader.read_array()?);
+        reader.finish()?;
+        let mut is_listed = [false; MAX_CHARGER_COUNT];
+        for &log in &logs {
+            require_range(!std::mem::replace(&mut is_listed[usize::from(log)], true), "repeated_log", log)?;
+        }
+        Ok(Self {
+            signer,
+            scope,
+            counter,
+            extensions,
+            salt,
+            signature,
+            // A flight codes the eight bytes of a log's lengths in about one.
+            estimated_bytes: bytes.len() - 7 * logs.len(),
+            bytes: bytes.into(),
+            v1_bytes: None,
+            preamble_length,
+            sections,
+            logs: logs.into(),
+            singles: singles.into(),
+        })
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        self.v1_bytes.as_ref().unwrap_or(&self.bytes)
+    }
+
+    /// Returns the signed bytes. Two signatures of one body are the same statement.
+    pub fn get_body(&self) -> &[u8] {
+        &self.as_bytes()[..self.as_bytes().len() - SIGNATURE_BYTES]
+    }
+
+    pub fn get_signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// Estimates the bytes that the statement takes as the first of a flight.
+    pub fn estimate_coded_bytes(&self) -> usize {
+        self.estimated_bytes
+    }
+
+    pub fn get_section(&self, index: usize) -> Section<'_> {
+        Section::new(self, index)
+    }
+
+    pub fn list_sections(&self) -> impl Iterator<Item = Section<'_>> {
+        (0..self.sections.len()).map(|index| self.get_section(index))
+    }
+
+    /// Returns the section that covers `log`, and the log's index in it.
+    pub fn find_section(&self, log: ChargerId) -> Option<(Section<'_>, usize)> {
+        self.list_sections().find_map(|section| Some((section, section.find_index(log)?)))
+    }
+
+    /// Returns the claimed length of a log, or 0.
+    pub fn get_length(&self, log: ChargerId, side: Side) -> u32 {
+        self.find_section(log).map_or(0, |(section, index)| section.get_length(index, side))
+    }
+
+    /// Returns whether the signer will never again vote for `log`. The vote in this statement is then its last one.
+    pub fn has_stopped(&self, log: ChargerId) -> bool {
+        self.find_section(log).is_some_and(|(section, index)| section.is_stopped(index))
+    }
+
+    pub fn list_singles(&self) -> &[Single] {
+        &self.singles
+    }
+
+    pub fn find_single(&self, log: ChargerId) -> Option<&Single> {
+        self.singles.iter().find(|single| single.log == log)
+    }
+
+    /// Returns the signer's claim on `log`. A log that is not listed singly needs the `opening` of its section's digest.
+    pub fn open_claim(&self, log: ChargerId, side: Side, opening: &[Hash]) -> Option<Claim> {
+        if let Some(single) = self.find_single(log) {
+            return single.claims[side as usize];
+        }
+        let (section, _) = self.find_section(log)?;
+        let ((_, length), &hash) = section.list_digested(side).zip(opening).find(|((other, _), _)| *other == log)?;
+        section.matches_digest(side, opening).then_some(Claim { length, hash })
+    }
+}

@@ -1,0 +1,68 @@
+//! The chargers of each valley. Quorum sets, digests and gossip all treat a valley's logs together.
+
+use std::collections::BTreeMap;
+
+use crate::ChargerId;
+
+/// Index of a valley, in the order in which one party has learned of them. It never leaves that party.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub struct ValleyIndex(u16);
+
+impl From<ValleyIndex> for usize {
+    #[inline]
+    fn from(index: ValleyIndex) -> Self {
+        index.0.into()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Valley {
+    pub name: String,
+    /// In the order in which the party has learned of them, so that an index never changes.
+    pub logs: Vec<ChargerId>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Valleys {
+    valleys: Vec<Valley>,
+    indexes: BTreeMap<String, ValleyIndex>,
+    /// Per charger, its valley and its index in that valley's `logs`.
+    positions: Vec<Option<(ValleyIndex, u16)>>,
+}
+
+impl Valleys {
+    pub(crate) fn insert_charger(&mut self, charger: ChargerId, name: &str) {
+        self.positions.resize(self.positions.len().max(charger as usize + 1), None);
+        if self.positions[charger as usize].is_some() {
+            return;
+        }
+        let index = *self.indexes.entry(name.into()).or_insert_with(|| {
+            self.valleys.push(Valley { name: name.into(), logs: Vec::new() });
+            ValleyIndex(self.valleys.len() as u16 - 1)
+        });
+        let logs = &mut self.valleys[usize::from(index)].logs;
+        self.positions[charger as usize] = Some((index, logs.len() as u16));
+        logs.push(charger);
+    }
+
+    pub fn list_valleys(&self) -> impl ExactSizeIterator<Item = (ValleyIndex, &Valley)> + Clone {
+        self.valleys.iter().enumerate().map(|(index, valley)| (ValleyIndex(index as u16), valley))
+    }
+
+    pub fn get_valley(&self, index: ValleyIndex) -> &Valley {
+        &self.valleys[usize::from(index)]
+    }
+
+    /// Returns `None` for a charger whose enrolment has not arrived.
+    #[inline]
+    pub fn find_valley(&self, charger: ChargerId) -> Option<ValleyIndex> {
+        Some((*self.positions.get(charger as usize)?)?.0)
+    }
+
+    /// Returns the index of `charger` among the logs of `valley`, if it is one of them.
+    #[inline]
+    pub fn find_log_index(&self, valley: ValleyIndex, charger: ChargerId) -> Option<usize> {
+        let (own_valley, index) = (*self.positions.get(charger as usize)?)?;
+        (own_valley == valley).then_some(index.into())
+    }
+}

@@ -1,0 +1,137 @@
+//! The table of priorities and shares by which a contact's window is divided. Fields are in the order of sending.
+//! `journal/regional-gossip.md` has what the removal of each rule costs.
+
+use crate::Summary;
+
+/// A fraction of some bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    numerator: usize,
+    denominator: usize,
+}
+
+impl Share {
+    pub const ALL: Self = Self::new(1, 1);
+    const NONE: Self = Self::new(0, 1);
+
+    const fn new(numerator: usize, denominator: usize) -> Self {
+        Self { numerator, denominator }
+    }
+
+    pub fn scale_bytes(self, byte_count: usize) -> usize {
+        byte_count / self.denominator * self.numerator
+    }
+}
+
+/// What tampered parties can occupy ahead of honest entries, as shares of the window in either direction.
+pub struct Limits {
+    /// Larger evidence waits for bytes that nothing else needs.
+    pub evidence: Share,
+    /// Statements that the charger of the contact does not request itself, which anyone can claim that another does, and
+    /// those that are much larger than the others.
+    pub unusual_statements: Share,
+    /// One log, until all others have had their turn.
+    pub log: Share,
+}
+
+pub const LIMITS: Limits =
+    Limits { evidence: Share::new(1, 8), unusual_statements: Share::new(1, 64), log: Share::new(1, 8) };
+
+/// Typical sizes, from which plans estimate what fits.
+pub struct Sizes {
+    pub operations_bytes: usize,
+    pub authorizations_bytes: usize,
+    pub segment_header_bytes: usize,
+}
+
+pub const SIZES: Sizes = Sizes { operations_bytes: 8, authorizations_bytes: 20, segment_header_bytes: 88 };
+
+/// Each share is of the bytes that are left at its turn.
+#[derive(Clone, Copy)]
+pub struct DownloadPolicy {
+    /// With less than this share of the window left, the entries that exist nowhere else precede everything.
+    pub untaken_entries_threshold: Share,
+    /// The entries before an accused one, without which no charger can check the accusation.
+    pub accused_prefixes: Share,
+    pub latest_records: Share,
+    pub requested_records: Share,
+    pub statements: Share,
+    pub branches: Share,
+    /// The entries that reached the charger last. Those that the phone requests for other chargers get the rest.
+    pub latest_entries: Share,
+    /// The part of `latest_entries` in which the valleys that are validated nearby go first.
+    pub nearby_entries: Share,
+    /// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this,
+    /// a phone takes fewer valleys.
+    pub min_depth_s: i64,
+    /// One log of those that the phone requests.
+    pub requested_log: Share,
+}
+
+impl DownloadPolicy {
+    const USUAL: Self = Self {
+        untaken_entries_threshold: Share::new(1, 32),
+        accused_prefixes: Share::new(2, 3),
+        latest_records: Share::new(1, 8),
+        requested_records: Share::new(1, 8),
+        statements: Share::new(1, 4),
+        branches: Share::new(1, 4),
+        latest_entries: Share::ALL,
+        nearby_entries: Share::new(1, 2),
+        min_depth_s: 24 * 3_600,
+        requested_log: Share::new(1, 3),
+    };
+    /// For a phone that fetches for a lagging charger. A tampered one can claim any lag, so fresh entries keep half.
+    const CATCH_UP: Self =
+        Self { requested_records: Share::new(1, 4), latest_entries: Share::new(1, 2), ..Self::USUAL };
+
+    pub fn select(phone: &Summary) -> Self {
+        if phone.lag_entry_count == 0 { Self::USUAL } else { Self::CATCH_UP }
+    }
+}
+
+/// Each share but the first is of the bytes that are left at its turn. What exceeds its share follows the entries.
+#[derive(Clone, Copy)]
+pub struct UploadPolicy {
+    /// The download keeps this share of the window, so that every charger gets its own entries out.
+    pub download_reserve: Share,
+    pub records: Share,
+    pub statements: Share,
+    /// A statement precedes the entries only if it is this much newer than the charger's.
+    pub min_statement_lead_minutes: u32,
+    pub branches: Share,
+    /// The logs against which this upload brings an accusation.
+    pub accused_entries: Share,
+}
+
+impl UploadPolicy {
+    const USUAL: Self = Self {
+        download_reserve: Share::new(1, 16),
+        records: Share::new(1, 3),
+        statements: Share::new(1, 3),
+        min_statement_lead_minutes: 0,
+        branches: Share::new(1, 2),
+        accused_entries: Share::new(3, 4),
+    };
+    /// Such a charger has little to pass on, and entries are worth more to it than fresh statements.
+    const LOW_TRAFFIC: Self = Self {
+        download_reserve: Share::new(1, 64),
+        statements: Share::new(1, 6),
+        branches: Share::NONE,
+        ..Self::USUAL
+    };
+    /// A low-traffic charger that is more than a window behind cannot yet use the statements that it holds.
+    const BANDWIDTH_LIMITED: Self =
+        Self { download_reserve: Share::new(1, 256), min_statement_lead_minutes: 7 * 24 * 60, ..Self::LOW_TRAFFIC };
+    /// The phones that bridge two valleys are those whose uploads would fill a short window.
+    const ACCUSED_PREFIX_RESERVE: Share = Share::new(1, 3);
+
+    /// `needs_prefix`: the download has to bring the entries before a newly accused one.
+    pub fn select(charger: &Summary, window_bytes: usize, needs_prefix: bool) -> Self {
+        if charger.is_low_traffic && charger.lag_entry_count as usize > window_bytes / SIZES.operations_bytes {
+            return Self::BANDWIDTH_LIMITED;
+        }
+        let policy = if charger.is_low_traffic { Self::LOW_TRAFFIC } else { Self::USUAL };
+        if needs_prefix { Self { download_reserve: Self::ACCUSED_PREFIX_RESERVE, ..policy } } else { policy }
+    }
+}

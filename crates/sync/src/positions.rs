@@ -1,0 +1,127 @@
+//! The two long lists of a summary: a position per log and one per signer.
+
+use cowbridge_protocol::codec::{Reader, Writer, require_range};
+use cowbridge_protocol::{ChargerId, DecodeError, MAX_CHARGER_COUNT, Scope};
+
+use crate::{StatementPosition, Summary};
+
+const IS_CLOSED: u32 = 1;
+const HAS_CLAIMED_LENGTH: u32 = 2;
+const REQUESTS_AUTHORIZATIONS: u32 = 4;
+const FLAG_BITS: u32 = 3;
+
+/// The contiguous entries of a log that end at a party's tip.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct LogPosition {
+    /// Always 0 for a charger.
+    pub start: u32,
+    pub end: u32,
+    /// Of the hash at `end`.
+    pub fingerprint: u8,
+    /// A charger takes no more of this log: it is convicted, or far ahead of its votes.
+    pub is_closed: bool,
+    /// A charger votes on this log, or relays it to those that do.
+    pub requests_authorizations: bool,
+    /// From a charger: the entries below it need no more votes. It may be 0 if the charger holds them all and requests
+    /// no authorizations.
+    pub claimed_length: u32,
+    /// If the charger of the contact requests authorizations: the first entry from its `claimed_length` on whose
+    /// authorizations this party lacks.
+    pub authorized_end: u32,
+}
+
+/// A phone's positions are coded against the `reference` that the charger has just sent; a charger's have none.
+pub(crate) fn encode_logs(positions: &[LogPosition], reference: Option<&Summary>) -> Vec<u8> {
+    let mut output = Vec::with_capacity(5 * positions.len());
+    for (log, position) in (0..).zip(positions) {
+        let charger = reference.map_or(*position, |reference| reference.get_log(log));
+        if reference.is_some() {
+            output.write_difference(position.end, charger.end);
+            output.write_varint(position.end - position.start);
+        } else {
+            let has_claimed_length = position.requests_authorizations || position.claimed_length > position.end;
+            let flags = (u32::from(position.is_closed) * IS_CLOSED)
+                | (u32::from(has_claimed_length) * HAS_CLAIMED_LENGTH)
+                | (u32::from(position.requests_authorizations) * REQUESTS_AUTHORIZATIONS);
+            output.write_varint(position.end << FLAG_BITS | flags);
+            if has_claimed_length {
+                output.write_difference(position.claimed_length, position.end);
+            }
+        }
+        if charger.requests_authorizations {
+            output.write_difference(position.authorized_end, position.end);
+        }
+        output.push(position.fingerprint);
+    }
+    output
+}
+
+pub(crate) fn decode_logs(bytes: &[u8], reference: Option<&Summary>) -> Result<Vec<LogPosition>, DecodeError> {
+    let (mut reader, mut positions) =
+        (Reader::new(bytes), Vec::with_capacity((bytes.len() / 3).min(MAX_CHARGER_COUNT)));
+    while !reader.is_empty() {
+        require_range(positions.len() < MAX_CHARGER_COUNT, "log_count", positions.len())?;
+        let charger = reference.map(|reference| reference.get_log(positions.len() as ChargerId));
+        let mut position = LogPosition::default();
+        if let Some(charger) = charger {
+            position.end = reader.read_difference(charger.end)?;
+            position.start = position.end - reader.read_bounded("run_length", position.end as usize)?;
+        } else {
+            let field = reader.read_varint()?;
+            (position.end, position.is_closed) = (field >> FLAG_BITS, field & IS_CLOSED != 0);
+            position.requests_authorizations = field & REQUESTS_AUTHORIZATIONS != 0;
+            if field & HAS_CLAIMED_LENGTH != 0 {
+                position.claimed_length = reader.read_difference(position.end)?;
+            }
+        }
+        if charger.unwrap_or(position).requests_authorizations {
+            position.authorized_end = reader.read_difference(position.end)?;
+        }
+        positions.push(LogPosition { fingerprint: reader.read_byte()?, ..position });
+    }
+    Ok(positions)
+}
+
+/// `positions` must ascend by signer and scope.
+pub(crate) fn encode_statements(positions: &[StatementPosition]) -> Vec<u8> {
+    let (mut output, mut next_key, mut previous) =
+        (Vec::with_capacity(5 * positions.len()), 0, StatementPosition::default());
+    for &position in positions {
+        let key = position.signer << 1 | position.scope as u32;
+        let has_age = position.interest_age_hours != previous.interest_age_hours;
+        output
+            .write_varint(key.wrapping_sub(next_key) << 2 | u32::from(position.counter > 0) << 1 | u32::from(has_age));
+        if has_age {
+            output.write_varint(position.interest_age_hours.into());
+        }
+        if position.counter > 0 {
+            output.write_difference(position.counter, std::mem::replace(&mut previous.counter, position.counter));
+            output.push(position.fingerprint);
+        }
+        (next_key, previous.interest_age_hours) = (key.wrapping_add(1), position.interest_age_hours);
+    }
+    output
+}
+
+pub(crate) fn decode_statements(bytes: &[u8]) -> Result<Vec<StatementPosition>, DecodeError> {
+    let (mut reader, mut positions) =
+        (Reader::new(bytes), Vec::with_capacity((bytes.len() / 3).min(MAX_CHARGER_COUNT)));
+    let (mut next_key, mut counter, mut interest_age_hours) = (0, 0, 0);
+    while !reader.is_empty() {
+        let field = reader.read_varint()?;
+        let key = next_key + (field >> 2);
+        let (signer, scope) = (key >> 1, Scope::BOTH[key as usize & 1]);
+        require_range((signer as usize) < MAX_CHARGER_COUNT, "signer", signer)?;
+        if field & 1 != 0 {
+            interest_age_hours = reader.read_bounded("interest_age_hours", u16::MAX.into())? as u16;
+        }
+        let mut position = StatementPosition { signer, scope, interest_age_hours, ..StatementPosition::default() };
+        if field & 2 != 0 {
+            counter = reader.read_difference(counter)?;
+            (position.counter, position.fingerprint) = (counter, reader.read_byte()?);
+        }
+        positions.push(position);
+        next_key = key + 1;
+    }
+    Ok(positions)
+}

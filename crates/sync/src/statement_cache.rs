@@ -1,0 +1,193 @@
+//! The latest statements of the signers that some charger requests.
+//!
+//! A charger requests the members of its possible quorums. That interest spreads through summaries, ageing as it goes,
+//! and statements flow back along it. Chargers that nobody trusts publish nothing.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Scope, Statement};
+use serde::{Deserialize, Serialize};
+
+use crate::Salt;
+use crate::policy::LIMITS;
+
+const HOUR_S: i64 = 3_600;
+/// Longer than updates need to cross the sparsest known network.
+const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
+/// Anyone can claim an interest, so the statements that the charger of the contact does not request itself are bounded.
+/// This holds the validators of the full-size cooperative.
+const MAX_RELAYED_BYTES: usize = 2 << 20;
+/// Newer statements could displace the same signers for good. So ranges of this many signers are exempt in rotation, each
+/// for long enough to cross the network.
+const EXEMPT_SIGNER_COUNT: ChargerId = 64;
+const EXEMPTION_PERIOD_S: i64 = 4 * 24 * HOUR_S;
+/// A statement is oversized if it exceeds both this multiple of the median and this many bytes.
+const OVERSIZE_RATIO: usize = 4;
+const MIN_OVERSIZE_BYTES: usize = 4 * 1_024;
+/// However short the window, one unusual statement of at most this size goes. It covers every log at full size.
+const GUARANTEED_STATEMENT_BYTES: usize = 12 * 1_024;
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct StatementPosition {
+    pub signer: ChargerId,
+    pub scope: Scope,
+    /// 0 if no statement is held.
+    pub counter: u32,
+    pub fingerprint: u8,
+    /// Since a charger last requested this signer; 0 if the charger of this contact does.
+    pub interest_age_hours: u16,
+}
+
+impl StatementPosition {
+    /// Returns the position of a charger that requests the primary statement of `signer`, and holds none.
+    pub fn request_signer(signer: ChargerId) -> Self {
+        Self { signer, ..Self::default() }
+    }
+}
+
+#[derive(Clone)]
+struct Slot {
+    key: (ChargerId, Scope),
+    statement: Option<Arc<Statement>>,
+    interest_time: i64,
+}
+
+pub enum Insertion {
+    New,
+    /// Stale, a duplicate, or requested by nobody.
+    Ignored,
+    Conflict(Proof),
+}
+
+#[derive(Clone, Default)]
+pub struct StatementCache {
+    /// Sorted by key.
+    slots: Vec<Slot>,
+}
+
+fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
+    // The signer can reuse the first half of a signature, but the second then depends on the body.
+    salt.compute_fingerprint(statement.get_signature().as_bytes().last_chunk().expect("a signature has 64 bytes"))
+}
+
+impl StatementCache {
+    fn find_index(&self, signer: ChargerId, scope: Scope) -> Result<usize, usize> {
+        self.slots.binary_search_by_key(&(signer, scope), |slot| slot.key)
+    }
+
+    pub fn get_statement(&self, signer: ChargerId, scope: Scope) -> Option<&Arc<Statement>> {
+        self.slots[self.find_index(signer, scope).ok()?].statement.as_ref()
+    }
+
+    pub fn list_statements(&self) -> impl Iterator<Item = &Arc<Statement>> {
+        self.slots.iter().filter_map(|slot| slot.statement.as_ref())
+    }
+
+    pub fn is_requested(&self, signer: ChargerId, scope: Scope) -> bool {
+        self.find_index(signer, scope).is_ok()
+    }
+
+    pub fn note_interest(&mut self, signer: ChargerId, scope: Scope, time: i64) {
+        match self.find_index(signer, scope) {
+            Ok(index) => self.slots[index].interest_time = self.slots[index].interest_time.max(time),
+            Err(index) => self.slots.insert(index, Slot { key: (signer, scope), statement: None, interest_time: time }),
+        }
+    }
+
+    /// Requests statements with the low priority of an interest that is only relayed.
+    pub fn note_weak_interest(&mut self, signer: ChargerId, scope: Scope, time: i64) {
+        self.note_interest(signer, scope, time - HOUR_S);
+    }
+
+    /// Adopts the interest in a peer's summary.
+    pub fn merge_interest(&mut self, positions: &[StatementPosition], time: i64) {
+        self.slots.reserve_exact(positions.len().saturating_sub(self.slots.len()));
+        for position in positions.iter().filter(|position| (position.signer as usize) < MAX_CHARGER_COUNT) {
+            self.note_interest(position.signer, position.scope, time - i64::from(position.interest_age_hours) * HOUR_S);
+        }
+    }
+
+    /// Forgets signers that nobody has requested for long and the oldest relayed statements, and lists the signers.
+    pub fn summarize(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+        self.slots.retain(|slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
+        self.evict_relayed_statements(time);
+        let summarize_slot = |slot: &Slot| StatementPosition {
+            signer: slot.key.0,
+            scope: slot.key.1,
+            counter: slot.statement.as_ref().map_or(0, |statement| statement.counter),
+            fingerprint: slot.statement.as_ref().map_or(0, |statement| compute_fingerprint(statement, salt)),
+            interest_age_hours: ((time - slot.interest_time).max(0) as u64).div_ceil(HOUR_S as u64) as u16,
+        };
+        self.slots.iter().map(summarize_slot).collect()
+    }
+
+    fn evict_relayed_statements(&mut self, time: i64) {
+        let range_count = self.slots.last().map_or(0, |slot| slot.key.0 / EXEMPT_SIGNER_COUNT) + 1;
+        let exempt_range = (time / EXEMPTION_PERIOD_S).rem_euclid(range_count.into()) as ChargerId;
+        let is_evictable =
+            |slot: &&mut Slot| slot.interest_time < time && slot.key.0 / EXEMPT_SIGNER_COUNT != exempt_range;
+        let mut relayed = Vec::from_iter(self.slots.iter_mut().filter(is_evictable).map(|slot| &mut slot.statement));
+        relayed.sort_by_cached_key(|statement| Reverse(statement.as_ref().map(|statement| statement.counter)));
+        let mut bytes_left = MAX_RELAYED_BYTES;
+        for statement in relayed {
+            statement.take_if(|statement| {
+                bytes_left.checked_sub(statement.as_bytes().len()).map(|rest| bytes_left = rest).is_none()
+            });
+        }
+    }
+
+    pub fn insert(&mut self, statement: &Arc<Statement>) -> Insertion {
+        let Ok(index) = self.find_index(statement.signer, statement.scope) else { return Insertion::Ignored };
+        match &mut self.slots[index].statement {
+            Some(held) if held.counter >= statement.counter => {
+                Proof::from_statements(held, statement).map_or(Insertion::Ignored, Insertion::Conflict)
+            }
+            held => {
+                *held = Some(statement.clone());
+                Insertion::New
+            }
+        }
+    }
+
+    /// Lists the statements that a peer with `positions` lacks, each with its lead in minutes: the most recently
+    /// requested first, and of those the ones that gain most per byte.
+    pub fn plan_flight(
+        &self,
+        positions: &[StatementPosition],
+        salt: &Salt,
+        window_bytes: usize,
+    ) -> Vec<(u32, &Statement)> {
+        let find_newer = |position: &StatementPosition| {
+            let statement = self.get_statement(position.signer, position.scope)?;
+            let lead = statement.counter.checked_sub(position.counter)?;
+            let is_new = lead > 0 || compute_fingerprint(statement, salt) != position.fingerprint;
+            is_new.then_some((
+                position.interest_age_hours,
+                if position.counter == 0 { u32::MAX } else { lead },
+                &**statement,
+            ))
+        };
+        let mut candidates = Vec::from_iter(positions.iter().filter_map(find_newer));
+        candidates.sort_by_cached_key(|&(age_hours, lead, statement)| {
+            (age_hours.div_ceil(24), Reverse((u64::from(lead) << 16) / statement.estimate_coded_bytes() as u64))
+        });
+        let max_usual_bytes = std::cell::LazyCell::new(|| {
+            let mut sizes = Vec::from_iter(self.list_statements().map(|statement| statement.estimate_coded_bytes()));
+            let median_index = (sizes.len() - 1) / 2;
+            *sizes.select_nth_unstable(median_index).1 * OVERSIZE_RATIO
+        });
+        let (share_bytes, mut unusual_bytes) = (LIMITS.unusual_statements.scale_bytes(window_bytes), 0);
+        candidates.retain(|&(age_hours, _, statement)| {
+            let byte_count = statement.estimate_coded_bytes();
+            if age_hours == 0 && (byte_count <= MIN_OVERSIZE_BYTES || byte_count <= *max_usual_bytes) {
+                return true;
+            }
+            let fits = unusual_bytes + byte_count <= share_bytes
+                || (unusual_bytes == 0 && byte_count <= GUARANTEED_STATEMENT_BYTES);
+            unusual_bytes += if fits { byte_count } else { 0 };
+            fits
+        });
+        candidates.into_iter().map(|(_, lead, statement)| (lead, statement)).collect()
+    }
+}
