@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use cowbridge_fba::PlanId;
 use cowbridge_node::NoticeKind;
 use cowbridge_protocol::{ChargerId, Operation};
 
@@ -46,6 +47,20 @@ impl Charger {
         self.collect_repayments(filter, time);
         let deposits = if is_purchase { self.draft_collections() } else { Vec::new() };
         self.write_closes(deposits, time);
+        self.switch_plan(time);
+    }
+
+    /// Switches to the newest plan of the charger's valley. It does so even if its owner does not follow that plan, because
+    /// every other charger needs the log to.
+    fn switch_plan(&mut self, time: i64) {
+        let switches = self.node.get_own_state().map_or(&[][..], |state| state.list_plan_switches());
+        if let Some(record) = self.node.get_replica().get_directory().list_later_plans(self.id).last()
+            && switches.last().is_none_or(|switch| switch.plan < PlanId::Published(record))
+            && self.find_outage().is_none()
+            && let Err(error) = self.append_operations(vec![Operation::SwitchPlan { record }], Vec::new(), &[], time)
+        {
+            tracing::error!(%error, record, "cannot switch to the new validators");
+        }
     }
 
     /// Appends the closes of stopped sessions, and then `operations`.

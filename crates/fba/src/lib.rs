@@ -19,6 +19,6 @@ mod succession;
 pub use ballot::Ballot;
 pub use federation::Federation;
 pub use one_exchange::{FULL_FAST_MARGIN, OneExchangeError, check_one_exchange};
-pub use policy::{QuorumPolicy, QuorumRule};
+pub use policy::{PlanConsent, QuorumPolicy, QuorumRule};
 pub use quorum_set::{MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError};
 pub use succession::{PlanFederation, PlanId, PlanSwitch, Succession, Terms};

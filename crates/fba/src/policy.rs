@@ -38,6 +38,23 @@ pub struct QuorumPolicy {
     pub default_rule: QuorumRule,
     /// By the name of the valley of the log's origin.
     pub valley_rules: BTreeMap<String, QuorumRule>,
+    pub plan_consent: PlanConsent,
+}
+
+/// Which published plans a node's owner follows. A log that switches to any other plan stalls at this node.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct PlanConsent {
+    /// Follow no plan.
+    pub is_pinned: bool,
+    /// Follow only plans that this many faulty validators can neither split nor block.
+    pub min_fault_tolerance: u32,
+}
+
+impl PlanConsent {
+    /// `planned_set` is flat and valid.
+    pub fn allows_plan(&self, planned_set: &QuorumSet) -> bool {
+        !self.is_pinned && planned_set.count_tolerated_members() >= Some(self.min_fault_tolerance)
+    }
 }
 
 impl QuorumPolicy {
@@ -62,6 +79,10 @@ impl QuorumPolicy {
 /// One quorum set for all logs.
 impl From<QuorumSet> for QuorumPolicy {
     fn from(quorum_set: QuorumSet) -> Self {
-        Self { default_rule: QuorumRule::new(quorum_set), valley_rules: BTreeMap::new() }
+        Self {
+            default_rule: QuorumRule::new(quorum_set),
+            valley_rules: BTreeMap::new(),
+            plan_consent: PlanConsent::default(),
+        }
     }
 }

@@ -59,6 +59,12 @@ impl QuorumSet {
         self.validators.len() + self.inner_sets.len()
     }
 
+    /// Returns how many members at this level can neither split nor block it, or `None` if two slices can be disjoint.
+    pub fn count_tolerated_members(&self) -> Option<u32> {
+        let spare_count = (self.count_members() as u32).checked_sub(self.threshold)?;
+        Some(self.threshold.checked_sub(spare_count + 1)?.min(spare_count))
+    }
+
     /// Returns every node named at any level.
     pub fn collect_nodes(&self) -> BTreeSet<NodeIndex> {
         self.validators.iter().copied().chain(self.inner_sets.iter().flat_map(Self::collect_nodes)).collect()

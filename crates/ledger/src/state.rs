@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cowbridge_fba::PlanSwitch;
 use cowbridge_protocol::{
     ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, Hash, OPENED_ACCOUNT, Openings,
     Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
@@ -25,6 +26,11 @@ pub trait Citations {
 
     /// Returns the transfer out in an entry of `source`, only if that entry is final here.
     fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer>;
+
+    /// Returns whether `record` is known, and is a plan that `log` may switch to.
+    fn is_plan_for(&self, _log: ChargerId, _record: RecordNumber) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -130,6 +136,7 @@ pub struct LogState {
     /// The epoch in which operations name records by their offset.
     pub(crate) selected_epoch: Epoch,
     pub(crate) last_report: Option<DatedReport>,
+    pub(crate) plan_switches: Vec<PlanSwitch>,
     /// `Some` only in a partial state: the drivers whose escrow depends on a missing citation.
     #[serde(skip)]
     pub(crate) unknown_escrows: Option<BTreeSet<DriverId>>,
@@ -148,6 +155,7 @@ impl LogState {
             advances: Advances::default(),
             selected_epoch: Epoch::FOUNDING,
             last_report: None,
+            plan_switches: Vec::new(),
             unknown_escrows: None,
         }
     }
@@ -214,6 +222,10 @@ impl LogState {
 
     pub fn get_selected_epoch(&self) -> Epoch {
         self.selected_epoch
+    }
+
+    pub fn list_plan_switches(&self) -> &[PlanSwitch] {
+        &self.plan_switches
     }
 
     pub fn get_last_report(&self) -> Option<&DatedReport> {

@@ -3,6 +3,7 @@
 mod advance;
 mod escrow;
 
+use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
     AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId, Entry, Epoch,
@@ -53,6 +54,7 @@ impl PostingKind {
 }
 
 enum Undo {
+    SwitchPlan,
     OpenAccount,
     ChangeAccount(usize, Account),
     OpenSession,
@@ -125,6 +127,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             match undo {
                 Undo::OpenAccount => state.accounts.pop(),
                 Undo::ChangeAccount(index, account) => state.accounts[index] = account,
+                Undo::SwitchPlan => _ = state.plan_switches.pop(),
                 Undo::OpenSession => _ = state.open_sessions.pop(),
                 Undo::CloseSession(index, session) => state.open_sessions.insert(index, session),
                 Undo::TakeTransfer(source, Some(end)) => _ = state.transfer_ends.insert(source, end),
@@ -141,6 +144,7 @@ impl<'a, C: Citations> Transition<'a, C> {
                 self.selected_epoch = epoch;
                 return Ok(self.spend_budget(EPOCH_SELECTION_COST)?);
             }
+            Operation::SwitchPlan { record } => return self.switch_plan(self.resolve_record(record)),
             Operation::Report(report) => {
                 self.report = Some(report);
                 return Ok(self.spend_budget(REPORT_COST)?);
@@ -160,7 +164,9 @@ impl<'a, C: Citations> Transition<'a, C> {
 
     fn apply_operation(&mut self, operation: &Operation) -> Result<Posting, Rejection> {
         match *operation {
-            Operation::SelectEpoch(_) | Operation::Report(_) => unreachable!("post_operation handles these"),
+            Operation::SelectEpoch(_) | Operation::Report(_) | Operation::SwitchPlan { .. } => {
+                unreachable!("post_operation handles these")
+            }
             Operation::OpenAccount { driver } => self.open_account(driver),
             Operation::BindKey { account, record } => self.change_account(account, |this, account| {
                 let record = this.resolve_record(record);
@@ -247,6 +253,20 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Ok(Posting { driver: value.driver, kind: PostingKind::ExpiringRequest(order) })
             }
         }
+    }
+
+    /// It costs no write budget: a log switches at most once per plan, and must always be able to.
+    fn switch_plan(&mut self, record: RecordNumber) -> Result<(), Rejection> {
+        let plan = PlanId::Published(record);
+        if self.state.plan_switches.last().is_some_and(|last| last.plan >= plan) {
+            return Err(Violation::StaleRecord(record).into());
+        }
+        if !self.citations.is_plan_for(self.state.log, record) && self.state.unknown_escrows.is_none() {
+            return Err(Dependency::Record(record).into());
+        }
+        self.state.plan_switches.push(PlanSwitch { plan, length: self.state.length + 1 });
+        self.undo_log.push(Undo::SwitchPlan);
+        Ok(())
     }
 
     fn resolve_record(&self, offset: RecordNumber) -> RecordNumber {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DriverId, Epoch, Grant, GrantKind, MAX_GRANT_PART_COUNT, PrivateRecord, PublicRecord, Record,
+    ChargerId, DriverId, Epoch, Grant, GrantKind, MAX_GRANT_PART_COUNT, PrivateRecord, Record,
     RecordNumber, TopUpRequest,
 };
 use cowbridge_sync::RecordSet;
@@ -79,12 +79,10 @@ impl Office {
 
     pub fn find_conflict(&self) -> Option<Conflict> {
         let (directory, mut keys) = (self.node.get_replica().get_directory(), BTreeMap::new());
-        let find_reused_index = |record: &Arc<Record>| match record.value.read_public()? {
-            PublicRecord::EnrolCharger { charger, info } if !directory.is_retired(charger) => {
-                (*keys.entry(charger).or_insert(info.key) != info.key)
-                    .then_some(Conflict::ReusedChargerIndex { charger })
-            }
-            _ => None,
+        let find_reused_index = |record: &Arc<Record>| {
+            let record = record.value.read_public()?;
+            let (charger, info) = record.get_enrolment().filter(|&(charger, _)| !directory.is_retired(charger))?;
+            (*keys.entry(charger).or_insert(info.key) != info.key).then_some(Conflict::ReusedChargerIndex { charger })
         };
         self.guard.conflict.or_else(|| directory.list_public_records().find_map(find_reused_index))
     }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cowbridge_fba::PlanId;
+
 use crate::{
     ChargerId, ChargerInfo, DecodeError, Hash, LedgerFormat, MAX_CHARGER_COUNT, PublicKey, PublicRecord, Record,
-    RecordNumber, Roster, SharedCache, Signable, Signed, Valleys,
+    RecordNumber, Roster, SharedCache, Signable, Signed, ValidatorPlans, Valleys,
 };
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -29,6 +31,7 @@ pub struct Directory {
     valleys: Arc<Valleys>,
     joined: BTreeMap<ChargerId, (ChargerInfo, RecordNumber)>,
     retired: BTreeSet<ChargerId>,
+    plans: ValidatorPlans,
     active_format: LedgerFormat,
     public_records: BTreeMap<RecordNumber, Arc<Record>>,
     pub(crate) cache: Option<Arc<SharedCache>>,
@@ -44,6 +47,7 @@ impl Directory {
             roster: Arc::new(roster),
             joined: BTreeMap::new(),
             retired: BTreeSet::new(),
+            plans: ValidatorPlans::default(),
             active_format: LedgerFormat::BASE,
             public_records: BTreeMap::new(),
             cache: None,
@@ -100,6 +104,18 @@ impl Directory {
         self.active_format
     }
 
+    pub fn get_plans(&self) -> &ValidatorPlans {
+        &self.plans
+    }
+
+    /// Lists the plans that `log` may switch to, in ascending order.
+    pub fn list_later_plans(&self, log: ChargerId) -> impl Iterator<Item = RecordNumber> {
+        let plans = self.get_charger(log).into_iter().flat_map(|info| self.plans.list_plans(&info.valley));
+        plans
+            .map(|(number, _)| number)
+            .filter(move |&number| PlanId::Published(number) > self.plans.get_first_plan(log))
+    }
+
     pub fn list_public_records(&self) -> impl Iterator<Item = &Arc<Record>> {
         self.public_records.values()
     }
@@ -152,7 +168,13 @@ impl Directory {
     pub fn apply_record(&mut self, record: &Arc<Record>) -> Option<PublicRecord> {
         let public = record.value.read_public()?;
         match &public {
-            PublicRecord::EnrolCharger { charger, info } => {
+            PublicRecord::PlanValidators(plan) => self.plans.insert_plan(record.value.number, plan),
+            PublicRecord::CloseEarlierPlans { plan } => self.plans.insert_closure(*plan),
+            PublicRecord::EnrolCharger { charger, info }
+            | PublicRecord::EnrolChargerUnderPlan { charger, info, .. } => {
+                if let PublicRecord::EnrolChargerUnderPlan { plan, .. } = public {
+                    self.plans.insert_first_plan(*charger, plan);
+                }
                 if (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&(*charger as usize)) {
                     // Two copies of the office can enrol one index. A log never changes its key.
                     self.joined.entry(*charger).or_insert_with(|| (info.clone(), record.value.number));

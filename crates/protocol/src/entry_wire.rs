@@ -48,24 +48,25 @@ enum Kind {
     BindKey,
     SelectEpoch,
     Report,
+    SwitchPlan,
 }
 
 /// An operation starts with the index of its kind in one of these lists, in unary, so it never looks like padding.
 /// Greater indexes are left to later releases.
-type Kinds = [Kind; 13];
+type Kinds = [Kind; 14];
 
 /// Applies where a close is likely. A charger writes closes first, by descending `session_index`.
 #[rustfmt::skip]
 const LEADING_KINDS: Kinds = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
-    Kind::SelectEpoch, Kind::Report,
+    Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan,
 ];
 #[rustfmt::skip]
 const TRAILING_KINDS: Kinds = [
     Kind::Payment, Kind::OpenAccount, Kind::Deposit, Kind::TransferIn, Kind::Close, Kind::TransferOut,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
-    Kind::SelectEpoch, Kind::Report,
+    Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan,
 ];
 
 fn select_kinds(previous: Option<&Operation>) -> &'static Kinds {
@@ -187,6 +188,10 @@ impl EntryWriter {
                 self.bits.write_bits(epoch.get_generation(), generation_bits);
                 self.bits.write_bits(epoch.get_random(), random_bits);
             }
+            Operation::SwitchPlan { record } => {
+                self.write_kind(Kind::SwitchPlan);
+                self.write_record(record);
+            }
             Operation::Report(ref report) => {
                 self.write_kind(Kind::Report);
                 self.write_report(report);
@@ -303,6 +308,7 @@ impl EntryReader<'_> {
                     self.bits.read_bits(random_bits)?,
                 ))
             }
+            Kind::SwitchPlan => Operation::SwitchPlan { record: self.bits.read_number(RECORD)?.into() },
             Kind::Report => Operation::Report(self.read_report()?),
             Kind::ExpiringRequest => Operation::ExpiringRequest(self.read_order()?),
             Kind::TransferRequest => Operation::TransferRequest(Box::new(Signed {

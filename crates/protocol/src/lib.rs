@@ -28,6 +28,7 @@ mod statement;
 mod stream_item;
 mod top_up;
 mod valleys;
+mod validator_plan;
 
 pub use account_report::{AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer};
 pub use cache::SharedCache;
@@ -59,6 +60,7 @@ pub use top_up::{
     AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, WalletUpdate, merge_parts,
 };
 pub use valleys::{Valley, ValleyIndex, Valleys};
+pub use validator_plan::{ValidatorPlan, ValidatorPlans};
 
 /// Index of a charger in the roster. It also names the charger's log.
 pub type ChargerId = u32;

@@ -90,14 +90,19 @@ pub enum Operation {
     /// Sets the epoch of the records that the log cites from here on.
     SelectEpoch(Epoch),
     Report(ChargerReport),
+    /// Puts all later entries of the log under the validators in `record`.
+    SwitchPlan {
+        record: RecordNumber,
+    },
 }
 
 impl Operation {
     fn get_record_mut(&mut self) -> Option<&mut RecordNumber> {
         match self {
-            Self::BindKey { record, .. } | Self::Deposit { record, .. } | Self::AdvancedPayment { record, .. } => {
-                Some(record)
-            }
+            Self::BindKey { record, .. }
+            | Self::SwitchPlan { record }
+            | Self::Deposit { record, .. }
+            | Self::AdvancedPayment { record, .. } => Some(record),
             _ => None,
         }
     }

@@ -6,7 +6,7 @@ use crate::codec::{Reader, encode};
 use crate::packed_totals::{append_parts, decode_parts};
 use crate::{
     ChargerId, ChargerInfo, DriverId, Hash, LedgerFormat, LedgerKey, PublicKey, RecordNumber, SecretKey, Signable,
-    Signature, Stream,
+    Signature, Stream, ValidatorPlan,
 };
 
 /// The hash chain restarts at each multiple of this number, which bounds a [`RecordRun`](crate::RecordRun).
@@ -73,6 +73,29 @@ pub enum PublicRecord {
     ActivateFormat {
         format: LedgerFormat,
     },
+    PlanValidators(ValidatorPlan),
+    /// Closes every plan that precedes `plan` in its valley.
+    CloseEarlierPlans {
+        plan: RecordNumber,
+    },
+    /// Enrols a charger whose log starts under `plan`: the founding validators may be gone.
+    EnrolChargerUnderPlan {
+        charger: ChargerId,
+        info: ChargerInfo,
+        plan: RecordNumber,
+    },
+}
+
+impl PublicRecord {
+    /// Returns the charger that the record enrols.
+    pub fn get_enrolment(&self) -> Option<(ChargerId, &ChargerInfo)> {
+        match self {
+            Self::EnrolCharger { charger, info } | Self::EnrolChargerUnderPlan { charger, info, .. } => {
+                Some((*charger, info))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Records about drivers, sealed under the ledger key.

@@ -40,6 +40,8 @@ struct ConfigFile {
     quorum_set: NamedQuorumSet,
     #[serde(default)]
     valley_quorum_sets: BTreeMap<String, NamedQuorumSet>,
+    follow_plans: Option<bool>,
+    min_plan_tolerance: Option<u32>,
     one_exchange: Option<bool>,
     fast_margin: Option<u32>,
     #[serde(default)]
@@ -119,6 +121,8 @@ impl ChargerConfig {
             limits: Limits { timeout: Duration::from_secs(timeout_s.into()), window_bytes },
             meter,
             quorum: QuorumConfig {
+                follow_plans: file.follow_plans,
+                min_plan_tolerance: file.min_plan_tolerance,
                 one_exchange: file.one_exchange,
                 fast_margin: file.fast_margin,
                 quorum_set: file.quorum_set,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
-use cowbridge_fba::{FULL_FAST_MARGIN, QuorumPolicy, QuorumRule};
+use cowbridge_fba::{FULL_FAST_MARGIN, PlanConsent, QuorumPolicy, QuorumRule};
 use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_slices::{NamedQuorumSet, ResolveError};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,10 @@ pub struct QuorumConfig {
     pub one_exchange: Option<bool>,
     /// Replaces the full margin. See [`cowbridge_fba::Federation::enable_one_exchange`] for the gain and the risk.
     pub fast_margin: Option<u32>,
+    /// `false` pins the configured sets. Otherwise a set follows the office's plans if it contains the office's set.
+    pub follow_plans: Option<bool>,
+    /// Refuses plans that tolerate fewer Byzantine validators.
+    pub min_plan_tolerance: Option<u32>,
     /// For the logs of every valley that is not in `valley_quorum_sets`.
     pub quorum_set: NamedQuorumSet,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -35,6 +39,8 @@ impl QuorumConfig {
         Self {
             one_exchange: None,
             fast_margin: None,
+            follow_plans: None,
+            min_plan_tolerance: None,
             quorum_set: name_set(&policy.default_rule),
             valley_quorum_sets: policy
                 .valley_rules
@@ -87,6 +93,10 @@ impl QuorumConfig {
             valley_rules
                 .insert(valley.clone(), resolve_rule(&format!("valley_quorum_sets.{valley:?}"), set, fast_margin)?);
         }
-        Ok(QuorumPolicy { default_rule, valley_rules })
+        let plan_consent = PlanConsent {
+            is_pinned: self.follow_plans == Some(false),
+            min_fault_tolerance: self.min_plan_tolerance.unwrap_or(0),
+        };
+        Ok(QuorumPolicy { default_rule, valley_rules, plan_consent })
     }
 }

@@ -35,8 +35,8 @@ impl QuorumPlan {
     pub fn build_policy(&self, charger: NodeIndex) -> QuorumPolicy {
         let valley_sets = self.get_valley_sets(charger).iter();
         QuorumPolicy {
-            default_rule: QuorumRule::new(self.default_sets[charger as usize].clone()),
             valley_rules: valley_sets.map(|(valley, set)| (valley.clone(), QuorumRule::new(set.clone()))).collect(),
+            ..self.default_sets[charger as usize].clone().into()
         }
     }
 
