@@ -1,7 +1,6 @@
 //! One flat set per origin valley, of chargers in and near that valley. See `journal/regional-plan.md`.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use cowbridge_fba::{FULL_FAST_MARGIN, NodeIndex};
 use rayon::prelude::*;
@@ -9,9 +8,9 @@ use rayon::prelude::*;
 use super::backbone::interleave_valleys;
 use super::latency_model::LatencyModel;
 use super::ranking::{list_busiest_chargers, rank_candidates};
-use super::search::Search;
+use super::search::search_set;
 use super::shape::Shape;
-use crate::{QuorumPlan, TrafficHistory, ValleySets};
+use crate::{QuorumPlan, TrafficHistory};
 
 /// Byzantine chargers that every set tolerates where the roster allows.
 pub const REGIONAL_LIAR_TOLERANCE: usize = 16;
@@ -25,9 +24,6 @@ pub const MAX_VALLEY_TOLERANCE: usize = REGIONAL_LIAR_TOLERANCE - EXTRA_LIAR_TOL
 const SPARE_COUNT: usize = 5;
 /// Candidates of one valley beyond its cap on members.
 const EXTRA_CANDIDATE_COUNT: usize = 4;
-const SWAP_ROUND_COUNT: usize = 3;
-/// The cost of a member that validates no other valley: it adds a signer, whose statements every charger needs.
-const SIGNER_PENALTY_HOURS: f64 = 0.02;
 
 static NO_CHARGERS: BTreeSet<NodeIndex> = BTreeSet::new();
 
@@ -48,33 +44,14 @@ pub fn plan_regional(traffic: &TrafficHistory, valley_tolerance: usize) -> Quoru
     };
     let candidates = Vec::from_iter(valleys.iter().flat_map(|chargers| shortlist_candidates(&shape, chargers)));
     let model = LatencyModel::new(&periodic_traffic, charger_count, &candidates);
-    let start_search = |valley: usize| {
+    let default_set = search_set(&model, &shape, &model.sample_sessions(|_| true), &candidates);
+    let plan_valley = |(valley, name): (usize, &String)| {
         let sessions = model.sample_sessions(|visit| shape.get_valley(visit.charger) as usize == valley);
-        let mut search = (!sessions.is_empty()).then(|| Search::new(&model, &shape, sessions, &candidates))?;
-        search.move_between_valleys();
-        Some((&traffic.valley_names[valley], search))
+        let set = if sessions.is_empty() { default_set.clone() } else { search_set(&model, &shape, &sessions, &candidates) };
+        (name.clone(), set.into())
     };
-    let mut searches: Vec<_> = (0..traffic.valley_names.len()).into_par_iter().filter_map(start_search).collect();
-    for _ in 0..SWAP_ROUND_COUNT {
-        let mut set_counts = vec![0; charger_count];
-        searches
-            .iter()
-            .flat_map(|(_, search)| search.get_members())
-            .for_each(|&member| set_counts[member as usize] += 1);
-        searches.par_iter_mut().for_each(|(_, search)| {
-            let mut other_set_counts = set_counts.clone();
-            search.get_members().iter().for_each(|&member| other_set_counts[member as usize] -= 1);
-            search.swap_members(&|member| SIGNER_PENALTY_HOURS / f64::from(1 + other_set_counts[member as usize]));
-        });
-    }
-    let default_search = Search::new(&model, &shape, model.sample_sessions(|_| true), &candidates);
-    let default_set = Arc::new(shape.build_set(default_search.get_members()));
-    let mut valley_sets =
-        ValleySets::from_iter(traffic.valley_names.iter().map(|valley| (valley.clone(), default_set.clone())));
-    valley_sets.extend(
-        searches.into_iter().map(|(valley, search)| (valley.clone(), shape.build_set(search.get_members()).into())),
-    );
-    QuorumPlan { valley_sets, ..vec![Arc::unwrap_or_clone(default_set); charger_count].into() }
+    let valley_sets = traffic.valley_names.par_iter().enumerate().map(plan_valley).collect();
+    QuorumPlan { valley_sets, ..vec![default_set; charger_count].into() }
 }
 
 /// Returns the shape that comes nearest to the target tolerance with `candidates`.

@@ -10,14 +10,13 @@ use cowbridge_fba::{NodeIndex, QuorumSet};
 use super::backbone::{TARGET_LIAR_TOLERANCE, TARGET_VALLEY_TOLERANCE};
 use super::latency_model::LatencyModel;
 use super::ranking::list_busiest_chargers;
-use super::search::Search;
+use super::search::search_set;
 use super::shape::Shape;
 use crate::{TrafficHistory, assess_faults, compute_tolerance};
 
 const CANDIDATES_PER_VALLEY: usize = 7;
 /// Only the best-connected valleys are searched, which bounds the time for very large rosters.
 const MAX_VALLEY_COUNT: usize = 48;
-const SWAP_ROUND_COUNT: usize = 4;
 
 pub(super) struct BackboneOptions {
     pub max_member_count: usize,
@@ -57,8 +56,5 @@ pub(super) fn search_backbone(
     };
     let shape = shape.fit_to(&candidates)?;
     let model = LatencyModel::new(&periodic_traffic, charger_count, &candidates);
-    let mut search = Search::new(&model, &shape, model.sample_sessions(|_| true), &candidates);
-    search.move_between_valleys();
-    (0..SWAP_ROUND_COUNT).for_each(|_| search.swap_members(&|_| 0.0));
-    Some(shape.build_set(search.get_members()))
+    Some(search_set(&model, &shape, &model.sample_sessions(|_| true), &candidates))
 }
