@@ -65,6 +65,17 @@ impl QuorumSet {
         Some(self.threshold.checked_sub(spare_count + 1)?.min(spare_count))
     }
 
+    /// Returns the fewest further nodes that must fail to block this set. No node may appear twice in it. Returns
+    /// 0 for a set that cannot be satisfied.
+    pub fn count_blocking_nodes(&self, has_failed: &impl Fn(NodeIndex) -> bool) -> usize {
+        let validators = self.validators.iter().map(|&node| usize::from(!has_failed(node)));
+        let mut counts = Vec::from_iter(
+            validators.chain(self.inner_sets.iter().map(|inner| inner.count_blocking_nodes(has_failed))),
+        );
+        counts.sort_unstable();
+        counts.iter().take((self.count_members() + 1).saturating_sub(self.threshold as usize)).sum()
+    }
+
     /// Returns every node named at any level.
     pub fn collect_nodes(&self) -> BTreeSet<NodeIndex> {
         self.validators.iter().copied().chain(self.inner_sets.iter().flat_map(Self::collect_nodes)).collect()

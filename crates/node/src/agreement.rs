@@ -20,12 +20,16 @@ impl Node {
             self.verify_statements(0..self.committees.list_committees().len());
             let (dirty_valleys, mut has_finalized) = (self.replica.take_dirty_valleys(), false);
             if dirty_valleys.is_empty() {
+                if self.committees.take_plan_change() {
+                    self.is_statement_stale = [true; 2];
+                }
                 return;
             }
             for &valley in &dirty_valleys {
                 (0..self.replica.count_batches(valley))
                     .for_each(|batch| has_finalized |= self.tally_batch(valley, batch));
                 self.resolve_forks(valley);
+                self.committees.select_plans(valley, &mut self.replica);
             }
             if has_finalized {
                 self.wake_blocked_logs();
@@ -49,7 +53,9 @@ impl Node {
 
     /// Notes that what the node claims of log `id` has changed since its last statement.
     pub(crate) fn mark_claim_changed(&mut self, id: ChargerId) {
-        if let Some(committee) = self.committees.find_committee(id, &self.replica) {
+        if let Some(committee) = self.committees.find_committee(id, &self.replica)
+            && self.is_claimed(committee, id)
+        {
             self.is_statement_stale[self.committees.find_own_scope(committee) as usize] = true;
         }
     }
@@ -97,7 +103,7 @@ impl Node {
                 self.replica.logs[id as usize].ballot.stop_voting();
                 self.mark_claim_changed(id);
             }
-            self.check_and_vote(id, 0);
+            self.check_and_vote(id, 0, 0);
         }
         let mut lengths = describe(self);
         // Opening a node writes nothing, so it must not conclude more than the guard holds.
@@ -106,47 +112,78 @@ impl Node {
             let mut has_voted = true;
             while std::mem::take(&mut has_voted) {
                 let committee = &self.committees.list_committees()[usize::from(valley)];
-                let acceptable = committee.get_federation().find_acceptable_lengths(
-                    |id| committee.get_backed_lengths(id, Side::Voted, batch, &lengths[0]),
-                    |id| committee.get_backed_lengths(id, Side::Accepted, batch, &lengths[1]),
-                );
-                for (id, acceptable) in ids.clone().zip(acceptable) {
+                let (succession, terms) = (committee.get_succession(), self.replica.collect_terms(valley, batch));
+                let get_accepted = |id| committee.get_backed_lengths(id, Side::Accepted, batch, &lengths[1]);
+                let get_voted = |id| committee.get_backed_lengths(id, Side::Voted, batch, &lengths[0]);
+                let acceptable = succession.find_acceptable_lengths(&terms, get_voted, get_accepted);
+                // What a closed plan has accepted travels without authorizations, and still needs the newest plan's votes.
+                let has_closed_plan = succession.list_plans().iter().any(|plan| !plan.is_open);
+                let authorized =
+                    if has_closed_plan { succession.find_blocking_lengths(&terms, get_accepted) } else { [0; _] };
+                for (lane, id) in ids.clone().enumerate() {
                     let log = &self.replica.logs[id as usize];
-                    if acceptable > log.get_accepted() && log.unrecovered_accept.is_none() {
-                        has_voted |= self.check_and_vote(id, acceptable);
+                    if (acceptable[lane] > log.get_accepted() || authorized[lane] > log.get_checked())
+                        && log.unrecovered_accept.is_none()
+                    {
+                        has_voted |= self.check_and_vote(id, acceptable[lane], authorized[lane]);
                     }
                 }
                 lengths = describe(self);
             }
             let committee = &self.committees.list_committees()[usize::from(valley)];
-            let quorum = committee.get_federation().find_final_lengths(
+            let quorum = committee.get_succession().find_final_lengths(
+                &self.replica.collect_terms(valley, batch),
                 |id| committee.get_backed_lengths(id, Side::Voted, batch, &lengths[0]),
                 |id| committee.get_backed_lengths(id, Side::Accepted, batch, &lengths[1]),
             );
-            ids.clone().zip(quorum).for_each(|(id, length)| self.replica.logs[id as usize].ballot.finalize(length));
+            ids.clone().zip(quorum).for_each(|(id, length)| self.finalize_log(id, length));
             lengths[2] = self.replica.collect_lanes(valley, batch, Log::get_finalized);
         }
-        if lengths[..2] != before[..2] {
-            ids.take(1).for_each(|id| self.mark_claim_changed(id));
-        }
+        let has_changed = |lane: usize| lengths[0][lane] != before[0][lane] || lengths[1][lane] != before[1][lane];
+        ids.enumerate().filter(|&(lane, _)| has_changed(lane)).for_each(|(_, id)| self.mark_claim_changed(id));
         lengths[2] != before[2]
     }
 
+    /// The tally covers only the checked prefix, whose switch entries it knew.
+    fn finalize_log(&mut self, id: ChargerId, quorum_length: u32) {
+        let log = &mut self.replica.logs[id as usize];
+        let old_length = log.get_finalized();
+        log.ballot.finalize(quorum_length.min(log.get_checked()));
+        // A final switch entry starts the voting in its term.
+        if log
+            .state
+            .list_plan_switches()
+            .iter()
+            .any(|switch| (old_length + 1..=log.get_finalized()).contains(&switch.length))
+        {
+            self.replica.mark_dirty(id);
+        }
+    }
+
+    fn find_vote_limit(&self, id: ChargerId) -> u32 {
+        let (terms, final_length) = (self.replica.get_terms(id), self.replica.get_final_length(id));
+        self.find_succession(id).map_or(0, |succession| succession.find_vote_limit(terms, final_length))
+    }
+
     /// Checks new entries, accepts those below `acceptable_length`, and votes for the rest. Returns whether the checked
-    /// prefix grew.
-    fn check_and_vote(&mut self, id: ChargerId, acceptable_length: u32) -> bool {
+    /// prefix grew. An honest validator has checked the authorizations below `authorized_length`.
+    fn check_and_vote(&mut self, id: ChargerId, acceptable_length: u32, authorized_length: u32) -> bool {
         let log = &self.replica.logs[id as usize];
         let own_length =
             self.replica.own_log.filter(|&own_log| own_log == id).and_then(|id| self.get_own_trusted_length(id));
-        let trusted_length =
-            acceptable_length.max(log.get_accepted()).max(log.get_voted()).max(own_length.unwrap_or(0));
+        let trusted_length = acceptable_length
+            .max(authorized_length)
+            .max(log.get_accepted())
+            .max(log.get_voted())
+            .max(own_length.unwrap_or(0));
         let has_grown = self.replica.check_entries(id, trusted_length);
         let log = &mut self.replica.logs[id as usize];
         let (checked, is_invalid) = (log.get_checked(), matches!(log.obstacle, Some(Rejection::Invalid(_))));
         log.ballot.accept(acceptable_length.min(checked));
         log.unrecovered_vote.take_if(|_| log.ballot.get_voted() <= log.ballot.get_accepted());
-        if log.can_claim_vote() && self.replica.own_log.is_some() {
-            log.ballot.vote(checked);
+        if checked > log.ballot.get_voted() && log.can_claim_vote() && self.replica.own_log.is_some() {
+            let vote_limit = self.find_vote_limit(id);
+            self.replica.logs[id as usize].ballot.vote(checked.min(vote_limit));
         }
         if is_invalid && !self.evidence.contains_key(&id) {
             let accusation =

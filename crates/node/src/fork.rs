@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
+use cowbridge_fba::Terms;
 use cowbridge_ledger::{Chain, LogState};
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Hash, Segment, Side, Statement, ValleyIndex};
 use cowbridge_sync::{WantedHead, trace_branch};
@@ -205,7 +206,8 @@ impl Node {
                 let foreign = backed.get(&(member, side)).map_or(0, |other| other.count_common_entries(branch));
                 [followed.min(common_length).max(foreign)]
             };
-            let [length] = committee.get_federation().find_acceptable_lengths(
+            let [length] = committee.get_succession().find_acceptable_lengths(
+                &[self.get_common_terms(id, branch)],
                 |member| get_length(member, Side::Voted),
                 |member| get_length(member, Side::Accepted),
             );
@@ -215,6 +217,13 @@ impl Node {
             Some(length)
         };
         self.switch_branch(id, fork, branch, acceptable_length)
+    }
+
+    /// Returns the terms of the checked entries that `branch` shares with the followed one.
+    fn get_common_terms(&self, id: ChargerId, branch: &Branch) -> Terms<'_> {
+        let terms = self.replica.get_terms(id);
+        let switch_count = terms.switches.partition_point(|switch| switch.length <= branch.common_length);
+        Terms { switches: &terms.switches[..switch_count], ..terms }
     }
 
     /// Returns the in-memory part of the followed branch with its end replaced by `branch`, and the segments replaced.
@@ -240,7 +249,8 @@ impl Node {
         if let Some(length) = acceptable_length {
             let visit = |entry: AppliedEntry| self.replica.collect_notices(&entry, &mut notices);
             // An entry that is pending or invalid only shortens what is accepted.
-            _ = self.replica.advance_state(&mut state, &chain, (length, length), visit);
+            let switch_count = self.get_common_terms(id, branch).switches.len();
+            _ = self.replica.advance_to_new_switch(&mut state, &chain, (length, length), switch_count, visit);
             if state.get_length() <= branch.common_length {
                 return false;
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_fba::{Federation, QuorumPolicy};
+use cowbridge_fba::{QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Directory, Evidence, Openings, Scope, Statement};
 use cowbridge_storage::Disk;
 use cowbridge_sync::{Peer, StatementCache};
@@ -171,8 +171,8 @@ impl Node {
     }
 
     /// Returns the quorum rules for `log`, if it is enrolled.
-    pub fn find_federation(&self, log: ChargerId) -> Option<&Federation> {
-        Some(self.committees.find_committee(log, &self.replica)?.get_federation())
+    pub fn find_succession(&self, log: ChargerId) -> Option<&Succession> {
+        Some(self.committees.find_committee(log, &self.replica)?.get_succession())
     }
 
     /// Returns the other chargers whose statements can matter here, for any log.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use cowbridge_fba::{PlanId, Terms};
 use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, Transfer, prefetch_chains};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, Hash, LedgerKey, MAX_ENTRY_BYTES, MAX_SECTION_LOG_COUNT,
@@ -108,6 +109,24 @@ impl Replica {
             (&self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..], Lanes::default());
         lanes.iter_mut().zip(ids).for_each(|(lane, &id)| *lane = get_length(self.get_log(id)));
         lanes
+    }
+
+    /// Returns the terms of the checked prefix of `log`.
+    pub fn get_terms(&self, log: ChargerId) -> Terms<'_> {
+        Terms {
+            first_plan: self.directory.get_plans().get_first_plan(log),
+            switches: self.get_log(log).state.list_plan_switches(),
+        }
+    }
+
+    /// Returns the plan that decides the entry after the final prefix of `log`.
+    pub fn get_final_plan(&self, log: ChargerId) -> PlanId {
+        self.get_terms(log).find_term(self.get_final_length(log)).0
+    }
+
+    pub(crate) fn collect_terms(&self, valley: ValleyIndex, batch: usize) -> [Terms<'_>; LANE_COUNT] {
+        let ids = &self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..];
+        std::array::from_fn(|lane| ids.get(lane).map_or_else(Terms::default, |&id| self.get_terms(id)))
     }
 
     pub(crate) fn raise_claimed_accepted(&mut self, valley: ValleyIndex, batch: usize, lengths: Lanes) {
@@ -216,7 +235,9 @@ impl Replica {
 
     pub(crate) fn apply_public_record(&mut self, record: &Arc<Record>) {
         match self.directory.apply_record(record) {
-            Some(PublicRecord::EnrolCharger { charger, .. }) if self.directory.get_charger(charger).is_some() => {
+            Some(PublicRecord::EnrolCharger { charger, .. } | PublicRecord::EnrolChargerUnderPlan { charger, .. })
+                if self.directory.get_charger(charger).is_some() =>
+            {
                 self.extend_logs(self.directory.count_logs());
                 self.mark_dirty(charger);
             }
@@ -260,6 +281,10 @@ impl Citations for Replica {
 
     fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
         self.read_private_record(number)
+    }
+
+    fn is_plan_for(&self, log: ChargerId, record: RecordNumber) -> bool {
+        self.directory.list_later_plans(log).any(|plan| plan == record)
     }
 
     fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {

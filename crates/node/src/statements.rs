@@ -7,6 +7,7 @@ use cowbridge_protocol::{
 };
 
 use crate::Node;
+use crate::consensus::Committee;
 
 /// A log with this many entries voted but not accepted is listed singly, so that a flood or an unusually busy charger
 /// does not delay the other logs of its section.
@@ -63,6 +64,12 @@ impl Node {
         Some(logs)
     }
 
+    /// Returns whether the node's statements cover log `id`. A former validator omits the logs that have left it, unless
+    /// some owner trusts it beyond the plans.
+    pub(crate) fn is_claimed(&self, committee: &Committee, id: ChargerId) -> bool {
+        !committee.get_validators().has_handed_over(id, &self.replica) || self.is_publishing(Scope::Secondary)
+    }
+
     /// Returns the node's position on the valleys of `scope`.
     pub(crate) fn draft_statement(&self, scope: Scope, counter: u32) -> Option<StatementDraft<'_>> {
         let committees = self
@@ -71,9 +78,12 @@ impl Node {
             .iter()
             .filter(|committee| self.committees.find_own_scope(committee) == scope);
         let sections = committees.map(|committee| {
-            let logs =
-                self.collect_claims(&self.replica.directory.get_valleys().get_valley(committee.get_valley()).logs)?;
-            Some(SectionDraft { quorum_set: committee.get_federation().get_own_set(), logs })
+            let mut ids = self.replica.directory.get_valleys().get_valley(committee.get_valley()).logs.clone();
+            ids.retain(|&id| self.is_claimed(committee, id));
+            Some(SectionDraft {
+                quorum_set: committee.get_validators().get_configured_set(),
+                logs: self.collect_claims(&ids)?,
+            })
         });
         let sections = sections.collect::<Option<_>>()?;
         Some(StatementDraft { signer: self.replica.own_log?, scope, counter, sections, ..StatementDraft::default() })

@@ -25,10 +25,23 @@ impl Replica {
         &self,
         state: &mut LogState,
         chain: &Chain,
+        lengths: (u32, u32),
+        visit: impl FnMut(AppliedEntry),
+    ) -> Result<(), Rejection> {
+        self.advance_to_new_switch(state, chain, lengths, usize::MAX, visit)
+    }
+
+    /// Like [`Self::advance_state`], but also stops once the state has more than `known_switch_count` switch entries. A
+    /// tally that did not know of a switch entry says nothing about the entries after it.
+    pub(crate) fn advance_to_new_switch(
+        &self,
+        state: &mut LogState,
+        chain: &Chain,
         (trusted_length, end): (u32, u32),
+        known_switch_count: usize,
         mut visit: impl FnMut(AppliedEntry),
     ) -> Result<(), Rejection> {
-        while state.get_length() < end {
+        while state.get_length() < end && state.list_plan_switches().len() <= known_switch_count {
             let length = state.get_length();
             let in_memory = chain.select_segment(length, trusted_length).map(Cow::Borrowed);
             let Some(segment) = in_memory.or_else(|| self.read_branch_segment(state.get_log(), chain, length)) else {
@@ -42,7 +55,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Like [`Self::advance_state`], within one segment that holds the state's next entry.
+    /// Like [`Self::advance_state`], within one segment that holds the state's next entry. It stops after a switch
+    /// entry.
     pub(crate) fn apply_segment(
         &self,
         state: &mut LogState,
@@ -51,8 +65,11 @@ impl Replica {
         visit: &mut impl FnMut(AppliedEntry),
     ) -> Result<(), Rejection> {
         let (mut entry, mut postings, mut buffer) = (Entry::default(), Vec::new(), [0; MAX_ENTRY_BYTES]);
+        let switch_count = state.list_plan_switches().len();
         for sequence in state.get_length()..end.min(segment.get_end()) {
-            if (trusted_length..segment.get_authorized_start()).contains(&sequence) {
+            if (trusted_length..segment.get_authorized_start()).contains(&sequence)
+                || state.list_plan_switches().len() > switch_count
+            {
                 break;
             }
             let operations = segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer);
@@ -82,7 +99,7 @@ impl Replica {
         self.advance_state(state, &log.chain, (length, length), visit).is_ok() && state.get_length() >= length
     }
 
-    /// Extends the checked prefix of `log`. Returns whether it grew.
+    /// Extends the checked prefix of `log`, at most through the next switch entry. Returns whether it grew.
     pub(crate) fn check_entries(&mut self, id: ChargerId, trusted_length: u32) -> bool {
         let log = &mut self.logs[id as usize];
         let checked = log.get_checked();
@@ -96,7 +113,12 @@ impl Replica {
         let mut notices = std::mem::take(&mut log.notices);
         let log = &self.logs[id as usize];
         let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
-        let obstacle = self.advance_state(&mut state, &log.chain, (trusted_length, log.held), visit).err();
+        let switch_count = state.list_plan_switches().len();
+        let obstacle =
+            self.advance_to_new_switch(&mut state, &log.chain, (trusted_length, log.held), switch_count, visit).err();
+        if state.list_plan_switches().len() > switch_count {
+            self.mark_dirty(id);
+        }
         let log = &mut self.logs[id as usize];
         (log.state, log.notices, log.obstacle) = (state, notices, obstacle);
         log.get_checked() > checked

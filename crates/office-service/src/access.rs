@@ -8,14 +8,21 @@ impl Action {
     /// Returns whether the action changes nothing. Such a command reads the office's memory, and is not audited.
     pub fn is_read_only(&self) -> bool {
         self.is_query()
-            || matches!(self, Self::InspectDriver(_) | Self::ListAllowances(_) | Self::ListPendingSessions(_))
+            || matches!(
+                self,
+                Self::InspectDriver(_)
+                    | Self::ListAllowances(_)
+                    | Self::ListValidators(_)
+                    | Self::ListPendingSessions(_)
+            )
     }
 
-    /// Returns whether the action reveals a key or writes to a path of the caller's choice.
+    /// Returns whether the action reveals a key or accesses a path of the caller's choice.
     fn needs_shell(&self) -> bool {
         use Action::{BackUp, EnrollCharger, ExportCdrs, ExportJournal, ExportStatements, GetPassphrase, SetMirror};
         matches!(self, BackUp(_) | EnrollCharger(_) | GetPassphrase(_) | SetMirror(_))
             || matches!(self, ExportCdrs(_) | ExportJournal(_) | ExportStatements(_))
+            || matches!(self, Self::PublishPlan(plan) if plan.history.is_some() || plan.slices.is_some())
     }
 
     /// Returns `None` for the requests that precede a login. A change that is not listed needs the treasurer.

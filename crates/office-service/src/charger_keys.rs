@@ -63,8 +63,12 @@ impl Command for EnrollCharger {
             "the key of charger {name:?} has already been issued; enrol a replacement machine under a new name"
         );
         let mut genesis = GenesisFile::read(&directory.path.join(GENESIS_FILE))?;
-        genesis.enrolments =
-            (0..roster.count_logs() as ChargerId).filter_map(|id| roster.get_enrolment(id)).cloned().collect();
+        // With the plan records, a new charger never trusts the validators of a closed plan.
+        genesis.enrolments = roster
+            .list_public_records()
+            .filter(|record| record.value.read_public().is_some_and(|record| record.is_needed_at_installation()))
+            .cloned()
+            .collect();
         directory.publish_genesis(&genesis)?;
         genesis.write(&output_directory.join(GENESIS_FILE))?;
         let (config_path, config) = (output_directory.join("charger.toml"), format_config(directory, &self)?);

@@ -43,6 +43,7 @@ impl Daemon {
         }
         let socket = UnixListener::bind(&path)
             .with_context(|| format!("cannot listen on {}; try a shorter --directory", path.display()))?;
+        tracing::info!(address = %phone_listener.local_addr()?, "listening for phones");
         let mut daemon = Self { service: service.into(), frontends: Vec::new() };
         daemon.add_frontend(Box::new(move |service| {
             accept_connections(&phone_listener, MAX_CONNECTION_COUNT, |stream| serve_phone(&service, stream))
@@ -69,9 +70,10 @@ impl Daemon {
             let service = service.clone();
             thread::spawn(move || frontend(service))
         }));
+        let mut weakened_valleys = Vec::new();
         loop {
             let start = Instant::now();
-            run_duties(&service)?;
+            run_duties(&service, &mut weakened_valleys)?;
             thread::sleep((IDLE_FACTOR * start.elapsed()).min(MAX_IDLE_TIME));
             while !service.has_updates.swap(false, Ordering::Relaxed) && start.elapsed() < MAX_DUTY_INTERVAL {
                 if let Some(thread) = threads.extract_if(.., |thread| thread.is_finished()).next() {
@@ -104,10 +106,19 @@ fn serve_phone(service: &OfficeService, stream: &TcpStream) {
 }
 
 /// Fails if the office can no longer write. An office that is behind its guard goes on, so that it can catch up.
-fn run_duties(service: &OfficeService) -> anyhow::Result<()> {
+/// `weakened_valleys` are those of the last round.
+fn run_duties(service: &OfficeService, weakened_valleys: &mut Vec<String>) -> anyhow::Result<()> {
     match service.call(Actor::Daemon, RunDuties) {
-        Ok(report) if report == Default::default() => {}
-        Ok(report) => tracing::info!(?report, "duties complete"),
+        Ok(mut report) => {
+            let valleys = std::mem::take(&mut report.weakened_valleys);
+            if valleys.iter().any(|valley| !weakened_valleys.contains(valley)) {
+                tracing::warn!(?valleys, "validators have lost half of their slack; run `office validators publish`");
+            }
+            *weakened_valleys = valleys;
+            if report != Default::default() {
+                tracing::info!(?report, "duties complete");
+            }
+        }
         Err(error) => tracing::warn!(%error, "the books are not being updated"),
     }
     Ok(service.lock_books().office.get_node().require_storage()?)

@@ -18,6 +18,7 @@ const DUTIES: &[Duty] = &[
     Duty { name: "retirements", needs_all_records: true, run: sign_due_retirements },
     Duty { name: "replacements", needs_all_records: true, run: replace_stranded_credit },
     Duty { name: "corrections", needs_all_records: false, run: sign_corrections },
+    Duty { name: "validators", needs_all_records: true, run: review_validators },
     // Duties above read the office alone. Those below can read current reports.
     Duty { name: "reports", needs_all_records: false, run: |context, _| Ok(context.books.refresh(context.time)?) },
     Duty { name: "delivery", needs_all_records: true, run: deliver_due_payments },
@@ -33,6 +34,8 @@ pub struct DutyReport {
     pub retired_chargers: Vec<String>,
     pub replacements: Vec<Replacement>,
     pub delivery: Delivery,
+    /// The valleys whose validators have lost half of their slack.
+    pub weakened_valleys: Vec<String>,
     pub failures: Vec<DutyFailure>,
 }
 
@@ -72,5 +75,12 @@ fn sign_due_retirements(context: &mut Context, report: &mut DutyReport) -> anyho
 
 fn replace_stranded_credit(context: &mut Context, report: &mut DutyReport) -> anyhow::Result<()> {
     report.replacements = context.books.office.replace_stranded_credit(context.time)?;
+    Ok(())
+}
+
+fn review_validators(context: &mut Context, report: &mut DutyReport) -> anyhow::Result<()> {
+    let valleys = context.books.office.list_validators().into_iter();
+    report.weakened_valleys = valleys.filter(|row| row.needs_new_plan).map(|row| row.valley).collect();
+    context.books.office.close_plans(false, context.time)?;
     Ok(())
 }

@@ -39,6 +39,7 @@ pub mod restore;
 pub mod retirement;
 mod service;
 pub mod staff;
+pub mod validators;
 
 pub use client::OfficeClient;
 pub use daemon::{Daemon, Frontend};

@@ -249,4 +249,8 @@ define_actions! {
     Command staff::ResetPassword,
     Query staff::ResolveCredential,
     Command staff::SetRole,
+
+    Command validators::ClosePlans,
+    Command validators::ListValidators,
+    Command validators::PublishPlan,
 }

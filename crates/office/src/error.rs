@@ -33,6 +33,8 @@ pub enum OfficeError {
     DuplicateCharger(String),
     #[error("the roster is full")]
     RosterFull,
+    #[error("cannot publish the plan for valley {valley:?}: {reason}")]
+    InvalidPlan { valley: String, reason: String },
     #[error("cap_wh={cap_wh} for charger={charger} exceeds the limit of 2.1 GWh")]
     AllowanceTooLarge { charger: ChargerId, cap_wh: u32 },
     #[error("the grant is invalid: {0}")]

@@ -15,6 +15,7 @@ mod registry;
 mod replacement;
 mod signing;
 mod text;
+mod validators;
 
 pub use allowance::{AllowanceBalance, DEFAULT_DRIVER_LIMIT_WH};
 pub use books::Balance;
@@ -27,3 +28,4 @@ pub use registry::{IssuedGrant, Member, Registry};
 pub use replacement::{Replacement, StrandedCredit, split_amount};
 pub use signing::{Committed, EpochLease};
 pub use text::{normalize_identifier, normalize_text};
+pub use validators::ValleyValidators;

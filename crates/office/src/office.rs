@@ -111,7 +111,11 @@ impl Office {
             return Err(OfficeError::RosterFull);
         }
         let charger = directory.count_logs() as ChargerId;
-        Ok((charger, self.sign_public(&PublicRecord::EnrolCharger { charger, info }, time)?))
+        let record = match self.prepare_first_plan(&info.valley, time)? {
+            Some(plan) => PublicRecord::EnrolChargerUnderPlan { charger, info, plan },
+            None => PublicRecord::EnrolCharger { charger, info },
+        };
+        Ok((charger, self.sign_public(&record, time)?))
     }
 
     /// Ends voting on a charger's log wherever the record arrives.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DriverId, Epoch, Grant, GrantKind, MAX_GRANT_PART_COUNT, PrivateRecord, Record,
-    RecordNumber, TopUpRequest,
+    ChargerId, DriverId, Epoch, Grant, GrantKind, MAX_GRANT_PART_COUNT, PrivateRecord, Record, RecordNumber,
+    TopUpRequest,
 };
 use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};

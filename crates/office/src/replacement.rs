@@ -4,8 +4,9 @@
 //! prefix that is or can become final. Summed over chargers, that keeps final spending within the cap.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use cowbridge_fba::PlanId;
 use cowbridge_protocol::{ChargerId, Claim, DriverId, GrantKind, MAX_AMOUNT_WH, STEP_WH};
 use serde::{Deserialize, Serialize};
 
@@ -37,8 +38,13 @@ pub struct Replacement {
     pub amount_wh: u64,
 }
 
-/// The outflows under one claim, for the drivers that it concerns beyond the final prefix.
-type BranchOutflows = HashMap<DriverId, Outflow>;
+/// What the entries under one claim do beyond the final prefix.
+#[derive(Default)]
+struct BranchEffects {
+    /// For the drivers that they concern.
+    outflows: HashMap<DriverId, Outflow>,
+    cited_plans: BTreeSet<PlanId>,
+}
 
 impl Office {
     /// Restores the amounts in doubt that were assessed before a restart, per driver and charger.
@@ -92,13 +98,18 @@ impl Office {
     }
 
     fn assess_log(&self, charger: ChargerId) -> Vec<StrandedCredit> {
-        let Some(federation) = self.node.find_federation(charger) else { return Vec::new() };
+        let Some(succession) = self.node.find_succession(charger) else { return Vec::new() };
         let last_claims: HashMap<_, _> = self.node.list_last_claims(charger).collect();
         let mut branches = BTreeMap::new();
         for &claim in last_claims.values().flatten().flatten() {
-            branches.entry(claim).or_insert_with(|| self.replay_outflows(charger, claim));
+            branches.entry(claim).or_insert_with(|| self.replay_branch(charger, claim));
         }
         let state = &self.books.states[charger as usize];
+        let current_plan = self.node.get_replica().get_terms(charger).find_term(state.get_length()).0;
+        let get_cited_plans = |member| {
+            let claims = last_claims.get(&member).into_iter().flatten().flatten();
+            claims.flat_map(|claim| &branches[claim]).flat_map(|branch| branch.cited_plans.clone()).collect()
+        };
         let assess_driver = |driver| {
             let position = self.get_position(driver, charger);
             let sessions = state.list_open_sessions().iter();
@@ -111,15 +122,16 @@ impl Office {
             let find_lowest_escrow = |member| {
                 let mut peak_wh = position.outflow.peak_wh;
                 for claim in last_claims.get(&member)?.iter().flatten() {
-                    peak_wh = peak_wh.max(branches[claim].as_ref()?.get(&driver).map_or(0, |outflow| outflow.peak_wh));
+                    peak_wh = peak_wh
+                        .max(branches[claim].as_ref()?.outflows.get(&driver).map_or(0, |outflow| outflow.peak_wh));
                 }
                 Some((position.funded_wh - peak_wh).clamp(0, MAX_AMOUNT_WH.into()) as u32)
             };
             // Any one quorum bounds what can become final, so take the one that leaves the driver most. Then a liar
             // that backs an invented or unobtainable branch withholds nothing. 0 stands for a member that has not
             // stopped.
-            let [quorum_value] = federation
-                .find_quorum_lengths(|member| [find_lowest_escrow(member).map_or(0, |escrow_wh| escrow_wh + 1)]);
+            let get_value = |member| find_lowest_escrow(member).map_or(0, |escrow_wh| escrow_wh + 1);
+            let quorum_value = succession.find_stopped_value(current_plan, get_value, get_cited_plans);
             let known_doubt_wh =
                 self.books.doubts_wh.get(&(driver, charger)).map_or(0, |&doubt_wh| doubt_wh.min(credit_wh.max(0)));
             let (waiting_wh, replaceable_wh) =
@@ -131,16 +143,17 @@ impl Office {
     }
 
     /// Returns `None` while the branch cannot be checked.
-    fn replay_outflows(&self, charger: ChargerId, claim: Claim) -> Option<BranchOutflows> {
-        let mut outflows = BranchOutflows::new();
+    fn replay_branch(&self, charger: ChargerId, claim: Claim) -> Option<BranchEffects> {
+        let mut effects = BranchEffects::default();
         let is_complete = self.node.replay_claim(&self.books.states[charger as usize], claim, |entry| {
+            effects.cited_plans.extend(entry.state.list_plan_switches().last().map(|switch| switch.plan));
             let postings = entry.postings.iter();
             for posting in postings.filter(|posting| self.registry.members.contains_key(&posting.driver)) {
                 let get_final_outflow = || self.get_position(posting.driver, charger).outflow;
-                outflows.entry(posting.driver).or_insert_with(get_final_outflow).apply(&posting.kind);
+                effects.outflows.entry(posting.driver).or_insert_with(get_final_outflow).apply(&posting.kind);
             }
         });
-        is_complete.then_some(outflows)
+        is_complete.then_some(effects)
     }
 
     /// Returns chargers in good standing with a weight each, heaviest first: those that hold most of the driver's

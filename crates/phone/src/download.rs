@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DecodeError, Evidence, Proof, PublicRecord, Record, RecordRun, Segment, SegmentReader, Statement,
-    VerifyError,
+    ChargerId, DecodeError, Evidence, Proof, Record, RecordRun, Segment, SegmentReader, Statement, VerifyError,
 };
 use cowbridge_sync::Insertion;
 
@@ -35,7 +34,7 @@ impl Phone {
 
     fn keep_record(&mut self, record: Arc<Record>) {
         if self.relay.records.get_record(record.value.number).is_none() {
-            if let Some(PublicRecord::EnrolCharger { .. }) = self.region.directory.apply_record(&record) {
+            if self.region.directory.apply_record(&record).is_some_and(|public| public.get_enrolment().is_some()) {
                 self.region = Region::new(self.region.directory.clone());
             }
             self.relay.records.insert_record(record);

@@ -27,8 +27,8 @@ mod segment_wire;
 mod statement;
 mod stream_item;
 mod top_up;
-mod valleys;
 mod validator_plan;
+mod valleys;
 
 pub use account_report::{AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer};
 pub use cache::SharedCache;
@@ -59,8 +59,8 @@ pub use stream_item::estimate_authorizations_item;
 pub use top_up::{
     AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, WalletUpdate, merge_parts,
 };
-pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use validator_plan::{ValidatorPlan, ValidatorPlans};
+pub use valleys::{Valley, ValleyIndex, Valleys};
 
 /// Index of a charger in the roster. It also names the charger's log.
 pub type ChargerId = u32;

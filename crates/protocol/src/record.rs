@@ -87,6 +87,11 @@ pub enum PublicRecord {
 }
 
 impl PublicRecord {
+    /// Returns whether the record belongs into the genesis file of a new charger.
+    pub fn is_needed_at_installation(&self) -> bool {
+        self.get_enrolment().is_some() || matches!(self, Self::PlanValidators(_) | Self::CloseEarlierPlans { .. })
+    }
+
     /// Returns the charger that the record enrols.
     pub fn get_enrolment(&self) -> Option<(ChargerId, &ChargerInfo)> {
         match self {

@@ -14,6 +14,8 @@ pub struct ValidatorPlan {
     pub valley: String,
     /// Identifies the office's configured set for `valley`, which this plan replaces wherever an owner's set contains it.
     pub founding_set_hash: Hash,
+    /// Whether the validators are all in and near `valley`. Otherwise every charger relays the authorizations.
+    pub is_regional: bool,
     pub threshold: u32,
     pub validators: Vec<ChargerId>,
 }

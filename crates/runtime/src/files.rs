@@ -39,7 +39,8 @@ pub trait FileFormat: PortableFile {
 #[derive(Deserialize, Serialize)]
 pub struct GenesisFile {
     pub genesis: Genesis,
-    /// Chargers enrolled since genesis, so that a quorum set can name them even when the data directory is empty.
+    /// Chargers enrolled since genesis, so that a quorum set can name them even when the data directory is empty,
+    /// and the records that change validators.
     pub enrolments: Vec<Arc<Record>>,
 }
 

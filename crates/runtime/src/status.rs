@@ -23,6 +23,8 @@ pub struct ChargerStatus {
     pub record_count: u32,
     pub open_session_count: usize,
     pub convicted: Vec<String>,
+    /// The valleys whose newest plan this charger does not follow. Their logs stall here once they switch.
+    pub refused_plans: Vec<String>,
     /// Those that hold up finality most come first. Statements are not stored, so this is empty unless it is running.
     pub waiting_for: Vec<AwaitedCharger>,
     pub data_bytes: u64,
@@ -82,6 +84,12 @@ impl ChargerStatus {
             record_count: node.record_count,
             open_session_count: charger.list_open_sessions().count(),
             convicted: node.convicted.iter().copied().map(get_name).collect(),
+            refused_plans: charger
+                .get_node()
+                .list_plan_statuses()
+                .filter(|plan| plan.has_refused_plan)
+                .map(|plan| plan.valley)
+                .collect(),
             waiting_for: awaited.map(describe_member).collect(),
             data_bytes: node.data_bytes,
             contacts,

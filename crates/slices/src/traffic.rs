@@ -1,5 +1,7 @@
 //! The planner's input: the roster's valleys and the plug-ins of the past.
 
+use std::collections::BTreeSet;
+
 use cowbridge_fba::NodeIndex;
 use cowbridge_scenario::{Charger, DAY_S, Identifiers, Scenario, Visit};
 
@@ -23,6 +25,8 @@ pub struct TrafficHistory {
     pub valleys: Vec<u32>,
     /// The name of each valley.
     pub valley_names: Vec<String>,
+    /// Chargers that must not be validators. At least one charger is not in it.
+    pub excluded_chargers: BTreeSet<NodeIndex>,
     /// Sorted by time. May be empty.
     pub visits: Vec<PlugIn>,
 }
@@ -38,6 +42,7 @@ impl TrafficHistory {
         let convert = |visit: &Visit| PlugIn { time_s: visit.time, driver: visit.driver, charger: visit.charger };
         Self {
             valleys: chargers.iter().map(|charger| valley_ids.intern(&charger.valley)).collect(),
+            excluded_chargers: BTreeSet::new(),
             valley_names: valley_ids.into_ids(),
             visits: visits.iter().map(convert).collect(),
         }

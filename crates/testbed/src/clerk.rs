@@ -7,12 +7,23 @@ use cowbridge_office::{Office, OfficeContact};
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::Scenario;
+use cowbridge_slices::ValleySets;
 use cowbridge_storage::MemoryDisk;
 
 use crate::world::derive_key;
 use crate::{Radio, World, run_contact};
 
+/// Validators that the office publishes during a replay.
+#[derive(Clone)]
+pub struct PlanChange {
+    pub time: i64,
+    pub sets: ValleySets,
+    pub is_regional: bool,
+}
+
 pub struct OfficeClerk {
+    /// Those that are not published yet.
+    pub plan_changes: Vec<PlanChange>,
     pub office: Office,
     courier: Phone,
     /// The scenario's index of each driver number.
@@ -58,6 +69,7 @@ impl OfficeClerk {
                 Box::new(MemoryDisk::new()),
             )?,
             driver_indexes: (0..world.network.openings.0.len() as u32).collect(),
+            plan_changes: Vec::new(),
             grants: opening_grants.collect(),
         })
     }
@@ -99,6 +111,11 @@ impl OfficeClerk {
             run_contact(&mut self.courier, plug_in, radio, &mut Metrics::default())?;
             self.visit_office(plug_in)?;
         }
+        for PlanChange { sets, is_regional, .. } in self.plan_changes.extract_if(.., |change| change.time <= time) {
+            let sets = sets.iter().map(|(valley, set)| (valley.as_str(), set.as_ref())).collect();
+            self.office.publish_plans(self.office.draft_plans(&sets, is_regional)?, time)?;
+        }
+        self.office.close_plans(false, time)?;
         for replacement in self.office.replace_stranded_credit(time)? {
             let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh);
             self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Replacement });

@@ -23,6 +23,7 @@ mod world;
 
 pub use allowance::AllowanceOptions;
 pub use clerk::OfficeClerk;
+pub use clerk::PlanChange;
 pub use driver::Driver;
 pub use executor::execute_in_order;
 pub use firmware::{Firmware, HonestFirmware, Preamble};

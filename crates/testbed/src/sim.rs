@@ -32,6 +32,7 @@ pub struct SimOptions<'a> {
     pub thread_count: usize,
     pub allowance: AllowanceOptions,
     pub fast_margin: Option<u32>,
+    pub plan_changes: &'a [crate::PlanChange],
     /// Called after each contact.
     pub report_progress: &'a (dyn Fn() + Sync),
 }
@@ -100,6 +101,7 @@ pub fn simulate_with_firmware(
         plug_ins: scenario.contacts.iter().map(|_| OnceLock::new()).collect(),
         samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
     };
+    simulation.clerk.lock().plan_changes = options.plan_changes.to_vec();
     let allowances = simulation.clerk.lock().sign_allowances(options.allowance)?;
     let events = &simulation.schedule.events;
     let parties = events.iter().map(|event| Schedule::list_parties(scenario, event.kind));

@@ -48,6 +48,7 @@ mod session_index;
 mod staff;
 mod statement;
 mod suspense;
+mod traffic;
 
 pub use accounts::AccountChange;
 pub use bookkeeper::{Bookkeeper, DEFAULT_WAITING_DAYS};
@@ -83,3 +84,4 @@ pub use statement::{CreditBalance, GrantRow, PaymentRow, SessionRow, Statement, 
 pub type Result<T> = std::result::Result<T, TreasuryError>;
 
 pub const DAY_S: i64 = 86_400;
+pub use traffic::SessionStart;

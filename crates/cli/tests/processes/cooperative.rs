@@ -130,8 +130,13 @@ impl Cooperative {
     }
 
     pub fn start_charger_with(&mut self, name: &str, options: &str) {
+        self.start_process(name, &format!("charger run --json -c {name}/charger.toml {options}"));
+    }
+
+    /// Starts a command that listens for phones.
+    pub fn start_process(&mut self, name: &str, arguments: &str) {
         let log = File::create(self.get_path(&format!("{name}.log"))).unwrap();
-        let mut command = self.build_command(&format!("charger run --json -c {name}/charger.toml {options}"));
+        let mut command = self.build_command(arguments);
         let mut process = ChargerProcess { child: command.stderr(log).spawn().unwrap(), address: String::new() };
         let event = wait_until("the charger listens", || {
             assert!(process.child.try_wait().unwrap().is_none(), "{}", self.read_log(name));

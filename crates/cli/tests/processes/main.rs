@@ -9,3 +9,4 @@ mod recovery;
 mod releases;
 mod sales;
 mod stations;
+mod validators;

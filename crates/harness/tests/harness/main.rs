@@ -15,6 +15,7 @@ mod isolation;
 mod losing_branch;
 mod membership;
 mod padding;
+mod plan_changes;
 mod privacy;
 mod proofs;
 mod record_runs;

@@ -38,7 +38,7 @@ fn run_day(cooperative: &mut Cooperative, silent: Option<u32>) -> usize {
 }
 
 fn count_members(cooperative: &Cooperative) -> usize {
-    cooperative.machines[0].get_node().find_federation(0).unwrap().get_members().len()
+    cooperative.machines[0].get_node().find_succession(0).unwrap().get_newest().federation.get_members().len()
 }
 
 #[test]

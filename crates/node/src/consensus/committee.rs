@@ -3,21 +3,20 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cowbridge_fba::{Federation, QuorumPolicy};
+use cowbridge_fba::{Federation, QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
 
 use super::lanes::{LANE_COUNT, Lanes, combine_lanes};
 use super::member::{Member, SingleClaim, UsefulRange};
+use super::validators::Validators;
 use crate::Replica;
 use crate::log::Log;
 
 pub(crate) struct Committee {
     valley: ValleyIndex,
-    federation: Federation,
-    /// Whether the node's own quorum set for this valley names the node.
-    is_validator: bool,
+    validators: Validators,
     is_nearby: bool,
-    /// The federation's members but this node, in ascending order.
+    /// The members of all federations but this node, in ascending order.
     members: Vec<(ChargerId, Member)>,
     /// Maps a charger to its index in `members`. Other chargers have an index beyond it.
     member_indexes: Vec<u16>,
@@ -32,14 +31,9 @@ impl Committee {
         replica: &Replica,
         follows_oversized_sets: bool,
     ) -> Self {
-        let name = &replica.get_directory().get_valleys().get_valley(valley).name;
-        let mut federation = policy.get_rule(name).build_federation(replica.own_log);
-        federation.follow_wide_sets(follows_oversized_sets);
-        let is_validator = replica.own_log.is_some_and(|id| federation.get_own_set().collect_nodes().contains(&id));
         let mut committee = Self {
             valley,
-            federation,
-            is_validator,
+            validators: Validators::new(valley, policy, replica, follows_oversized_sets),
             is_nearby: false,
             members: Vec::new(),
             member_indexes: Vec::new(),
@@ -50,15 +44,27 @@ impl Committee {
         committee
     }
 
-    /// Takes in the chargers that have enrolled since the last call.
+    /// Takes in the chargers that have enrolled, and the plan records that have arrived, since the last call.
     pub(super) fn update_roster(&mut self, policy: &QuorumPolicy, replica: &Replica) {
-        let valleys = replica.get_directory().get_valleys();
-        let own_valley = replica.own_log.and_then(|id| valleys.find_valley(id));
-        // The members of one set for all valleys are spread out, and what they vote on has to cross the valleys between.
-        self.is_nearby = !policy.valley_rules.contains_key(&valleys.get_valley(self.valley).name)
-            || own_valley == Some(self.valley)
-            || self.federation.get_own_set().collect_nodes().iter().any(|&id| valleys.find_valley(id) == own_valley);
-        self.reopen_statements(valleys);
+        self.validators.update_records(policy, replica);
+        self.select_plans(replica);
+        self.reopen_statements(replica.get_directory().get_valleys());
+    }
+
+    /// Returns whether the plans that the node counts have changed.
+    pub(super) fn select_plans(&mut self, replica: &Replica) -> bool {
+        self.is_nearby = self.validators.is_nearby(replica);
+        if !self.validators.select_plans(replica) {
+            return false;
+        }
+        for (id, member) in &self.members {
+            if let Some(Ok(quorum_set)) = member.get_declaring_section().map(|section| section.decode_quorum_set()) {
+                self.validators.declare_quorum_set(*id, &quorum_set, replica.get_directory().get_plans());
+            }
+        }
+        self.update_members();
+        (self.has_unverified_statements, self.has_uncounted_claims) = (true, true);
+        true
     }
 
     fn reopen_statements(&mut self, valleys: &Valleys) {
@@ -70,12 +76,26 @@ impl Committee {
         self.valley
     }
 
-    pub fn get_federation(&self) -> &Federation {
-        &self.federation
+    pub fn get_validators(&self) -> &Validators {
+        &self.validators
     }
 
+    pub fn get_succession(&self) -> &Succession {
+        self.validators.get_succession()
+    }
+
+    /// Returns the federation of the newest plan that the node follows.
+    pub fn get_federation(&self) -> &Federation {
+        &self.get_succession().get_newest().federation
+    }
+
+    /// Returns whether one of the node's own quorum sets for this valley names the node.
     pub fn is_validator(&self) -> bool {
-        self.is_validator
+        self.validators.is_validator()
+    }
+
+    pub fn is_member(&self, id: ChargerId) -> bool {
+        self.find_member(id).is_some()
     }
 
     /// Returns whether the node lies on the way from the valley's logs to their validators, so that it relays their
@@ -86,18 +106,20 @@ impl Committee {
 
     /// Returns whether the committee has gained a member.
     pub(super) fn follow_oversized_sets(&mut self, follows_them: bool) -> bool {
-        self.federation.follow_wide_sets(follows_them) && self.update_members()
+        self.validators.follow_oversized_sets(follows_them) && self.update_members()
     }
 
     fn update_members(&mut self) -> bool {
         let (mut old_members, mut has_new_member) = (std::mem::take(&mut self.members), false);
         let old_indexes = std::mem::take(&mut self.member_indexes);
-        self.members.reserve_exact(self.federation.get_members().len());
-        for &id in self.federation.get_members().iter().filter(|&&id| Some(id) != self.federation.get_own_node()) {
+        let mut ids = self.validators.collect_members();
+        ids.retain(|&id| Some(id) != self.get_federation().get_own_node());
+        self.members.reserve_exact(ids.len());
+        for id in ids {
             let old_member = old_indexes.get(id as usize).and_then(|&index| old_members.get_mut(usize::from(index)));
             has_new_member |= old_member.is_none();
             let mut member = old_member.map(|(_, member)| std::mem::take(member)).unwrap_or_default();
-            member.is_peripheral = self.federation.is_peripheral(id);
+            member.is_peripheral = self.get_federation().is_peripheral(id);
             self.member_indexes.resize(id as usize, u16::MAX);
             self.member_indexes.push(self.members.len() as u16);
             self.members.push((id, member));
@@ -135,13 +157,15 @@ impl Committee {
         let is_newer =
             |member: &&mut Member| member.get_latest().is_none_or(|latest| latest.counter < statement.counter);
         let Some(member) = self.find_member_mut(statement.signer).filter(is_newer) else { return false };
-        let is_changed = member.get_declared_bytes() != Some(section.get_quorum_set_bytes());
+        let is_changed = member.get_declaring_section().map(|old| old.get_quorum_set_bytes())
+            != Some(section.get_quorum_set_bytes());
         let Ok(quorum_set) = is_changed.then(|| section.decode_quorum_set()).transpose() else { return false };
         member.add_statement(statement, sections, replica.get_directory().get_valleys(), valley);
         (self.has_unverified_statements, self.has_uncounted_claims) = (true, true);
         let Some(quorum_set) = quorum_set else { return false };
         replica.mark_valley_dirty(valley);
-        self.federation.declare_quorum_set(statement.signer, &quorum_set) && self.update_members()
+        self.validators.declare_quorum_set(statement.signer, &quorum_set, replica.get_directory().get_plans())
+            && self.update_members()
     }
 
     pub fn find_latest(&self, id: ChargerId) -> Option<&Arc<Statement>> {
@@ -158,7 +182,7 @@ impl Committee {
     pub fn get_backed_lengths(&self, id: ChargerId, side: Side, batch: usize, own_lengths: &Lanes) -> Lanes {
         match self.find_member(id) {
             Some(member) => member.get_verified_lengths(side, batch),
-            None if Some(id) == self.federation.get_own_node() => *own_lengths,
+            None if Some(id) == self.get_federation().get_own_node() => *own_lengths,
             None => Lanes::default(),
         }
     }
@@ -213,11 +237,10 @@ impl Committee {
         if std::mem::take(&mut self.has_uncounted_claims) {
             for batch in 0..replica.count_batches(self.valley) {
                 let get_claimed = |id| self.get_claimed_lengths(id, Side::Accepted, batch);
-                replica.raise_claimed_accepted(
-                    self.valley,
-                    batch,
-                    self.federation.get_own_set().find_blocking_lengths(&get_claimed),
-                );
+                let lengths = self
+                    .get_succession()
+                    .find_blocking_lengths(&replica.collect_terms(self.valley, batch), get_claimed);
+                replica.raise_claimed_accepted(self.valley, batch, lengths);
             }
         }
     }
@@ -242,7 +265,7 @@ impl Committee {
         if !std::mem::take(&mut self.has_unverified_statements) && !replica.is_dirty(self.valley) {
             return;
         }
-        let is_eager = is_voter || self.federation.has_peripheral_members();
+        let is_eager = is_voter || self.get_federation().has_peripheral_members();
         let mut ranges = Side::BOTH.map(|_| Vec::new());
         for batch in 0..replica.count_batches(self.valley) {
             let ceilings = if is_eager { [[u32::MAX; LANE_COUNT]; 2] } else { self.find_finalizable_lengths(batch) };

@@ -16,8 +16,9 @@ pub(crate) struct Committees {
     committees: Vec<Committee>,
     statements: StatementCache,
     follows_oversized_sets: bool,
-    /// The enrolled chargers that `committees` accounts for.
-    charger_count: usize,
+    /// The enrolled chargers and the plan records that `committees` accounts for.
+    roster_size: usize,
+    has_plan_change: bool,
     is_validator: bool,
 }
 
@@ -28,22 +29,40 @@ impl Committees {
             committees: Vec::new(),
             statements: StatementCache::default(),
             follows_oversized_sets,
-            charger_count: 0,
+            roster_size: 0,
+            has_plan_change: false,
             is_validator: false,
         }
     }
 
-    /// Takes in new chargers and valleys. It must follow every change of the directory.
+    /// Takes in new chargers, valleys and plans. It must follow every change of the directory.
     pub fn update_roster(&mut self, replica: &mut Replica) {
         let valleys = replica.get_directory().get_valleys().list_valleys();
-        let charger_count = valleys.clone().map(|(_, valley)| valley.logs.len()).sum();
-        if std::mem::replace(&mut self.charger_count, charger_count) != charger_count {
+        let roster_size = valleys.clone().map(|(_, valley)| valley.logs.len()).sum::<usize>()
+            + replica.get_directory().get_plans().count_records();
+        if std::mem::replace(&mut self.roster_size, roster_size) != roster_size {
             let create = |(valley, _)| Committee::new(valley, &self.policy, replica, self.follows_oversized_sets);
             self.committees.extend(valleys.skip(self.committees.len()).map(create));
             self.committees.iter_mut().for_each(|committee| committee.update_roster(&self.policy, replica));
-            self.is_validator = self.committees.iter().any(Committee::is_validator);
-            self.distribute_cached_statements(replica);
+            self.apply_plan_change(replica);
         }
+    }
+
+    /// Drops the closed plans that the last log of `valley` has left, and takes up those that one is found to be under.
+    pub fn select_plans(&mut self, valley: ValleyIndex, replica: &mut Replica) {
+        if self.committees[usize::from(valley)].select_plans(replica) {
+            self.apply_plan_change(replica);
+        }
+    }
+
+    fn apply_plan_change(&mut self, replica: &mut Replica) {
+        (self.is_validator, self.has_plan_change) = (self.committees.iter().any(Committee::is_validator), true);
+        self.distribute_cached_statements(replica);
+    }
+
+    /// Returns whether the logs that the node's statements cover may have changed since the last call.
+    pub fn take_plan_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_plan_change)
     }
 
     pub fn get_policy(&self) -> &QuorumPolicy {
@@ -107,7 +126,7 @@ impl Committees {
         let Statement { signer, scope, .. } = **statement;
         if !self.statements.is_requested(signer, scope)
             && Some(signer) != replica.own_log
-            && self.committees.iter().any(|committee| committee.get_federation().is_member(signer))
+            && self.committees.iter().any(|committee| committee.is_member(signer))
         {
             self.statements.note_interest(signer, scope, time);
         }
@@ -166,7 +185,12 @@ impl Committees {
                             && (latest.scope != Scope::Primary || latest.counter < primary.counter)
                     })
                 };
-                if self.statements.get_statement(id, Scope::Primary).is_some_and(omits_valley) {
+                let omits_valley = self.statements.get_statement(id, Scope::Primary).is_some_and(omits_valley);
+                if committee.get_validators().needs_secondary_scope(
+                    id,
+                    omits_valley,
+                    replica.get_directory().get_plans(),
+                ) {
                     request(&mut self.statements, id, Scope::Secondary, time);
                 }
             }

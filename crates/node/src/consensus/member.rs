@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Claim, Side, Statement, ValleyIndex, Valleys};
+use cowbridge_protocol::{ChargerId, Claim, Section, Side, Statement, ValleyIndex, Valleys};
 
 use super::lanes::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere};
 use crate::Replica;
@@ -83,11 +83,9 @@ impl Member {
         self.latest.as_ref().map(|(statement, _)| statement)
     }
 
-    /// Returns the encoded quorum set that the latest statement declares for the valley.
-    pub fn get_declared_bytes(&self) -> Option<&[u8]> {
-        self.latest
-            .as_ref()
-            .map(|(statement, sections)| statement.get_section(sections.start.into()).get_quorum_set_bytes())
+    /// Returns the section of the latest statement that declares the quorum set for the valley.
+    pub fn get_declaring_section(&self) -> Option<Section<'_>> {
+        self.latest.as_ref().map(|(statement, sections)| statement.get_section(sections.start.into()))
     }
 
     #[inline]

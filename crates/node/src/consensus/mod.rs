@@ -4,6 +4,7 @@ mod committee;
 mod committees;
 mod lanes;
 mod member;
+mod validators;
 
 pub(crate) use committee::Committee;
 pub(crate) use committees::Committees;

@@ -32,7 +32,7 @@ pub(super) fn compute_splitting_bound(system: &Subsystem) -> usize {
 pub(super) fn compute_blocking_bound(system: &Subsystem) -> usize {
     let compute_bound = |set: &QuorumSet| {
         let alternatives = list_alternatives(set).into_iter().filter(|set| !has_repeated_validator(set));
-        alternatives.map(compute_blocking_size).max().unwrap_or(0)
+        alternatives.map(|set| set.count_blocking_nodes(&|_| false)).max().unwrap_or(0)
     };
     system.groups.keys().map(compute_bound).chain([system.iterate_nodes().count()]).min().unwrap_or(0)
 }
@@ -52,11 +52,6 @@ fn list_requirements(set: &QuorumSet) -> Vec<&QuorumSet> {
 /// Sizes add up over the members of a set only if no two members share a validator.
 fn has_repeated_validator(set: &QuorumSet) -> bool {
     list_occurrences(set).len() > set.collect_nodes().len()
-}
-
-fn compute_blocking_size(set: &QuorumSet) -> usize {
-    let sizes = set.validators.iter().map(|_| 1).chain(set.inner_sets.iter().map(compute_blocking_size));
-    sum_smallest(sizes.collect(), (set.count_members() + 1).saturating_sub(set.threshold as usize))
 }
 
 /// Each slice uses the members that the other set lacks first. The common members that both then still need are

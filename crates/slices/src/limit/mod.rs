@@ -103,7 +103,8 @@ impl Limit {
         let observers =
             (0..plan.count_chargers() as NodeIndex).filter(|&charger| is_visited[charger as usize]).collect();
         let (valleys, valley_names) = (traffic.valleys.clone(), traffic.valley_names.clone());
-        let traffic = TrafficHistory { valleys, valley_names, visits: periodic_traffic.visits };
+        let traffic =
+            TrafficHistory { valleys, valley_names, visits: periodic_traffic.visits, ..TrafficHistory::default() };
         Some(Self::from_visits(&traffic, plan, fast_margin, sessions, observers, FINALITY_EXCHANGE_COUNT))
     }
 

@@ -27,6 +27,7 @@ struct VisitCounts {
 pub(super) fn rank_candidates(traffic: &TrafficHistory) -> Vec<Vec<NodeIndex>> {
     let counts = count_visits(traffic);
     let mut chargers = rank_by_visit_count(traffic);
+    chargers.retain(|charger| !traffic.excluded_chargers.contains(charger));
     let day_count = (traffic.get_duration_s() / DAY_S) as u64;
     let daily_count = chargers.partition_point(|&charger| counts[charger as usize].total >= day_count);
     chargers.truncate(daily_count.max(MIN_CANDIDATE_COUNT));

@@ -47,7 +47,8 @@ pub fn plan_regional(traffic: &TrafficHistory, valley_tolerance: usize) -> Quoru
     let default_set = search_set(&model, &shape, &model.sample_sessions(|_| true), &candidates);
     let plan_valley = |(valley, name): (usize, &String)| {
         let sessions = model.sample_sessions(|visit| shape.get_valley(visit.charger) as usize == valley);
-        let set = if sessions.is_empty() { default_set.clone() } else { search_set(&model, &shape, &sessions, &candidates) };
+        let set =
+            if sessions.is_empty() { default_set.clone() } else { search_set(&model, &shape, &sessions, &candidates) };
         (name.clone(), set.into())
     };
     let valley_sets = traffic.valley_names.par_iter().enumerate().map(plan_valley).collect();

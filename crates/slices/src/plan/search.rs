@@ -16,7 +16,12 @@ const MAX_MOVE_ROUND_COUNT: usize = 3;
 ///
 /// The search starts with the candidates whose votes reach the observers earliest. It then moves all or half of one
 /// valley's members at once: a fast quorum waits for nearly every member, so single swaps gain nothing.
-pub(super) fn search_set(model: &LatencyModel, shape: &Shape, sessions: &[Session], candidates: &[NodeIndex]) -> QuorumSet {
+pub(super) fn search_set(
+    model: &LatencyModel,
+    shape: &Shape,
+    sessions: &[Session],
+    candidates: &[NodeIndex],
+) -> QuorumSet {
     let mut candidates = candidates.to_vec();
     candidates.sort_by_cached_key(|&candidate| model.sum_vote_delays(sessions, candidate));
     let mut members = shape.select_members(&candidates);
@@ -24,10 +29,12 @@ pub(super) fn search_set(model: &LatencyModel, shape: &Shape, sessions: &[Sessio
         let old_members = members.clone();
         for source in BTreeSet::from_iter(old_members.iter().map(|&member| shape.get_valley(member))) {
             let options = [vec![members.clone()], list_moves(shape, &candidates, &members, source)].concat();
-            let estimate = |option: Vec<NodeIndex>| (model.estimate_hours(sessions, &option, shape.compute_thresholds()), option);
+            let estimate =
+                |option: Vec<NodeIndex>| (model.estimate_hours(sessions, &option, shape.compute_thresholds()), option);
             let estimates: Vec<_> = options.into_par_iter().map(estimate).collect();
             // The first of equal options wins, so the result does not depend on the thread count.
-            members = estimates.into_iter().min_by(|left, right| left.0.total_cmp(&right.0)).map_or(members, |best| best.1);
+            members =
+                estimates.into_iter().min_by(|left, right| left.0.total_cmp(&right.0)).map_or(members, |best| best.1);
         }
         if members == old_members {
             break;

@@ -62,6 +62,7 @@ fn limit_matches_a_replay_of_each_session() {
             valleys: (0..node_count as u32).map(|node| node % 2).collect(),
             valley_names: vec!["even".into(), "odd".into()],
             visits: visits.clone(),
+            ..TrafficHistory::default()
         };
         let limit = Limit::from_visits(&traffic, &plan, None, sessions.clone(), Vec::new(), EXCHANGE_COUNT);
         for session in sessions {

@@ -16,7 +16,7 @@ fn build_roster(valley_sizes: &[usize]) -> TrafficHistory {
     TrafficHistory {
         valleys,
         valley_names: (0..valley_sizes.len()).map(|valley| format!("V{valley}")).collect(),
-        visits: Vec::new(),
+        ..TrafficHistory::default()
     }
 }
 

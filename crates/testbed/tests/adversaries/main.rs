@@ -6,6 +6,7 @@ mod forks;
 mod garbage;
 mod invariants;
 mod proofs;
+mod regions;
 mod replay;
 mod swarm;
 mod traces;

@@ -52,6 +52,11 @@ fn print_ledger(status: &ChargerStatus) {
     if !status.convicted.is_empty() {
         println!("Convicted:  {}", status.convicted.join(", "));
     }
+    if !status.refused_plans.is_empty() {
+        let valleys = status.refused_plans.join(", ");
+        println!("Stalled:    the office has changed the validators of {valleys}, and this charger does not follow");
+        println!("            check follow_plans and min_plan_tolerance, and that its sets contain the office's");
+    }
     for awaited in status.waiting_for.iter().take(MAX_AWAITED_COUNT) {
         let statement = awaited.statement_time.map_or("none since the start".into(), format_time);
         let (name, entry_count) = (&awaited.charger, awaited.unaccepted_entry_count);

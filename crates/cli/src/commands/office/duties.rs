@@ -76,6 +76,8 @@ fn run_duties(client: &Client) -> anyhow::Result<Output> {
     let mut lines = Vec::from_iter(duties.retired_chargers.iter().map(|name| format!("Retired {name}")));
     lines.push(format!("Signed {} replacement grants for {}", duties.replacements.len(), format_kwh(replaced_wh)));
     lines.extend((duties.delivery.payment_count > 0).then(|| describe_delivery(&duties.delivery)));
+    let format_warning = |valley| format!("Warning: the validators of {valley} have lost half of their slack");
+    lines.extend(duties.weakened_valleys.iter().map(format_warning));
     Ok(Output::new(&duties, lines.join("\n")))
 }
 

@@ -14,6 +14,7 @@ mod output;
 mod report;
 mod serve;
 mod staff;
+mod validators;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -60,6 +61,9 @@ enum Command {
     Duties(duties::Command),
     /// Sign, revoke or show rescue allowances. There is none by default
     Allowance(allowance::Arguments),
+    /// Show or change the chargers that validate each valley's logs
+    #[command(subcommand)]
+    Validators(validators::Command),
     #[command(flatten)]
     Backup(backup::Command),
     /// Import bank files, handle unmatched payments, and write payment files
@@ -120,6 +124,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Allowance(arguments) => allowance::run_command(client, arguments)?,
         Command::Bank(command) => bank::run_command(client, command)?,
         Command::Staff(command) => staff::run_command(client, command)?,
+        Command::Validators(command) => validators::run_command(client, command)?,
         Command::Backup(command) => backup::run_command(client, command)?,
     };
     if json {

@@ -1,0 +1,76 @@
+//! `cowbridge office validators`.
+
+use std::path::PathBuf;
+
+use cowbridge_office_service::validators::{ClosePlans, ListValidators, PublishPlan, ValleyValidators};
+use serde_json::json;
+
+use super::output::Output;
+use super::{Client, parse_absolute_path};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List each valley's slack and its progress in a change. Exits with 1 if a valley needs a new plan
+    Status,
+    /// Plan regional quorum sets, and publish them. Chargers switch as the records reach them
+    Publish {
+        /// The whole valleys that every set tolerates, with four more liars [default: 1]
+        #[arg(long, value_name = "COUNT")]
+        valley_tolerance: Option<usize>,
+        /// Past plug-ins with the columns time, driver_id and charger_id [default: four weeks of the office's sessions]
+        #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
+        history: Option<PathBuf>,
+        /// Publish the sets of this slices.json or plan.json instead of planning
+        #[arg(long, value_name = "FILE", value_parser = parse_absolute_path, conflicts_with = "valley_tolerance")]
+        slices: Option<PathBuf>,
+    },
+    /// Close superseded plans although some chargers have not switched
+    Close,
+}
+
+pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
+    Ok(match command {
+        Command::Status => {
+            let valleys = client.call(ListValidators)?;
+            let is_failure = valleys.iter().any(|valley| valley.needs_new_plan);
+            Output { is_failure, ..Output::new(&json!({ "valleys": valleys }), format_status(&valleys)) }
+        }
+        Command::Publish { valley_tolerance, history, slices } => {
+            let plan = client.call(PublishPlan { valley_tolerance, history, slices })?;
+            Output::new(&plan, format!("{}\nValleys with new validators: {}", plan.summary, plan.changed_valleys.len()))
+        }
+        Command::Close => {
+            let valleys = client.call(ClosePlans)?;
+            let text = match valleys.as_slice() {
+                [] => "Closed nothing: no plan is superseded, or the new validators have yet to catch up".into(),
+                valleys => format!("Closed the earlier plans of: {}", valleys.join(", ")),
+            };
+            Output::new(&json!({ "closed_valleys": valleys }), text)
+        }
+    })
+}
+
+fn format_status(valleys: &[ValleyValidators]) -> String {
+    let mut lines = vec![format!("{:<20} Validators  Slack     Convicted  Retired  Silent  Change", "Valley")];
+    for row in valleys {
+        let slack = row.remaining_slack.map_or("blocked".into(), |slack| format!("{slack} of {}", row.planned_slack));
+        let change = match (row.unswitched.len(), row.has_earlier_open_plan) {
+            (0, false) => "none".into(),
+            (0, true) => "closing".into(),
+            (count, _) => format!("{count} yet to switch"),
+        };
+        let [convicted, retired, silent] = [&row.convicted, &row.retired, &row.silent].map(Vec::len);
+        lines.push(format!(
+            "{:<20} {:>10}  {slack:<9} {convicted:>9} {retired:>8} {silent:>7}  {change}",
+            row.valley, row.validator_count
+        ));
+    }
+    let weakened = Vec::from_iter(valleys.iter().filter(|row| row.needs_new_plan).map(|row| row.valley.as_str()));
+    if !weakened.is_empty() {
+        lines.push(format!(
+            "Warning: half of the slack is lost in {}. Run `office validators publish`.",
+            weakened.join(", ")
+        ));
+    }
+    lines.join("\n")
+}

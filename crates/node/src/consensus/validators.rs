@@ -1,0 +1,201 @@
+//! The validators of one valley's logs: the configured set, and each published plan that the owner follows.
+//!
+//! A statement always declares its signer's configured set. Each party derives from it the signer's set under a plan, by
+//! the substitution that the signer itself makes.
+
+use std::collections::BTreeSet;
+
+use cowbridge_fba::{PlanFederation, PlanId, QuorumPolicy, QuorumRule, QuorumSet, Succession};
+use cowbridge_protocol::{ChargerId, ValidatorPlans, ValleyIndex};
+
+use crate::Replica;
+
+/// A plan that the owner follows.
+struct FollowedPlan {
+    plan: PlanId,
+    rule: QuorumRule,
+    is_open: bool,
+    /// Whether `rule` names this node.
+    is_validator: bool,
+    is_nearby: bool,
+}
+
+pub(crate) struct Validators {
+    valley: ValleyIndex,
+    /// In ascending order, starting with the configured set.
+    followed_plans: Vec<FollowedPlan>,
+    /// The followed plans that are open, or that some log has yet to leave.
+    succession: Succession,
+    follows_oversized_sets: bool,
+    has_refused_plan: bool,
+}
+
+impl Validators {
+    pub(super) fn new(
+        valley: ValleyIndex,
+        policy: &QuorumPolicy,
+        replica: &Replica,
+        follows_oversized_sets: bool,
+    ) -> Self {
+        let followed_plans = list_followed_plans(valley, policy, replica);
+        let succession = build_succession(followed_plans.iter(), replica, follows_oversized_sets);
+        Self { valley, followed_plans, succession, follows_oversized_sets, has_refused_plan: false }
+    }
+
+    /// Takes in new records. [`Self::select_plans`] must follow.
+    pub(super) fn update_records(&mut self, policy: &QuorumPolicy, replica: &Replica) {
+        self.followed_plans = list_followed_plans(self.valley, policy, replica);
+        let valley = &replica.get_directory().get_valleys().get_valley(self.valley).name;
+        let newest_plan = replica.get_directory().get_plans().list_plans(valley).next_back();
+        let is_refused =
+            newest_plan.map(|(number, _)| PlanId::Published(number)) > self.followed_plans.last().map(|last| last.plan);
+        if !std::mem::replace(&mut self.has_refused_plan, is_refused) && is_refused {
+            tracing::warn!(valley, "the configuration refuses the office's plan; this valley's logs will stall here");
+        }
+    }
+
+    /// Returns whether the owner does not follow the newest plan.
+    pub fn has_refused_plan(&self) -> bool {
+        self.has_refused_plan
+    }
+
+    /// Brings the succession up to date. Returns whether it was rebuilt, which discards all declared sets.
+    pub(super) fn select_plans(&mut self, replica: &Replica) -> bool {
+        let is_needed = |followed: &&FollowedPlan| {
+            followed.is_open || self.list_logs_under(followed.plan, replica).next().is_some()
+        };
+        let needed_plans = self.followed_plans.iter().filter(is_needed);
+        let old_plans = self.succession.list_plans().iter().map(|old| (old.plan, old.is_open));
+        let has_changed = !old_plans.eq(needed_plans.clone().map(|new| (new.plan, new.is_open)));
+        if has_changed {
+            self.succession = build_succession(needed_plans, replica, self.follows_oversized_sets);
+        }
+        has_changed
+    }
+
+    /// Lists the logs for which the term of `plan` has not ended in a final switch entry.
+    fn list_logs_under(&self, plan: PlanId, replica: &Replica) -> impl Iterator<Item = ChargerId> {
+        let logs = replica.get_directory().get_valleys().get_valley(self.valley).logs.iter().copied();
+        logs.filter(move |&log| is_under_plan(log, plan, replica))
+    }
+
+    /// Records the set in a statement of `signer`. Returns whether it is a change.
+    pub(super) fn declare_quorum_set(
+        &mut self,
+        signer: ChargerId,
+        declared_set: &QuorumSet,
+        plans: &ValidatorPlans,
+    ) -> bool {
+        self.succession.list_federations_mut().fold(false, |has_changed, (plan, federation)| {
+            let planned_set = plans.find_plan(plan).and_then(|plan| plan.apply_to(declared_set));
+            federation.declare_quorum_set(signer, planned_set.as_ref().unwrap_or(declared_set)) | has_changed
+        })
+    }
+
+    /// Returns whether that is a change.
+    pub(super) fn follow_oversized_sets(&mut self, follows_them: bool) -> bool {
+        self.succession
+            .list_federations_mut()
+            .for_each(|(_, federation)| _ = federation.follow_wide_sets(follows_them));
+        std::mem::replace(&mut self.follows_oversized_sets, follows_them) != follows_them
+    }
+
+    pub fn get_succession(&self) -> &Succession {
+        &self.succession
+    }
+
+    pub fn get_configured_set(&self) -> &QuorumSet {
+        &self.followed_plans[0].rule.quorum_set
+    }
+
+    pub(super) fn collect_members(&self) -> BTreeSet<ChargerId> {
+        self.succession.list_federations().flat_map(|federation| federation.get_members()).copied().collect()
+    }
+
+    fn list_validated_plans(&self) -> impl Iterator<Item = &FollowedPlan> {
+        self.followed_plans
+            .iter()
+            .filter(|followed| followed.is_validator && self.succession.find_plan(followed.plan).is_some())
+    }
+
+    pub(super) fn is_validator(&self) -> bool {
+        self.list_validated_plans().next().is_some()
+    }
+
+    /// Returns whether the node validates the valley only under closed plans, all of which `log` has left.
+    pub fn has_handed_over(&self, log: ChargerId, replica: &Replica) -> bool {
+        self.is_validator()
+            && self
+                .list_validated_plans()
+                .all(|followed| !followed.is_open && !is_under_plan(log, followed.plan, replica))
+    }
+
+    /// Returns whether the node lies on the way from the valley's logs to validators that still vote on them.
+    pub(super) fn is_nearby(&self, replica: &Replica) -> bool {
+        let awaits_votes = |id| {
+            let log = replica.get_log(id);
+            !log.ballot.is_stopped() && log.held > log.get_finalized()
+        };
+        let mut nearby_plans = self.followed_plans.iter().filter(|followed| followed.is_nearby);
+        nearby_plans.any(|followed| followed.is_open || self.list_logs_under(followed.plan, replica).any(awaits_votes))
+    }
+
+    /// Returns whether to request the secondary statements of `member`. A validator that a plan names needs no request:
+    /// it covers the valley once it holds the record.
+    pub(super) fn needs_secondary_scope(&self, member: ChargerId, omits_valley: bool, plans: &ValidatorPlans) -> bool {
+        let PlanFederation { plan, federation, .. } = self.succession.get_newest();
+        let Some(plan) = plans.find_plan(*plan) else { return omits_valley };
+        let may_omit_logs = omits_valley || self.succession.list_plans().iter().any(|plan| !plan.is_open);
+        may_omit_logs && federation.is_member(member) && !plan.validators.contains(&member)
+    }
+}
+
+fn is_under_plan(log: ChargerId, plan: PlanId, replica: &Replica) -> bool {
+    replica.get_terms(log).list_terms().any(|(other, range)| other == plan && range.end > replica.get_final_length(log))
+}
+
+fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Replica) -> Vec<FollowedPlan> {
+    let (valleys, plans) = (replica.get_directory().get_valleys(), replica.get_directory().get_plans());
+    let (name, own_valley) = (&valleys.get_valley(valley).name, replica.own_log.and_then(|id| valleys.find_valley(id)));
+    let configured_rule = policy.get_rule(name);
+    // The members of one set for several valleys are spread out, and what they vote on has to cross the valleys between.
+    let follow = |plan, rule: QuorumRule, is_shared: bool| {
+        let nodes = rule.quorum_set.collect_nodes();
+        let is_nearby =
+            is_shared || own_valley == Some(valley) || nodes.iter().any(|&id| valleys.find_valley(id) == own_valley);
+        FollowedPlan {
+            plan,
+            rule,
+            is_open: true,
+            is_validator: replica.own_log.is_some_and(|id| nodes.contains(&id)),
+            is_nearby,
+        }
+    };
+    let mut followed_plans =
+        vec![follow(PlanId::Founding, configured_rule.clone(), !policy.valley_rules.contains_key(name))];
+    for (number, plan) in
+        plans.list_plans(name).filter(|(_, plan)| policy.plan_consent.allows_plan(&plan.build_quorum_set()))
+    {
+        if let Some(quorum_set) = plan.apply_to(&configured_rule.quorum_set) {
+            let rule = QuorumRule { quorum_set: quorum_set.into(), fast_margin: configured_rule.fast_margin };
+            followed_plans.push(follow(PlanId::Published(number), rule, !plan.is_regional));
+        }
+    }
+    // An owner who follows no open plan keeps the last one that they did follow.
+    let first_open_plan = plans.find_first_open_plan(name).min(followed_plans[followed_plans.len() - 1].plan);
+    followed_plans.iter_mut().for_each(|followed| followed.is_open = followed.plan >= first_open_plan);
+    followed_plans
+}
+
+fn build_succession<'a>(
+    plans: impl Iterator<Item = &'a FollowedPlan>,
+    replica: &Replica,
+    follows_oversized_sets: bool,
+) -> Succession {
+    let build_plan = |followed: &FollowedPlan| {
+        let mut federation = followed.rule.build_federation(replica.own_log);
+        federation.follow_wide_sets(follows_oversized_sets);
+        PlanFederation { plan: followed.plan, is_open: followed.is_open, federation }
+    };
+    Succession::new(plans.map(build_plan).collect())
+}

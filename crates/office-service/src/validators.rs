@@ -1,0 +1,123 @@
+//! Changing the validators of each valley's logs.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, bail, ensure};
+use cowbridge_fba::FULL_FAST_MARGIN;
+pub use cowbridge_office::ValleyValidators;
+use cowbridge_protocol::ChargerId;
+use cowbridge_scenario::{Charger, DAY_S, Visit, load_traffic};
+use cowbridge_slices::{
+    DEFAULT_VALLEY_TOLERANCE, MAX_VALLEY_TOLERANCE, PlanSummary, TrafficHistory, plan_regional, read_slices,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Context};
+
+const HISTORY_S: i64 = 28 * DAY_S;
+/// Of later sessions, only those near the office are final at it.
+const FINALITY_DELAY_S: i64 = 4 * DAY_S;
+
+#[derive(Deserialize, Serialize)]
+pub struct ListValidators;
+
+impl Command for ListValidators {
+    type Output = Vec<ValleyValidators>;
+    const SUPPORTS_DRY_RUN: bool = true;
+    const NEEDS_MIRROR: bool = false;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Vec<ValleyValidators>> {
+        Ok(context.books.office.list_validators())
+    }
+}
+
+/// Plans regional sets without the convicted, retired and silent chargers, and publishes those that are a change.
+#[derive(Default, Deserialize, Serialize)]
+pub struct PublishPlan {
+    pub valley_tolerance: Option<usize>,
+    /// A CSV file of past plug-ins, to use instead of the sessions in the office's books.
+    pub history: Option<PathBuf>,
+    /// A `slices.json` or `plan.json` to publish instead of planning.
+    pub slices: Option<PathBuf>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct PublishedPlan {
+    pub changed_valleys: Vec<String>,
+    pub summary: PlanSummary,
+}
+
+impl Command for PublishPlan {
+    type Output = PublishedPlan;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<PublishedPlan> {
+        let valley_tolerance = self.valley_tolerance.unwrap_or(DEFAULT_VALLEY_TOLERANCE);
+        ensure!(
+            (1..=MAX_VALLEY_TOLERANCE).contains(&valley_tolerance),
+            "valley_tolerance={valley_tolerance} must be between 1 and {MAX_VALLEY_TOLERANCE}"
+        );
+        context.books.require_all_records()?;
+        let node = context.books.office.get_node();
+        let (directory, ids) = (node.get_replica().get_directory(), 0..node.get_replica().count_logs());
+        let describe_charger = |id: ChargerId| {
+            let info =
+                directory.get_charger(id).with_context(|| format!("the enrolment of charger={id} is missing"))?;
+            Ok(Charger { id: info.name.clone(), valley: info.valley.clone(), latitude: None, longitude: None })
+        };
+        let chargers: Vec<Charger> = ids.clone().map(describe_charger).collect::<anyhow::Result<_>>()?;
+        let visits = match &self.history {
+            Some(path) => load_traffic(path, &chargers)?.visits,
+            None => list_recent_visits(context)?,
+        };
+        let mut traffic = TrafficHistory::new(&chargers, &visits);
+        traffic.excluded_chargers.extend(ids.filter(|&id| !node.is_in_good_standing(id)));
+        traffic.excluded_chargers.extend(node.list_plan_statuses().flat_map(|status| status.silent_validators));
+        ensure!(traffic.excluded_chargers.len() < chargers.len(), "every charger is convicted, retired or silent");
+        let plan = match &self.slices {
+            Some(path) => read_slices(path, &chargers)?,
+            None => plan_regional(&traffic, valley_tolerance),
+        };
+        let is_shared =
+            plan.owner_valley_sets.is_empty() && plan.default_sets.iter().all(|set| *set == plan.default_sets[0]);
+        ensure!(is_shared, "a published plan must give every charger the same quorum sets");
+        let summary =
+            PlanSummary::new(&plan, &traffic, FULL_FAST_MARGIN).context("cannot prove quorum intersection")?;
+        let get_set = |valley| plan.valley_sets.get(valley).map_or(&plan.default_sets[0], AsRef::as_ref);
+        let sets = BTreeMap::from_iter(traffic.valley_names.iter().map(|valley| (valley.as_str(), get_set(valley))));
+        if let Some(&id) = sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_in_good_standing(id)) {
+            bail!("validator {:?} is convicted or retired", directory.format_charger(id));
+        }
+        let plans = context.books.office.draft_plans(&sets, !plan.valley_sets.is_empty())?;
+        let changed_valleys = plans.iter().map(|plan| plan.valley.clone()).collect();
+        if !context.is_dry_run {
+            context.books.office.publish_plans(plans, context.time)?;
+        }
+        Ok(PublishedPlan { changed_valleys, summary })
+    }
+}
+
+fn list_recent_visits(context: &Context) -> anyhow::Result<Vec<Visit>> {
+    let (end_time, mut driver_indexes) = (context.time - FINALITY_DELAY_S, BTreeMap::new());
+    let starts = context.books.treasury.list_session_starts(end_time - HISTORY_S..end_time)?;
+    let convert = |start: cowbridge_treasury::SessionStart| {
+        let next_index = driver_indexes.len() as u32;
+        let driver = *driver_indexes.entry(start.driver).or_insert(next_index);
+        Visit { time: start.start_time, driver, charger: start.charger, delivered_wh: 0 }
+    };
+    Ok(starts.into_iter().map(convert).collect())
+}
+
+/// Closes superseded plans without waiting for every charger to switch. Returns the valleys concerned.
+#[derive(Deserialize, Serialize)]
+pub struct ClosePlans;
+
+impl Command for ClosePlans {
+    type Output = Vec<String>;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Vec<String>> {
+        context.books.require_all_records()?;
+        Ok(context.books.office.close_plans(true, context.time)?)
+    }
+}

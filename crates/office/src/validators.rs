@@ -1,0 +1,147 @@
+//! Publishes and closes plans, and watches how much slack each valley's validators have left.
+
+use std::collections::BTreeMap;
+
+use cowbridge_fba::{PlanId, QuorumSet};
+use cowbridge_node::PlanStatus;
+use cowbridge_protocol::{ChargerId, PublicRecord, RecordNumber, Statement, ValidatorPlan};
+use serde::{Deserialize, Serialize};
+
+use crate::{Office, OfficeError};
+
+/// The validators of one valley's logs. All chargers are given by name.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct ValleyValidators {
+    pub valley: String,
+    /// The record of the newest plan, or `None` for the configured set.
+    pub plan: Option<RecordNumber>,
+    pub validator_count: usize,
+    /// The validators that may fail without blocking the set.
+    pub planned_slack: usize,
+    /// The same after the convicted, retired and silent ones. `None` if those block the set.
+    pub remaining_slack: Option<usize>,
+    pub convicted: Vec<String>,
+    pub retired: Vec<String>,
+    pub silent: Vec<String>,
+    /// Whether half of the slack is lost, or half of the tolerated Byzantine validators are convicted.
+    pub needs_new_plan: bool,
+    pub has_earlier_open_plan: bool,
+    /// The chargers in good standing whose switch to `plan` is not final at the office.
+    pub unswitched: Vec<String>,
+}
+
+impl Office {
+    /// Returns the plans that would give each valley in `sets` its set. A valley that already has it gets none.
+    pub fn draft_plans(
+        &self,
+        sets: &BTreeMap<&str, &QuorumSet>,
+        is_regional: bool,
+    ) -> Result<Vec<ValidatorPlan>, OfficeError> {
+        let current_sets =
+            BTreeMap::from_iter(self.node.list_plan_statuses().map(|status| (status.valley, status.quorum_set)));
+        let hash = ValidatorPlan::hash_quorum_set;
+        let changed_sets = sets.iter().filter(|(valley, set)| current_sets.get(**valley).map(hash) != Some(hash(set)));
+        changed_sets.map(|(valley, set)| self.draft_plan(valley, set, is_regional)).collect()
+    }
+
+    fn draft_plan(&self, valley: &str, set: &QuorumSet, is_regional: bool) -> Result<ValidatorPlan, OfficeError> {
+        let (policy, reject) =
+            (self.node.get_policy(), |reason| OfficeError::InvalidPlan { valley: valley.into(), reason });
+        set.validate().map_err(|error| reject(error.to_string()))?;
+        Statement::check_quorum_set(set).map_err(|error| reject(error.to_string()))?;
+        if !set.inner_sets.is_empty() || set.count_tolerated_members().is_none() {
+            return Err(reject("its set must have no inner sets, and a threshold above half of its validators".into()));
+        }
+        if !policy.plan_consent.allows_plan(set) {
+            return Err(reject("the office's own follow_plans or min_plan_tolerance refuses it".into()));
+        }
+        let founding_set_hash = ValidatorPlan::hash_quorum_set(&policy.get_rule(valley).quorum_set);
+        Ok(ValidatorPlan {
+            valley: valley.into(),
+            founding_set_hash,
+            is_regional,
+            threshold: set.threshold,
+            validators: set.validators.clone(),
+        })
+    }
+
+    /// Signs plans from [`Self::draft_plans`].
+    pub fn publish_plans(&mut self, plans: Vec<ValidatorPlan>, time: i64) -> Result<(), OfficeError> {
+        self.require_all_records()?;
+        self.sign_batch(|office| {
+            plans
+                .into_iter()
+                .try_for_each(|plan| office.sign_public(&PublicRecord::PlanValidators(plan), time).map(drop))
+        })
+    }
+
+    /// Returns the plan under which a new charger's log in `valley` starts, or `None` for the configured set.
+    ///
+    /// Once validators have changed, the default set may be gone. So a new valley gets the newest published set.
+    pub(crate) fn prepare_first_plan(&mut self, valley: &str, time: i64) -> Result<Option<RecordNumber>, OfficeError> {
+        let statuses = Vec::from_iter(self.node.list_plan_statuses());
+        match statuses.iter().max_by_key(|status| (status.valley == valley, status.plan)) {
+            Some(status @ &PlanStatus { plan: PlanId::Published(number), .. }) if status.valley == valley => {
+                Ok(Some(number))
+            }
+            Some(PlanStatus { plan: PlanId::Published(_), quorum_set, .. }) => {
+                let record = PublicRecord::PlanValidators(self.draft_plan(valley, quorum_set, false)?);
+                Ok(Some(self.sign_public(&record, time)?.value.number))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Closes the earlier plans of each valley whose new validators have accepted all that the old ones decided. Without
+    /// `ignores_unswitched_logs`, every log in good standing must have switched too. Returns those valleys.
+    pub fn close_plans(&mut self, ignores_unswitched_logs: bool, time: i64) -> Result<Vec<String>, OfficeError> {
+        let is_due = |status: &PlanStatus| {
+            status.has_earlier_open_plan
+                && status.is_handed_over
+                && (ignores_unswitched_logs || status.unswitched_logs.is_empty())
+        };
+        let mut valleys = Vec::new();
+        for status in Vec::from_iter(self.node.list_plan_statuses().filter(is_due)) {
+            if let PlanId::Published(plan) = status.plan {
+                self.sign_public(&PublicRecord::CloseEarlierPlans { plan }, time)?;
+                valleys.push(status.valley);
+            }
+        }
+        Ok(valleys)
+    }
+
+    pub fn list_validators(&self) -> Vec<ValleyValidators> {
+        self.node.list_plan_statuses().map(|status| self.describe_validators(status)).collect()
+    }
+
+    fn describe_validators(&self, status: PlanStatus) -> ValleyValidators {
+        let (directory, set) = (self.node.get_replica().get_directory(), &status.quorum_set);
+        let (usable, stopped): (Vec<_>, Vec<_>) =
+            set.collect_nodes().into_iter().partition(|&id| self.node.is_in_good_standing(id));
+        let (convicted, retired): (Vec<_>, Vec<_>) =
+            stopped.iter().partition(|id| self.node.get_evidence().contains_key(id));
+        let silent = Vec::from_iter(usable.iter().copied().filter(|id| status.silent_validators.contains(id)));
+        let planned_slack = set.count_blocking_nodes(&|_| false) - 1;
+        let remaining_slack =
+            set.count_blocking_nodes(&|id| stopped.contains(&id) || silent.contains(&id)).checked_sub(1);
+        let tolerated_count = set
+            .count_tolerated_members()
+            .filter(|_| set.inner_sets.is_empty())
+            .map_or(planned_slack, |count| count as usize);
+        let list_names = |ids: &[ChargerId]| ids.iter().map(|&id| directory.format_charger(id)).collect();
+        ValleyValidators {
+            valley: status.valley,
+            plan: if let PlanId::Published(number) = status.plan { Some(number) } else { None },
+            validator_count: usable.len() + stopped.len(),
+            planned_slack,
+            remaining_slack,
+            convicted: list_names(&convicted),
+            retired: list_names(&retired),
+            silent: list_names(&silent),
+            needs_new_plan: remaining_slack.is_none_or(|slack| slack < planned_slack && 2 * slack <= planned_slack)
+                || 2 * convicted.len() >= tolerated_count.max(1),
+            has_earlier_open_plan: status.has_earlier_open_plan,
+            unswitched: list_names(&status.unswitched_logs),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The swarm with validators per valley, owners who pick their own sets, and changes of plan.
+
+use std::sync::Arc;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_scenario::Scenario;
+use cowbridge_slices::{QuorumPlan, TrafficHistory, ValleySets};
+use cowbridge_testbed::PlanChange;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::replay::Replay;
+use crate::swarm::{check_seeds, draw_replay, read_seeds};
+
+/// Draws a flat set of up to ten chargers with no more faulty members than it tolerates.
+fn draw_set(scenario: &Scenario, rng: &mut ChaCha8Rng) -> QuorumSet {
+    let survivors = scenario.list_surviving_honest_chargers();
+    let tolerated_count = rng.random_range(1..=3).min((survivors.len() - 1) / 2);
+    let mut members = survivors.iter().copied().choose_multiple(rng, 2 * tolerated_count + 1);
+    let others = (0..scenario.chargers.len() as u32).filter(|charger| !members.contains(charger));
+    let (honest, faulty): (Vec<u32>, Vec<_>) = others.partition(|charger| survivors.contains(charger));
+    members.extend(
+        faulty.into_iter().choose_multiple(rng, tolerated_count).into_iter().chain(honest).take(tolerated_count),
+    );
+    QuorumSet::new_flat(2 * tolerated_count as u32 + 1, members)
+}
+
+fn draw_valley_sets(scenario: &Scenario, rng: &mut ChaCha8Rng) -> ValleySets {
+    let valleys = TrafficHistory::new(&scenario.chargers, &[]).valley_names.into_iter();
+    valleys.map(|valley| (valley, draw_set(scenario, rng).into())).collect()
+}
+
+/// Half of the seeds start with one backbone. Three quarters change the plan, up to three times, while sales go on.
+fn draw_regional_replay(seed: u64) -> Replay {
+    let (replay, rng) = (draw_replay(seed), &mut ChaCha8Rng::seed_from_u64(seed));
+    let scenario = &replay.scenario;
+    let mut plan = QuorumPlan::from(vec![draw_set(scenario, rng); scenario.chargers.len()]);
+    if rng.random() {
+        plan.valley_sets = draw_valley_sets(scenario, rng);
+    }
+    // The office has the sets of charger 0.
+    let owner_count = rng.random_range(0..=2);
+    for owner in (1..scenario.chargers.len()).choose_multiple(rng, owner_count) {
+        let validators = vec![*scenario.list_surviving_honest_chargers().choose(rng).expect("charger 0 survives")];
+        let require =
+            |set: &QuorumSet| QuorumSet { threshold: 2, validators: validators.clone(), inner_sets: vec![set.clone()] };
+        plan.default_sets[owner] = require(&plan.default_sets[owner]);
+        let sets = plan.valley_sets.iter().map(|(valley, set)| (valley.clone(), Arc::new(require(set))));
+        plan.owner_valley_sets.insert(owner as u32, sets.collect());
+    }
+    let last_sale_time = scenario.contacts.iter().rfind(|contact| contact.requested_wh > 0).map_or(0, |sale| sale.time);
+    let mut plan_changes = Vec::new();
+    for _ in 0..rng.random_range(0..=3) {
+        let (time, sets) = (rng.random_range(0..=last_sale_time), draw_valley_sets(scenario, rng));
+        plan_changes.push(PlanChange { time, sets, is_regional: rng.random() });
+    }
+    Replay { quorum_sets: plan, plan_changes, ..replay }
+}
+
+#[test]
+fn promises_hold_with_regional_sets_and_changes_of_plan() {
+    check_seeds(&Vec::from_iter(read_seeds(0..40)), draw_regional_replay);
+}
