@@ -235,3 +235,12 @@ Held-out seeds with `--one-exchange` and the whole drain, measured once after th
 | 5 | 58.1 / 82.9 | 62.3 / 86.8 | 61.1 / 86.6 |
 
 Seeds 2, 3 and 4 meet the aim of 85 h. Seed 5 misses it: its p99 hardly moved, and its unlimited figure leaves only 2.1 h. In the model the remaining gap is still the download's, and 30 kB more per window is worth 1.4 h.
+
+## In the default
+
+The fast path is now on by default, at the full margin only. Its one precondition is local: a charger counts only members whose statements declare its own set.
+Unless the liars split that set, the honest ones among them are a quorum that nobody can block, so every charger that is intertwined with it agrees, whatever its set.
+`one_exchange_holds_with_owners_who_pick_their_own_sets` checks this on random systems in which a third of the owners pick an arbitrary set.
+
+One case stays weaker than two exchanges, and no local check can see it: the conflict of the first table above, beside an owner with a stricter set, once the liars split the
+charger's *own* set. `one_exchange = false` is for that.
