@@ -247,14 +247,16 @@ impl Committee {
 
     /// Returns per side how far its claims could help to finalize, if they all lay on the followed branches.
     fn find_finalizable_lengths(&self, batch: usize) -> [Lanes; 2] {
-        let get_claimed = |id, side| match Some(id) == self.federation.get_own_node() {
+        let get_claimed = |id, side| match Some(id) == self.get_federation().get_own_node() {
             true => [u32::MAX; LANE_COUNT],
             false => self.get_claimed_lengths(id, side, batch),
         };
         let get_backed = |id| combine_lanes(&get_claimed(id, Side::Voted), &get_claimed(id, Side::Accepted), u32::max);
-        let fast_lengths = self.federation.find_fast_lengths(get_backed);
-        let quorum_lengths = self.federation.find_quorum_lengths(|id| get_claimed(id, Side::Accepted));
-        [fast_lengths, combine_lanes(&fast_lengths, &quorum_lengths, u32::max)]
+        self.get_succession().list_federations().fold(Default::default(), |[voted, accepted], federation| {
+            let voted = combine_lanes(&voted, &federation.find_fast_lengths(get_backed), u32::max);
+            let quorum_lengths = federation.find_quorum_lengths(|id| get_claimed(id, Side::Accepted));
+            [voted, combine_lanes(&voted, &combine_lanes(&accepted, &quorum_lengths, u32::max), u32::max)]
+        })
     }
 
     /// Verifies what new statements and entries allow, and marks the valley as dirty if that can change a conclusion.
