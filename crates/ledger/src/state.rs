@@ -76,6 +76,9 @@ pub enum PostingKind {
 }
 
 impl PostingKind {
+    /// The name of an entry without postings, which holds only a charger's report.
+    pub const REPORT_NAME: &str = "report";
+
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::OpenAccount { .. } => "open_account",

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_ledger::LogState;
+use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{Node, Replica};
 use cowbridge_protocol::{BLOCK_LENGTH, Hash};
 use cowbridge_sync::{RecordSet, pack_records};
@@ -100,17 +100,25 @@ pub fn read_ledger(
     let mut rows = Vec::new();
     for charger in 0..replica.count_logs() {
         let is_complete = replica.replay_final_entries(&mut LogState::new(charger), |entry| {
+            let (sequence, entry_hash) = (entry.sequence.into(), *entry.hash);
+            let mut push_row = |operation: &'static str, driver, debit_wh| {
+                rows.push(audit::LedgerRow {
+                    charger,
+                    sequence,
+                    entry_hash,
+                    operation: operation.into(),
+                    driver,
+                    debit_wh,
+                });
+            };
+            if entry.postings.is_empty() {
+                push_row(PostingKind::REPORT_NAME, None, 0);
+            }
             let mut authorization_bytes = 0;
             for posting in entry.postings {
                 authorization_bytes += posting.kind.count_authorization_bytes();
-                rows.push(audit::LedgerRow {
-                    charger,
-                    sequence: entry.sequence.into(),
-                    entry_hash: *entry.hash,
-                    operation: posting.kind.get_name().into(),
-                    driver: driver_indexes.get(posting.driver as usize).copied(),
-                    debit_wh: posting.kind.get_debit_wh(),
-                });
+                let driver = driver_indexes.get(posting.driver as usize).copied();
+                push_row(posting.kind.get_name(), driver, posting.kind.get_debit_wh());
             }
             metrics.add(
                 "ledger_bytes.authorizations",

@@ -80,6 +80,18 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
         let mut write_entry = |entry: AppliedEntry| {
             let time = directory.get_roster().start_time + 60 * i64::from(entry.state.get_minute());
             let (time, hash) = (OrEmpty(Timestamp::from_second(time).ok()), hex::encode(entry.hash));
+            if entry.postings.is_empty() {
+                return writer.write_row(&[
+                    &name,
+                    &entry.sequence,
+                    &hash,
+                    &PostingKind::REPORT_NAME,
+                    &"",
+                    &0,
+                    &"",
+                    &time,
+                ]);
+            }
             entry.postings.iter().try_for_each(|posting| {
                 let (operation, debit_wh) = (posting.kind.get_name(), posting.kind.get_debit_wh());
                 let amount_wh = OrEmpty(get_amount_wh(&posting.kind));
