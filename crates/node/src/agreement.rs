@@ -20,7 +20,7 @@ impl Node {
             self.verify_statements(0..self.committees.list_committees().len());
             let (dirty_valleys, mut has_finalized) = (self.replica.take_dirty_valleys(), false);
             if dirty_valleys.is_empty() {
-                if self.committees.take_plan_change() {
+                if self.committees.take_coverage_change() {
                     self.is_statement_stale = [true; 2];
                 }
                 return;

@@ -231,7 +231,13 @@ fn blocked_region_stalls_no_log_that_does_not_cite_it() {
         set_policy(&mut cooperative, charger, |policy| _ = policy.valley_rules.insert("valley-1".into(), rule));
     }
     cooperative.buy_energy(0, ORIGIN, 1_000).unwrap();
-    let order = cooperative.founding.sign_order(TransferOrder { driver: 0, source: ORIGIN, destination: 0, limit_wh: 5_000, nonce: 1 });
+    let order = cooperative.founding.sign_order(TransferOrder {
+        driver: 0,
+        source: ORIGIN,
+        destination: 0,
+        limit_wh: 5_000,
+        nonce: 1,
+    });
     let operation = Operation::TransferOut { account: 0, destination: 0, amount_wh: 5_000, limit_wh: 5_000, nonce: 1 };
     let node = cooperative.machines[ORIGIN as usize].charger.get_node_mut();
     node.append_entry(vec![operation], order.signature.as_bytes(), cooperative.time).unwrap();

@@ -18,7 +18,7 @@ pub(crate) struct Committees {
     follows_oversized_sets: bool,
     /// The enrolled chargers and the plan records that `committees` accounts for.
     roster_size: usize,
-    has_plan_change: bool,
+    has_coverage_change: bool,
     is_validator: bool,
 }
 
@@ -30,7 +30,7 @@ impl Committees {
             statements: StatementCache::default(),
             follows_oversized_sets,
             roster_size: 0,
-            has_plan_change: false,
+            has_coverage_change: false,
             is_validator: false,
         }
     }
@@ -56,13 +56,13 @@ impl Committees {
     }
 
     fn apply_plan_change(&mut self, replica: &mut Replica) {
-        (self.is_validator, self.has_plan_change) = (self.committees.iter().any(Committee::is_validator), true);
+        (self.is_validator, self.has_coverage_change) = (self.committees.iter().any(Committee::is_validator), true);
         self.distribute_cached_statements(replica);
     }
 
     /// Returns whether the logs that the node's statements cover may have changed since the last call.
-    pub fn take_plan_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_plan_change)
+    pub fn take_coverage_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_coverage_change)
     }
 
     pub fn get_policy(&self) -> &QuorumPolicy {
@@ -160,8 +160,9 @@ impl Committees {
             |cache: &StatementCache| own_log.map(|id| Scope::BOTH.map(|scope| cache.is_requested(id, scope)));
         let old_requests = list_requests(&self.statements);
         self.statements.merge_interest(positions, time);
-        // A new voter verifies more.
+        // A new voter verifies more, and a former validator covers more logs.
         if list_requests(&self.statements) != old_requests {
+            self.has_coverage_change = true;
             replica.mark_all_dirty();
         }
     }
