@@ -11,8 +11,9 @@ use cowbridge_node::{Disks, provision_identity};
 use cowbridge_office::{Office, create_genesis};
 use cowbridge_office_service::OfficeDirectory;
 use cowbridge_protocol::{
-    CHANNEL_STEP_COUNT, ChargerId, ChargerInfo, Claim, Directory, DriverId, Entry, LedgerKey, Openings, Operation,
-    RecordNumber, STEP_WH, SecretKey, Segment, SegmentWriter, Statement, StatementDraft, TopUpRequest,
+    CHANNEL_STEP_COUNT, ChargerId, ChargerInfo, Claim, Directory, DriverId, Entry, LedgerKey, LogClaims, Openings,
+    Operation, RecordNumber, STEP_WH, SecretKey, SectionDraft, Segment, SegmentWriter, Statement, StatementDraft,
+    TopUpRequest,
 };
 use cowbridge_runtime::{FileFormat, GenesisFile, get_unix_time};
 use cowbridge_storage::FileDisk;
@@ -175,7 +176,9 @@ pub fn generate_office(directory: &OfficeDirectory, month_count: u32) -> Result<
         let (claims, counter) =
             (Vec::from_iter(logs.iter().map(|log| [get_claim(log); 2])), ((time - start_time) / 60) as u32);
         for signer in 0..VALIDATOR_COUNT {
-            let draft = StatementDraft { signer, counter, quorum_set: &quorum_set, claims: &claims, singles: &[] };
+            let logs = (0..).zip(&claims).map(|(log, &claims)| LogClaims { log, claims, ..LogClaims::default() });
+            let sections = vec![SectionDraft { quorum_set: &quorum_set, logs: logs.collect() }];
+            let draft = StatementDraft { signer, counter, sections, ..StatementDraft::default() };
             node.receive_statement(Statement::sign(&roster, &derive_key("charger", signer), &draft).as_bytes(), time)?;
         }
         for bytes in messages {

@@ -156,11 +156,10 @@ impl Cooperative {
         let identity = load_identity(&FileDisk::open_read_only(&path.join("secure")).unwrap()).unwrap();
         let network = GenesisFile::read(&path.join("genesis")).unwrap().unseal_network(&identity).unwrap();
         let installed = ChargerConfig::read(&path.join("charger.toml")).unwrap().open_charger().unwrap();
-        let (quorum_set, mut secure_disk) =
-            (installed.get_node().get_federation().get_own_set().clone(), MemoryDisk::new());
+        let (policy, mut secure_disk) = (installed.get_node().get_policy().clone(), MemoryDisk::new());
         provision_identity(&mut secure_disk, &identity).unwrap();
         let disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(secure_disk) };
-        self.chargers.push(Charger::open(network, quorum_set, disks).unwrap());
+        self.chargers.push(Charger::open(network, policy, disks).unwrap());
     }
 
     fn create_phone(&self, index: usize) -> Phone {
