@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use cowbridge_node::ScrubCursor;
 use cowbridge_runtime::{CONTACT_TIMEOUT, Limits, MAX_CONNECTION_COUNT, accept_connections, serve_contact};
 
 use crate::client::answer_request;
@@ -24,6 +25,8 @@ const MAX_DUTY_INTERVAL: Duration = Duration::from_secs(600);
 /// After a round of duties, contacts get this many times its duration before the next.
 const IDLE_FACTOR: u32 = 9;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
+const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(20);
+const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(86_400);
 
 /// A server for the service's requests, such as the console. The daemon ends when it returns.
 pub type Frontend = Box<dyn FnOnce(Arc<OfficeService>) -> anyhow::Result<()> + Send>;
@@ -55,6 +58,7 @@ impl Daemon {
                 }
             }
         }));
+        daemon.add_frontend(Box::new(|service| scrub_archive(&service)));
         Ok(daemon)
     }
 
@@ -90,6 +94,17 @@ impl OfficeService {
     /// Makes the daemon run its duties soon. Call it after a contact.
     pub fn schedule_duties(&self) {
         self.has_updates.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Reads the whole archive daily, so that damage is found while chargers can still repair it.
+fn scrub_archive(service: &OfficeService) -> ! {
+    loop {
+        let mut cursor = ScrubCursor::default();
+        while service.lock_books().office.get_node().scrub_archive(&mut cursor) {
+            thread::sleep(SCRUB_STEP_INTERVAL);
+        }
+        thread::sleep(SCRUB_PASS_INTERVAL);
     }
 }
 
