@@ -6,62 +6,136 @@
 use std::collections::BTreeSet;
 
 use cowbridge_ledger::Citations;
-use cowbridge_protocol::{DriverId, GrantTotals, Operation, PrivateRecord};
+use cowbridge_protocol::{
+    ChargerId, DriverId, GrantKind, GrantTotals, Operation, PrivateRecord, RESERVE, RecordNumber,
+};
 
 use crate::Charger;
+use crate::deferred::OrderFilter;
 
 /// Bounds the records that one offer reads. Credit from older grants has mostly been deposited, which shows it in a log.
 const MAX_COUNTED_GRANT_COUNT: usize = 32;
 
+struct Solvency {
+    /// All credit less all debts.
+    net_wh: i64,
+    /// The debts that no known grant covers.
+    debt_wh: i64,
+}
+
 impl Charger {
-    /// Returns the most that this charger would sell to `driver` beyond `escrow_wh`, their escrow here.
-    pub(crate) fn compute_advance_limit_wh(&self, driver: DriverId, escrow_wh: u32) -> u32 {
+    /// Returns how much of `requested_wh` this charger would sell to `driver`, whose escrow here is `escrow_wh`. That is
+    /// more than the escrow by an advance, and less if debts elsewhere need the escrow.
+    pub(crate) fn limit_sale_wh(&self, driver: DriverId, requested_wh: u32, escrow_wh: u32) -> u32 {
         let replica = self.node.get_replica();
-        let (Some((_, terms)), Ok(state)) = (replica.find_allowance(), self.node.get_own_state()) else { return 0 };
-        let cap_headroom_wh = terms.cap_wh.saturating_sub(state.get_advances().sum_outstanding_wh());
-        if cap_headroom_wh == 0 {
-            return 0;
+        let (Some((_, terms)), Ok(state)) = (replica.find_allowance(), self.node.get_own_state()) else {
+            return requested_wh.min(escrow_wh);
+        };
+        let has_debt =
+            |&log: &_| replica.get_checked_state(log).is_some_and(|state| state.get_advances().get_debt_wh(driver) > 0);
+        let mut logs = BTreeSet::from_iter((0..replica.count_logs()).filter(has_debt));
+        if logs.is_empty() && requested_wh <= escrow_wh {
+            return requested_wh;
         }
+        let cap_headroom_wh = terms.cap_wh.saturating_sub(state.get_advances().sum_outstanding_wh());
+        let compute_limit_wh = |logs| {
+            let Solvency { net_wh, debt_wh } = self.assess_solvency(driver, logs, escrow_wh);
+            let advance_wh = (i64::from(terms.driver_limit_wh) - debt_wh).clamp(0, cap_headroom_wh.into());
+            let permitted_wh = (i64::from(escrow_wh) + advance_wh).min(requested_wh.into());
+            if net_wh >= permitted_wh { Ok(permitted_wh as u32) } else { Err(net_wh.max(0) as u32) }
+        };
+        logs.insert(self.id);
+        // Credit from old grants and from transfers is found only by reading every account.
+        let search_all_logs = |_| compute_limit_wh(replica.list_logs_with_account(driver).chain([self.id]).collect());
+        let (Ok(limit_wh) | Err(limit_wh)) = compute_limit_wh(logs).or_else(search_all_logs);
+        limit_wh
+    }
+
+    /// Sums the driver's accounts in `logs`, and in those that the genesis file and recent grants name.
+    fn assess_solvency(&self, driver: DriverId, mut logs: BTreeSet<ChargerId>, escrow_wh: u32) -> Solvency {
+        let replica = self.node.get_replica();
         let mut totals = GrantTotals::default();
         let grants = Vec::from_iter(replica.list_recent_grants(driver).take(MAX_COUNTED_GRANT_COUNT));
         grants.iter().rev().for_each(|(_, grant)| totals.add_grant(grant));
-        let has_debt =
-            |&log: &_| replica.get_checked_state(log).is_some_and(|state| state.get_advances().get_debt_wh(driver) > 0);
         let openings = replica.get_openings().get_member(driver).into_iter().flat_map(|member| &member.openings);
-        let mut logs = BTreeSet::from_iter((0..replica.count_logs()).filter(has_debt));
-        logs.extend(openings.map(|opening| opening.charger).chain(totals.totals_wh.keys().copied()).chain([self.id]));
-        let (mut net_wh, mut debt_wh) = (-i64::from(escrow_wh), 0);
+        logs.extend(openings.map(|opening| opening.charger).chain(totals.totals_wh.keys().copied()));
+        let (mut net_wh, mut debt_wh) = (0, 0);
+        // Too high if settlements precede the counted grants. The driver limit binds in any case.
+        let mut reserve_wh = i64::from(totals.get_total_wh(RESERVE)) - totals.get_cancelled_wh(RESERVE);
         for (log, row) in self.node.describe_accounts(driver, logs, &[]) {
+            reserve_wh += i64::from(row.recalled_wh);
             // A debt to a stopped log can never be repaid, and is no fault of the driver's.
             if self.node.is_in_good_standing(log) {
-                let position_wh = row.compute_net_wh(totals.get_total_wh(log));
-                net_wh += position_wh + row.sum_incoming_wh();
-                debt_wh += (-position_wh).max(0);
+                let position_wh = row.compute_net_wh(totals.get_total_wh(log)) + row.sum_incoming_wh();
+                // `escrow_wh` includes closes that are not in the log yet.
+                net_wh += if log == self.id && escrow_wh > 0 { position_wh.max(escrow_wh.into()) } else { position_wh };
+                debt_wh += (-row.compute_net_wh(totals.get_total_wh(log))).max(0);
             }
         }
-        net_wh.min(i64::from(terms.driver_limit_wh) - debt_wh).clamp(0, cap_headroom_wh.into()) as u32
+        Solvency { net_wh: net_wh + reserve_wh.max(0), debt_wh }
+    }
+
+    /// Returns the citation of a new allowance, if an advance needs it or if it lowers the cap: the office counts the
+    /// old cap as a possible loss until then.
+    pub(crate) fn draft_allowance_citation(&self, is_lending: bool) -> Option<Operation> {
+        let (record, terms) = self.node.get_replica().find_allowance()?;
+        let cited = self.node.get_own_state().ok()?.get_advances().get_allowance();
+        let is_needed =
+            cited.is_none_or(|(number, cited)| number < record && (is_lending || terms.cap_wh <= cited.cap_wh));
+        is_needed.then_some(Operation::CiteAllowance { record })
+    }
+
+    /// Returns a record's content, and the minute at which it was signed.
+    fn read_dated_record(&self, number: RecordNumber) -> Option<(PrivateRecord, u32)> {
+        let replica = self.node.get_replica();
+        let (record, annex) =
+            replica.read_record(number)?.value.read_annexed(replica.get_network(), replica.get_ledger_key())?;
+        Some((record, annex.map_or(0, |annex| annex.elapsed_s / 60)))
     }
 
     /// Returns a deposit for each debtor for whom a grant has arrived. A debtor may never come back, so unlike other
     /// credit this does not wait for their next visit.
-    pub(crate) fn draft_collections(&mut self) -> Vec<Operation> {
+    pub(crate) fn draft_collections(&mut self, filter: OrderFilter) -> Vec<Operation> {
         let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return Vec::new() };
-        if self.find_outage().is_some() {
-            return Vec::new();
-        }
         let (previous, mut deposits) = (std::mem::take(&mut self.deposited_grants), Vec::new());
         for (driver, _) in state.get_advances().list_debts() {
             let Some(record) = replica.find_grant_record(driver) else { continue };
             if !previous.contains(&record)
-                && let Some(PrivateRecord::Grant(grant)) = replica.read_private_record(record)
+                && let Some((PrivateRecord::Grant(grant), minute)) = self.read_dated_record(record)
                 && let Some(account) = state.find_account(driver)
                 && grant.find_total(self.id) > Some(state.list_accounts()[account as usize].deposited_wh)
             {
-                deposits.push(Operation::Deposit { account, record });
+                deposits.extend(filter.is_request_due(minute).then_some(Operation::Deposit { account, record }));
             } else {
                 self.deposited_grants.insert(record);
             }
         }
         deposits
+    }
+
+    /// Executes the office's recalls, except those that a top-up has followed: that has repaid the debt.
+    pub(crate) fn execute_recalls(&mut self, filter: OrderFilter, time: i64) {
+        let records = self.node.get_replica().list_recalls().filter(|record| !self.handled_recalls.contains(record));
+        for record in Vec::from_iter(records) {
+            let Some(PrivateRecord::Recall(recall)) = self.node.get_replica().read_private_record(record) else {
+                continue;
+            };
+            let (driver, Ok(state)) = (recall.driver, self.node.get_own_state()) else { return };
+            let later_grants =
+                self.node.get_replica().list_recent_grants(driver).take_while(|&(number, _)| number > record);
+            if state.get_recalled(driver).is_some_and(|recalled| record <= recalled.record) || { later_grants }
+                .any(|(_, grant)| matches!(grant.kind, GrantKind::TopUp { .. }))
+            {
+                self.handled_recalls.insert(record);
+            } else if filter.is_request_due(recall.minute)
+                && let Ok(draft) = self.draft_account(driver)
+                && let amount_wh @ 1.. = recall.find_limit_wh(self.id).unwrap_or(0).min(draft.account.escrow_wh)
+            {
+                let operation = Operation::Recall { account: draft.account_index, record, amount_wh };
+                if let Err(error) = self.append_draft(draft, vec![operation], &[], time) {
+                    tracing::error!(%error, driver, "cannot execute a recall");
+                }
+            }
+        }
     }
 }

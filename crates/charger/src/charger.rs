@@ -41,6 +41,8 @@ pub struct Charger {
     pub(crate) write_deficits: Option<WriteDeficits>,
     /// The debtors' latest grants that are known to be deposited. This spares each purchase from reading them.
     pub(crate) deposited_grants: HashSet<RecordNumber>,
+    /// Likewise, the recalls that are known to be executed or void.
+    pub(crate) handled_recalls: HashSet<RecordNumber>,
 }
 
 impl Charger {
@@ -59,6 +61,7 @@ impl Charger {
             tuning: Tuning::default(),
             write_deficits: None,
             deposited_grants: HashSet::new(),
+            handled_recalls: HashSet::new(),
         })
     }
 

@@ -22,12 +22,17 @@ const REPAYMENT_TIMEOUT_MINUTES: u32 = 120 * 60;
 
 /// Decides which orders a contact acts on.
 #[derive(Clone, Copy)]
-struct OrderFilter {
+pub(crate) struct OrderFilter {
     is_purchase: bool,
     minute: u32,
 }
 
 impl OrderFilter {
+    /// Applies to requests, and to the office's recalls and repayments, by the minute at which they were signed.
+    pub fn is_request_due(self, minute: u32) -> bool {
+        self.is_due(minute, REQUEST_TIMEOUT_MINUTES)
+    }
+
     /// An order's `nonce` is the minute at which the wallet signed it, or a later one after a wrong clock.
     fn is_due(self, nonce: u32, timeout_minutes: u32) -> bool {
         self.is_purchase || self.minute.saturating_sub(nonce) <= timeout_minutes
@@ -45,7 +50,8 @@ impl Charger {
         let filter = OrderFilter { is_purchase, minute };
         self.execute_requests(filter, time);
         self.collect_repayments(filter, time);
-        let deposits = if is_purchase { self.draft_collections() } else { Vec::new() };
+        self.execute_recalls(filter, time);
+        let deposits = if self.find_outage().is_none() { self.draft_collections(filter) } else { Vec::new() };
         self.write_closes(deposits, time);
         self.switch_plan(time);
     }
@@ -82,8 +88,7 @@ impl Charger {
             NoticeKind::IncomingTransfer { .. } => !state.has_passed_transfer(source, notice.sequence),
             NoticeKind::ForeignTransfer { .. } => true,
             NoticeKind::TransferRequest(order) => {
-                let is_due = orders.len() < MAX_REQUESTS_PER_CONTACT
-                    && filter.is_due(order.value.nonce, REQUEST_TIMEOUT_MINUTES);
+                let is_due = orders.len() < MAX_REQUESTS_PER_CONTACT && filter.is_request_due(order.value.nonce);
                 orders.extend(is_due.then(|| order.clone()));
                 !is_due
             }
@@ -92,7 +97,7 @@ impl Charger {
         orders.iter().for_each(|order| _ = self.take_order(order, time));
     }
 
-    /// Takes in the credit that has arrived for debtors, which repays them. They may never come back, so unlike other
+    /// Takes in the transfers that have arrived for debtors, which repays them. They may never come back, so unlike other
     /// credit it does not wait for their own next visit.
     fn collect_repayments(&mut self, filter: OrderFilter, time: i64) {
         let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return };

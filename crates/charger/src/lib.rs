@@ -4,6 +4,7 @@
 
 mod admission;
 mod advance;
+mod authorization;
 mod blocking;
 mod charger;
 mod contact;

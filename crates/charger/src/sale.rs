@@ -2,9 +2,10 @@
 
 use cowbridge_ledger::{Account, Rejection, Violation};
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{CHANNEL_STEP_COUNT, DriverId, Operation, PublicKey, Receipt, ReceiptTerms, count_steps};
-use cowbridge_sync::{ChannelOffer, Customer, Offer, Payment, Refusal};
+use cowbridge_protocol::{CHANNEL_STEP_COUNT, DriverId, PublicKey, Receipt, ReceiptTerms};
+use cowbridge_sync::{ChannelOffer, Customer, Offer, Refusal};
 
+use crate::authorization::Authorization;
 use crate::write_limit::WriteKind;
 use crate::{Charger, Session};
 
@@ -25,11 +26,13 @@ impl Charger {
             (receipt, is_running)
         });
         let Account { escrow_wh, order_nonce, .. } = draft.account;
-        let needs_advance = purchase.is_some_and(|purchase| purchase.requested_wh > escrow_wh);
+        let requested_wh = purchase.map_or(0, |purchase| purchase.requested_wh);
+        let limit_wh = if requested_wh > 0 { self.limit_sale_wh(driver, requested_wh, escrow_wh) } else { 0 };
         Ok(Offer {
             escrow_wh,
             incoming_wh: draft.incoming_wh,
-            advance_limit_wh: if needs_advance { self.compute_advance_limit_wh(driver, escrow_wh) } else { 0 },
+            advance_limit_wh: limit_wh.saturating_sub(escrow_wh),
+            withheld_wh: if limit_wh < requested_wh { escrow_wh.saturating_sub(limit_wh) } else { 0 },
             order_nonce,
             payment_end: draft.account.get_last_payment().map_or(0, |sequence| sequence + 1),
             channel,
@@ -68,7 +71,7 @@ impl Charger {
     pub(crate) fn take_payment(
         &mut self,
         (driver, connector): (DriverId, u16),
-        payment: &Payment,
+        payment: Authorization,
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,
     ) -> Result<Result<Receipt, Refusal>, NodeError> {
@@ -76,44 +79,25 @@ impl Charger {
             Ok(draft) => draft,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        let channel = draft.account.channel;
-        if (channel.number, u32::from(channel.position)) == (payment.channel_number, payment.position)
-            && payment.position > 0
-        {
+        if payment.is_repeated(&draft.account.channel) {
             return Ok(self.reissue_receipt(&draft.account).ok_or(Refusal::InvalidPayment));
         }
-        let (number, position) = payment
-            .opening
-            .as_ref()
-            .map_or((channel.number, channel.position), |opening| (opening.value.channel.number, 0));
-        let admission = if (number, u32::from(position) + count_steps(payment.amount_wh))
-            != (payment.channel_number, payment.position)
-            || !(payment.opening.is_some() || channel.has_current_link())
-        {
+        let (amount_wh, escrow_wh) = (payment.get_amount_wh(), draft.account.escrow_wh);
+        let advanced_wh = amount_wh.saturating_sub(escrow_wh);
+        let admission = if !payment.continues_channel(&draft.account.channel) {
             Err(Refusal::InvalidPayment)
+        } else if amount_wh > self.limit_sale_wh(driver, amount_wh, escrow_wh) {
+            Err(Refusal::NoEscrow)
         } else {
+            // A deposit earns write budget, and costs its driver a top-up.
             self.check_connector(connector, is_connector_available)
                 .and_then(|()| if draft.has_deposit() { Ok(()) } else { self.admit_write(driver, WriteKind::Payment) })
         };
-        let (account, amount_wh) = (draft.account_index, payment.amount_wh);
-        let advanced_wh = amount_wh.saturating_sub(draft.account.escrow_wh);
-        let payment_operation = match admission.and_then(|()| match advanced_wh {
-            0 => Ok(Operation::Payment { account, amount_wh }),
-            _ => (self.node.get_replica().find_allowance())
-                .filter(|_| advanced_wh <= self.compute_advance_limit_wh(driver, draft.account.escrow_wh))
-                .map(|(record, _)| Operation::AdvancedPayment { account, amount_wh, advanced_wh, record })
-                .ok_or(Refusal::NoEscrow),
-        }) {
-            Ok(operation) => operation,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        let (mut operations, mut authorizations) = (Vec::new(), Vec::new());
-        if let Some(opening) = &payment.opening {
-            operations.push(Operation::OpenChannel { account, number, root: opening.value.root });
-            authorizations.extend(opening.signature.as_bytes());
+        if let Err(refusal) = admission {
+            return Ok(Err(refusal));
         }
-        operations.push(payment_operation);
-        authorizations.extend(payment.link);
+        let mut operations = Vec::from_iter(self.draft_allowance_citation(advanced_wh > 0));
+        let authorizations = payment.append_operations(draft.account_index, advanced_wh, &mut operations);
         let claim = match self.append_draft(draft, operations, &authorizations, time) {
             Ok(claim) => claim,
             Err(NodeError::Rejected(rejection)) => return Ok(Err(explain_rejection(&rejection))),

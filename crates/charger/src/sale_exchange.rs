@@ -7,6 +7,7 @@ use cowbridge_sync::{
 };
 
 use crate::Charger;
+use crate::authorization::Authorization;
 
 const MAX_ORDER_COUNT: usize = 8;
 
@@ -69,9 +70,10 @@ impl SaleExchange {
                 }
                 offer.map_or_else(Message::Refusal, Message::Offer)
             }
-            (Message::Payment(payment), Some((driver, Some(connector)))) => {
+            (message, Some((driver, Some(connector)))) if Authorization::from_message(&message).is_some() => {
                 self.advance_step(Step::Payment, Step::Orders)?;
-                match charger.take_payment((driver, connector), &payment, is_connector_available, time)? {
+                let payment = Authorization::from_message(&message).expect("the guard has checked it");
+                match charger.take_payment((driver, connector), payment, is_connector_available, time)? {
                     Ok(receipt) => {
                         // If this charger is destroyed next, the receipt is worth something only with the entries
                         // before it.

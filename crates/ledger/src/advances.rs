@@ -14,7 +14,20 @@ pub struct Advances {
     debts_wh: BTreeMap<DriverId, u32>,
 }
 
+/// What the office has recalled from one account.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Recalled {
+    /// The last recall that the account has cited.
+    pub record: RecordNumber,
+    pub total_wh: u32,
+}
+
 impl Advances {
+    /// Returns the newest allowance that the log has cited.
+    pub fn get_allowance(&self) -> Option<(RecordNumber, AllowanceTerms)> {
+        self.allowance
+    }
+
     pub fn get_debt_wh(&self, driver: DriverId) -> u32 {
         self.debts_wh.get(&driver).copied().unwrap_or(0)
     }

@@ -12,7 +12,7 @@ pub mod v1;
 
 pub use account::{Account, Channel, OpenSession};
 pub use accounts::Accounts;
-pub use advances::Advances;
+pub use advances::{Advances, Recalled};
 pub use chain::Chain;
 pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};

@@ -52,7 +52,7 @@ pub enum Violation {
     OrderReused { nonce: u32, previous_nonce: u32 },
     #[error("sequence={sequence} of charger={log} does not follow the last transfer taken from there")]
     TransferReused { log: ChargerId, sequence: u32 },
-    #[error("a transfer names its own source as the destination, or exceeds its order")]
+    #[error("a transfer names its own source as the destination, or exceeds its order or recall")]
     MalformedTransfer,
     #[error("session_index={session_index} is not open, or returned_wh={returned_wh} exceeds its payment")]
     MalformedClose { session_index: u32, returned_wh: u32 },

@@ -10,7 +10,7 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::transition::Transition;
-use crate::{Accounts, Advances, OpenSession, Rejection, WRITE_BUDGET_CAPACITY};
+use crate::{Accounts, Advances, OpenSession, Recalled, Rejection, WRITE_BUDGET_CAPACITY};
 
 /// Entries between two bases of the accounts. Each base costs a comparison of all accounts, and the accounts changed
 /// since the last one are private.
@@ -73,6 +73,9 @@ pub enum PostingKind {
     ExpiringRequest(Option<Box<Signed<TransferOrder>>>),
     Advance { amount_wh: u32 },
     Repayment { amount_wh: u32 },
+    // Follows a payment that a signature authorizes.
+    SignPayment,
+    Recall { record: RecordNumber, amount_wh: u32 },
 }
 
 impl PostingKind {
@@ -92,6 +95,8 @@ impl PostingKind {
             Self::TransferRequest(_) | Self::ExpiringRequest(_) => "transfer_request",
             Self::Advance { .. } => "advance",
             Self::Repayment { .. } => "repayment",
+            Self::SignPayment => "sign_payment",
+            Self::Recall { .. } => "recall",
         }
     }
 
@@ -100,6 +105,8 @@ impl PostingKind {
         match self {
             Self::OpenChannel { .. } | Self::TransferOut { .. } | Self::ExpiringRequest(_) => size_of::<Signature>(),
             Self::Payment { .. } => size_of::<ChannelLink>(),
+            // The posting of its payment counts the rest.
+            Self::SignPayment => size_of::<Signature>() - size_of::<ChannelLink>(),
             _ => 0,
         }
     }
@@ -136,6 +143,8 @@ pub struct LogState {
     /// single-use without a set that grows with the ledger.
     pub(crate) transfer_ends: BTreeMap<ChargerId, u32>,
     pub(crate) advances: Advances,
+    /// Few accounts are ever recalled from, so this is not a field of [`Account`](crate::Account).
+    pub(crate) recalls: BTreeMap<DriverId, Recalled>,
     /// The epoch in which operations name records by their offset.
     pub(crate) selected_epoch: Epoch,
     pub(crate) last_report: Option<DatedReport>,
@@ -156,6 +165,7 @@ impl LogState {
             open_sessions: Vec::new(),
             transfer_ends: BTreeMap::new(),
             advances: Advances::default(),
+            recalls: BTreeMap::new(),
             selected_epoch: Epoch::FOUNDING,
             last_report: None,
             plan_switches: Vec::new(),
@@ -239,6 +249,10 @@ impl LogState {
         &self.advances
     }
 
+    pub fn get_recalled(&self, driver: DriverId) -> Option<Recalled> {
+        self.recalls.get(&driver).copied()
+    }
+
     /// Returns whether the transfer at `sequence` of `source` can no longer be taken in.
     pub fn has_passed_transfer(&self, source: ChargerId, sequence: u32) -> bool {
         self.transfer_ends.get(&source).is_some_and(|&end| sequence < end)
@@ -249,7 +263,10 @@ impl LogState {
         entry.operations.iter().enumerate().find_map(|(index, operation)| {
             let (account, amount_wh, advanced_wh) = match *operation {
                 Operation::Payment { account, amount_wh } => (account, amount_wh, 0),
-                Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. } => (account, amount_wh, advanced_wh),
+                Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. }
+                | Operation::ExtendedPayment { account, amount_wh, advanced_wh, .. } => {
+                    (account, amount_wh, advanced_wh)
+                }
                 _ => return None,
             };
             Some((self.find_driver(entry, index, account)?, amount_wh, advanced_wh))

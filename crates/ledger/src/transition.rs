@@ -2,18 +2,19 @@
 
 mod advance;
 mod escrow;
+mod recall;
 
 use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
     AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId, Entry, Epoch,
-    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, TransferOrder,
-    count_steps,
+    OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed, SingleUsePayment,
+    TransferOrder, count_steps,
 };
 
 use crate::{
     Account, Authorizations, Channel, Citations, DatedReport, Dependency, LogState, OpenSession, Posting, PostingKind,
-    Rejection, Violation,
+    Recalled, Rejection, Violation,
 };
 
 pub const MAX_OPEN_SESSION_COUNT: usize = 1_024;
@@ -26,11 +27,14 @@ const DELIVERED_WH_PER_BUDGET_UNIT: u32 = 4;
 /// Pays for the costliest honest session: a new account, a channel, the payment and about two orders. A larger session
 /// takes no more bytes, so anything above this would only fund a flood.
 const MAX_SESSION_EARNINGS: u32 = 320;
+const ALLOWANCE_CITATION_COST: u32 = 8;
 const ACCOUNT_COST: u32 = 8;
 const EPOCH_SELECTION_COST: u32 = 8;
 const REPORT_COST: u32 = 16;
 const PAYMENT_COST: u32 = 32;
 const SIGNED_OPERATION_COST: u32 = 96;
+/// Beyond `PAYMENT_COST`.
+const PAYMENT_SIGNATURE_COST: u32 = 48;
 
 fn compute_session_earnings(delivered_wh: u32) -> u32 {
     (delivered_wh / DELIVERED_WH_PER_BUDGET_UNIT).min(MAX_SESSION_EARNINGS)
@@ -41,6 +45,7 @@ impl PostingKind {
     pub fn get_budget_change(&self) -> i32 {
         match *self {
             Self::OpenAccount { .. } => -(ACCOUNT_COST as i32),
+            Self::SignPayment => -(PAYMENT_SIGNATURE_COST as i32),
             Self::Payment { .. } => -(PAYMENT_COST as i32),
             Self::OpenChannel { .. }
             | Self::TransferOut { .. }
@@ -62,6 +67,7 @@ enum Undo {
     TakeTransfer(ChargerId, Option<u32>),
     CiteAllowance(Option<(RecordNumber, AllowanceTerms)>),
     ChangeDebt(DriverId, u32),
+    Recall(DriverId, Option<Recalled>),
 }
 
 pub(crate) struct Transition<'a, C> {
@@ -133,6 +139,8 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Undo::TakeTransfer(source, Some(end)) => _ = state.transfer_ends.insert(source, end),
                 Undo::TakeTransfer(source, None) => _ = state.transfer_ends.remove(&source),
                 Undo::CiteAllowance(allowance) => state.advances.allowance = allowance,
+                Undo::Recall(driver, Some(recalled)) => _ = state.recalls.insert(driver, recalled),
+                Undo::Recall(driver, None) => _ = state.recalls.remove(&driver),
                 Undo::ChangeDebt(driver, debt_wh) => _ = state.advances.set_debt(driver, debt_wh),
             }
         }
@@ -149,22 +157,35 @@ impl<'a, C: Citations> Transition<'a, C> {
                 self.report = Some(report);
                 return Ok(self.spend_budget(REPORT_COST)?);
             }
+            Operation::CiteAllowance { record } => {
+                self.spend_budget(ALLOWANCE_CITATION_COST)?;
+                return self.cite_allowance(self.resolve_record(record));
+            }
+            Operation::AdvancedPayment { account, amount_wh, advanced_wh, record } => {
+                self.cite_allowance(self.resolve_record(record))?;
+                postings.push(self.advance_shortfall(account, (amount_wh, advanced_wh))?);
+            }
+            Operation::ExtendedPayment { account, amount_wh, advanced_wh: advanced_wh @ 1.., .. } => {
+                postings.push(self.advance_shortfall(account, (amount_wh, advanced_wh))?);
+            }
             _ => {}
-        }
-        if let Operation::AdvancedPayment { account, amount_wh, advanced_wh, record } = *operation {
-            let record = self.resolve_record(record);
-            postings.push(self.advance_shortfall(account, (amount_wh, advanced_wh), record)?);
         }
         let posting = self.apply_operation(operation)?;
         let driver = posting.driver;
         postings.push(posting);
         postings.extend(self.repay_debt(driver));
+        if matches!(operation, Operation::ExtendedPayment { is_signed: true, .. }) {
+            postings.push(Posting { driver, kind: PostingKind::SignPayment });
+        }
         Ok(())
     }
 
     fn apply_operation(&mut self, operation: &Operation) -> Result<Posting, Rejection> {
         match *operation {
-            Operation::SelectEpoch(_) | Operation::Report(_) | Operation::SwitchPlan { .. } => {
+            Operation::SelectEpoch(_)
+            | Operation::Report(_)
+            | Operation::SwitchPlan { .. }
+            | Operation::CiteAllowance { .. } => {
                 unreachable!("post_operation handles these")
             }
             Operation::OpenAccount { driver } => self.open_account(driver),
@@ -212,9 +233,17 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Ok(PostingKind::OpenChannel { number })
             }),
             Operation::Payment { account: index, amount_wh }
-            | Operation::AdvancedPayment { account: index, amount_wh, .. } => {
-                self.change_account(index, |this, account| this.pay(this.resolve_account(index), account, amount_wh))
-            }
+            | Operation::AdvancedPayment { account: index, amount_wh, .. } => self
+                .change_account(index, |this, account| {
+                    this.pay(this.resolve_account(index), account, amount_wh, false)
+                }),
+            Operation::ExtendedPayment { account: index, amount_wh, is_signed, .. } => self
+                .change_account(index, |this, account| {
+                    this.pay(this.resolve_account(index), account, amount_wh, is_signed)
+                }),
+            Operation::Recall { account, record, amount_wh } => self.change_account(account, |this, account| {
+                this.recall_escrow(account, this.resolve_record(record), amount_wh)
+            }),
             Operation::Close { session_index, returned_wh, duration_minutes } => {
                 let session = self.state.open_sessions.get(session_index as usize).copied();
                 let session = session.filter(|session| returned_wh <= session.paid_wh);
@@ -302,7 +331,13 @@ impl<'a, C: Citations> Transition<'a, C> {
         Ok(Posting { driver, kind: PostingKind::OpenAccount { opening_wh: account.escrow_wh } })
     }
 
-    fn pay(&mut self, index: u32, account: &mut Account, amount_wh: u32) -> Result<PostingKind, Rejection> {
+    fn pay(
+        &mut self,
+        index: u32,
+        account: &mut Account,
+        amount_wh: u32,
+        is_signed: bool,
+    ) -> Result<PostingKind, Rejection> {
         if std::mem::replace(&mut self.has_payment, true) {
             return Err(Violation::RepeatedOperation.into());
         }
@@ -311,6 +346,18 @@ impl<'a, C: Citations> Transition<'a, C> {
         }
         self.spend_budget(PAYMENT_COST)?;
         self.debit_account(account, amount_wh)?;
+        if is_signed {
+            self.spend_channel_number(account, amount_wh)?
+        } else {
+            self.spend_links(account, amount_wh)?
+        }
+        account.payment_end = self.state.length + 1;
+        self.state.open_sessions.push(OpenSession { sequence: self.state.length, account: index, paid_wh: amount_wh });
+        self.undo_log.push(Undo::OpenSession);
+        Ok(PostingKind::Payment { amount_wh })
+    }
+
+    fn spend_links(&mut self, account: &mut Account, amount_wh: u32) -> Result<(), Rejection> {
         let position = u32::from(account.channel.position) + count_steps(amount_wh);
         if account.channel.number == 0 || position > CHANNEL_STEP_COUNT {
             return Err(Violation::ChannelExhausted(account.driver).into());
@@ -326,10 +373,15 @@ impl<'a, C: Citations> Transition<'a, C> {
             }
             (channel.verified_position, channel.verified_link) = (channel.position, link);
         }
-        account.payment_end = self.state.length + 1;
-        self.state.open_sessions.push(OpenSession { sequence: self.state.length, account: index, paid_wh: amount_wh });
-        self.undo_log.push(Undo::OpenSession);
-        Ok(PostingKind::Payment { amount_wh })
+        Ok(())
+    }
+
+    /// Leaves the account with its next channel, used up.
+    fn spend_channel_number(&mut self, account: &mut Account, amount_wh: u32) -> Result<(), Rejection> {
+        self.spend_budget(PAYMENT_SIGNATURE_COST)?;
+        let number = account.channel.number.checked_add(1).ok_or(Violation::ChannelExhausted(account.driver))?;
+        account.channel = Channel { number, position: CHANNEL_STEP_COUNT as u16, ..Channel::default() };
+        self.check_signature(account, &SingleUsePayment { channel: self.get_channel_id(account), amount_wh })
     }
 
     fn transfer_out(

@@ -31,6 +31,7 @@ impl Replica {
             escrow_wh: account.escrow_wh,
             deposited_wh: account.deposited_wh,
             debt_wh: state.get_advances().get_debt_wh(driver),
+            recalled_wh: state.get_recalled(driver).map_or(0, |recalled| recalled.total_wh),
             order_nonce: account.order_nonce,
             payment_end: account.get_last_payment().map_or(0, |sequence| sequence + 1),
             has_open_session: state.list_open_sessions().iter().any(|session| Some(session.account) == index),

@@ -27,6 +27,8 @@ fn compute_tag(driver: DriverId) -> OwnerTag {
 #[derive(Clone, Default, Deserialize, Serialize)]
 struct Indexes {
     own_allowance: Option<(RecordNumber, AllowanceTerms)>,
+    /// Each driver's latest recall that names this node's charger.
+    own_recalls: BTreeMap<DriverId, RecordNumber>,
     /// A tag per record, by record number / `PAGE_LENGTH`.
     pages: BTreeMap<u64, Vec<OwnerTag>>,
 }
@@ -68,7 +70,7 @@ impl Serialize for AllowanceIndex {
 
 impl AllowanceIndex {
     pub fn insert_record(&mut self, number: RecordNumber, record: Option<&PrivateRecord>, own_log: Option<ChargerId>) {
-        let Indexes { own_allowance, pages } = &mut self.0;
+        let Indexes { own_allowance, own_recalls, pages } = &mut self.0;
         let page = pages.entry(number / PAGE_LENGTH).or_insert_with(|| vec![UNINDEXED_TAG; PAGE_LENGTH as usize]);
         page[(number % PAGE_LENGTH) as usize] = match record {
             Some(PrivateRecord::Grant(grant)) => compute_tag(grant.driver),
@@ -76,6 +78,11 @@ impl AllowanceIndex {
         };
         if pages.len() > MAX_PAGE_COUNT {
             pages.pop_first();
+        }
+        if let Some(PrivateRecord::Recall(recall)) = record
+            && own_log.and_then(|log| recall.find_limit_wh(log)).is_some()
+        {
+            own_recalls.entry(recall.driver).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
         }
         if let Some(PrivateRecord::Allowance(allowance)) = record
             && own_allowance.is_none_or(|(latest, _)| latest < number)
@@ -94,6 +101,11 @@ impl Replica {
     /// Returns the newest allowance that names this node's charger.
     pub fn find_allowance(&self) -> Option<(RecordNumber, AllowanceTerms)> {
         self.get_indexes().own_allowance
+    }
+
+    /// Returns each driver's latest recall that names this node's charger, executed or not.
+    pub fn list_recalls(&self) -> impl Iterator<Item = RecordNumber> {
+        self.get_indexes().own_recalls.values().copied()
     }
 
     fn read_grant(&self, driver: DriverId, number: RecordNumber) -> Option<(RecordNumber, Grant)> {

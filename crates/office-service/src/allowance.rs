@@ -10,7 +10,7 @@ use crate::{Command, Context};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct AllowanceReport {
-    /// The sum of the highest caps ever signed.
+    /// The largest possible loss: the sum of the chargers' exposures.
     pub signed_bound_wh: u64,
     pub outstanding_wh: u64,
     pub lost_wh: u64,
@@ -30,7 +30,7 @@ impl Command for ListAllowances {
         let roster = context.books.office.get_node().get_replica().get_directory();
         let sum_wh = |get_amount: fn(&AllowanceBalance) -> u32| balances.iter().map(get_amount).map(u64::from).sum();
         Ok(AllowanceReport {
-            signed_bound_wh: sum_wh(|row| row.highest_cap_wh),
+            signed_bound_wh: sum_wh(|row| row.exposure_wh),
             outstanding_wh: sum_wh(|row| row.outstanding_wh),
             lost_wh: sum_wh(|row| row.lost_wh),
             chargers: balances.iter().map(|&row| (roster.format_charger(row.charger), row)).collect(),
@@ -42,6 +42,8 @@ impl Command for ListAllowances {
 pub struct SignAllowances {
     pub cap_wh: u32,
     pub driver_limit_wh: Option<u32>,
+    /// `None` leaves it as it is.
+    pub reserve_percent: Option<u8>,
     pub chargers: Vec<String>,
 }
 
@@ -57,6 +59,9 @@ impl Command for SignAllowances {
             names => assign_cap(context, names, self.cap_wh)?,
         };
         let driver_limit_wh = self.driver_limit_wh.unwrap_or(DEFAULT_DRIVER_LIMIT_WH);
+        if let Some(reserve_percent) = self.reserve_percent {
+            context.books.office.set_reserve_percent(reserve_percent, context.time)?;
+        }
         context.books.office.sign_allowances(&caps_wh, driver_limit_wh, context.time)?;
         ListAllowances.run(context)
     }
@@ -77,6 +82,9 @@ impl Command for RevokeAllowances {
             names => assign_cap(context, names, 0)?,
         };
         context.books.office.sign_allowances(&caps_wh, 0, context.time)?;
+        if self.chargers.is_empty() {
+            context.books.office.set_reserve_percent(0, context.time)?;
+        }
         ListAllowances.run(context)
     }
 }

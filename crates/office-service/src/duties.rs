@@ -1,6 +1,6 @@
 //! What the office does by itself. The daemon runs a round after each contact or command, and at least every 10 minutes.
 
-use cowbridge_office::Replacement;
+use cowbridge_office::{Replacement, SettlementReport};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::write_due_checkpoint;
@@ -17,6 +17,7 @@ struct Duty {
 const DUTIES: &[Duty] = &[
     Duty { name: "retirements", needs_all_records: true, run: sign_due_retirements },
     Duty { name: "replacements", needs_all_records: true, run: replace_stranded_credit },
+    Duty { name: "advances", needs_all_records: true, run: settle_advances },
     Duty { name: "corrections", needs_all_records: false, run: sign_corrections },
     Duty { name: "validators", needs_all_records: true, run: review_validators },
     // Duties above read the office alone. Those below can read current reports.
@@ -36,6 +37,7 @@ pub struct DutyReport {
     pub delivery: Delivery,
     /// The valleys whose validators have lost half of their slack.
     pub weakened_valleys: Vec<String>,
+    pub settlement: SettlementReport,
     pub failures: Vec<DutyFailure>,
 }
 
@@ -82,5 +84,10 @@ fn review_validators(context: &mut Context, report: &mut DutyReport) -> anyhow::
     let valleys = context.books.office.list_validators().into_iter();
     report.weakened_valleys = valleys.filter(|row| row.needs_new_plan).map(|row| row.valley).collect();
     context.books.office.close_plans(false, context.time)?;
+    Ok(())
+}
+
+fn settle_advances(context: &mut Context, report: &mut DutyReport) -> anyhow::Result<()> {
+    report.settlement = context.books.office.settle_advances(context.time)?;
     Ok(())
 }

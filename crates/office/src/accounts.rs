@@ -95,6 +95,7 @@ impl Office {
             record_end: replica.get_held_records().last().map_or(0, |run| run.end),
             totals: GrantTotals { totals_wh: member.totals_wh.clone(), cancelled_wh: member.replaced_wh.clone() },
             allowances: self.list_allowance_slips(),
+            has_reserve: self.registry.get_reserve_percent() > 0,
         });
         let key_record = key_record.and_then(|record| self.read_signed_record(record));
         Ok(WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary })

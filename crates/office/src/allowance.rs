@@ -1,8 +1,10 @@
 //! Rescue allowances: caps of the cooperative's own, and what is outstanding under them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_protocol::{Allowance, AllowanceSlip, ChargerId, DriverId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{
+    Allowance, AllowanceSlip, AllowanceTerms, ChargerId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
@@ -16,17 +18,31 @@ const MAX_CHARGERS_PER_RECORD: usize = 64;
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AllowanceBalance {
     pub charger: ChargerId,
-    /// The newest allowance that names the charger.
-    #[serde(skip)]
-    pub record: RecordNumber,
     pub cap_wh: u32,
-    /// The highest cap ever signed. A lower one binds the charger only once it has arrived and been cited.
-    pub highest_cap_wh: u32,
+    /// The most that the cooperative can lose here: the larger of `outstanding_wh` and the highest cap that the charger
+    /// can still cite. A lower cap counts only once the charger's citation of it is final.
+    pub exposure_wh: u32,
     pub driver_limit_wh: u32,
     /// Advanced and not repaid, `lost_wh` included.
     pub outstanding_wh: u32,
-    /// Owed to a stopped log, by a closed account, or beyond all the credit that the driver has left.
+    /// Owed to a stopped log, under a revoked key beyond the driver limit, or beyond all the credit that the driver has
+    /// left.
     pub lost_wh: u32,
+}
+
+/// Every allowance that has named one charger.
+#[derive(Default)]
+pub(crate) struct AllowanceHistory(BTreeMap<RecordNumber, AllowanceTerms>);
+
+impl AllowanceHistory {
+    fn get_newest(&self) -> (RecordNumber, AllowanceTerms) {
+        self.0.last_key_value().map(|(&record, &terms)| (record, terms)).unwrap_or_default()
+    }
+
+    /// Returns the limit of the newest allowance that is no revocation.
+    pub fn get_driver_limit_wh(&self) -> u32 {
+        self.0.values().rfind(|terms| terms.cap_wh > 0).map_or(0, |terms| terms.driver_limit_wh)
+    }
 }
 
 impl Office {
@@ -55,8 +71,10 @@ impl Office {
     /// Returns the allowances in force. Wallets carry them to chargers that have not heard of theirs.
     pub fn list_allowance_slips(&self) -> Vec<AllowanceSlip> {
         let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
-        for row in self.registry.allowances.values().filter(|row| row.cap_wh > 0) {
-            chargers_by_record.entry(row.record).or_default().push(row.charger);
+        for (&charger, history) in &self.registry.allowances {
+            if let (record, AllowanceTerms { cap_wh: 1.., .. }) = history.get_newest() {
+                chargers_by_record.entry(record).or_default().push(charger);
+            }
         }
         let build_slip = |(number, chargers): (_, Vec<_>)| {
             Some(AllowanceSlip { record: self.read_signed_record(number)?, chargers: chargers.into() })
@@ -74,35 +92,43 @@ impl Office {
     /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost
     /// at the creditors with the highest indexes.
     pub fn list_allowance_balances(&mut self) -> Result<Vec<AllowanceBalance>, OfficeError> {
-        let balances = self.list_balances()?;
-        let mut credit_wh: HashMap<DriverId, i64> =
-            balances.iter().map(|balance| (balance.driver, balance.escrow_wh + balance.in_transit_wh)).collect();
-        let mut rows = Vec::from_iter(self.registry.allowances.values().copied());
-        for row in &mut rows {
-            for (driver, debt_wh) in self.books.states[row.charger as usize].get_advances().list_debts() {
-                let credit_wh = credit_wh.entry(driver).or_default();
-                let collectible_wh = if self.node.is_in_good_standing(row.charger) { debt_wh } else { 0 };
-                let covered_wh = (*credit_wh).clamp(0, collectible_wh.into()) as u32;
-                *credit_wh -= i64::from(covered_wh);
-                row.outstanding_wh += debt_wh;
-                row.lost_wh += debt_wh - covered_wh;
+        self.get_registry()?;
+        self.catch_up_books()?;
+        let (mut rows, mut debtors) = (BTreeMap::new(), BTreeSet::new());
+        for (&charger, history) in &self.registry.allowances {
+            let (advances, (_, newest)) = (self.books.states[charger as usize].get_advances(), history.get_newest());
+            let citable = history.0.range(advances.get_allowance().map_or(0, |(record, _)| record)..);
+            let (AllowanceTerms { cap_wh, driver_limit_wh }, outstanding_wh) = (newest, advances.sum_outstanding_wh());
+            let exposure_wh = citable.map(|(_, terms)| terms.cap_wh).fold(outstanding_wh, u32::max);
+            let lost_wh = if self.node.is_in_good_standing(charger) { 0 } else { outstanding_wh };
+            rows.insert(
+                charger,
+                AllowanceBalance { charger, cap_wh, exposure_wh, driver_limit_wh, outstanding_wh, lost_wh },
+            );
+            debtors.extend(advances.list_debts().map(|(driver, _)| driver));
+        }
+        for balance in self.list_balances()?.into_iter().filter(|balance| debtors.contains(&balance.driver)) {
+            let mut debts = self.list_debts(balance.driver);
+            let covered_wh = balance.debt_wh - debts.iter().map(|debt| i64::from(debt.uncovered_wh)).sum::<i64>();
+            let mut credit_wh = balance.granted_wh - balance.spent_wh - covered_wh;
+            debts.retain(|debt| self.node.is_in_good_standing(debt.charger));
+            for debt in debts {
+                let payable_wh = credit_wh.clamp(0, debt.collectible_wh.into());
+                credit_wh -= payable_wh;
+                rows.entry(debt.charger).and_modify(|row| row.lost_wh += debt.uncovered_wh - payable_wh as u32);
             }
         }
-        Ok(rows)
+        Ok(rows.into_values().collect())
     }
 }
 
-/// Folds a signed allowance into the registry's rows, whose outstanding and lost amounts stay 0.
 pub(crate) fn apply_allowance(
-    rows: &mut BTreeMap<ChargerId, AllowanceBalance>,
+    histories: &mut BTreeMap<ChargerId, AllowanceHistory>,
     record: RecordNumber,
     allowance: &Allowance,
 ) {
     for &(charger, cap_wh) in &allowance.caps_wh {
-        let row = rows.entry(charger).or_default();
-        row.highest_cap_wh = row.highest_cap_wh.max(cap_wh);
-        if row.record <= record {
-            *row = AllowanceBalance { charger, record, cap_wh, driver_limit_wh: allowance.driver_limit_wh, ..*row };
-        }
+        let terms = AllowanceTerms { cap_wh, driver_limit_wh: allowance.driver_limit_wh };
+        histories.entry(charger).or_default().0.insert(record, terms);
     }
 }

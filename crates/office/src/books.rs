@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_ledger::{Citations, LogState, Posting, PostingKind};
 use cowbridge_node::AppliedEntry;
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
+use crate::debts::{Loans, track_loan};
 use crate::{Office, OfficeError};
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
@@ -18,12 +19,14 @@ pub struct Balance {
     /// The cap: opening balances and top-ups.
     pub granted_wh: i64,
     pub spent_wh: i64,
-    /// Deposited or not.
+    /// Deposited or not, and what top-ups have put into the reserve.
     pub escrow_wh: i64,
     /// Transfers that are final at their source and that the destination's final log has not taken in.
     pub in_transit_wh: i64,
     /// Credit in doubt at stopped logs, and all credit of a closed account.
     pub written_off_wh: i64,
+    /// Advances that the final ledger shows as not repaid. They are in none of the other terms.
+    pub debt_wh: i64,
 }
 
 impl Balance {
@@ -45,7 +48,7 @@ pub(crate) struct Outflow {
 impl Outflow {
     pub fn apply(&mut self, kind: &PostingKind) {
         self.spent_wh += kind.get_debit_wh();
-        if let &PostingKind::TransferOut { amount_wh, .. } = kind {
+        if let PostingKind::TransferOut { amount_wh, .. } | PostingKind::Recall { amount_wh, .. } = *kind {
             self.transferred_wh += i64::from(amount_wh);
         }
         self.peak_wh = self.peak_wh.max(self.spent_wh + self.transferred_wh);
@@ -88,6 +91,7 @@ impl Position {
 pub(crate) struct Books {
     /// Indexed by charger: the state after the final entries that have been applied.
     pub states: Vec<LogState>,
+    pub loans: Loans,
     /// The latest assessment of each driver's credit at a stopped log. It stands while the quorum's statements, which
     /// the node keeps only in memory, are missing.
     pub doubts_wh: HashMap<(DriverId, ChargerId), i64>,
@@ -111,7 +115,7 @@ impl Office {
     /// Applies the entries that have become final since the last call. Fails if the data directory lacks entries that
     /// were final before; what has been applied is then still a prefix of each final log.
     pub(crate) fn catch_up_books(&mut self) -> Result<(), OfficeError> {
-        let (replica, Books { states, flows, .. }) = (self.node.get_replica(), &mut self.books);
+        let (replica, Books { states, loans, flows, .. }) = (self.node.get_replica(), &mut self.books);
         states.extend((states.len() as ChargerId..replica.count_logs()).map(LogState::new));
         let mut incomplete_count = 0;
         for (log, state) in (0..).zip(states) {
@@ -119,7 +123,11 @@ impl Office {
             let is_replayed = replica.replay_final_entries(state, |entry: AppliedEntry| {
                 for Posting { driver, kind } in entry.postings {
                     get_flows_mut(flows, log, *driver).outflow.apply(kind);
+                    track_loan(loans, entry.state, *driver, kind);
                     match *kind {
+                        PostingKind::Recall { amount_wh, .. } => {
+                            get_flows_mut(flows, RESERVE, *driver).incoming_wh += i64::from(amount_wh);
+                        }
                         PostingKind::TransferOut { destination, amount_wh } => {
                             get_flows_mut(flows, destination, *driver).incoming_wh += i64::from(amount_wh);
                         }
@@ -225,6 +233,9 @@ impl Office {
                 balance.in_transit_wh += position.in_transit_wh;
                 balance.written_off_wh += written_off_wh;
             }
+        }
+        for (driver, debt_wh) in self.books.states.iter().flat_map(|state| state.get_advances().list_debts()) {
+            balances.entry(driver).and_modify(|balance| balance.debt_wh += i64::from(debt_wh));
         }
         Ok(balances.into_values().collect())
     }

@@ -17,7 +17,7 @@ impl Office {
         let account_count: usize = books.states.iter().map(|state| state.list_accounts().len()).sum();
         (count_entries(&books.states) > books.checkpoint_entry_count + account_count as u64).then(|| {
             books.checkpoint_entry_count = count_entries(&books.states);
-            encode(&(&books.states, &books.flows))
+            encode(&(&books.states, &books.flows, &books.loans))
         })
     }
 
@@ -27,10 +27,10 @@ impl Office {
         let is_held = |state: &LogState| {
             state.get_log() < replica.count_logs() && state.get_length() <= replica.get_final_length(state.get_log())
         };
-        match decode::<(Vec<LogState>, _)>(bytes) {
-            Ok((states, flows)) if states.iter().all(is_held) => {
+        match decode::<(Vec<LogState>, _, _)>(bytes) {
+            Ok((states, flows, loans)) if states.iter().all(is_held) => {
                 self.books.checkpoint_entry_count = count_entries(&states);
-                (self.books.states, self.books.flows) = (states, flows);
+                (self.books.states, self.books.flows, self.books.loans) = (states, flows, loans);
                 &self.books.states
             }
             _ => &[],

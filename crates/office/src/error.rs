@@ -37,6 +37,8 @@ pub enum OfficeError {
     InvalidPlan { valley: String, reason: String },
     #[error("cap_wh={cap_wh} for charger={charger} exceeds the limit of 2.1 GWh")]
     AllowanceTooLarge { charger: ChargerId, cap_wh: u32 },
+    #[error("reserve_percent={reserve_percent} exceeds 100")]
+    ReserveTooLarge { reserve_percent: u8 },
     #[error("the grant is invalid: {0}")]
     InvalidGrant(&'static str),
     #[error("reference={reference:?} has already credited driver={driver} with amount_wh={amount_wh}")]

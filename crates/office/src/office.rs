@@ -8,8 +8,8 @@ use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
     ChargerId, ChargerInfo, DriverHabits, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH,
-    MAX_CHARGER_COUNT, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicRecord, Record, RecordNumber, SecretKey,
-    TopUpRequest, WalletUpdate,
+    MAX_CHARGER_COUNT, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicRecord, RESERVE, Record, RecordNumber,
+    SecretKey, TopUpRequest, WalletUpdate,
 };
 use cowbridge_sync::Peer;
 
@@ -136,7 +136,13 @@ impl Office {
         let reference_hash = self.hash_reference(reference);
         let requested_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
         match self.find_top_up(reference)? {
-            None => self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &request.parts_wh, time)?,
+            None => {
+                if request.parts_wh.iter().any(|&(charger, _)| charger == RESERVE) {
+                    return Err(OfficeError::UnusableCharger(RESERVE));
+                }
+                let parts_wh = self.divide_top_up(driver, &request.parts_wh);
+                self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, time)?;
+            }
             Some((credited, grant)) => {
                 let amount_wh = grant.sum_amount_wh();
                 if (credited, amount_wh) != (driver, requested_wh) {
@@ -179,7 +185,9 @@ impl Office {
         let (directory, member) = (self.node.get_replica().get_directory(), &self.registry.members[&driver]);
         let mut totals_wh = BTreeMap::new();
         for &(charger, amount_wh) in parts_wh {
-            directory.get_charger(charger).ok_or(OfficeError::UnusableCharger(charger))?;
+            if charger != RESERVE && directory.get_charger(charger).is_none() {
+                return Err(OfficeError::UnusableCharger(charger));
+            }
             let total_wh = totals_wh.entry(charger).or_insert(member.totals_wh.get(&charger).copied().unwrap_or(0));
             let sum_wh = u32::checked_add(*total_wh, amount_wh).filter(|&sum_wh| sum_wh <= MAX_AMOUNT_WH);
             *total_wh =

@@ -1,14 +1,15 @@
 //! What the office has signed, folded into one state. It is rebuilt from the records, which chargers hold too, so a
 //! lost data directory loses none of it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_protocol::{
     ChargerId, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, Openings, PrivateRecord, PublicKey, RecordNumber,
 };
 use cowbridge_sync::RecordSet;
 
-use crate::allowance::{AllowanceBalance, apply_allowance};
+use crate::allowance::{AllowanceHistory, apply_allowance};
+use crate::settlement::IssuedRecall;
 
 /// One grant, with its parts instead of its running totals.
 #[derive(Clone, Debug)]
@@ -31,6 +32,9 @@ pub struct Member {
     /// `None` while the account is blocked.
     pub key: Option<PublicKey>,
     pub key_record: Option<RecordNumber>,
+    /// Every record that has enrolled or revoked a key.
+    pub(crate) key_records: BTreeSet<RecordNumber>,
+    pub(crate) recalls: BTreeMap<ChargerId, IssuedRecall>,
     /// The opening balance plus all parts of grants, per charger.
     pub totals_wh: BTreeMap<ChargerId, u32>,
     /// What replacement grants have cancelled, per charger.
@@ -85,7 +89,9 @@ pub struct Registry {
     pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
     /// The first applied grant for each payment.
     pub(crate) references: HashMap<[u8; 8], RecordNumber>,
-    pub(crate) allowances: BTreeMap<ChargerId, AllowanceBalance>,
+    pub(crate) allowances: BTreeMap<ChargerId, AllowanceHistory>,
+    /// The newest repayment policy, and its `reserve_percent`.
+    repayment_policy: Option<(RecordNumber, u8)>,
 }
 
 impl Registry {
@@ -104,6 +110,11 @@ impl Registry {
 
     pub fn list_members(&self) -> &BTreeMap<DriverId, Member> {
         &self.members
+    }
+
+    /// Returns the share of each top-up that stays in the driver's reserve.
+    pub fn get_reserve_percent(&self) -> u8 {
+        self.repayment_policy.map_or(0, |(_, reserve_percent)| reserve_percent)
     }
 
     /// Returns the driver whose current key is `key`.
@@ -128,6 +139,7 @@ impl Registry {
         match content {
             Some(PrivateRecord::DriverKey { driver, key }) => {
                 let member = self.members.entry(driver).or_default();
+                member.key_records.insert(number);
                 if member.key_record < Some(number) {
                     (member.key, member.key_record) = (key, Some(number));
                 }
@@ -141,6 +153,16 @@ impl Registry {
                     self.deferred.insert(number, grant);
                 }
             },
+            Some(PrivateRecord::Recall(recall)) => {
+                let recalls = &mut self.members.entry(recall.driver).or_default().recalls;
+                for (charger, limit_wh) in recall.limits_wh {
+                    let issued = IssuedRecall { record: number, limit_wh, minute: recall.minute };
+                    recalls.entry(charger).and_modify(|newest| *newest = issued.max(*newest)).or_insert(issued);
+                }
+            }
+            Some(PrivateRecord::RepaymentPolicy { reserve_percent }) => {
+                self.repayment_policy = self.repayment_policy.max(Some((number, reserve_percent)));
+            }
             Some(PrivateRecord::CloseAccount { driver }) => self.members.entry(driver).or_default().is_closed = true,
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
             None => {}

@@ -1,6 +1,6 @@
 //! Where the driver can charge, now and soon.
 
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, RESERVE};
 use cowbridge_sync::Offer;
 use serde::Serialize;
 
@@ -53,7 +53,9 @@ impl Phone {
         let mut balance = Balance::default();
         for (charger, position) in positions {
             let build_credit = |net_wh| (net_wh > 0).then(|| Credit { charger, amount_wh: clamp_amount(net_wh) });
-            if self.is_usable(charger) {
+            if charger == RESERVE {
+                balance.reserve_wh = clamp_amount(position.net_wh);
+            } else if self.is_usable(charger) {
                 balance.available.extend(build_credit(position.net_wh));
                 balance.debts.extend(build_credit(-position.net_wh));
                 balance.in_transit.extend(position.incoming);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{
-    AccountRow, ChannelId, ChargerId, Directory, DriverId, Opening, OpeningMember, PublicKey, SecretKey, TopUpRequest,
-    WalletUpdate, merge_parts,
+    AccountRow, AllowanceSlip, ChannelId, ChargerId, Directory, DriverId, Opening, OpeningMember, PublicKey, SecretKey,
+    TopUpRequest, WalletUpdate, merge_parts,
 };
 use cowbridge_storage::{Disk, StorageError, decode_migrated, load_migrated, save_value};
 
@@ -145,7 +145,9 @@ impl Phone {
             position.net_wh = shown_positions.get(&charger).map_or(0, |shown| shown.net_wh).clamp(position.net_wh, 0);
             let borrowed_wh = self.wallet.sites.get(&charger).map_or(0, |site| site.borrowed_wh);
             let part_wh = borrowed_wh.min(clamp_amount(-position.net_wh)).min(rest_wh);
-            if part_wh > 0 && self.is_usable(charger) {
+            if self.wallet.has_reserve {
+                position.net_wh += i64::from(borrowed_wh).min(-position.net_wh);
+            } else if part_wh > 0 && self.is_usable(charger) {
                 parts_wh.insert(charger, part_wh);
                 (position.net_wh, rest_wh) = (position.net_wh + i64::from(part_wh), rest_wh - part_wh);
             }
@@ -165,6 +167,13 @@ impl Phone {
         }
         self.receive_records(update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record)).cloned())?;
         self.wallet.apply_update(update);
+        self.save_wallet()
+    }
+
+    /// Takes the allowances that the office has signed at the founding. Later ones come with its answers.
+    pub fn adopt_founding_allowances(&mut self, allowances: &[AllowanceSlip]) -> Result<(), PhoneError> {
+        self.receive_records(allowances.iter().map(|slip| slip.record.clone()))?;
+        self.wallet.allowances = allowances.into();
         self.save_wallet()
     }
 

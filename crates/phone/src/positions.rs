@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cowbridge_placement::Holding;
-use cowbridge_protocol::{ChargerId, EntryId, MAX_AMOUNT_WH};
+use cowbridge_protocol::{ChargerId, EntryId, MAX_AMOUNT_WH, RESERVE};
 
 use crate::Transit;
 use crate::account_view::{Basis, get_log_length};
@@ -40,6 +40,7 @@ pub(crate) fn list_holdings(positions: &Positions) -> Vec<Holding> {
     };
     positions
         .iter()
+        .filter(|&(&charger, _)| charger != RESERVE)
         .map(describe_position)
         .filter(|holding| holding.available_wh > 0 || holding.incoming_wh > 0)
         .collect()
@@ -51,11 +52,13 @@ impl Wallet {
         let (rows, totals) = (self.accounts.get_rows(basis), self.grant_view.compute_totals(basis));
         let is_reported = |entry: EntryId| entry.sequence < get_log_length(rows, entry.log);
         let mut positions = Positions::new();
-        for &charger in rows.keys().chain(totals.totals_wh.keys()) {
+        for &charger in rows.keys().chain(totals.totals_wh.keys()).chain(totals.cancelled_wh.keys()) {
             let total_wh = totals.get_total_wh(charger);
             let net_wh = rows.get(&charger).map_or(total_wh.into(), |row| row.compute_net_wh(total_wh));
             positions.entry(charger).or_default().net_wh = net_wh - totals.get_cancelled_wh(charger);
         }
+        positions.entry(RESERVE).or_default().net_wh +=
+            rows.values().map(|row| i64::from(row.recalled_wh)).sum::<i64>();
         let mut max_debts_wh = BTreeMap::from_iter(rows.iter().map(|(&log, row)| (log, i64::from(row.debt_wh))));
         for payment in self.payments.iter().filter(|payment| !is_reported(payment.entry)) {
             positions.entry(payment.entry.log).or_default().net_wh -= i64::from(payment.paid_wh);

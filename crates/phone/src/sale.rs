@@ -198,14 +198,16 @@ impl PhoneSale {
             }
         }
         phone.wallet.sites.entry(charger).or_default().unanswered_payment = None;
-        let offered_wh = requested_wh.min(offer.escrow_wh.saturating_add(offer.advance_limit_wh));
+        let offered_wh =
+            requested_wh.min(offer.escrow_wh.saturating_sub(offer.withheld_wh).saturating_add(offer.advance_limit_wh));
         let amount_wh =
             if offered_wh > 0 { offered_wh.min(phone.compute_spendable_wh(charger, offer, time)) } else { 0 };
-        let Some(payment) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh) else {
+        let Some((amount_wh, payment)) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh) else {
             let is_expecting_credit =
                 || phone.get_balance(time).in_transit.iter().any(|transit| transit.destination == charger);
             let refusal = match offered_wh {
                 1.. => Refusal::CreditExhausted,
+                0 if offer.withheld_wh > 0 => Refusal::CreditExhausted,
                 0 if offer.incoming_wh > 0 || requested_wh > 0 && is_expecting_credit() => Refusal::CreditInTransit,
                 0 => Refusal::NoEscrow,
             };
@@ -215,8 +217,8 @@ impl PhoneSale {
         phone.wallet.sites.entry(charger).or_default().unanswered_payment =
             Some(UnansweredPayment { charger, connector, requested_wh, time, min_sequence: offer.payment_end });
         phone.save_wallet()?;
-        self.phase = Phase::Receipt { amount_wh: payment.amount_wh, payment_end: offer.payment_end };
-        link.send(&Message::Payment(payment))
+        self.phase = Phase::Receipt { amount_wh, payment_end: offer.payment_end };
+        link.send(&payment)
     }
 
     /// Stores the receipt of the driver's last payment here, which the unanswered payment may or may not be.

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
     AccountRows, AllowanceSlip, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId, Hash,
-    Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, TransferOrder, WalletUpdate, count_steps,
+    Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder, WalletUpdate,
+    count_steps,
 };
-use cowbridge_sync::{Offer, Payment};
+use cowbridge_sync::{Message, Offer, Payment};
 use serde::{Deserialize, Serialize};
 
 use crate::account_view::{AccountView, Basis, get_log_length};
@@ -116,6 +117,8 @@ pub(crate) struct Wallet {
     /// The recent grants, and the latest one of each site.
     pub grants: BTreeMap<RecordNumber, Arc<Record>>,
     pub allowances: Vec<AllowanceSlip>,
+    /// The office repays advances from a reserve.
+    pub has_reserve: bool,
     pub sites: BTreeMap<ChargerId, Site>,
     pub accounts: AccountView,
     pub grant_view: GrantView,
@@ -141,6 +144,7 @@ impl Wallet {
             last_record: None,
             grants: BTreeMap::new(),
             allowances: Vec::new(),
+            has_reserve: false,
             sites: BTreeMap::new(),
             accounts: AccountView::default(),
             grant_view: GrantView::default(),
@@ -191,6 +195,7 @@ impl Wallet {
         if let Some(summary) = &update.summary {
             self.grant_view.apply_office_totals(&summary.totals, summary.record_end);
             self.allowances.clone_from(&summary.allowances);
+            self.has_reserve = summary.has_reserve;
             return self.estimates_wh.clear();
         }
         for (charger, amount_wh) in new_parts_wh {
@@ -207,17 +212,23 @@ impl Wallet {
         pending.get(pending.len() / 2).map_or(0, |median| 2 * (time - median.time)).max(TRANSFER_DURATION_S)
     }
 
-    /// Authorizes `amount_wh`, or as much of it as one channel holds. Save the wallet before the payment leaves.
+    /// Authorizes `amount_wh`, or as much of it as one channel holds. Returns that amount and the message. Save the
+    /// wallet before the message leaves.
     pub fn authorize_payment(
         &mut self,
         (driver, charger): (DriverId, ChargerId),
         offer: &Offer,
         amount_wh: u32,
-    ) -> Option<Payment> {
+    ) -> Option<(u32, Message)> {
         let amount_wh = amount_wh.min(CHANNEL_STEP_COUNT * STEP_WH);
         let (site, step_count) = (self.sites.entry(charger).or_default(), count_steps(amount_wh));
         if amount_wh == 0 {
             return None;
+        }
+        // A driver who has to borrow at a first visit will probably not return, and a channel's root stays in the ledger.
+        if offer.channel.is_none() && amount_wh > offer.escrow_wh {
+            let payment = SingleUsePayment { channel: ChannelId { driver, charger, number: 1 }, amount_wh };
+            return Some((amount_wh, Message::SignedPayment(self.key.sign(&self.network, payment))));
         }
         // Paying from a position that this wallet never revealed would authorize all the steps before it too.
         let open_channel = offer.channel.filter(|offered| {
@@ -237,6 +248,6 @@ impl Wallet {
         let opening = open_channel.is_none().then(sign_opening);
         let revealed_before = if site.channel_number == number { site.revealed_position } else { 0 };
         (site.channel_number, site.revealed_position) = (number, position.max(revealed_before));
-        Some(Payment { amount_wh, opening, channel_number: number, position, link })
+        Some((amount_wh, Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link })))
     }
 }

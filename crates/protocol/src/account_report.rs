@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChargerId, Grant, GrantKind, RecordNumber};
+use crate::{ChargerId, Grant, GrantKind, RESERVE, RecordNumber};
 
 /// Names one entry of the ledger.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -31,6 +31,8 @@ pub struct AccountRow {
     /// The opening balance plus all deposits.
     pub deposited_wh: u32,
     pub debt_wh: u32,
+    /// All that recalls have moved from here into the reserve.
+    pub recalled_wh: u32,
     pub order_nonce: u32,
     /// One more than the sequence number of the last payment; 0 if there is none.
     pub payment_end: u32,
@@ -90,6 +92,7 @@ impl GrantKind {
         match *self {
             Self::TopUp { .. } | Self::Correction => None,
             Self::Replacement { stranded_at } => Some(stranded_at),
+            Self::Settlement => Some(RESERVE),
         }
     }
 }

@@ -58,3 +58,14 @@ pub struct ChannelOpening {
 impl Signable for ChannelOpening {
     const DOMAIN: &'static str = "cowbridge channel v1";
 }
+
+/// What a driver signs to pay without a hash chain. It uses up the account's next channel number, so it is valid once.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SingleUsePayment {
+    pub channel: ChannelId,
+    pub amount_wh: u32,
+}
+
+impl Signable for SingleUsePayment {
+    const DOMAIN: &'static str = "cowbridge single-use payment v1";
+}

@@ -49,24 +49,27 @@ enum Kind {
     SelectEpoch,
     Report,
     SwitchPlan,
+    ExtendedPayment,
+    CiteAllowance,
+    Recall,
 }
 
 /// An operation starts with the index of its kind in one of these lists, in unary, so it never looks like padding.
 /// Greater indexes are left to later releases.
-type Kinds = [Kind; 14];
+type Kinds = [Kind; 17];
 
 /// Applies where a close is likely. A charger writes closes first, by descending `session_index`.
 #[rustfmt::skip]
 const LEADING_KINDS: Kinds = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
-    Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan,
+    Kind::ExtendedPayment, Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan, Kind::CiteAllowance, Kind::Recall,
 ];
 #[rustfmt::skip]
 const TRAILING_KINDS: Kinds = [
     Kind::Payment, Kind::OpenAccount, Kind::Deposit, Kind::TransferIn, Kind::Close, Kind::TransferOut,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
-    Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan,
+    Kind::ExtendedPayment, Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan, Kind::CiteAllowance, Kind::Recall,
 ];
 
 fn select_kinds(previous: Option<&Operation>) -> &'static Kinds {
@@ -157,6 +160,24 @@ impl EntryWriter {
                 self.write_energy(amount_wh);
                 self.write_energy(advanced_wh);
                 self.write_record(record);
+            }
+            Operation::ExtendedPayment { account, amount_wh, advanced_wh, is_signed } => {
+                self.write_kind_and_account(Kind::ExtendedPayment, account);
+                self.write_energy(amount_wh);
+                self.bits.write_flag(advanced_wh != amount_wh);
+                if advanced_wh != amount_wh {
+                    self.write_energy(advanced_wh);
+                }
+                self.bits.write_flag(is_signed);
+            }
+            Operation::CiteAllowance { record } => {
+                self.write_kind(Kind::CiteAllowance);
+                self.write_record(record);
+            }
+            Operation::Recall { account, record, amount_wh } => {
+                self.write_kind_and_account(Kind::Recall, account);
+                self.write_record(record);
+                self.write_energy(amount_wh);
             }
             Operation::Close { session_index, returned_wh, duration_minutes } => {
                 self.write_kind(Kind::Close);
@@ -278,6 +299,17 @@ impl EntryReader<'_> {
                 amount_wh: self.read_energy()?,
                 advanced_wh: self.read_energy()?,
                 record: self.read_record()?,
+            },
+            Kind::ExtendedPayment => {
+                let (account, amount_wh) = (self.read_account()?, self.read_energy()?);
+                let advanced_wh = if self.bits.read_flag()? { self.read_energy()? } else { amount_wh };
+                Operation::ExtendedPayment { account, amount_wh, advanced_wh, is_signed: self.bits.read_flag()? }
+            }
+            Kind::CiteAllowance => Operation::CiteAllowance { record: self.read_record()? },
+            Kind::Recall => Operation::Recall {
+                account: self.read_account()?,
+                record: self.read_record()?,
+                amount_wh: self.read_energy()?,
             },
             Kind::Close => Operation::Close {
                 session_index: self.bits.read_number(SESSION_INDEX)?,

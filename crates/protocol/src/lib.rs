@@ -32,7 +32,7 @@ mod valleys;
 
 pub use account_report::{AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer};
 pub use cache::SharedCache;
-pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, count_steps};
+pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, SingleUsePayment, count_steps};
 pub use codec::DecodeError;
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError};
@@ -44,8 +44,8 @@ pub use prefetch::PrefetchDepth;
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{
-    Allowance, AllowanceTerms, Annex, Grant, GrantKind, PrivateRecord, PublicRecord, RECORD_CHAIN_LENGTH, Record,
-    RecordContent, RecordHash,
+    Allowance, AllowanceTerms, Annex, Grant, GrantKind, PrivateRecord, PublicRecord, RECORD_CHAIN_LENGTH, Recall,
+    Record, RecordContent, RecordHash,
 };
 pub use record_run::{RecordRun, RunEnd};
 pub use release::{ChargerReport, LedgerFormat, SoftwareVersion};
@@ -70,6 +70,9 @@ pub type DriverId = u32;
 
 /// The greatest number of chargers that a cooperative can ever enrol.
 pub const MAX_CHARGER_COUNT: usize = 8_192;
+
+/// Stands for the office in a grant: a driver's credit there is their reserve, from which it repays advances.
+pub const RESERVE: ChargerId = MAX_CHARGER_COUNT as ChargerId;
 
 /// The greatest energy of any single amount, escrow or running total, in watt-hours.
 pub const MAX_AMOUNT_WH: u32 = u32::MAX / 2;

@@ -31,7 +31,7 @@ impl Signable for TransferOrder {
 /// [`Entry::abbreviate_records`].
 ///
 /// An entry's authorizations are the concatenation, in operation order, of a signature per `OpenChannel`,
-/// `TransferOut` and `ExpiringRequest`, and a link per `Payment` and `AdvancedPayment`.
+/// `TransferOut` and `ExpiringRequest`, and a link or a signature per payment.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Operation {
     /// Introduces a driver, with the opening balance and channel that the genesis file gives them here.
@@ -56,12 +56,30 @@ pub enum Operation {
         account: u32,
         amount_wh: u32,
     },
-    /// A payment of which the escrow lacks `advanced_wh`, lent under the allowance in `record`.
+    /// A payment of which the escrow lacks `advanced_wh`, lent under the allowance in `record`. Only release 0.1.0
+    /// wrote it.
     AdvancedPayment {
         account: u32,
         amount_wh: u32,
         advanced_wh: u32,
         record: RecordNumber,
+    },
+    /// A payment of which the escrow lacks `advanced_wh`, lent under the allowance that the log has last cited. If
+    /// `is_signed`, its authorization is the signature of a [`SingleUsePayment`](crate::SingleUsePayment).
+    ExtendedPayment {
+        account: u32,
+        amount_wh: u32,
+        advanced_wh: u32,
+        is_signed: bool,
+    },
+    CiteAllowance {
+        record: RecordNumber,
+    },
+    /// Moves escrow into the driver's reserve, as the office has ordered in `record`.
+    Recall {
+        account: u32,
+        record: RecordNumber,
+        amount_wh: u32,
     },
     /// `session_index` is an index into the log's open sessions, oldest first.
     Close {
@@ -100,9 +118,11 @@ impl Operation {
     fn get_record_mut(&mut self) -> Option<&mut RecordNumber> {
         match self {
             Self::BindKey { record, .. }
-            | Self::SwitchPlan { record }
             | Self::Deposit { record, .. }
-            | Self::AdvancedPayment { record, .. } => Some(record),
+            | Self::AdvancedPayment { record, .. }
+            | Self::SwitchPlan { record }
+            | Self::CiteAllowance { record }
+            | Self::Recall { record, .. } => Some(record),
             _ => None,
         }
     }
@@ -111,7 +131,7 @@ impl Operation {
 impl Operation {
     /// Returns whether the operation opens a session.
     pub fn is_payment(&self) -> bool {
-        matches!(self, Self::Payment { .. } | Self::AdvancedPayment { .. })
+        matches!(self, Self::Payment { .. } | Self::AdvancedPayment { .. } | Self::ExtendedPayment { .. })
     }
 }
 
@@ -137,6 +157,8 @@ impl Entry {
                 | Operation::OpenChannel { account, .. }
                 | Operation::Payment { account, .. }
                 | Operation::AdvancedPayment { account, .. }
+                | Operation::ExtendedPayment { account, .. }
+                | Operation::Recall { account, .. }
                 | Operation::TransferOut { account, .. }
                 | Operation::TransferIn { account, .. }
                     if Some(*account) == opened_account =>

@@ -118,6 +118,28 @@ pub enum PrivateRecord {
     },
     /// Sealed although it names no driver, so that cheats cannot read where the caps are highest.
     Allowance(Allowance),
+    Recall(Recall),
+    /// The share of each top-up that the office keeps in the driver's reserve. Only the office reads it.
+    RepaymentPolicy {
+        reserve_percent: u8,
+    },
+}
+
+/// Lets chargers move escrow into the driver's reserve, once each.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Recall {
+    pub driver: DriverId,
+    /// When it was signed.
+    pub minute: u32,
+    /// In ascending order of charger.
+    #[serde(with = "crate::packed_totals")]
+    pub limits_wh: Vec<(ChargerId, u32)>,
+}
+
+impl Recall {
+    pub fn find_limit_wh(&self, charger: ChargerId) -> Option<u32> {
+        self.limits_wh.iter().find(|&&(named, _)| named == charger).map(|&(_, limit_wh)| limit_wh)
+    }
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -139,6 +161,8 @@ pub enum GrantKind {
     Replacement { stranded_at: ChargerId },
     /// Has no parts. It states the sum of grants that two copies of the office signed without knowing of each other.
     Correction,
+    /// Leaves the cap unchanged: takes as much from the driver's reserve as it grants.
+    Settlement,
 }
 
 /// Follows a [`PrivateRecord`] in its body, except in records of release 0.1.0. Only the office reads it: it can then
@@ -161,7 +185,7 @@ pub struct Allowance {
 }
 
 /// What an [`Allowance`] says about one charger.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AllowanceTerms {
     /// The most that all drivers together may owe this charger.
     pub cap_wh: u32,

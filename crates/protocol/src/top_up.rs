@@ -57,6 +57,8 @@ pub struct RecordSummary {
     pub record_end: RecordNumber,
     pub totals: GrantTotals,
     pub allowances: Vec<AllowanceSlip>,
+    /// The office repays advances from a reserve, so top-up requests need not.
+    pub has_reserve: bool,
 }
 
 /// The office's answer to an enrolment or a top-up. Applying one twice changes nothing.

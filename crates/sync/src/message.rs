@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DecodeError, Evidence, Hash, Receipt, Record, RecordRun, Signable, Signature, Signed, StatementDecoder,
-    TransferOrder,
+    ChargerId, DecodeError, Evidence, Hash, Receipt, Record, RecordRun, Signable, Signature, Signed, SingleUsePayment,
+    StatementDecoder, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,8 @@ pub enum Message {
     /// Segments that answer a [`WantedHead`](crate::WantedHead).
     Branches(#[serde(with = "serde_bytes")] Vec<u8>),
     End,
+    /// In place of `Payment`, where a channel would probably be used only once.
+    SignedPayment(Signed<SingleUsePayment>),
     AccountQuery(Box<AccountQuery>),
     AccountReport(Box<AccountReport>),
     /// A statement coded against the earlier ones of its flight. The link delivers it as a `Statement`.
@@ -97,7 +99,10 @@ impl Message {
 
     /// Returns whether a phone sends this message during the sale.
     pub fn is_sale_request(&self) -> bool {
-        matches!(self, Self::Customer(_) | Self::Payment(_) | Self::Orders(_) | Self::AccountQuery(_))
+        matches!(
+            self,
+            Self::Customer(_) | Self::Payment(_) | Self::SignedPayment(_) | Self::Orders(_) | Self::AccountQuery(_)
+        )
     }
 
     pub fn get_item(&self) -> Item {
@@ -106,6 +111,7 @@ impl Message {
             Self::Customer(_)
             | Self::Offer(_)
             | Self::Payment(_)
+            | Self::SignedPayment(_)
             | Self::Receipt(_)
             | Self::Refusal(_)
             | Self::AccountReport(_)

@@ -31,12 +31,13 @@ pub struct ChannelOffer {
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Offer {
-    /// What the charger would sell to this driver now.
     pub escrow_wh: u32,
     /// Transfers to here that the charger has seen but cannot count yet.
     pub incoming_wh: u32,
-    /// If the request exceeds the escrow: the most that the charger would lend from its rescue allowance.
+    /// The most that the charger would lend from its rescue allowance.
     pub advance_limit_wh: u32,
+    /// The part of `escrow_wh` that the charger does not sell, because the driver's debts exceed their other credit.
+    pub withheld_wh: u32,
     /// The nonce of the last order that this charger has executed for the wallet's key.
     pub order_nonce: u32,
     /// One more than the sequence number of the driver's last payment here; 0 if there is none.

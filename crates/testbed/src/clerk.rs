@@ -26,6 +26,8 @@ pub struct OfficeClerk {
     pub plan_changes: Vec<PlanChange>,
     pub office: Office,
     courier: Phone,
+    /// The office settles no advances after this, so that the ledger stops growing before the replay ends.
+    last_sale_time: i64,
     /// The scenario's index of each driver number.
     pub driver_indexes: Vec<u32>,
     pub grants: Vec<audit::Grant>,
@@ -68,6 +70,7 @@ impl OfficeClerk {
                 derive_key(world.seed, "courier", 0, 0),
                 Box::new(MemoryDisk::new()),
             )?,
+            last_sale_time: scenario.contacts.iter().rfind(|contact| contact.requested_wh > 0).map_or(0, |it| it.time),
             driver_indexes: (0..world.network.openings.0.len() as u32).collect(),
             plan_changes: Vec::new(),
             grants: opening_grants.collect(),
@@ -116,6 +119,9 @@ impl OfficeClerk {
             self.office.publish_plans(self.office.draft_plans(&sets, is_regional)?, time)?;
         }
         self.office.close_plans(false, time)?;
+        if time <= self.last_sale_time {
+            self.office.settle_advances(time)?;
+        }
         for replacement in self.office.replace_stranded_credit(time)? {
             let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh);
             self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Replacement });

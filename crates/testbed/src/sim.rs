@@ -68,7 +68,8 @@ pub fn simulate_with_firmware(
     let histories = Histories::new(scenario);
     let cache = Arc::new(SharedCache::default());
     let world =
-        World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed, Some(cache.clone()))?;
+        World::new(&World::create_genesis(scenario, &histories, options.seed)?, options.seed, Some(cache.clone()))?
+            .with_founding_allowances(scenario, options.allowance)?;
     let build_policy = |charger| quorum_sets.build_policy(charger).with_fast_margin(options.fast_margin);
     let policies = Vec::from_iter((0..scenario.chargers.len() as u32).map(build_policy));
     let create_site = |charger: u32| {

@@ -7,7 +7,7 @@ use cowbridge_charger::Tuning;
 use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region, fit_driver_habits};
-use cowbridge_protocol::{ChargerInfo, Directory, Genesis, Openings, SecretKey, SharedCache};
+use cowbridge_protocol::{AllowanceSlip, ChargerInfo, Directory, Genesis, Openings, SecretKey, SharedCache};
 use cowbridge_scenario::{DAY_S, Identifiers, Scenario, Visit};
 use cowbridge_storage::{Disk, FramePool, MemoryDisk};
 use cowbridge_sync::Peer;
@@ -21,6 +21,7 @@ pub struct World {
     pub network: Network,
     pub region: Region,
     pub office_identity: Identity,
+    pub founding_allowances: Vec<AllowanceSlip>,
     /// Holds the frames of the simulated chargers' archives.
     pub archive_pool: FramePool,
 }
@@ -113,6 +114,7 @@ impl World {
             region: Region::new(directory.clone()),
             network: Network { directory, openings },
             office_identity,
+            founding_allowances: Vec::new(),
             archive_pool: FramePool::default(),
         })
     }
@@ -133,6 +135,7 @@ impl World {
         phone.learn_history(histories.list_visits(driver))?;
         if let Some(member) = self.network.openings.get_member(driver) {
             phone.adopt_genesis(self.region.clone(), driver, member)?;
+            phone.adopt_founding_allowances(&self.founding_allowances)?;
         }
         Ok(phone)
     }

@@ -47,6 +47,7 @@ impl Treasury {
         let (kind, stranded_at, reference_hash) = match issued.kind {
             GrantKind::TopUp { reference } => ("top-up", None, Some(i64::from_le_bytes(reference))),
             GrantKind::Replacement { stranded_at } => ("replacement", Some(stranded_at), None),
+            GrantKind::Settlement => ("settlement", None, None),
             GrantKind::Correction => ("correction", None, None),
         };
         let sql = "INSERT OR IGNORE INTO grants VALUES (?, ?, ?, ?, ?, (SELECT period FROM open_period), ?, NULL)";

@@ -18,6 +18,8 @@ pub struct AllowanceUse {
     pub outstanding_of_cheating_drivers_wh: i64,
     /// The part of `outstanding_wh` that exceeds all the credit that its driver has left.
     pub uncovered_wh: i64,
+    /// The mean share of `uncovered_wh` of the drivers who cheat.
+    pub mean_loss_per_cheating_driver_wh: i64,
 }
 
 /// Returns `None` for a run without allowances.
@@ -38,9 +40,14 @@ pub fn measure_allowances(run: &Run) -> Option<AllowanceUse> {
         row.driver.into_iter().for_each(|driver| debts_wh[driver as usize] += row.get_debt_change_wh());
     }
     figures.outstanding_wh = figures.advanced_wh - figures.repaid_wh;
+    let mut cheating_losses_wh = Vec::new();
     for (driver, debt_wh) in debts_wh.into_iter().enumerate() {
         figures.outstanding_of_cheating_drivers_wh += if run.is_cheating[driver] { debt_wh } else { 0 };
-        figures.uncovered_wh += (debt_wh - (run.caps_wh[driver] - run.spent_wh[driver]).max(0)).max(0);
+        let uncovered_wh = (debt_wh - (run.caps_wh[driver] - run.spent_wh[driver]).max(0)).max(0);
+        figures.uncovered_wh += uncovered_wh;
+        cheating_losses_wh.extend(run.is_cheating[driver].then_some(uncovered_wh));
     }
+    figures.mean_loss_per_cheating_driver_wh =
+        cheating_losses_wh.iter().sum::<i64>() / cheating_losses_wh.len().max(1) as i64;
     Some(figures)
 }

@@ -36,6 +36,9 @@ pub struct ReplayArguments {
     /// The most that one driver may owe under the rescue allowance
     #[arg(long, value_name = "WH", default_value_t = DEFAULT_DRIVER_LIMIT_WH)]
     pub driver_limit_wh: u32,
+    /// Share of each top-up that the office keeps to repay advances; with 0, the next top-up repays them
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub reserve_percent: u8,
     #[command(flatten)]
     pub one_exchange: OneExchangeArguments,
     /// Print the report as JSON
@@ -45,7 +48,11 @@ pub struct ReplayArguments {
 
 impl ReplayArguments {
     pub fn get_allowance(&self) -> AllowanceOptions {
-        AllowanceOptions { cap_wh: self.allowance_wh, driver_limit_wh: self.driver_limit_wh }
+        AllowanceOptions {
+            cap_wh: self.allowance_wh,
+            driver_limit_wh: self.driver_limit_wh,
+            reserve_percent: self.reserve_percent,
+        }
     }
 
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.

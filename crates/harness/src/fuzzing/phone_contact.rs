@@ -103,6 +103,7 @@ impl Run {
             escrow_wh: generate_number(input)?.saturating_mul(1_000),
             incoming_wh: generate_number(input)?,
             advance_limit_wh: generate_number(input)?,
+            withheld_wh: generate_number(input)?,
             order_nonce: generate_number(input)?,
             payment_end: generate_number(input)?,
             channel: (!input.arbitrary::<bool>()?).then_some(ChannelOffer { number, position, link }),

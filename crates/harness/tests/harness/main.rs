@@ -23,6 +23,7 @@ mod regional;
 mod relay_store;
 mod rescue_allowance;
 mod segments;
+mod settlement;
 mod short_windows;
 mod state_machine;
 mod statement_flights;

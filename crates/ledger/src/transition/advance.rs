@@ -5,25 +5,24 @@
 //! first, with no operation of its own, so a charger can neither skip a repayment nor collect more than is owed. That
 //! includes the energy that a close returns: what was not delivered is not owed.
 
-use cowbridge_protocol::{AllowanceTerms, DriverId, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{AllowanceTerms, DriverId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber};
 
 use super::{Transition, Undo};
 use crate::{Citations, Dependency, Posting, PostingKind, Rejection, Violation};
 
 impl<C: Citations> Transition<'_, C> {
-    /// Lends the part of a payment of `amount_wh` that the escrow does not cover.
+    /// Lends the part of a payment of `amount_wh` that the escrow does not cover, under the allowance last cited.
     pub(super) fn advance_shortfall(
         &mut self,
         index: u32,
         (amount_wh, advanced_wh): (u32, u32),
-        record: RecordNumber,
     ) -> Result<Posting, Rejection> {
-        let terms = self.cite_allowance(record)?;
+        let terms = self.state.advances.allowance.map_or_else(AllowanceTerms::default, |(_, terms)| terms);
         self.change_account(index, |this, account| {
             let (driver, escrow_wh) = (account.driver, account.escrow_wh);
-            let Some(terms) = this.resolve_citation(driver, terms, Dependency::Record(record))? else {
+            if !this.is_escrow_known(driver) {
                 return Ok(PostingKind::Advance { amount_wh: advanced_wh });
-            };
+            }
             // Lending more would let the driver transfer the cooperative's credit away.
             if advanced_wh == 0 || amount_wh.checked_sub(escrow_wh) != Some(advanced_wh) {
                 return Err(Violation::MalformedAdvance { advanced_wh, amount_wh, escrow_wh }.into());
@@ -50,11 +49,10 @@ impl<C: Citations> Transition<'_, C> {
         Some(Posting { driver, kind: PostingKind::Repayment { amount_wh } })
     }
 
-    /// A log that has cited a record may not return to an older one, so a lowered cap stays lowered. Returns
-    /// `None` if the record is unknown or does not match.
-    fn cite_allowance(&mut self, record: RecordNumber) -> Result<Option<AllowanceTerms>, Rejection> {
+    /// A log that has cited a record may not return to an older one, so a lowered cap stays lowered.
+    pub(super) fn cite_allowance(&mut self, record: RecordNumber) -> Result<(), Rejection> {
         match self.state.advances.allowance {
-            Some((cited, terms)) if cited == record => return Ok(Some(terms)),
+            Some((cited, _)) if cited == record => return Ok(()),
             Some((cited, _)) if cited > record => return Err(Violation::StaleRecord(record).into()),
             _ => {}
         }
@@ -62,10 +60,12 @@ impl<C: Citations> Transition<'_, C> {
             Some(PrivateRecord::Allowance(allowance)) => allowance.find_terms(self.state.log),
             _ => None,
         };
-        if let Some(terms) = terms {
-            self.undo_log.push(Undo::CiteAllowance(self.state.advances.allowance.replace((record, terms))));
-        }
-        Ok(terms)
+        // A partial state assumes the most generous terms.
+        let unlimited = AllowanceTerms { cap_wh: MAX_AMOUNT_WH, driver_limit_wh: MAX_AMOUNT_WH };
+        let terms =
+            terms.or(self.state.unknown_escrows.as_ref().and(Some(unlimited))).ok_or(Dependency::Record(record))?;
+        self.undo_log.push(Undo::CiteAllowance(self.state.advances.allowance.replace((record, terms))));
+        Ok(())
     }
 
     pub(super) fn set_debt(&mut self, driver: DriverId, debt_wh: u32) {

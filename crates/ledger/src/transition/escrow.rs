@@ -23,7 +23,7 @@ impl<C: Citations> Transition<'_, C> {
         Ok(None)
     }
 
-    fn is_escrow_known(&self, driver: DriverId) -> bool {
+    pub(super) fn is_escrow_known(&self, driver: DriverId) -> bool {
         self.state.unknown_escrows.as_ref().is_none_or(|drivers| !drivers.contains(&driver))
     }
 

@@ -176,7 +176,12 @@ fn closed_account_is_refunded_once_at_its_purchase_price_and_takes_no_payment() 
 #[test]
 fn advance_beyond_all_credit_is_repaid_by_the_next_payment() {
     let mut cooperative = Cooperative::new(1);
-    cooperative.call(SignAllowances { cap_wh: 100_000, driver_limit_wh: None, chargers: Vec::new() });
+    cooperative.call(SignAllowances {
+        cap_wh: 100_000,
+        driver_limit_wh: None,
+        reserve_percent: None,
+        chargers: Vec::new(),
+    });
     cooperative.buy_credit(0, 0, "A", "4.00");
     cooperative.spread_updates();
     (0..2).for_each(|charger| cooperative.charge_car(0, charger, 8_000));

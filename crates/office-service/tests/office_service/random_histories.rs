@@ -182,7 +182,12 @@ fn check_history(seed: u64) -> BTreeSet<&'static str> {
         cooperative.start_mirror();
     }
     if seed % 4 < 2 {
-        cooperative.call(SignAllowances { cap_wh: 200_000, driver_limit_wh: None, chargers: Vec::new() });
+        cooperative.call(SignAllowances {
+            cap_wh: 200_000,
+            driver_limit_wh: None,
+            reserve_percent: None,
+            chargers: Vec::new(),
+        });
     }
     cooperative.back_up_office();
     let (bank, open_sessions, closed_periods) = Default::default();

@@ -88,7 +88,8 @@ impl<'a> Parties<'a> {
         let mut parties = Self {
             scenario,
             options,
-            world: World::new(&setup.genesis, setup.seed, Some(cache.clone()))?,
+            world: World::new(&setup.genesis, setup.seed, Some(cache.clone()))?
+                .with_founding_allowances(scenario, setup.allowance)?,
             cache,
             steps: Step::list_steps(scenario, &schedule).collect(),
             schedule,

@@ -124,6 +124,7 @@ impl Escrows {
                 self.arrivals.push(((source, sequence), Transfer { destination: log, driver, amount_wh }));
                 amount_wh.into()
             }
+            PostingKind::Recall { amount_wh, .. } => -i64::from(amount_wh),
             ref kind => -kind.get_debit_wh(),
         };
         let balance_wh = self.balances_wh.entry((log, driver)).or_default();

@@ -24,7 +24,7 @@ const DELIVERY_REGRESSION_SEEDS: [u64; 2] = [2409, 5593];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
 /// Leaves 8 days of the drain: two each for dissemination and both quorum exchanges, and two to spare.
 const DELIVERY_DEADLINE_DAYS: i64 = 4;
-const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000 };
+const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000, reserve_percent: 0 };
 /// Less than the news of one day, in most scenarios.
 const TIGHT_WINDOW_BYTES: u32 = 8_000;
 
@@ -97,7 +97,11 @@ pub fn draw_replay(seed: u64) -> Replay {
         scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = TIGHT_WINDOW_BYTES);
     }
     let plan = if seed % 2 == 1 { plan_diverse } else { plan_backbone };
-    let allowance = if seed % 7 < 2 { ALLOWANCE } else { AllowanceOptions::default() };
+    let allowance = if seed % 7 < 2 {
+        AllowanceOptions { reserve_percent: (seed % 7 * 30) as u8, ..ALLOWANCE }
+    } else {
+        AllowanceOptions::default()
+    };
     let first_tampered = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).map(|fault| fault.target);
     let twin_charger = first_tampered.filter(|_| seed.is_multiple_of(3));
     Replay {

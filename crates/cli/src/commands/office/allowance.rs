@@ -23,6 +23,10 @@ enum Command {
         /// The most that one driver may owe [default: 150]
         #[arg(long = "driver-limit-kwh", value_name = "KWH", value_parser = parse_kwh)]
         driver_limit_wh: Option<u32>,
+        /// Keep this share of each top-up at the office, and repay advances from it [default: unchanged; at first 0, so
+        /// that the next top-up repays them]
+        #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
+        reserve_percent: Option<u8>,
         /// Only this charger; may be repeated
         #[arg(long = "charger", value_name = "NAME")]
         names: Vec<String>,
@@ -39,8 +43,8 @@ enum Command {
 
 pub fn run_command(client: &Client, arguments: Arguments) -> anyhow::Result<Output> {
     let report = match arguments.command {
-        Command::Sign { cap_wh, driver_limit_wh, names } => {
-            client.call(SignAllowances { cap_wh, driver_limit_wh, chargers: names })?
+        Command::Sign { cap_wh, driver_limit_wh, reserve_percent, names } => {
+            client.call(SignAllowances { cap_wh, driver_limit_wh, reserve_percent, chargers: names })?
         }
         Command::Revoke { names } => client.call(RevokeAllowances { chargers: names })?,
         Command::Show => client.call(ListAllowances)?,
@@ -66,6 +70,6 @@ fn format_report(report: &AllowanceReport) -> String {
     }
     let [outstanding, lost, bound] = [report.outstanding_wh, report.lost_wh, report.signed_bound_wh].map(format_kwh);
     format!(
-        "{table}Outstanding: {outstanding}, of that lost: {lost}. The highest caps ever signed bound the loss at {bound}."
+        "{table}Outstanding: {outstanding}, of that lost: {lost}. The caps that chargers can still cite bound the loss at {bound}."
     )
 }

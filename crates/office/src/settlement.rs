@@ -1,0 +1,192 @@
+//! Repays advances: from each top-up, from the driver's reserve, and by recalling escrow into that reserve.
+//!
+//! Every repayment is a running-total grant to the creditor's escrow. If a close or a transfer has repaid the same debt
+//! meanwhile, the surplus therefore stays the driver's.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use cowbridge_protocol::{
+    ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, PrivateRecord, RESERVE, Recall, RecordNumber,
+    STEP_WH, merge_parts,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::debts::Debt;
+use crate::{Office, OfficeError, split_amount};
+
+const DAY_MINUTES: u32 = 24 * 60;
+/// How long a debt waits for a top-up. A recall costs every charger more bytes, and takes credit from where the driver
+/// has placed it.
+const RECALL_DELAY_MINUTES: u32 = 10 * DAY_MINUTES;
+/// After this, the office recalls from other chargers too. The first recall stays valid.
+const RECALL_TIMEOUT_MINUTES: u32 = 14 * DAY_MINUTES;
+/// Debts that become final within this time share a record.
+const SETTLEMENT_INTERVAL_S: u64 = 86_400;
+
+/// The newest recall of one driver's escrow at one charger.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct IssuedRecall {
+    pub record: RecordNumber,
+    pub limit_wh: u32,
+    pub minute: u32,
+}
+
+/// What one call of [`Office::settle_advances`] has signed.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SettlementReport {
+    /// Granted from reserves to creditors.
+    pub settled_wh: u64,
+    pub recalled_wh: u64,
+    /// Recalled credit that no debt needed in the end, and that went back to the driver's chargers.
+    pub returned_wh: u64,
+}
+
+/// Returns a part for each debt, as far as `rest_wh` reaches, and subtracts them from it.
+fn cover_debts(debts: &[Debt], rest_wh: &mut u32) -> Vec<(ChargerId, u32)> {
+    let cover_debt = |debt: &Debt| {
+        let part_wh = debt.collectible_wh.min(*rest_wh);
+        *rest_wh -= part_wh;
+        (part_wh > 0).then_some((debt.charger, part_wh))
+    };
+    debts.iter().filter_map(cover_debt).take(MAX_GRANT_PART_COUNT / 2).collect()
+}
+
+fn sum_parts_wh(parts_wh: &[(ChargerId, u32)]) -> u64 {
+    parts_wh.iter().map(|&(_, part_wh)| u64::from(part_wh)).sum()
+}
+
+impl Office {
+    /// Sets how much of each top-up stays at the office, to repay advances as soon as they are final. With the default of
+    /// 0, the next top-up repays them. A reserve frees caps sooner where drivers top up rarely; otherwise it serves less
+    /// and costs more bytes, because a cut-off valley cannot spend it. See `journal/settling-advances.md`.
+    pub fn set_reserve_percent(&mut self, reserve_percent: u8, time: i64) -> Result<(), OfficeError> {
+        if reserve_percent > 100 {
+            return Err(OfficeError::ReserveTooLarge { reserve_percent });
+        }
+        if reserve_percent != self.get_registry()?.get_reserve_percent() {
+            self.sign_private(&PrivateRecord::RepaymentPolicy { reserve_percent }, time)?;
+        }
+        Ok(())
+    }
+
+    fn get_reserve_wh(&self, driver: DriverId) -> u32 {
+        self.get_position(driver, RESERVE).sum_credit_wh().clamp(0, MAX_AMOUNT_WH.into()) as u32
+    }
+
+    /// Returns the parts of a top-up: the driver's final debts, their reserve, and the rest in proportion to what the
+    /// wallet has requested beyond those debts. Invalid parts are returned unchanged.
+    pub(crate) fn divide_top_up(&mut self, driver: DriverId, requested: &[(ChargerId, u32)]) -> Vec<(ChargerId, u32)> {
+        let is_valid = (1..=MAX_GRANT_PART_COUNT).contains(&requested.len()) && requested.iter().all(|part| part.1 > 0);
+        let amount_wh = u32::try_from(sum_parts_wh(requested)).ok().filter(|_| is_valid);
+        // An office that lacks records or entries could take a repaid debt for an open one.
+        let Some(amount_wh) = amount_wh.filter(|_| {
+            !self.registry.allowances.is_empty() && self.require_all_records().is_ok() && self.catch_up_books().is_ok()
+        }) else {
+            return requested.into();
+        };
+        let (debts, mut rest_wh) = (self.list_debts(driver), amount_wh);
+        let mut parts_wh = cover_debts(&debts, &mut rest_wh);
+        let target_wh = (u64::from(amount_wh) * u64::from(self.registry.get_reserve_percent()) / 100) as u32;
+        let reserve_part_wh = target_wh.saturating_sub(self.get_reserve_wh(driver)).min(rest_wh) / STEP_WH * STEP_WH;
+        parts_wh.push((RESERVE, reserve_part_wh));
+        rest_wh -= reserve_part_wh;
+        // Credit at a charger repays any debt there, also one that is not the member's to repay.
+        let compute_weight =
+            |&(charger, part_wh): &(ChargerId, u32)| match debts.iter().find(|it| it.charger == charger) {
+                Some(debt) if debt.collectible_wh < debt.uncovered_wh => (charger, 0),
+                debt => (charger, part_wh.saturating_sub(debt.map_or(0, |debt| debt.collectible_wh))),
+            };
+        let weights = merge_parts(requested.iter().map(compute_weight));
+        if sum_parts_wh(&weights) == u64::from(rest_wh) {
+            parts_wh.extend(weights);
+        } else if weights.is_empty() {
+            parts_wh.push((RESERVE, rest_wh));
+        } else {
+            let mut weights = Vec::from_iter(weights.into_iter().map(|(charger, weight)| (charger, i64::from(weight))));
+            weights.sort_by_key(|&(_, weight)| Reverse(weight));
+            parts_wh.extend(split_amount(rest_wh, &weights));
+        }
+        merge_parts(parts_wh)
+    }
+
+    /// Repays final debts from reserves, and recalls escrow for those that no top-up has repaid. Call it regularly.
+    pub fn settle_advances(&mut self, time: i64) -> Result<SettlementReport, OfficeError> {
+        let mut report = SettlementReport::default();
+        if self.get_registry()?.allowances.is_empty() {
+            return Ok(report);
+        }
+        self.require_all_records()?;
+        self.catch_up_books()?;
+        let debts = self.books.states.iter().flat_map(|state| state.get_advances().list_debts());
+        let mut drivers = BTreeSet::from_iter(debts.map(|(driver, _)| driver));
+        drivers.retain(|driver| self.registry.members.contains_key(driver));
+        drivers.extend(self.list_drivers_at(RESERVE));
+        self.sign_batch(|office| {
+            drivers.into_iter().try_for_each(|driver| {
+                office.spend_reserve(driver, time, &mut report)?;
+                office.recall_escrow(driver, time, &mut report)
+            })
+        })?;
+        Ok(report)
+    }
+
+    fn spend_reserve(&mut self, driver: DriverId, time: i64, report: &mut SettlementReport) -> Result<(), OfficeError> {
+        let (member, reserve_wh) = (&self.registry.members[&driver], self.get_reserve_wh(driver));
+        let last_settlement_time =
+            member.grants.last().filter(|grant| grant.kind == GrantKind::Settlement).and_then(|it| it.time);
+        if reserve_wh == 0 || last_settlement_time.is_some_and(|last| time.abs_diff(last) < SETTLEMENT_INTERVAL_S) {
+            return Ok(());
+        }
+        let debts = self.list_debts(driver);
+        let mut parts_wh = cover_debts(&debts, &mut { reserve_wh });
+        report.settled_wh += sum_parts_wh(&parts_wh);
+        if parts_wh.is_empty() && self.registry.get_reserve_percent() == 0 && !member.is_closed {
+            let used_charger = member.totals_wh.keys().next().copied().unwrap_or(RESERVE);
+            let mut destinations = self.choose_destinations(driver, used_charger);
+            destinations.retain(|&(charger, _)| debts.iter().all(|debt| debt.charger != charger));
+            parts_wh = split_amount(reserve_wh, &destinations);
+            report.returned_wh += sum_parts_wh(&parts_wh);
+        }
+        if parts_wh.is_empty() { Ok(()) } else { self.sign_grant(driver, GrantKind::Settlement, &parts_wh, time) }
+    }
+
+    /// A recall is for debt alone, and adds to the reserve only once its source's entry is final.
+    fn recall_escrow(&mut self, driver: DriverId, time: i64, report: &mut SettlementReport) -> Result<(), OfficeError> {
+        let (member, debts) = (&self.registry.members[&driver], self.list_debts(driver));
+        let minute = self.node.get_replica().get_directory().get_roster().count_minutes(time);
+        // A blocked account cannot top up.
+        let is_due = |debt: &&Debt| member.key.is_none() || minute.abs_diff(debt.minute) >= RECALL_DELAY_MINUTES;
+        let due_wh: i64 = debts.iter().filter(is_due).map(|debt| i64::from(debt.collectible_wh)).sum();
+        let mut missing_wh = due_wh - i64::from(self.get_reserve_wh(driver));
+        if missing_wh <= 0 {
+            return Ok(());
+        }
+        let last_top_up = member.grants.iter().rfind(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
+        let mut sources = self.list_holdings(driver);
+        sources.retain_mut(|(charger, credit_wh)| {
+            let state = &self.books.states[*charger as usize];
+            *credit_wh -= i64::from(state.get_advances().get_debt_wh(driver));
+            let is_usable = *credit_wh > 0 && self.node.is_in_good_standing(*charger);
+            // Chargers ignore a recall that a top-up has followed.
+            let void_record = state.get_recalled(driver).map(|it| it.record).max(last_top_up.map(|grant| grant.record));
+            let pending = member.recalls.get(charger).filter(|recall| is_usable && Some(recall.record) > void_record);
+            if let Some(recall) = pending.filter(|recall| minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES) {
+                missing_wh -= (*credit_wh).min(recall.limit_wh.into());
+            }
+            is_usable && pending.is_none()
+        });
+        sources.sort_by_key(|&(_, credit_wh)| Reverse(credit_wh));
+        let take_credit = |(charger, credit_wh): (ChargerId, i64)| {
+            let limit_wh = missing_wh.clamp(0, credit_wh.min(MAX_AMOUNT_WH.into()));
+            missing_wh -= limit_wh;
+            (charger, limit_wh as u32)
+        };
+        let limits_wh = merge_parts(sources.into_iter().take(MAX_GRANT_PART_COUNT).map(take_credit));
+        if !limits_wh.is_empty() {
+            report.recalled_wh += sum_parts_wh(&limits_wh);
+            self.sign_private(&PrivateRecord::Recall(Recall { driver, minute, limits_wh }), time)?;
+        }
+        Ok(())
+    }
+}
