@@ -1,7 +1,6 @@
 """A cooperative that an earlier release left in the middle of everything continues after all parties upgrade."""
 
 import json
-import shutil
 import subprocess
 import tempfile
 import time
@@ -12,8 +11,8 @@ from typing import Any
 
 import pytest
 from cooperative import CHARGERS, Cooperative
+from fake_clock import shift_clock
 from station import Station, Transaction
-from tooling import report_missing_tool
 
 pytest_plugins = ["office_fixtures"]
 
@@ -43,14 +42,9 @@ def upgraded(
     request: pytest.FixtureRequest, cowbridge_executable: str, monkeypatch: pytest.MonkeyPatch
 ) -> Iterator[RecordedCooperative]:
     """The clocks continue from the recording, so that the open session has not timed out."""
-    if not shutil.which("faketime"):
-        report_missing_tool("faketime on PATH")
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
     with tempfile.TemporaryDirectory() as directory:
         cooperative = RecordedCooperative(cowbridge_executable, Path(directory), request.param)
-        monkeypatch.setenv("LD_PRELOAD", library)
-        monkeypatch.setenv("FAKETIME", f"{cooperative.state['time'] + UPGRADE_DURATION_S - int(time.time()):+}")
-        monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        shift_clock(monkeypatch, cooperative.state["time"] + UPGRADE_DURATION_S - int(time.time()))
         yield cooperative
         for name in list(cooperative.processes):
             cooperative.stop_process(name)

@@ -10,6 +10,7 @@ use cowbridge_sync::{Peer, Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
 use crate::Tuning;
+use crate::health::Health;
 use crate::machine::Scheduler;
 use crate::write_limit::WriteDeficits;
 
@@ -36,6 +37,7 @@ pub struct Charger {
     pub(crate) id: ChargerId,
     pub(crate) sessions: Vec<Session>,
     pub(crate) scheduler: Scheduler,
+    pub(crate) health: Health,
     pub tuning: Tuning,
     /// Computed once the write budget is low.
     pub(crate) write_deficits: Option<WriteDeficits>,
@@ -58,6 +60,7 @@ impl Charger {
             id,
             sessions,
             scheduler: Scheduler::default(),
+            health: Health::default(),
             tuning: Tuning::default(),
             write_deficits: None,
             deposited_grants: HashSet::new(),

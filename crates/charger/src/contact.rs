@@ -23,6 +23,7 @@ pub struct ChargerContact {
     contact: Contact,
     sale: SaleExchange,
     is_commit_next: bool,
+    is_greeted: bool,
 }
 
 impl ChargerContact {
@@ -31,6 +32,7 @@ impl ChargerContact {
             contact: Contact::new(&mut charger.node, window_bytes, time)?,
             sale: SaleExchange::default(),
             is_commit_next: false,
+            is_greeted: false,
         })
     }
 
@@ -66,8 +68,15 @@ impl ChargerContact {
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,
     ) -> Result<Progress, ContactError> {
+        if !self.is_greeted
+            && let Some(greeting) = self.contact.get_outbox().get_peer_greeting()
+        {
+            self.is_greeted = true;
+            charger.observe_visitor(greeting, time);
+        }
         if std::mem::take(&mut self.is_commit_next) {
             charger.write_deferred_operations(self.sale.is_purchase(), time);
+            charger.node.write_due_report(time);
         }
         while let Some(event) = self.contact.poll_event(&mut charger.node, time)? {
             match event {

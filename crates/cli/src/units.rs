@@ -30,3 +30,14 @@ pub fn format_time(time: i64) -> String {
     let format = |timestamp: Timestamp| timestamp.to_zoned(TimeZone::system()).strftime("%F %R %Z").to_string();
     Timestamp::from_second(time).map_or_else(|_| time.to_string(), format)
 }
+
+/// `offset_minutes` is positive for a clock that is ahead.
+pub fn format_clock_offset(offset_minutes: i32) -> String {
+    let direction = if offset_minutes > 0 { "ahead" } else { "behind" };
+    match offset_minutes.unsigned_abs() {
+        0 => "right".into(),
+        minutes @ ..120 => format!("{minutes} minutes {direction}"),
+        minutes @ ..2_880 => format!("{} hours {direction}", (minutes + 30) / 60),
+        minutes => format!("{} days {direction}", (minutes + 720) / 1_440),
+    }
+}

@@ -72,7 +72,7 @@ impl Replica {
             let segment = self.read_segment(log, end - 1)?;
             for sequence in (segment.get_start().max(start)..end).rev() {
                 let plaintext = segment.decrypt(self.get_ledger_key(), Stream::Operations, sequence, &mut buffer)?;
-                entry.decode_from(plaintext).ok()?;
+                self.directory.decode_entry(&mut entry, plaintext).ok()?;
                 for operation in entry.operations.iter().rev() {
                     if let Operation::Close { session_index, returned_wh, .. } = *operation {
                         returns_wh.insert(session_index as usize, Some(returned_wh));

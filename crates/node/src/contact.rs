@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cowbridge_protocol::{Accusation, ChargerId, Evidence};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
-    ContactError, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender, Summary,
+    ContactError, Greeting, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender, Summary,
     check_invalid_signature_count, tolerate_unknown_charger,
 };
 
@@ -52,7 +52,11 @@ impl Contact {
         node.require_storage().map_err(crate::NodeError::from)?;
         node.statistics.contact_count += 1;
         Ok(Self {
-            link: Link::respond(&node.identity.network, window_bytes)?,
+            link: Link::respond_with(
+                Greeting::new(node.replica.get_directory(), time),
+                &node.identity.network,
+                window_bytes,
+            )?,
             phase: Phase::Handshake,
             salt: Salt(node.identity.secret_key.derive("contact salt", &(time, node.statistics.contact_count))),
             unsent_evidence: Vec::new(),

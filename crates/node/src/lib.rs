@@ -32,6 +32,7 @@ mod precheck;
 mod priority;
 mod records;
 mod replica;
+mod reporting;
 mod scrub;
 mod stall;
 mod statements;

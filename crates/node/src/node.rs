@@ -57,6 +57,7 @@ impl Statistics {
 pub struct Node {
     pub(crate) identity: Identity,
     pub(crate) replica: Replica,
+    pub(crate) reporting: crate::reporting::Reporting,
     pub(crate) committees: Committees,
     pub(crate) forks: BTreeMap<ChargerId, Fork>,
     pub(crate) evidence: BTreeMap<ChargerId, Arc<Evidence>>,
@@ -107,6 +108,7 @@ impl Node {
         };
         let stall_checkpoint = StallCheckpoint::load(&*disks.data)?;
         let mut node = Self {
+            reporting: Default::default(),
             replica: Replica {
                 directory: network.directory,
                 openings: network.openings,

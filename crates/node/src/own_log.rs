@@ -43,18 +43,19 @@ impl Node {
     ) -> Result<Claim, NodeError> {
         let state = self.get_own_state()?;
         let id = state.get_log();
-        let minute = self.replica.directory.get_roster().count_minutes(time);
+        let minute = self.replica.directory.get_roster().count_minutes(self.correct_entry_time(time));
         let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
         entry.abbreviate_accounts(state.list_accounts().len() as u32);
         entry.abbreviate_records(state.get_selected_epoch());
-        let plaintext = entry.encode();
+        self.attach_report(&mut entry, time);
+        let plaintext = self.replica.directory.encode_entry(&entry);
         let byte_count = plaintext.len().max(authorizations.len());
         if byte_count > MAX_ENTRY_BYTES {
             return Err(NodeError::EntryTooLarge(byte_count));
         }
         // Check what others will decode, not what was meant.
         let mut decoded = Entry::default();
-        decoded.decode_from(&plaintext).map_err(cowbridge_ledger::Rejection::from)?;
+        self.replica.directory.decode_entry(&mut decoded, &plaintext).map_err(cowbridge_ledger::Rejection::from)?;
         let mut state = std::mem::replace(&mut self.replica.logs[id as usize].state, LogState::new(id));
         let (mut postings, mut notices) = (Vec::new(), std::mem::take(&mut self.replica.logs[id as usize].notices));
         let result = state.apply(&decoded, Authorizations::Verify(authorizations), &self.replica, &mut postings);
@@ -62,6 +63,7 @@ impl Node {
         let log = &mut self.replica.logs[id as usize];
         (log.state, log.notices) = (state, notices);
         result?;
+        self.note_signed_report(&entry, time);
         Ok(self.sign_entry(id, [&plaintext, authorizations]))
     }
 

@@ -193,7 +193,9 @@ impl Replica {
     pub fn read_entry(&self, log: ChargerId, sequence: u32) -> Option<Entry> {
         let (mut entry, mut buffer) = (Entry::default(), [0; MAX_ENTRY_BYTES]);
         let segment = self.read_segment(log, sequence)?;
-        entry.decode_from(segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer)?).ok()?;
+        self.directory
+            .decode_entry(&mut entry, segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer)?)
+            .ok()?;
         Some(entry)
     }
 

@@ -1,5 +1,6 @@
 //! What a technician or the treasurer needs to know about a node.
 
+use cowbridge_ledger::{Dependency, Rejection};
 use cowbridge_protocol::{ChargerId, Scope, Side};
 use serde::Serialize;
 
@@ -71,6 +72,12 @@ impl Node {
             last_entry_time: (log.get_checked() > 0).then(|| self.convert_minute(log.state.get_minute())),
             obstacle: log.obstacle.as_ref().map(ToString::to_string),
         })
+    }
+
+    /// Returns the number of logs in good standing whose next entry has an operation of a later release.
+    pub fn count_unreadable_logs(&self) -> usize {
+        let logs = (0..).zip(&self.replica.logs).filter(|&(id, _)| self.is_in_good_standing(id));
+        logs.filter(|(_, log)| log.obstacle == Some(Rejection::Pending(Dependency::Release))).count()
     }
 
     pub fn get_status(&self) -> NodeStatus {

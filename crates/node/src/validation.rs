@@ -73,7 +73,7 @@ impl Replica {
                 break;
             }
             let operations = segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer);
-            entry.decode_from(operations.expect("the segment holds this sequence number"))?;
+            self.directory.decode_entry(&mut entry, operations.expect("the segment holds this sequence number"))?;
             let is_known = segment.is_known_authorized(sequence);
             let authorizations = (sequence >= trusted_length || Some(state.get_log()) == self.own_log)
                 .then(|| segment.decrypt(&self.ledger_key, Stream::Authorizations, sequence, &mut buffer))

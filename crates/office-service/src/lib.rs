@@ -25,6 +25,7 @@ pub mod disputes;
 pub mod duties;
 mod epoch_lease;
 mod error;
+pub mod fleet;
 pub mod founding;
 pub mod imports;
 pub mod inspection;

@@ -177,6 +177,9 @@ define_actions! {
 
     Command duties::RunDuties,
 
+    Command fleet::ActivateFormat,
+    Command fleet::ListFleet,
+
     Command imports::ImportChargers,
     Command imports::ImportMembers,
     Command imports::ImportPayments,

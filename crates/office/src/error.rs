@@ -1,5 +1,5 @@
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
+use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, RecordNumber};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OfficeError {
@@ -31,6 +31,10 @@ pub enum OfficeError {
     UnusableCharger(ChargerId),
     #[error("a charger named {0:?} is already enrolled")]
     DuplicateCharger(String),
+    #[error(
+        "{charger_count} chargers have not reported that they read ledger format {format}; `office fleet` lists them"
+    )]
+    ChargersNotUpgraded { format: LedgerFormat, charger_count: usize },
     #[error("the roster is full")]
     RosterFull,
     #[error("cannot publish the plan for valley {valley:?}: {reason}")]

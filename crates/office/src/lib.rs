@@ -2,6 +2,7 @@
 //! neither sales nor finality.
 
 mod accounts;
+mod activation;
 mod allowance;
 mod books;
 mod checkpoint;

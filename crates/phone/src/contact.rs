@@ -1,7 +1,9 @@
 //! The phone's end of one contact: the handshake, then the sale, then the gossip.
 
 use cowbridge_protocol::{Receipt, VerifyError};
-use cowbridge_sync::{ContactError, Hello, Link, LinkBinding, Message, Peer, Refusal, SessionStatus, StopRequest};
+use cowbridge_sync::{
+    ContactError, Greeting, Hello, Link, LinkBinding, Message, Peer, Refusal, SessionStatus, StopRequest,
+};
 
 use crate::Phone;
 use crate::gossip::PhoneGossip;
@@ -46,7 +48,11 @@ impl PhoneContact {
     /// Returns the contact, and the first bytes to send.
     pub fn begin(phone: &mut Phone, plug_in: PlugIn) -> Result<(Self, Vec<u8>), ContactError> {
         let gossip = PhoneGossip::new(phone, plug_in.time);
-        let mut link = Link::initiate(&phone.wallet.network, plug_in.window_bytes)?;
+        let mut link = Link::initiate_with(
+            Greeting::new(phone.get_directory(), plug_in.time),
+            &phone.wallet.network,
+            plug_in.window_bytes,
+        )?;
         let output = link.take_output();
         Ok((
             Self { link, plug_in, requests: Requests::default(), sale: None, gossip, outcome: Outcome::default() },

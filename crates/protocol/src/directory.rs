@@ -33,6 +33,8 @@ pub struct Directory {
     retired: BTreeSet<ChargerId>,
     plans: ValidatorPlans,
     active_format: LedgerFormat,
+    #[cfg(feature = "tamper")]
+    pub(crate) next_release: crate::next_release::NextReleaseSwitch,
     public_records: BTreeMap<RecordNumber, Arc<Record>>,
     pub(crate) cache: Option<Arc<SharedCache>>,
 }
@@ -49,6 +51,8 @@ impl Directory {
             retired: BTreeSet::new(),
             plans: ValidatorPlans::default(),
             active_format: LedgerFormat::BASE,
+            #[cfg(feature = "tamper")]
+            next_release: Default::default(),
             public_records: BTreeMap::new(),
             cache: None,
         }

@@ -13,6 +13,8 @@ mod entry_wire;
 mod epoch;
 mod extensions;
 mod genesis;
+#[cfg(feature = "tamper")]
+mod next_release;
 mod operation;
 mod packed_totals;
 mod prefetch;
@@ -48,7 +50,7 @@ pub use record::{
     Record, RecordContent, RecordHash,
 };
 pub use record_run::{RecordRun, RunEnd};
-pub use release::{ChargerReport, LedgerFormat, SoftwareVersion};
+pub use release::{ChargerReport, LedgerFormat, Release, SoftwareVersion};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use statement::{

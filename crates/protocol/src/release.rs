@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{DecodeError, Directory, Entry};
+
 /// A set of operation kinds and validity rules. Each format includes the earlier ones.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct LedgerFormat(pub u32);
@@ -11,8 +13,6 @@ pub struct LedgerFormat(pub u32);
 impl LedgerFormat {
     /// Needs no activation: every release that speaks wire version 2 reads it, and no other receives it.
     pub const BASE: Self = Self(2);
-    /// The newest format that this release reads.
-    pub const SUPPORTED: Self = Self(2);
 }
 
 impl fmt::Display for LedgerFormat {
@@ -25,11 +25,56 @@ impl fmt::Display for LedgerFormat {
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct SoftwareVersion(pub [u32; 3]);
 
-impl SoftwareVersion {
-    pub fn get_current() -> Self {
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Release {
+    pub software_version: SoftwareVersion,
+    /// The newest format that it reads.
+    pub format: LedgerFormat,
+}
+
+impl Release {
+    pub(crate) fn get_current() -> Self {
         let numbers =
             [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
-        Self(numbers.map(|number| number.parse().expect("cargo sets a decimal number")))
+        let software_version =
+            SoftwareVersion(numbers.map(|number| number.parse().expect("cargo sets a decimal number")));
+        Self { software_version, format: LedgerFormat::BASE }
+    }
+}
+
+impl Directory {
+    /// Returns the release that this party runs.
+    pub fn get_release(&self) -> Release {
+        #[cfg(feature = "tamper")]
+        if self.has_next_release() {
+            return Release::get_next();
+        }
+        Release::get_current()
+    }
+
+    /// Returns whether this party may write the operations that `format` has introduced.
+    pub fn can_write_format(&self, format: LedgerFormat) -> bool {
+        format <= self.get_active_format() && format <= self.get_release().format
+    }
+
+    /// Encodes an entry as this party's release does.
+    pub fn encode_entry(&self, entry: &Entry) -> Vec<u8> {
+        #[cfg(feature = "tamper")]
+        if self.has_next_release() && self.can_write_format(Release::get_next().format) {
+            return [&entry.encode()[..], &crate::next_release::NEXT_OPERATION].concat();
+        }
+        entry.encode()
+    }
+
+    /// Decodes an entry as this party's release does.
+    #[inline]
+    pub fn decode_entry(&self, entry: &mut Entry, bytes: &[u8]) -> Result<(), DecodeError> {
+        let result = entry.decode_from(bytes);
+        #[cfg(feature = "tamper")]
+        if matches!(result, Err(DecodeError::Unsupported { .. })) && self.has_next_release() {
+            return Ok(());
+        }
+        result
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a technician needs to know about a charger, with names in the place of indexes.
 
-use cowbridge_charger::Charger;
+use cowbridge_charger::{Charger, UpgradeNeed};
 use cowbridge_node::{MemberStatus, Unavailable};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,11 @@ use crate::ContactStatus;
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct ChargerStatus {
     pub charger: String,
+    pub software_version: String,
+    pub active_format: u32,
+    pub upgrade_need: Option<UpgradeNeed>,
+    /// How far the clock is ahead of the clocks of recent phones; 0 if they agree.
+    pub clock_offset_minutes: i32,
     pub is_running: bool,
     pub is_selling: bool,
     pub not_selling_reason: Option<String>,
@@ -51,7 +56,8 @@ impl ChargerStatus {
         stations: Option<cowbridge_stations::Status>,
     ) -> Self {
         let (node, is_running) = (charger.get_node().get_status(), contacts.is_some());
-        let get_name = |id| charger.get_node().get_replica().get_directory().format_charger(id);
+        let directory = charger.get_node().get_replica().get_directory();
+        let get_name = |id| directory.format_charger(id);
         let stopped_reason = (!is_running).then(|| "`charger run` is not running".to_owned());
         let mut connectors =
             stations.iter().flat_map(|status| &status.stations).flat_map(|station| &station.connectors);
@@ -72,6 +78,10 @@ impl ChargerStatus {
         let awaited = node.members.iter().filter(|member| is_running && member.unaccepted_entry_count > 0);
         Self {
             charger: get_name(charger.get_id()),
+            software_version: directory.get_release().software_version.to_string(),
+            active_format: directory.get_active_format().0,
+            upgrade_need: charger.find_upgrade_need(),
+            clock_offset_minutes: charger.estimate_clock_offset(crate::get_unix_time()),
             is_running,
             is_selling: not_selling_reason.is_none(),
             not_selling_reason,

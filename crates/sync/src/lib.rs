@@ -49,4 +49,4 @@ pub use summary::{
 };
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger};
 pub use traffic::{Item, Traffic};
-pub use wire_version::{VersionMismatch, WireVersions};
+pub use wire_version::{Greeting, VersionMismatch, WireVersions};

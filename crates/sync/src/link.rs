@@ -4,12 +4,14 @@
 //! then sign the handshake hash.
 
 #[cfg(feature = "tamper")]
+mod next_release;
+#[cfg(feature = "tamper")]
 mod tamper;
 
 use cowbridge_protocol::codec::{Reader, append_encoding, encode};
 use cowbridge_protocol::{DecodeError, Hash, StatementDecoder, VerifyError};
 
-use crate::{Item, Message, Traffic, VersionMismatch, WireVersions};
+use crate::{Greeting, Item, Message, Traffic, VersionMismatch, WireVersions};
 
 pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
 
@@ -61,8 +63,8 @@ enum Cipher {
 pub struct Link {
     cipher: Cipher,
     handshake_hash: Hash,
-    own_versions: WireVersions,
-    wire_version: Option<u32>,
+    own: Greeting,
+    peer: Option<Greeting>,
     /// Both directions together, framing included.
     window_bytes: usize,
     /// Bytes pushed, and bytes of sealed frames.
@@ -104,38 +106,38 @@ impl Buffer {
 impl Link {
     /// The phone's end. Its output starts with the first handshake message.
     pub fn initiate(network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
-        Self::initiate_with(WireVersions::SUPPORTED, network, window_bytes)
+        Self::initiate_with(WireVersions::SUPPORTED.into(), network, window_bytes)
     }
 
-    /// Like [`Self::initiate`], for a release that speaks `own_versions`.
-    pub fn initiate_with(own_versions: WireVersions, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
-        let mut link = Self::new(Self::configure_noise(network)?.build_initiator()?, own_versions, window_bytes);
+    /// Like [`Self::initiate`], with `own` in the handshake.
+    pub fn initiate_with(own: Greeting, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
+        let mut link = Self::new(Self::configure_noise(network)?.build_initiator()?, own, window_bytes);
         // Release 0.1.0 closes the connection without a reply unless the offer includes version 1. Its reply names its
         // version, which this end then refuses with a precise error.
-        link.write_handshake(WireVersions { oldest: 1, ..own_versions })?;
+        link.write_handshake(WireVersions { oldest: 1, ..own.versions })?;
         Ok(link)
     }
 
     /// The charger's end.
     pub fn respond(network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
-        Self::respond_with(WireVersions::SUPPORTED, network, window_bytes)
+        Self::respond_with(WireVersions::SUPPORTED.into(), network, window_bytes)
     }
 
-    /// Like [`Self::respond`], for a release that speaks `own_versions`.
-    pub fn respond_with(own_versions: WireVersions, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
-        Ok(Self::new(Self::configure_noise(network)?.build_responder()?, own_versions, window_bytes))
+    /// Like [`Self::respond`], with `own` in the handshake.
+    pub fn respond_with(own: Greeting, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
+        Ok(Self::new(Self::configure_noise(network)?.build_responder()?, own, window_bytes))
     }
 
     fn configure_noise(network: &Hash) -> Result<snow::Builder<'_>, snow::Error> {
         snow::Builder::new(NOISE_PROTOCOL.parse()?).prologue(network)
     }
 
-    fn new(handshake: snow::HandshakeState, own_versions: WireVersions, window_bytes: u32) -> Self {
+    fn new(handshake: snow::HandshakeState, own: Greeting, window_bytes: u32) -> Self {
         Self {
             cipher: Cipher::Handshake(handshake.into()),
             handshake_hash: [0; 32],
-            own_versions,
-            wire_version: None,
+            own,
+            peer: None,
             window_bytes: window_bytes as usize,
             used_bytes: 0,
             received_frames: Buffer::default(),
@@ -157,7 +159,11 @@ impl Link {
 
     /// Returns the newest version that both ends speak, once the handshake is complete.
     pub fn get_wire_version(&self) -> Option<u32> {
-        self.wire_version
+        self.own.versions.find_common(self.peer?.versions)
+    }
+
+    pub fn get_peer_greeting(&self) -> Option<Greeting> {
+        self.peer
     }
 
     /// Returns the smaller of the two ends' windows.
@@ -185,28 +191,30 @@ impl Link {
         let mut payload = [0; 256];
         let payload_length = handshake.read_message(frame, &mut payload)?;
         // A later release may append fields.
-        let (peer_versions, window_bytes): (WireVersions, [u8; 4]) =
-            Reader::new(&payload[..payload_length]).read_value()?;
+        let mut reader = Reader::new(&payload[..payload_length]);
+        let (peer_versions, window_bytes): (WireVersions, [u8; 4]) = reader.read_value()?;
         self.window_bytes = self.window_bytes.min(u32::from_le_bytes(window_bytes) as usize);
         if !handshake.is_handshake_finished() {
-            self.write_handshake(self.own_versions)?;
+            self.write_handshake(self.own.versions)?;
         }
-        self.wire_version = self.own_versions.find_common(peer_versions);
-        if self.wire_version.is_none() {
+        self.peer = Some(Greeting { versions: peer_versions, unix_minute: reader.read_value().unwrap_or_default() });
+        if self.get_wire_version().is_none() {
             self.cipher = Cipher::Failed;
             let reply = std::mem::take(&mut self.output);
-            return Err(ContactError::Version(VersionMismatch { own: self.own_versions, peer: peer_versions, reply }));
+            return Err(ContactError::Version(VersionMismatch { own: self.own.versions, peer: peer_versions, reply }));
         }
         if let Cipher::Handshake(handshake) = std::mem::replace(&mut self.cipher, Cipher::Failed) {
             self.handshake_hash.copy_from_slice(handshake.get_handshake_hash());
             self.cipher = Cipher::Transport(handshake.into_transport_mode()?.into());
+            #[cfg(feature = "tamper")]
+            self.send_next_release_message();
         }
         Ok(())
     }
 
     fn write_handshake(&mut self, offered_versions: WireVersions) -> Result<(), ContactError> {
         let Cipher::Handshake(handshake) = &mut self.cipher else { unreachable!("called during the handshake") };
-        let payload = encode(&(offered_versions, (self.window_bytes as u32).to_le_bytes()));
+        let payload = encode(&(offered_versions, (self.window_bytes as u32).to_le_bytes(), self.own.unix_minute));
         let mut frame = [0; 128];
         let length = handshake.write_message(&payload, &mut frame)?;
         if self.used_bytes + 2 + length > self.window_bytes {
@@ -252,6 +260,8 @@ impl Link {
         let (remaining_bytes, offset) = (self.count_remaining_bytes(), self.unsealed_plaintext.len());
         self.unsealed_plaintext.extend([0; MESSAGE_HEADER_BYTES]);
         append_encoding(&mut self.unsealed_plaintext, message);
+        #[cfg(feature = "tamper")]
+        self.append_next_release_field(message);
         let byte_count = self.unsealed_plaintext.len() - offset;
         let message_bytes = byte_count - MESSAGE_HEADER_BYTES;
         let fits = message_bytes <= MAX_MESSAGE_BYTES && byte_count + reserved_bytes <= remaining_bytes;
@@ -306,8 +316,8 @@ mod tests {
     /// Returns the results of the handshake at the initiator and at the responder.
     fn negotiate_version(initiator: [u32; 2], responder: [u32; 2]) -> [Result<u32, String>; 2] {
         let [initiator, responder] = [initiator, responder].map(|[oldest, newest]| WireVersions { oldest, newest });
-        let mut initiator = Link::initiate_with(initiator, &NETWORK, DEFAULT_WINDOW_BYTES).unwrap();
-        let mut responder = Link::respond_with(responder, &NETWORK, DEFAULT_WINDOW_BYTES).unwrap();
+        let mut initiator = Link::initiate_with(initiator.into(), &NETWORK, DEFAULT_WINDOW_BYTES).unwrap();
+        let mut responder = Link::respond_with(responder.into(), &NETWORK, DEFAULT_WINDOW_BYTES).unwrap();
         let response = responder.push(&initiator.take_output());
         let reply = response.as_ref().map_or_else(|error| error.get_reply().to_vec(), |()| responder.take_output());
         [(initiator.push(&reply), initiator), (response, responder)]

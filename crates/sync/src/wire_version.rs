@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use cowbridge_protocol::Directory;
 use serde::{Deserialize, Serialize};
 
 /// An inclusive range of wire versions.
@@ -27,6 +28,31 @@ impl fmt::Display for WireVersions {
             Self { oldest, newest } if oldest == newest => write!(formatter, "wire version {newest}"),
             Self { oldest, newest } => write!(formatter, "wire versions {oldest} to {newest}"),
         }
+    }
+}
+
+/// What one end says about itself in the handshake.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Greeting {
+    pub versions: WireVersions,
+    /// Its clock, too coarse for the skew to identify a phone.
+    pub unix_minute: Option<i32>,
+}
+
+impl Greeting {
+    pub fn new(directory: &Directory, time: i64) -> Self {
+        // A release raises the wire version together with the ledger format.
+        let versions = WireVersions {
+            newest: directory.get_release().format.0.max(WireVersions::SUPPORTED.newest),
+            ..WireVersions::SUPPORTED
+        };
+        Self { versions, unix_minute: Some((time / 60).clamp(i32::MIN.into(), i32::MAX.into()) as i32) }
+    }
+}
+
+impl From<WireVersions> for Greeting {
+    fn from(versions: WireVersions) -> Self {
+        Self { versions, unix_minute: None }
     }
 }
 

@@ -32,6 +32,6 @@ pub use meter::MAX_OVERLAP_S;
 pub use observer::{LogEnd, Observer, Sample, describe_replica, list_differences, list_log_ends, read_ledger};
 pub use radio::{Exchange, Radio, run_contact};
 pub use schedule::{DataDirectory, Event, EventKind, Schedule, SiteEvent};
-pub use sim::{SimOptions, simulate, simulate_with_firmware};
+pub use sim::{Party, SimOptions, simulate, simulate_with_firmware, simulate_with_hook};
 pub use tamper::{AccompliceVisit, FirmwareOpener, open_firmware};
 pub use world::{Histories, World};

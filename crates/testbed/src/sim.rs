@@ -65,6 +65,27 @@ pub fn simulate_with_firmware(
     options: &SimOptions,
     open: &FirmwareOpener,
 ) -> anyhow::Result<RunRecord> {
+    simulate_with_hook(scenario, quorum_sets, options, open, &|_, _| {})
+}
+
+/// A running party, with its index in the scenario.
+pub enum Party<'a> {
+    Charger(u32, &'a cowbridge_node::Node),
+    Phone(u32, &'a cowbridge_phone::Phone),
+    Office(&'a mut cowbridge_office::Office),
+}
+
+/// Gets a party and the time.
+type PartyHook<'a> = dyn Fn(Party, i64) + Sync + 'a;
+
+/// Like [`simulate_with_firmware`], and calls `hook` before each contact and each round of the office.
+pub fn simulate_with_hook(
+    scenario: &Scenario,
+    quorum_sets: &QuorumPlan,
+    options: &SimOptions,
+    open: &FirmwareOpener,
+    hook: &PartyHook,
+) -> anyhow::Result<RunRecord> {
     let histories = Histories::new(scenario);
     let cache = Arc::new(SharedCache::default());
     let world =
@@ -107,6 +128,7 @@ pub fn simulate_with_firmware(
     let events = &simulation.schedule.events;
     let parties = events.iter().map(|event| Schedule::list_parties(scenario, event.kind));
     execute_in_order(parties, Schedule::count_parties(scenario), options.thread_count, |index| {
+        simulation.call_hook(hook, events[index]);
         simulation.run_event(index, events[index]).with_context(|| format!("{:?}", events[index]))?;
         if let EventKind::Contact { index, .. } = events[index].kind
             && simulation.plug_ins[index].get().is_some()
@@ -122,6 +144,22 @@ pub fn simulate_with_firmware(
 }
 
 impl Simulation<'_> {
+    fn call_hook(&self, hook: &PartyHook, Event { time, kind }: Event) {
+        match kind {
+            EventKind::OfficeRound => hook(Party::Office(&mut self.clerk.lock().office), time),
+            EventKind::Contact { index, .. } => {
+                let cowbridge_scenario::Contact { charger, driver, .. } = self.scenario.contacts[index];
+                if let Some(firmware) = &self.sites[charger as usize].lock().firmware {
+                    hook(Party::Charger(charger, firmware.get_node()), time);
+                }
+                if let Some(phone) = self.drivers[driver as usize].lock().get_phone() {
+                    hook(Party::Phone(driver, phone), time);
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn run_event(&self, event_index: usize, Event { time, kind }: Event) -> anyhow::Result<()> {
         let scenario = self.scenario;
         let draw_seed = || u64::from_le_bytes(derive_key(self.world.seed, "event", 0, 0).derive("seed", &event_index));

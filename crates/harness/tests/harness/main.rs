@@ -21,6 +21,7 @@ mod proofs;
 mod record_runs;
 mod regional;
 mod relay_store;
+mod releases;
 mod rescue_allowance;
 mod segments;
 mod settlement;

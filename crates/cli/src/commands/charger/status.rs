@@ -6,7 +6,7 @@ use cowbridge_runtime::{ChargerConfig, ChargerStatus, query_live_state};
 use indicatif::DecimalBytes;
 use serde_json::json;
 
-use crate::units::{format_kwh, format_time};
+use crate::units::{format_clock_offset, format_kwh, format_time};
 
 const MAX_AWAITED_COUNT: usize = 10;
 
@@ -35,6 +35,16 @@ fn print_ledger(status: &ChargerStatus) {
     let format_answer =
         |reason: &Option<String>| reason.as_ref().map_or("yes".into(), |reason| format!("no: {reason}"));
     println!("Charger:    {}", status.charger);
+    println!("Release:    {}, ledger format {}", status.software_version, status.active_format);
+    if let Some(need) = status.upgrade_need {
+        println!("Upgrade:    {need}");
+    }
+    if status.clock_offset_minutes != 0 {
+        println!(
+            "Clock:      {}; set it, because it dates the sales",
+            format_clock_offset(status.clock_offset_minutes)
+        );
+    }
     println!("Selling:    {}", format_answer(&status.not_selling_reason));
     println!("Voting:     {}", format_answer(&status.not_voting_reason));
     println!("Sessions:   {} open", status.open_session_count);

@@ -6,6 +6,7 @@ mod backup;
 mod bank;
 mod duties;
 mod enroll_charger;
+mod fleet;
 mod import;
 mod init;
 mod invitation;
@@ -59,6 +60,8 @@ enum Command {
     Report(report::Command),
     #[command(flatten)]
     Duties(duties::Command),
+    #[command(flatten)]
+    Fleet(fleet::Command),
     /// Sign, revoke or show rescue allowances. There is none by default
     Allowance(allowance::Arguments),
     /// Show or change the chargers that validate each valley's logs
@@ -121,6 +124,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Money(command) => money::run_command(client, command)?,
         Command::Report(command) => report::run_command(client, command)?,
         Command::Duties(command) => duties::run_command(client, command)?,
+        Command::Fleet(command) => fleet::run_command(client, command)?,
         Command::Allowance(arguments) => allowance::run_command(client, arguments)?,
         Command::Bank(command) => bank::run_command(client, command)?,
         Command::Staff(command) => staff::run_command(client, command)?,

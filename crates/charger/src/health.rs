@@ -1,0 +1,112 @@
+//! What a charger learns about itself from its visitors, and reports to the office.
+
+use std::collections::VecDeque;
+
+use cowbridge_protocol::{ChargerReport, Release};
+use cowbridge_sync::Greeting;
+use serde::{Deserialize, Serialize};
+
+use crate::Charger;
+
+/// The median of this many visitors' clocks is the reference, so a few wrong ones do not matter.
+const MAX_VISITOR_COUNT: usize = 9;
+/// Fewer visitors are too weak a reason for a report, unless the clock is before the founding.
+const MIN_REPORTED_VISITOR_COUNT: usize = 3;
+const CLOCK_TOLERANCE_MINUTES: u32 = 15;
+
+#[derive(Clone, Copy)]
+struct Visitor {
+    clock_offset_minutes: i32,
+    has_newer_wire: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// The latest since the start, oldest first.
+    visitors: VecDeque<Visitor>,
+    station_fault_count: u32,
+}
+
+/// Why a charger needs a newer release.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case", tag = "cause")]
+pub enum UpgradeNeed {
+    #[error(
+        "needed now: the office has activated ledger format {active_format}, and {blocked_log_count} logs wait for it"
+    )]
+    FormatActivated { active_format: u32, blocked_log_count: usize },
+    #[error(
+        "{blocked_log_count} logs have an entry that this release cannot read; ask the office whether it has activated a newer format"
+    )]
+    UnknownOperations { blocked_log_count: usize },
+    #[error("advisable: most recent phones run a newer release")]
+    NewerPhones,
+}
+
+impl Charger {
+    pub(crate) fn observe_visitor(&mut self, visitor: Greeting, time: i64) {
+        let own = Greeting::new(self.node.get_replica().get_directory(), time);
+        let Some((own_minute, minute)) = own.unix_minute.zip(visitor.unix_minute) else { return };
+        let visitors = &mut self.health.visitors;
+        visitors.push_back(Visitor {
+            clock_offset_minutes: own_minute.saturating_sub(minute),
+            has_newer_wire: visitor.versions.newest > own.versions.newest,
+        });
+        visitors.drain(..visitors.len().saturating_sub(MAX_VISITOR_COUNT));
+        self.update_report(time);
+    }
+
+    /// The next contact includes `count` in the charger's report.
+    pub fn set_station_fault_count(&mut self, count: u32) {
+        self.health.station_fault_count = count;
+    }
+
+    fn get_reported_clock_offset(&self) -> i32 {
+        let report = self.node.get_own_state().ok().and_then(|state| state.get_last_report());
+        report.map_or(0, |dated| dated.report.clock_offset_minutes)
+    }
+
+    /// Returns by how many minutes `time` precedes the founding, as a negative number, or 0.
+    fn bound_clock_offset(&self, time: i64) -> i32 {
+        let start_time = self.node.get_replica().get_directory().get_roster().start_time;
+        (time.saturating_sub(start_time) / 60).clamp(i32::MIN.into(), 0) as i32
+    }
+
+    /// Returns how many minutes the clock, which shows `time`, is ahead; 0 within the tolerance.
+    pub fn estimate_clock_offset(&self, time: i64) -> i32 {
+        let mut offsets = Vec::from_iter(self.health.visitors.iter().map(|visitor| visitor.clock_offset_minutes));
+        offsets.sort_unstable();
+        let estimate = offsets.get(offsets.len() / 2).copied().unwrap_or_else(|| self.get_reported_clock_offset());
+        let estimate = match self.bound_clock_offset(time) {
+            0 => estimate,
+            bound => estimate.min(bound),
+        };
+        if estimate.unsigned_abs() > CLOCK_TOLERANCE_MINUTES { estimate } else { 0 }
+    }
+
+    fn update_report(&mut self, time: i64) {
+        let (reported, estimate) = (self.get_reported_clock_offset(), self.estimate_clock_offset(time));
+        let is_reliable = self.health.visitors.len() >= MIN_REPORTED_VISITOR_COUNT || self.bound_clock_offset(time) < 0;
+        let has_changed = is_reliable && estimate.abs_diff(reported) > CLOCK_TOLERANCE_MINUTES;
+        let Release { software_version, format } = self.node.get_replica().get_directory().get_release();
+        self.node.set_report(ChargerReport {
+            software_version,
+            format,
+            clock_offset_minutes: if has_changed { estimate } else { reported },
+            station_fault_count: self.health.station_fault_count,
+        });
+    }
+
+    pub fn find_upgrade_need(&self) -> Option<UpgradeNeed> {
+        let (directory, visitors) = (self.node.get_replica().get_directory(), &self.health.visitors);
+        let (active_format, blocked_log_count) = (directory.get_active_format(), self.node.count_unreadable_logs());
+        if active_format > directory.get_release().format {
+            Some(UpgradeNeed::FormatActivated { active_format: active_format.0, blocked_log_count })
+        } else if blocked_log_count > 0 {
+            Some(UpgradeNeed::UnknownOperations { blocked_log_count })
+        } else {
+            let newer_count = visitors.iter().filter(|visitor| visitor.has_newer_wire).count();
+            (newer_count > MAX_VISITOR_COUNT / 2).then_some(UpgradeNeed::NewerPhones)
+        }
+    }
+}

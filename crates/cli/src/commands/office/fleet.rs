@@ -1,0 +1,57 @@
+//! `cowbridge office fleet` and `activate-format`.
+
+use cowbridge_office_service::fleet::{ActivateFormat, FleetReport, FleetRow, ListFleet};
+
+use super::Client;
+use super::output::{Output, Table};
+use crate::units::{format_clock_offset, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List each charger's release, clock and station faults, and those that hold up an activation
+    Fleet,
+    /// Let chargers write the newest ledger format, once all of them read it. This cannot be undone
+    ActivateFormat {
+        /// Do not wait for the remaining chargers. They still sell, but stop following other logs until upgraded
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
+    Ok(match command {
+        Command::Fleet => {
+            let report = client.call(ListFleet)?;
+            let columns = &["Charger", "Release", "Clock", "Station faults", "Reported", "Holds up activation"];
+            let table = Table { columns, rows: report.chargers.iter().map(format_row).collect() };
+            Output::new(&report, format!("{}\n{}", table.format_text(), format_activation(&report)))
+        }
+        Command::ActivateFormat { force } => {
+            let report = client.call(ActivateFormat { is_forced: force })?;
+            Output::new(&report, format_activation(&report))
+        }
+    })
+}
+
+fn format_row(row: &FleetRow) -> Vec<String> {
+    let if_reported = |text: String| row.report_time.map_or_else(String::new, |_| text);
+    vec![
+        row.charger.clone(),
+        row.software_version.clone().unwrap_or_else(|| "unknown".into()),
+        if_reported(format_clock_offset(row.clock_offset_minutes)),
+        if_reported(row.station_fault_count.to_string()),
+        row.report_time.map_or_else(|| "never".into(), format_time),
+        if row.is_blocking_activation { "yes" } else { "no" }.into(),
+    ]
+}
+
+fn format_activation(report: &FleetReport) -> String {
+    let FleetReport { office_version, active_format, newest_format, chargers } = report;
+    let next_step = match chargers.iter().filter(|row| row.is_blocking_activation).count() {
+        _ if active_format > newest_format => "Upgrade the office".into(),
+        0 if active_format == newest_format => "There is nothing to activate".into(),
+        0 => format!("Every charger reads format {newest_format}: run `office activate-format`"),
+        count => format!("{count} chargers need an upgrade for format {newest_format}"),
+    };
+    format!("The office runs release {office_version}, and ledger format {active_format} is active. {next_step}.")
+}

@@ -1,0 +1,77 @@
+//! The chargers' releases, clocks and station faults, and the activation of a ledger format.
+
+use cowbridge_protocol::LedgerFormat;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Context};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct FleetReport {
+    pub office_version: String,
+    pub active_format: LedgerFormat,
+    /// The newest format that the office's release reads.
+    pub newest_format: LedgerFormat,
+    /// Those in good standing.
+    pub chargers: Vec<FleetRow>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct FleetRow {
+    pub charger: String,
+    /// `None` until the charger has written an entry with release 0.2.0 or later.
+    pub software_version: Option<String>,
+    pub report_time: Option<i64>,
+    /// Positive if the charger's clock is ahead.
+    pub clock_offset_minutes: i32,
+    pub station_fault_count: u32,
+    pub is_blocking_activation: bool,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListFleet;
+
+impl Command for ListFleet {
+    type Output = FleetReport;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<FleetReport> {
+        let office = &context.books.office;
+        let (node, directory) = (office.get_node(), office.get_node().get_replica().get_directory());
+        let release = directory.get_release();
+        let blocking = office.list_chargers_without(release.format);
+        let describe_charger = |charger| {
+            let (report, report_time) = office.find_charger_report(charger).unzip();
+            FleetRow {
+                charger: directory.format_charger(charger),
+                software_version: report.map(|report| report.software_version.to_string()),
+                report_time,
+                clock_offset_minutes: report.map_or(0, |report| report.clock_offset_minutes),
+                station_fault_count: report.map_or(0, |report| report.station_fault_count),
+                is_blocking_activation: blocking.binary_search(&charger).is_ok(),
+            }
+        };
+        let chargers = (0..node.get_replica().count_logs()).filter(|&charger| node.is_in_good_standing(charger));
+        Ok(FleetReport {
+            office_version: release.software_version.to_string(),
+            active_format: directory.get_active_format(),
+            newest_format: release.format,
+            chargers: chargers.map(describe_charger).collect(),
+        })
+    }
+}
+
+/// Activates the newest format that the office's release reads.
+#[derive(Deserialize, Serialize)]
+pub struct ActivateFormat {
+    /// Also while some chargers cannot read it.
+    pub is_forced: bool,
+}
+
+impl Command for ActivateFormat {
+    type Output = FleetReport;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<FleetReport> {
+        context.books.office.activate_format(self.is_forced, context.time)?;
+        ListFleet.run(context)
+    }
+}

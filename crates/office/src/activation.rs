@@ -1,0 +1,36 @@
+//! What chargers have reported about themselves, and the activation of a ledger format once all of them read it.
+
+use cowbridge_protocol::{ChargerId, ChargerReport, LedgerFormat, PublicRecord};
+
+use crate::{Office, OfficeError};
+
+impl Office {
+    /// Returns the last report in the charger's log, final or not, with its time by the charger's clock.
+    pub fn find_charger_report(&self, charger: ChargerId) -> Option<(ChargerReport, i64)> {
+        let replica = self.node.get_replica();
+        let dated = replica.get_checked_state(charger)?.get_last_report()?;
+        Some((dated.report, replica.get_directory().get_roster().start_time + 60 * i64::from(dated.minute)))
+    }
+
+    /// Returns the chargers in good standing that have not reported that they read `format`.
+    pub fn list_chargers_without(&self, format: LedgerFormat) -> Vec<ChargerId> {
+        let get_format =
+            |charger| self.find_charger_report(charger).map_or(LedgerFormat::BASE, |(report, _)| report.format);
+        let chargers = 0..self.node.get_replica().count_logs();
+        chargers.filter(|&charger| self.node.is_in_good_standing(charger) && get_format(charger) < format).collect()
+    }
+
+    /// Lets chargers write the newest format that the office's own release reads. Unless `is_forced`, it fails while a
+    /// charger could not read that. Returns whether the format was inactive before.
+    pub fn activate_format(&mut self, is_forced: bool, time: i64) -> Result<bool, OfficeError> {
+        let directory = self.node.get_replica().get_directory();
+        let format = directory.get_release().format;
+        if directory.get_active_format() >= format {
+            return Ok(false);
+        }
+        match self.list_chargers_without(format).len() {
+            charger_count @ 1.. if !is_forced => Err(OfficeError::ChargersNotUpgraded { format, charger_count }),
+            _ => self.sign_public(&PublicRecord::ActivateFormat { format }, time).map(|_| true),
+        }
+    }
+}

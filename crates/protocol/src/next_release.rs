@@ -1,0 +1,38 @@
+//! A pretended next release, for tests of a gradual upgrade. Compiled only with the `tamper` feature.
+//!
+//! It reads one more ledger format, whose new operation has no fields and no effect. The link adds a message and a
+//! field for it.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::{Directory, LedgerFormat, Release, SoftwareVersion};
+
+/// Follows the last known operation of an entry. It is a kind that no release will ever define.
+pub(crate) const NEXT_OPERATION: [u8; 5] = [0, 0, 0, 0, 0x80];
+
+/// A test installs the next release through a shared reference to a running party's directory.
+#[derive(Default)]
+pub(crate) struct NextReleaseSwitch(AtomicBool);
+
+impl Clone for NextReleaseSwitch {
+    fn clone(&self) -> Self {
+        Self(self.0.load(Ordering::Relaxed).into())
+    }
+}
+
+impl Release {
+    pub fn get_next() -> Self {
+        let Self { software_version: SoftwareVersion([major, minor, _]), format } = Self::get_current();
+        Self { software_version: SoftwareVersion([major, minor + 1, 0]), format: LedgerFormat(format.0 + 1) }
+    }
+}
+
+impl Directory {
+    pub fn install_next_release(&self) {
+        self.next_release.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn has_next_release(&self) -> bool {
+        self.next_release.0.load(Ordering::Relaxed)
+    }
+}
