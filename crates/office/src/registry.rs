@@ -233,3 +233,25 @@ impl Registry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_grants_get_their_parts_in_any_order_of_arrival() {
+        // The last grant has an annex, and its office lacked record 1.
+        let grants = [(0, 100, None), (1, 300, None), (1 << 44, 500, Some(vec![400]))];
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let mut registry = Registry::default();
+            for (number, total_wh, parts_wh) in order.map(|index| grants[index].clone()) {
+                let grant =
+                    Grant { driver: 0, kind: GrantKind::TopUp { reference: [0; 8] }, totals_wh: vec![(7, total_wh)] };
+                registry.apply(ReadRecord { number, content: Some(PrivateRecord::Grant(grant)), time: None, parts_wh });
+            }
+            let member = &registry.members[&0];
+            assert!(member.grants.iter().map(IssuedGrant::sum_amount_wh).eq([100, 200, 400]), "order={order:?}");
+            assert_eq!((member.totals_wh[&7], registry.understated_totals_wh[&(0, 7)]), (700, 500), "order={order:?}");
+        }
+    }
+}

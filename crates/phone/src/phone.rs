@@ -162,7 +162,8 @@ impl Phone {
     }
 
     pub fn apply_update(&mut self, update: &WalletUpdate) -> Result<(), PhoneError> {
-        if update.key != self.get_public_key() {
+        // A restored office that answers an old request again enrols the key under a second number.
+        if update.key != self.get_public_key() || self.wallet.driver.is_some_and(|driver| driver != update.driver) {
             return Err(PhoneError::ForeignUpdate);
         }
         self.receive_records(update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record)).cloned())?;
