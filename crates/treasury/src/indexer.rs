@@ -69,13 +69,15 @@ impl Treasury {
             let update_time = log.last_entry_time.max(statement_time);
             validator_times.extend(member.filter(|_| node.is_in_good_standing(charger)).map(|_| update_time));
             let proof = node.get_evidence().get(&charger).map(|evidence| explain_evidence(evidence, directory));
+            let report =
+                node.get_replica().get_checked_state(charger).and_then(|state| Some(state.get_last_report()?.report));
             let standing = match (&proof, directory.is_retired(charger)) {
                 (Some(_), _) => "convicted",
                 (None, true) => "retired",
                 (None, false) => "good",
             };
             self.execute(
-                "REPLACE INTO chargers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                "REPLACE INTO chargers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
                 params![
                     charger,
                     info.name,
@@ -89,6 +91,9 @@ impl Treasury {
                     update_time,
                     statement_time,
                     member.map(|member| member.unaccepted_entry_count as i64),
+                    report.map(|report| report.software_version.to_string()),
+                    report.map_or(0, |report| report.clock_offset_minutes),
+                    report.map_or(0, |report| report.station_fault_count),
                 ],
             )?;
         }

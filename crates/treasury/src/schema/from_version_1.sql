@@ -9,7 +9,7 @@ INSERT INTO payout_corrections SELECT * FROM v1_payout_corrections;
 INSERT INTO debts SELECT * FROM v1_debts;
 INSERT INTO balances SELECT * FROM v1_balances;
 INSERT INTO stranded_credit SELECT * FROM v1_stranded_credit;
-INSERT INTO chargers SELECT * FROM v1_chargers;
+INSERT INTO chargers SELECT *, NULL, 0, 0 FROM v1_chargers;
 INSERT INTO cursors SELECT * FROM v1_cursors;
 INSERT INTO lags SELECT * FROM v1_lags;
 

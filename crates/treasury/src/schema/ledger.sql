@@ -66,7 +66,9 @@ CREATE TABLE stranded_credit (
 CREATE TABLE chargers (
     charger INTEGER PRIMARY KEY, name TEXT NOT NULL, valley TEXT NOT NULL, latitude REAL, longitude REAL,
     standing TEXT NOT NULL, proof TEXT, held_length INTEGER NOT NULL, final_length INTEGER NOT NULL,
-    news_time INTEGER, statement_time INTEGER, unaccepted_count INTEGER
+    news_time INTEGER, statement_time INTEGER, unaccepted_count INTEGER,
+    -- From the last report in its log.
+    software_version TEXT, clock_offset_minutes INTEGER NOT NULL DEFAULT 0, station_fault_count INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
 -- Entries below `length` are in the index.
