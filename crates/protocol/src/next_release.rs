@@ -1,11 +1,11 @@
 //! A pretended next release, for tests of a gradual upgrade. Compiled only with the `tamper` feature.
 //!
 //! It reads one more ledger format, whose new operation has no fields and no effect. The link adds a message and a
-//! field for it.
+//! field for it, and its statements have an extension.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::{Directory, LedgerFormat, Release, SoftwareVersion};
+use crate::{Directory, Extensions, LedgerFormat, Release, SoftwareVersion};
 
 /// Follows the last known operation of an entry. It is a kind that no release will ever define.
 pub(crate) const NEXT_OPERATION: [u8; 5] = [0, 0, 0, 0, 0x80];
@@ -24,6 +24,12 @@ impl Release {
     pub fn get_next() -> Self {
         let Self { software_version: SoftwareVersion([major, minor, _]), format } = Self::get_current();
         Self { software_version: SoftwareVersion([major, minor + 1, 0]), format: LedgerFormat(format.0 + 1) }
+    }
+}
+
+impl Extensions {
+    pub fn with_next_release_field(&self) -> Self {
+        self.with_field(100, &7_u8).expect("the current release leaves the extensions empty")
     }
 }
 

@@ -98,6 +98,8 @@ impl Statement {
     pub fn sign(directory: &Directory, key: &SecretKey, draft: &StatementDraft) -> Arc<Self> {
         let &StatementDraft { signer, scope, counter, .. } = draft;
         let (salt, extensions) = (key.derive("statement salt", &counter), draft.extensions.clone());
+        #[cfg(feature = "tamper")]
+        let extensions = if directory.has_next_release() { extensions.with_next_release_field() } else { extensions };
         let sections = draft
             .sections
             .iter()
