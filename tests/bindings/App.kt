@@ -5,6 +5,7 @@
 import cowbridge.phone.Outcome
 import cowbridge.phone.PlugIn
 import cowbridge.phone.Receipt
+import cowbridge.phone.StopRequest
 import cowbridge.phone.Wallet
 import cowbridge.phone.WalletException
 import java.io.File
@@ -15,10 +16,11 @@ const val WINDOW_BYTES = 2_000_000u
 
 fun getUnixTime(): Long = System.currentTimeMillis() / 1_000
 
-fun runContact(wallet: Wallet, port: Int, requestedWh: UInt): Outcome =
+fun runContact(wallet: Wallet, port: Int, requestedWh: UInt, stopsSessions: Boolean = false): Outcome =
     Socket("127.0.0.1", port).use { link ->
         link.soTimeout = TIMEOUT_MS
         wallet.beginContact(PlugIn(getUnixTime(), requestedWh, 0u, WINDOW_BYTES)).use { contact ->
+            if (stopsSessions) contact.requestStop(StopRequest.All)
             val buffer = ByteArray(32_768)
             try {
                 link.outputStream.write(contact.takeOutput())
@@ -49,6 +51,9 @@ fun runCommand(directory: String, command: String, arguments: List<String>) {
             "apply" -> {
                 wallet.applyAnswer(File(arguments[0]).readBytes(), now)
                 wallet.getBalance(now).available.forEach { println("${it.charger} ${it.amountWh}") }
+            }
+            "stop" -> runContact(wallet, arguments[0].toInt(), 0u, stopsSessions = true).sessions.forEach {
+                println("${it.paidWh} ${it.progress.phase.name}")
             }
             "plug-in" -> {
                 val outcome = runContact(wallet, arguments[0].toInt(), arguments[1].toUInt())

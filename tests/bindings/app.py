@@ -8,16 +8,18 @@ import sys
 import time
 from pathlib import Path
 
-from cowbridge_phone import Outcome, PlugIn, Receipt, Wallet, WalletError
+from cowbridge_phone import Outcome, PlugIn, Receipt, StopRequest, Wallet, WalletError
 
 TIMEOUT_S = 30
 WINDOW_BYTES = 2_000_000
 
 
-def run_contact(wallet: Wallet, port: int, requested_wh: int) -> Outcome:
+def run_contact(wallet: Wallet, port: int, requested_wh: int, stops_sessions: bool = False) -> Outcome:
     plug_in = PlugIn(time=int(time.time()), requested_wh=requested_wh, connector=0, window_bytes=WINDOW_BYTES)
     with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as link:
         contact = wallet.begin_contact(plug_in)
+        if stops_sessions:
+            contact.request_stop(StopRequest.ALL())
         try:
             link.sendall(contact.take_output())
             while not contact.is_done() and (received := link.recv(32_768)):
@@ -53,6 +55,9 @@ def run_command(directory: str, command: str, arguments: list[str]) -> None:
                 print(format_receipt(outcome.receipt))
             if outcome.refusal is not None:
                 print(outcome.refusal.name, *(credit.charger for credit in outcome.nearest_credit))
+        case "stop":
+            for session in run_contact(wallet, int(arguments[0]), 0, stops_sessions=True).sessions:
+                print(session.paid_wh, session.progress.phase.name)
         case "verify":
             print(format_receipt(wallet.verify_receipt(Path(arguments[0]).read_bytes())))
         case "receipts":

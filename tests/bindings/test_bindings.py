@@ -102,6 +102,7 @@ def test_tops_up_pays_and_verifies_the_receipt(cooperative: Cooperative) -> None
     assert cooperative.run_app("receipts") == [f"{expected_receipt} PENDING"]
     listing = cooperative.run_program(cooperative.executable, "phone", "-d", "wallet", "receipts", "--json")
     assert [receipt["paid_wh"] for receipt in json.loads("".join(listing))] == [7_500]
+    assert cooperative.run_app("stop", cooperative.ports["mill"]) == ["7500 STOPPING"]
 
     altered_receipt = bytearray((cooperative.directory / "receipt").read_bytes())
     altered_receipt[10] ^= 1

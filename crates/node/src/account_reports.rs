@@ -31,6 +31,7 @@ impl Replica {
             escrow_wh: account.escrow_wh,
             deposited_wh: account.deposited_wh,
             debt_wh: state.get_advances().get_debt_wh(driver),
+            has_write_off: false,
             recalled_wh: state.get_recalled(driver).map_or(0, |recalled| recalled.total_wh),
             order_nonce: account.order_nonce,
             payment_end: account.get_last_payment().map_or(0, |sequence| sequence + 1),
@@ -131,6 +132,10 @@ impl Node {
         for (source, Transfer { destination, amount_wh, .. }) in transfers {
             let is_final = source.sequence < replica.get_final_length(source.log);
             rows.entry(destination).or_default().incoming.push(IncomingTransfer { source, amount_wh, is_final });
+        }
+        for (log, amount_wh) in replica.list_write_offs(driver) {
+            rows.entry(log)
+                .and_modify(|row| (row.debt_wh, row.has_write_off) = (row.debt_wh.saturating_sub(amount_wh), true));
         }
         rows
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::{AllowanceTerms, ChargerId, DriverId, Grant, GrantList, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{
+    AllowanceTerms, ChargerId, DriverId, Grant, GrantList, MAX_LISTED_GRANT_COUNT, PrivateRecord, RecordNumber,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -12,8 +14,6 @@ const PAGE_LENGTH: u64 = 1_024;
 const MAX_PAGE_COUNT: usize = 1_024;
 /// Per query: records that the index does not cover, and that are therefore read from the archive.
 const MAX_UNINDEXED_READ_COUNT: usize = 4_096;
-/// Per query.
-const MAX_LISTED_GRANT_COUNT: usize = 256;
 
 /// Says whose grant a record may be, in two bytes.
 type OwnerTag = u16;
@@ -29,6 +29,8 @@ struct Indexes {
     own_allowance: Option<(RecordNumber, AllowanceTerms)>,
     /// Each driver's latest recall that names this node's charger.
     own_recalls: BTreeMap<DriverId, RecordNumber>,
+    /// Each driver's latest write-off.
+    write_offs: BTreeMap<DriverId, RecordNumber>,
     /// A tag per record, by record number / `PAGE_LENGTH`.
     pages: BTreeMap<u64, Vec<OwnerTag>>,
 }
@@ -70,7 +72,7 @@ impl Serialize for AllowanceIndex {
 
 impl AllowanceIndex {
     pub fn insert_record(&mut self, number: RecordNumber, record: Option<&PrivateRecord>, own_log: Option<ChargerId>) {
-        let Indexes { own_allowance, own_recalls, pages } = &mut self.0;
+        let Indexes { own_allowance, own_recalls, write_offs, pages } = &mut self.0;
         let page = pages.entry(number / PAGE_LENGTH).or_insert_with(|| vec![UNINDEXED_TAG; PAGE_LENGTH as usize]);
         page[(number % PAGE_LENGTH) as usize] = match record {
             Some(PrivateRecord::Grant(grant)) => compute_tag(grant.driver),
@@ -78,6 +80,9 @@ impl AllowanceIndex {
         };
         if pages.len() > MAX_PAGE_COUNT {
             pages.pop_first();
+        }
+        if let Some(&PrivateRecord::WriteOff { driver, .. }) = record {
+            write_offs.entry(driver).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
         }
         if let Some(PrivateRecord::Recall(recall)) = record
             && own_log.and_then(|log| recall.find_limit_wh(log)).is_some()
@@ -106,6 +111,14 @@ impl Replica {
     /// Returns each driver's latest recall that names this node's charger, executed or not.
     pub fn list_recalls(&self) -> impl Iterator<Item = RecordNumber> {
         self.get_indexes().own_recalls.values().copied()
+    }
+
+    /// Returns the driver's debts that the office has written off, by ascending charger.
+    pub fn list_write_offs(&self, driver: DriverId) -> Vec<(ChargerId, u32)> {
+        match self.get_indexes().write_offs.get(&driver).and_then(|&number| self.read_private_record(number)) {
+            Some(PrivateRecord::WriteOff { amounts_wh, .. }) => amounts_wh,
+            _ => Vec::new(),
+        }
     }
 
     fn read_grant(&self, driver: DriverId, number: RecordNumber) -> Option<(RecordNumber, Grant)> {

@@ -199,7 +199,9 @@ impl Office {
             self.get_position(driver, state.get_log()).sum_credit_wh()
                 - i64::from(state.get_advances().get_debt_wh(driver))
         };
-        Ok(states.map(compute_net_wh).sum())
+        Ok(states.map(compute_net_wh).sum::<i64>()
+            + self.get_position(driver, RESERVE).sum_credit_wh()
+            + self.sum_write_offs_wh(driver))
     }
 
     /// Returns the credit of all drivers at `charger`, in escrow or on its way there.

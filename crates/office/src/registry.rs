@@ -165,7 +165,7 @@ impl Registry {
             }
             Some(PrivateRecord::CloseAccount { driver }) => self.members.entry(driver).or_default().is_closed = true,
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
-            None => {}
+            Some(PrivateRecord::WriteOff { .. }) | None => {}
         }
         if !self.deferred.contains_key(&number) {
             self.applied.push(number);

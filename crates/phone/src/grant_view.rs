@@ -75,7 +75,7 @@ impl GrantView {
             }
             reported.is_confirmed |= is_repeated && reported.witness != witness;
             let is_recent = time.abs_diff(reported.time) < PROPAGATION_TIMEOUT_S;
-            reported.is_confirmed || is_repeated || !is_contradicted && is_recent
+            reported.is_confirmed || is_repeated || !is_contradicted && is_recent && reported.witness != witness
         });
         for (number, grant) in grants {
             self.reported.entry(number).or_insert(ReportedGrant { grant, witness, time, is_confirmed: false });

@@ -6,6 +6,7 @@ use cowbridge_sync::OrderResult;
 
 use crate::Phone;
 use crate::account_view::Basis;
+use crate::plans::{Plan, PlanOutlook};
 use crate::positions::list_holdings;
 use crate::wallet::{OwnTransfer, REQUEST_DURATION_S, TRANSFER_DURATION_S, TransferState};
 
@@ -34,7 +35,12 @@ impl Phone {
         if !moves_surplus && self.wallet.plans.is_empty() {
             return Vec::new();
         }
-        let forecast = self.build_forecast(|plan| plan.moves_credit && plan.stop_time.is_none_or(|it| it > stop.time));
+        // A plan that was unfunded may have become feasible since.
+        let is_feasible = |plan: &Plan| {
+            plan.moves_credit || matches!(self.assess_plan(plan, stop.time), PlanOutlook::Expected { .. })
+        };
+        let forecast =
+            self.build_forecast(|plan| plan.stop_time.is_none_or(|time| time > stop.time) && is_feasible(plan));
         let propose = |basis| {
             let mut positions = self.compute_positions(basis, stop.time);
             if let Some(escrow_wh) = stop.escrow_wh.map(i64::from) {

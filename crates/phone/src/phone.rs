@@ -105,7 +105,8 @@ impl Phone {
 
     /// Returns whether new credit should go to the charger. A mere accusation is reason enough to place it elsewhere.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
-        self.is_usable(charger) && !self.relay.evidence.is_accused(charger)
+        let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
+        row.is_none_or(|row| !row.has_write_off) && self.is_usable(charger) && !self.relay.evidence.is_accused(charger)
     }
 
     /// The forecast counts time from the roster's start.

@@ -17,7 +17,7 @@ pub(crate) struct Plan {
     /// When the plan was made, counted from the roster's start.
     pub forecast_time: i64,
     pub stop_time: Option<i64>,
-    /// False if transfers could not meet the plan when it was made. Only a top-up funds it then.
+    /// False if transfers could not meet the plan when it was made.
     pub moves_credit: bool,
 }
 
@@ -100,7 +100,7 @@ impl Phone {
         forecast
     }
 
-    fn assess_plan(&self, plan: &Plan, time: i64) -> PlanOutlook {
+    pub(crate) fn assess_plan(&self, plan: &Plan, time: i64) -> PlanOutlook {
         let balance = self.get_balance(time);
         let (here, elsewhere): (Vec<_>, Vec<_>) = balance.available.iter().partition(|it| it.charger == plan.charger);
         let [here_wh, elsewhere_wh] = [here, elsewhere]

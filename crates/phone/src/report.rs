@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::{ChargerId, DriverId, Receipt};
+use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, MAX_LISTED_GRANT_COUNT, Receipt};
 use cowbridge_sync::{
     AccountQuery, AccountReport, ContactError, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, StopRequest,
 };
@@ -86,8 +86,8 @@ impl Phone {
         AccountReport { mut rows, mut grants, closes, mut reissued, .. }: AccountReport,
         time: i64,
     ) -> Result<(), ContactError> {
-        if reissued.receipts.len() > MAX_REISSUED_RECEIPT_COUNT {
-            return Err(ContactError::Protocol("the account report has too many receipts"));
+        if reissued.receipts.len() > MAX_REISSUED_RECEIPT_COUNT || grants.grants.len() > MAX_LISTED_GRANT_COUNT {
+            return Err(ContactError::Protocol("the account report has too many receipts or grants"));
         }
         if !reissued.receipts.is_empty() {
             for (receipt_time, receipt) in &mut reissued.receipts {
@@ -100,7 +100,7 @@ impl Phone {
         let is_enrolled = |charger: ChargerId| (charger as usize) < self.region.directory.count_logs();
         rows.retain(|&log, _| is_enrolled(log));
         rows.values_mut().for_each(|row| row.incoming.truncate(MAX_QUERIED_ENTRY_COUNT));
-        grants.grants.retain(|_, grant| grant.driver == driver);
+        grants.grants.retain(|_, grant| grant.driver == driver && grant.totals_wh.len() <= MAX_GRANT_PART_COUNT);
         let stopped_logs = Vec::from_iter(rows.keys().copied().filter(|&log| !self.is_usable(log)));
         let wallet = &mut self.wallet;
         wallet.sites.entry(witness).or_default().receipt_end = reissued.sequence_end;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChargerId, Grant, GrantKind, RESERVE, RecordNumber};
 
+/// The most items in [`GrantList::grants`].
+pub const MAX_LISTED_GRANT_COUNT: usize = 256;
+
 /// Names one entry of the ledger.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct EntryId {
@@ -30,7 +33,10 @@ pub struct AccountRow {
     pub escrow_wh: u32,
     /// The opening balance plus all deposits.
     pub deposited_wh: u32,
+    /// Without what the office has written off.
     pub debt_wh: u32,
+    /// Credit that reaches this account would repay a debt that the office has written off.
+    pub has_write_off: bool,
     /// All that recalls have moved from here into the reserve.
     pub recalled_wh: u32,
     pub order_nonce: u32,

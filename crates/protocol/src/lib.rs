@@ -32,7 +32,9 @@ mod top_up;
 mod validator_plan;
 mod valleys;
 
-pub use account_report::{AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer};
+pub use account_report::{
+    AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer, MAX_LISTED_GRANT_COUNT,
+};
 pub use cache::SharedCache;
 pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, SingleUsePayment, count_steps};
 pub use codec::DecodeError;

@@ -123,6 +123,13 @@ pub enum PrivateRecord {
     RepaymentPolicy {
         reserve_percent: u8,
     },
+    /// The driver's debts under revoked keys that are not theirs to repay. They stay on the chargers' caps, and no longer
+    /// count against the driver's credit or limit. The highest record number stands.
+    WriteOff {
+        driver: DriverId,
+        #[serde(with = "crate::packed_totals")]
+        amounts_wh: Vec<(ChargerId, u32)>,
+    },
 }
 
 /// Lets chargers move escrow into the driver's reserve, once each.

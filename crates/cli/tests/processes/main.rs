@@ -10,3 +10,4 @@ mod releases;
 mod sales;
 mod stations;
 mod validators;
+mod wallet;

@@ -32,6 +32,7 @@ fn generate_row(input: &mut Unstructured) -> Result<AccountRow> {
         escrow_wh: generate_number(input)?,
         deposited_wh: generate_number(input)?,
         debt_wh: generate_number(input)?,
+        has_write_off: input.arbitrary()?,
         recalled_wh: generate_number(input)?,
         order_nonce: generate_number(input)?,
         payment_end: generate_number(input)?,

@@ -18,6 +18,7 @@ mod padding;
 mod plan_changes;
 mod privacy;
 mod proofs;
+mod random_balances;
 mod record_runs;
 mod regional;
 mod relay_store;

@@ -322,6 +322,9 @@ fn stolen_key_costs_the_member_one_driver_limit_in_all() {
     settle_debts(&mut cooperative);
     assert_eq!(read_balance(&mut cooperative, NEWCOMER)[..2], [DRIVER_LIMIT_WH, 2 * DRIVER_LIMIT_WH].map(i64::from));
     assert_eq!([1, 2].map(|charger| get_allowance(&mut cooperative, charger).lost_wh), [DRIVER_LIMIT_WH; 2]);
+    // The rest counts against neither the member's credit nor their limit.
+    assert_eq!(refresh_total_wh(&mut cooperative), 1_080_000 - i64::from(DRIVER_LIMIT_WH));
+    borrow_energy(&mut cooperative, 3, DRIVER_LIMIT_WH);
 }
 
 #[test]

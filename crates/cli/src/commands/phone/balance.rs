@@ -68,7 +68,10 @@ pub fn print_balance(phone: &Phone, time: i64) {
         println!("Reserve: {} at the office, to repay advances", format_kwh(balance.reserve_wh));
     }
     for debt in &balance.debts {
-        println!("Owed: {}, which the next top-up repays", format_credit(phone, debt));
+        println!(
+            "Owed: {}, which the office repays from the next top-up or from other credit",
+            format_credit(phone, debt)
+        );
     }
     for credit in &balance.stranded {
         println!("Stranded: {}, which is convicted or retired; the office replaces it", format_credit(phone, credit));

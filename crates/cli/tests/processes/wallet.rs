@@ -1,0 +1,40 @@
+//! `phone session` and `phone plan`.
+
+use serde_json::json;
+
+use crate::cooperative::{Cooperative, wait_until};
+
+#[test]
+fn payer_sees_and_stops_a_session() {
+    let mut cooperative = Cooperative::create();
+    cooperative.start_charger("a");
+    cooperative.top_up("a", 50);
+    cooperative.pay("a", 20);
+    let command = format!("session {}", cooperative.processes["a"].address);
+    let sessions = cooperative.run_json(&format!("phone {command}"));
+    assert_eq!((&sessions[0]["phase"], &sessions[0]["paid_wh"]), (&json!("charging"), &json!(20_000)));
+    cooperative.run_command("phone init -d other office/roster --home-valley s");
+    cooperative.assert_failure(&format!("phone -d other {command} --stop"), "did not report on this wallet's account");
+    cooperative.assert_failure(&format!("phone {command} --stop --entry 99"), "no such session");
+    assert!(cooperative.run_command(&format!("phone {command} --stop")).contains("stopping"));
+    let delivered_wh = wait_until("the session has ended", || {
+        cooperative.run_command(&format!("phone {command}"));
+        cooperative.run_json("phone receipts")[0]["delivered_wh"].as_u64()
+    });
+    assert_eq!((delivered_wh, cooperative.run_json(&format!("phone {command}"))), (20_000, json!([])));
+}
+
+#[test]
+fn plan_that_cannot_be_met_is_listed_moves_nothing_and_can_be_cancelled() {
+    let mut cooperative = Cooperative::create();
+    cooperative.start_charger("a");
+    cooperative.top_up("a", 50);
+    let tomorrow = jiff::Zoned::now().date().tomorrow().unwrap();
+    cooperative.assert_failure(&format!("phone plan b --kwh 40 --date {tomorrow}"), "no credit moves");
+    cooperative.pay("a", 1);
+    assert_eq!(cooperative.run_json("phone balance")["available"], json!([{ "charger": "a", "amount_wh": 49_000 }]));
+    let plans = cooperative.run_json("phone plan --list");
+    assert_eq!((&plans[0]["charger"], &plans[0]["outlook"]), (&json!("b"), &json!("late")));
+    cooperative.assert_failure("phone plan c --cancel", "no plan for charger=\"c\"");
+    assert_eq!(cooperative.run_json("phone plan b --cancel"), json!([]));
+}
