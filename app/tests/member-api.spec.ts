@@ -11,7 +11,7 @@ initSync({ module: await readFile(new URL("../generated/cowbridge_phone_web_bg.w
 async function createClient(request, cooperative) {
   const fetchBytes = async (path) => (await request.get(`${cooperative.appUrl}/api/v1/${path}`)).body();
   const wallet = Wallet.create(new Files(), await fetchBytes("roster"));
-  wallet.setUsualChargers(Uint32Array.of(0), Date.now() / 1000);
+  wallet.setUsualChargers(Uint32Array.of(0));
   const challenge = await fetchBytes("challenge");
   const signRequest = (code?, collectedWh = 0) =>
     Buffer.from(wallet.signOfficeRequest(challenge, collectedWh, code, Date.now() / 1000));

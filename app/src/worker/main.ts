@@ -71,7 +71,7 @@ const api = {
   createBackup: (): Promise<Bytes> => callWallet((wallet) => wallet.createBackup() as Bytes),
 
   setUsualChargers: (chargers: number[]): Promise<void> =>
-    callWallet((wallet) => wallet.setUsualChargers(Uint32Array.from(chargers), getTime())),
+    callWallet((wallet) => wallet.setUsualChargers(Uint32Array.from(chargers))),
 
   signOfficeRequest: (challenge: Bytes, collectedWh: number, invitationCode?: string): Promise<Bytes> =>
     callWallet((wallet) => wallet.signOfficeRequest(challenge, collectedWh, invitationCode, getTime()) as Bytes),

@@ -82,7 +82,7 @@ impl World {
             openings.0[driver as usize].openings.push(opening);
         }
         let chargers = (0..LOG_COUNT).map(Founding::describe_charger).collect();
-        let (genesis, office_identity) = create_genesis(derive_key("office", 0), start_time, chargers, None, &openings);
+        let (genesis, office_identity) = create_genesis(derive_key("office", 0), start_time, chargers, &openings);
         let cache = Arc::<SharedCache>::default();
         let directory = Directory::new(genesis.roster.clone()).with_cache(cache.clone());
         let region = Region::new(directory.clone());

@@ -59,7 +59,7 @@ impl Founding {
             OpeningMember { key, openings: (0..charger_count).map(open).collect() }
         };
         let openings = Openings((0..DRIVER_COUNT).map(open_accounts).collect());
-        let (genesis, office_identity) = create_genesis(derive_key("office", 0), 0, chargers, None, &openings);
+        let (genesis, office_identity) = create_genesis(derive_key("office", 0), 0, chargers, &openings);
         let directory = Directory::new(genesis.roster);
         Self {
             region: Region::new(directory.clone()),

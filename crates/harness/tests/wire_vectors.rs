@@ -39,7 +39,7 @@ fn build_vectors() -> Vec<Value> {
     let (name, valley, key) = ("mill".into(), "north".into(), charger_key.get_public_key());
     let info = ChargerInfo { name, key, valley, position: Some((46.5, 8.25)), daily_sessions: 12.0 };
     let genesis =
-        Genesis::new(office_key.get_public_key(), 1_800_000_000, vec![info], None, &Openings::default(), &ledger_key);
+        Genesis::new(office_key.get_public_key(), 1_800_000_000, vec![info], &Openings::default(), &ledger_key);
     let roster_file = RosterFile { roster: genesis.roster.clone(), enrolments: Vec::new() };
     vectors.add_vector("roster file", &genesis.roster, roster_file.encode_file());
     let directory = Directory::new(genesis.roster);

@@ -6,7 +6,6 @@ use anyhow::{Context, ensure};
 use cowbridge_fba::FULL_FAST_MARGIN;
 use cowbridge_node::provision_identity;
 use cowbridge_office::create_genesis;
-use cowbridge_phone::fit_driver_habits;
 use cowbridge_protocol::{ChargerInfo, MAX_CHARGER_COUNT, Openings};
 use cowbridge_runtime::{GenesisFile, QuorumConfig, create_empty_directory, write_atomically};
 use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
@@ -64,9 +63,8 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
             daily_sessions,
         });
     }
-    let habits = fit_driver_habits(&infos, visits.iter().map(|visit| (visit.driver, visit.charger)));
     let office_key = rand::random::<[u8; 32]>().into();
-    let (genesis, identity) = create_genesis(office_key, time, infos, habits, &Openings::default());
+    let (genesis, identity) = create_genesis(office_key, time, infos, &Openings::default());
     directory.publish_genesis(&GenesisFile { genesis, enrolments: Vec::new() })?;
     SharedMemoryLease::new(identity.secret_key.clone()).begin_founding_epoch();
     directory.create_treasury()?;

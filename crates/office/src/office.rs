@@ -7,7 +7,7 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, DriverHabits, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH,
+    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH,
     MAX_CHARGER_COUNT, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicRecord, RESERVE, Record, RecordNumber,
     SecretKey, TopUpRequest, WalletUpdate,
 };
@@ -35,11 +35,10 @@ pub fn create_genesis(
     secret_key: SecretKey,
     start_time: i64,
     chargers: Vec<ChargerInfo>,
-    habits: Option<DriverHabits>,
     openings: &Openings,
 ) -> (Genesis, Identity) {
     let ledger_key = LedgerKey(secret_key.derive("ledger key", &()));
-    let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, habits, openings, &ledger_key);
+    let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, openings, &ledger_key);
     let network = genesis.roster.compute_network_id();
     (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrolment: None })
 }

@@ -89,6 +89,17 @@ impl Wallet {
             .ok_or_else(|| WalletError::reject_input(format!("valley={valley:?} is not in the roster")))
     }
 
+    /// Names the chargers where the driver usually charges, the most used first. They guide the first top-ups.
+    pub fn set_usual_chargers(&self, chargers: Vec<String>) -> Result<(), WalletError> {
+        let mut phone = self.phone.lock();
+        let find_charger = |name: &String| {
+            let charger = phone.get_directory().find_charger(name);
+            charger.ok_or_else(|| WalletError::reject_input(format!("charger={name:?} is not in the roster")))
+        };
+        let chargers = chargers.iter().map(find_charger).collect::<Result<Vec<_>, _>>()?;
+        Ok(phone.set_usual_chargers(&chargers)?)
+    }
+
     /// Returns the request file for the office, which splits `amount_wh` among likely chargers. It holds no secret.
     pub fn request_top_up(&self, amount_wh: u32, time: i64) -> Result<Vec<u8>, WalletError> {
         check_amount(amount_wh)?;

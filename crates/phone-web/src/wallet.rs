@@ -80,11 +80,8 @@ impl Wallet {
     }
 
     #[wasm_bindgen(js_name = setUsualChargers)]
-    pub fn set_usual_chargers(&mut self, chargers: &[ChargerId], time: f64) -> Result<(), JsValue> {
-        const TYPICAL_SESSION_WH: u32 = 20_000;
-        let visits =
-            chargers.iter().rev().chain(chargers.first()).map(|&charger| (time as i64, charger, TYPICAL_SESSION_WH));
-        self.phone.learn_history(visits).with_code(UnusableCharger)
+    pub fn set_usual_chargers(&mut self, chargers: &[ChargerId]) -> Result<(), JsValue> {
+        self.phone.set_usual_chargers(chargers).with_code(UnusableCharger)
     }
 
     #[wasm_bindgen(js_name = signOfficeRequest)]

@@ -37,6 +37,6 @@ pub use member_request::MemberRequest;
 pub use phone::Phone;
 pub use plans::{PlanOutlook, PlannedStop};
 pub use receipts::{Delivery, StoredReceipt, UnansweredPayment};
-pub use region::{Region, fit_driver_habits};
+pub use region::Region;
 pub use relay::DEFAULT_CACHE_BYTES;
 pub use remote_purchase::RemotePurchase;

@@ -1,10 +1,12 @@
-//! The public figures from which wallets forecast.
+//! What a wallet forecasts from, besides its own visits: public figures, and its driver's word.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_placement::{Atlas, Forecast, LogNormal, Population, Site};
-use cowbridge_protocol::{ChargerId, ChargerInfo, Directory, DriverHabits};
+use cowbridge_placement::{Atlas, Site};
+use cowbridge_protocol::{ChargerId, ChargerInfo, Directory};
+
+use crate::{Phone, PhoneError};
 
 /// What is public about the cooperative. Cheap to clone.
 #[derive(Clone)]
@@ -18,39 +20,25 @@ impl Region {
     pub fn new(directory: Directory) -> Self {
         let (atlas, valleys) =
             build_atlas((0..directory.count_logs() as ChargerId).map(|charger| directory.get_charger(charger)));
-        let population = directory.get_roster().habits.map(|habits| Population {
-            exploration_ratio: LogNormal {
-                median: habits.exploration_ratio_median.into(),
-                spread: habits.exploration_ratio_spread.into(),
-            },
-            habit_count: LogNormal {
-                median: habits.habit_count_median.into(),
-                spread: habits.habit_count_spread.into(),
-            },
-            unranked_share: habits.unranked_share.into(),
-        });
-        Self { directory, atlas: atlas.with_population(population.unwrap_or_default()).into(), valleys: valleys.into() }
+        Self { directory, atlas: atlas.into(), valleys: valleys.into() }
     }
 }
 
-/// Fits a roster's `habits` to past `(driver, charger)` visits in time order. Returns `None` for fewer than 20 drivers.
-pub fn fit_driver_habits(
-    chargers: &[ChargerInfo],
-    visits: impl IntoIterator<Item = (u32, ChargerId)>,
-) -> Option<DriverHabits> {
-    let mut forecasts: BTreeMap<u32, Forecast> = BTreeMap::new();
-    for (driver, charger) in visits {
-        forecasts.entry(driver).or_default().record_visit(0, charger, 0);
+impl Phone {
+    /// Names the chargers where the driver usually charges, the most used first. They guide top-ups until the wallet's
+    /// own history outweighs them.
+    pub fn set_usual_chargers(&mut self, chargers: &[ChargerId]) -> Result<(), PhoneError> {
+        if let Some(&charger) = chargers.iter().find(|&&charger| !self.is_usable(charger)) {
+            return Err(PhoneError::UnusableCharger(charger));
+        }
+        self.wallet.forecast.set_usual_chargers(chargers);
+        self.save_wallet()
     }
-    let (atlas, _) = build_atlas(chargers.iter().map(Some));
-    let population = Population::fit_histories(&atlas, &Vec::from_iter(forecasts.into_values()))?;
-    Some(DriverHabits {
-        exploration_ratio_median: population.exploration_ratio.median as f32,
-        exploration_ratio_spread: population.exploration_ratio.spread as f32,
-        habit_count_median: population.habit_count.median as f32,
-        habit_count_spread: population.habit_count.spread as f32,
-        unranked_share: population.unranked_share as f32,
-    })
+
+    /// Returns whether the wallet knows any charger of its driver. If not, ask for them before a top-up.
+    pub fn knows_usual_chargers(&self) -> bool {
+        self.wallet.forecast.has_visits()
+    }
 }
 
 /// Returns the atlas, and the index of each valley's name. `None` is a charger whose enrolment has not arrived.

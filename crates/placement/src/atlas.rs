@@ -1,22 +1,14 @@
-//! Public knowledge about chargers and their drivers, shared by all wallets.
+//! Public knowledge about chargers, shared by all wallets.
 
 use std::collections::BTreeMap;
 
-use crate::{Population, TRANSFER_DELAY_S};
-
 const EARTH_RADIUS_KM: f64 = 6_371.0;
-/// Distance at which the prior probability of a first visit is halved.
-const PROXIMITY_SCALE_KM: f64 = 60.0;
 /// Bounds the work per prediction in a valley of any size.
 const MAX_VALLEY_CANDIDATES: usize = 128;
-const MAX_NEARBY_CANDIDATES: usize = 12;
-/// Share of the mean traffic added to every charger, because a small figure is imprecise.
-const TRAFFIC_SMOOTHING: f64 = 0.01;
 /// Share of the mean traffic assumed for a charger without a figure, such as a new one.
 const UNKNOWN_TRAFFIC_SHARE: f64 = 0.5;
-/// Converts traffic to preference. Traffic grows more slowly, because a charger can be only one of a driver's habits.
-pub(crate) const PREFERENCE_EXPONENT: f64 = 1.25;
-
+/// Typical time from a transfer's entry until a destination in the same valley can sell against the credit.
+const TRANSFER_DELAY_S: i64 = 42 * 3_600;
 /// Plug-ins, each waiting for the previous one, that carry an entry through two quorum exchanges.
 const FINALITY_VISIT_COUNT: f64 = 10.0;
 
@@ -43,23 +35,14 @@ pub struct Atlas {
     sites: Vec<Site>,
     /// Earth-centred coordinates in km.
     points: Vec<Option<[f64; 3]>>,
-    /// Smoothed `daily_sessions`, to the power of [`PREFERENCE_EXPONENT`]; always positive.
+    /// Daily sessions, known or assumed; always positive.
     traffic: Vec<f64>,
     /// Every charger, by descending traffic.
     busiest: Vec<u32>,
-    valleys: BTreeMap<u32, Valley>,
-    population: Population,
+    /// The busiest chargers of each valley.
+    valleys: BTreeMap<u32, Vec<u32>>,
     /// 0 if no charger's traffic is known.
     mean_daily_sessions: f64,
-}
-
-/// The chargers that a driver in one valley may visit for the first time.
-#[derive(Clone, Debug)]
-pub(crate) struct Valley {
-    /// By descending traffic; never empty.
-    pub members: Vec<u32>,
-    /// Chargers of other valleys, by descending attraction.
-    pub nearby: Vec<u32>,
 }
 
 impl Atlas {
@@ -67,31 +50,21 @@ impl Atlas {
         let points = sites.iter().map(|site| site.position.and_then(convert_to_point)).collect();
         let mean_daily_sessions = sites.iter().map(Site::get_known_sessions).sum::<f64>() / sites.len().max(1) as f64;
         let typical_sessions = if mean_daily_sessions > 0.0 { mean_daily_sessions } else { 1.0 };
-        let estimate_preference = |site: &Site| {
+        let estimate_sessions = |site: &Site| {
             let sessions = Some(site.get_known_sessions()).filter(|&sessions| sessions > 0.0);
-            let sessions = sessions.unwrap_or(typical_sessions * UNKNOWN_TRAFFIC_SHARE);
-            libm::pow(sessions + typical_sessions * TRAFFIC_SMOOTHING, PREFERENCE_EXPONENT)
+            sessions.unwrap_or(typical_sessions * UNKNOWN_TRAFFIC_SHARE)
         };
-        let traffic = Vec::from_iter(sites.iter().map(estimate_preference));
+        let traffic = Vec::from_iter(sites.iter().map(estimate_sessions));
         let mut busiest: Vec<u32> = (0..sites.len() as u32).collect();
         busiest.sort_by(|&a, &b| traffic[b as usize].total_cmp(&traffic[a as usize]));
         let mut atlas = Self { sites, points, traffic, busiest, mean_daily_sessions, ..Self::default() };
         for &charger in &atlas.busiest {
-            let valley = atlas.sites[charger as usize].valley;
-            if !atlas.valleys.contains_key(&valley) {
-                atlas.valleys.insert(valley, atlas.build_valley(valley, charger));
+            let members = atlas.valleys.entry(atlas.sites[charger as usize].valley).or_default();
+            if members.len() < MAX_VALLEY_CANDIDATES {
+                members.push(charger);
             }
         }
         atlas
-    }
-
-    /// Replaces the default population. A parameter outside its supported range counts as the nearest bound.
-    pub fn with_population(self, population: Population) -> Self {
-        Self { population: population.clamp_parameters(), ..self }
-    }
-
-    pub fn get_population(&self) -> &Population {
-        &self.population
     }
 
     pub fn get_site(&self, charger: u32) -> Option<&Site> {
@@ -127,31 +100,18 @@ impl Atlas {
         self.get_site(charger).map(|site| site.valley)
     }
 
-    pub(crate) fn get_valley(&self, valley: u32) -> Option<&Valley> {
-        self.valleys.get(&valley)
+    pub(crate) fn list_valley_members(&self, valley: u32) -> &[u32] {
+        self.valleys.get(&valley).map_or(&[], Vec::as_slice)
     }
 
     pub(crate) fn get_busiest(&self) -> &[u32] {
         &self.busiest
     }
 
-    /// Returns the unnormalized prior that a driver who uses `anchor` visits `charger`, which must
-    /// be in the atlas: a gravity model of traffic and distance.
-    pub(crate) fn get_attraction(&self, anchor: Option<u32>, charger: u32) -> f64 {
-        let distance_km = anchor.and_then(|anchor| self.get_distance_km(anchor, charger));
-        let ratio = distance_km.map_or(1.0, |km| km / PROXIMITY_SCALE_KM);
-        self.traffic[charger as usize] / (1.0 + ratio * ratio)
-    }
-
-    fn build_valley(&self, valley: u32, anchor: u32) -> Valley {
-        let (mut members, mut nearby): (Vec<u32>, Vec<u32>) =
-            self.busiest.iter().partition(|&&charger| self.sites[charger as usize].valley == valley);
-        // The bit patterns of positive floats sort in numeric order.
-        nearby.sort_by_cached_key(|&charger| !self.get_attraction(Some(anchor), charger).to_bits());
-        members.truncate(MAX_VALLEY_CANDIDATES);
-        nearby.truncate(MAX_NEARBY_CANDIDATES);
-        nearby.shrink_to_fit();
-        Valley { members, nearby }
+    /// Divides `weight` among `chargers`, which must be in the atlas, in proportion to their traffic.
+    pub(crate) fn divide_by_traffic(&self, chargers: &[u32], weight: f64) -> impl Iterator<Item = (u32, f64)> {
+        let total: f64 = chargers.iter().map(|&charger| self.traffic[charger as usize]).sum();
+        chargers.iter().map(move |&charger| (charger, weight * self.traffic[charger as usize] / total))
     }
 }
 

@@ -1,8 +1,7 @@
 //! The distribution of the energy that a driver requests at one charger.
 //!
-//! The number of sessions is negative binomial (Poisson with a gamma-distributed rate, because the
-//! charger's probability is only estimated), and their sizes are gamma distributed. Panjer's
-//! recursion gives the distribution of the sum on a grid, one cell at a time.
+//! The number of sessions is Poisson, and their sizes are gamma distributed. Panjer's recursion gives the distribution
+//! of the sum on a grid, one cell at a time.
 //!
 //! With demand `D`, an escrow `x` serves `E[min(D, x)]`, whose derivative is `P(D > x)`.
 
@@ -12,11 +11,6 @@ const CELLS_PER_SESSION: f64 = 4.0;
 const MAX_SESSION_CELLS: usize = 14;
 /// Bounds the work for any balance: a larger one is modelled as fewer, larger sessions.
 const MAX_BALANCE_SESSIONS: f64 = 128.0;
-/// Subtracted from each share's relative variance. Independent Poisson counts let the total demand vary by about this
-/// much, although the balance fixes it.
-const TOTAL_RELATIVE_VARIANCE: f64 = 0.03;
-/// Approximates the Poisson limit with a finite shape.
-const MIN_RELATIVE_VARIANCE: f64 = 1e-3;
 
 /// The grid and the session size distribution that all of one driver's curves share.
 pub(crate) struct DemandModel {
@@ -45,27 +39,18 @@ impl DemandModel {
 
     /// Returns the demand at `candidate` while the driver buys `horizon_wh` at all chargers together.
     pub fn build_curve(&self, candidate: &Candidate, horizon_wh: f64) -> DemandCurve<'_> {
-        let shape = 1.0 / (candidate.relative_variance - TOTAL_RELATIVE_VARIANCE).max(MIN_RELATIVE_VARIANCE);
-        let scale = candidate.probability * horizon_wh / self.mean_session_wh / shape;
-        let zero_mass = libm::exp(-shape * libm::log1p(scale));
-        let ratio = scale / (1.0 + scale);
+        let session_count = candidate.probability * horizon_wh / self.mean_session_wh;
         let mut recent_masses = [0.0; MAX_SESSION_CELLS];
-        recent_masses[0] = zero_mass;
-        DemandCurve {
-            model: self,
-            panjer_a: ratio,
-            panjer_b: (shape - 1.0) * ratio,
-            recent_masses,
-            survival: vec![1.0 - zero_mass],
-        }
+        recent_masses[0] = libm::exp(-session_count);
+        DemandCurve { model: self, session_count, recent_masses, survival: vec![1.0 - recent_masses[0]] }
     }
 }
 
 /// The survival function of the demand at one charger, evaluated on demand.
 pub(crate) struct DemandCurve<'a> {
     model: &'a DemandModel,
-    panjer_a: f64,
-    panjer_b: f64,
+    /// Expected.
+    session_count: f64,
     /// The probability masses of the last cells computed, newest first.
     recent_masses: [f64; MAX_SESSION_CELLS],
     /// Element `i` is the probability that the demand exceeds `i` cells.
@@ -90,10 +75,9 @@ impl DemandCurve<'_> {
 
     fn append_cell(&mut self) {
         let index = self.survival.len();
-        let slope = self.panjer_b / index as f64;
+        let slope = self.session_count / index as f64;
         let terms = self.model.size_probabilities.iter().zip(self.recent_masses).zip(1..);
-        let mass: f64 =
-            terms.map(|((size, mass), cells)| (self.panjer_a + slope * f64::from(cells)) * size * mass).sum();
+        let mass: f64 = terms.map(|((size, mass), cells)| slope * f64::from(cells) * size * mass).sum();
         self.recent_masses.copy_within(..MAX_SESSION_CELLS - 1, 1);
         self.recent_masses[0] = mass;
         self.survival.push((self.survival[index - 1] - mass).max(0.0));

@@ -1,8 +1,10 @@
 //! What a wallet remembers about its own driver.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Atlas, Holding, Policy, Transfer, round_up_to_step};
+use crate::{Atlas, Holding, Transfer, round_up_to_step};
 
 /// Time after which a plan that no visit has fulfilled stops reserving credit.
 pub const PLAN_LIFETIME_S: i64 = 14 * 86_400;
@@ -15,6 +17,12 @@ const MAX_VISITED_CHARGERS: usize = 64;
 const RETENTION: f32 = 0.997;
 /// Probability, at each visit anywhere, that the driver stops using a given charger.
 const ABANDONMENT_RATE: f64 = 0.001;
+/// The same for a whole valley.
+const RELOCATION_RATE: f64 = 0.004;
+/// Visits assumed elsewhere, so that one stop away from a driver's only valley or charger does not prove a move.
+const PRIOR_OTHER_VISIT_COUNT: f64 = 0.2;
+/// Visits that a driver's word on their most used charger counts as. The n-th counts as an n-th of that.
+const USUAL_CHARGER_VISIT_COUNT: f32 = 8.0;
 /// Keeps an abandoned charger's valley at a positive weight.
 const MIN_ACTIVE_COUNT: f64 = 1e-3;
 
@@ -37,6 +45,17 @@ struct VisitCount {
     count: f32,
     /// Visits to other chargers since the last one here.
     absence_count: u16,
+}
+
+impl VisitCount {
+    /// Returns the probability that the absence is chance, and not an abandonment at any visit within it.
+    /// `total_count` is the number of all visits that this one is a share of.
+    fn estimate_activity(&self, total_count: f64, abandonment_rate: f64) -> f64 {
+        let count = f64::from(self.count).max(MIN_ACTIVE_COUNT);
+        let share = count / (total_count.max(count) + PRIOR_OTHER_VISIT_COUNT);
+        let chance = libm::pow(1.0 - share, self.absence_count.into());
+        chance / (chance + abandonment_rate * (1.0 - chance) / share)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -118,7 +137,16 @@ impl Forecast {
         self.home_valley = Some(valley);
     }
 
-    /// Calls [`Policy::split_grant`] on the default policy. A grant at `time` 0 or earlier is an
+    /// Takes the driver's word on where they usually charge, the most used charger first. Later visits outweigh it.
+    pub fn set_usual_chargers(&mut self, chargers: &[u32]) {
+        for (&charger, rank) in chargers.iter().zip(1..=MAX_VISITED_CHARGERS) {
+            self.update_count(charger, |count| count.max(USUAL_CHARGER_VISIT_COUNT / rank as f32));
+        }
+    }
+
+    /// Returns `(charger, amount_wh)` parts in charger order: at most [`MAX_GRANT_PARTS`](crate::MAX_GRANT_PARTS), none
+    /// empty, all but at most one a multiple of `STEP_WH`. They sum to `amount_wh`, unless no charger is usable; then
+    /// there are none. Plans are funded first. A grant at `time` 0 or earlier is an
     /// opening balance in the genesis file, whose parts cost no bytes.
     pub fn split_grant(
         &self,
@@ -128,11 +156,10 @@ impl Forecast {
         holdings: &[Holding],
         is_usable: &dyn Fn(u32) -> bool,
     ) -> Vec<(u32, u32)> {
-        let prediction = self.predict_demand(atlas, time, is_usable);
-        Policy::default().split_grant(&prediction, time <= 0, amount_wh, holdings)
+        self.predict_demand(atlas, time, is_usable).split_grant(time <= 0, amount_wh, holdings)
     }
 
-    /// Returns the default policy's transfers for a plug-in at `current_charger`. Call it after
+    /// Returns the transfers for a plug-in at `current_charger`. Call it after
     /// [`Self::record_visit`] and the payment. Unless `is_purchase`, it serves only plans.
     pub fn propose_transfers(
         &self,
@@ -149,43 +176,47 @@ impl Forecast {
         let prediction = self.predict_demand(atlas, time, is_usable);
         // One purchase says nothing about the driver's pace, so it is no reason to put credit out of reach for days.
         let moves_surplus = is_purchase && self.visits.iter().map(|visit| visit.count).sum::<f32>() > 1.0;
-        Policy::default().propose_transfers(atlas, &prediction, current_charger, moves_surplus, holdings, is_usable)
+        prediction.propose_transfers(atlas, current_charger, moves_surplus, holdings, is_usable)
     }
 
-    pub(crate) fn has_visits(&self) -> bool {
+    /// Returns whether any charger has been visited, or named as a usual one.
+    pub fn has_visits(&self) -> bool {
         !self.visits.is_empty()
     }
 
-    /// Returns `(charger, count)` by descending count, each count multiplied by the probability that
-    /// the driver still uses the charger. A long absence from a frequent charger is strong evidence
-    /// against that, so a driver who relocates is followed within days despite the slow decay.
-    pub(crate) fn estimate_active_counts(&self) -> Vec<(u32, f64)> {
+    /// Returns each visited charger's count, multiplied by the probabilities that the driver still uses that charger and
+    /// its valley. A driver who moves is thus followed after two or three stops, despite the slow decay.
+    pub(crate) fn estimate_active_counts(&self, atlas: &Atlas) -> impl Iterator<Item = (u32, f64)> {
         let total_count: f64 = self.visits.iter().map(|visit| f64::from(visit.count)).sum();
-        let estimate_count = |visit: &VisitCount| {
-            let count = f64::from(visit.count).max(MIN_ACTIVE_COUNT);
-            let share = count / (total_count + 1.0);
-            // Likelihoods of the absence: by chance, or by abandonment at any visit within it.
-            let active = libm::pow(1.0 - share, f64::from(visit.absence_count));
-            let abandoned = ABANDONMENT_RATE * (1.0 - active) / share;
-            (visit.charger, (count * active / (active + abandoned)).max(MIN_ACTIVE_COUNT))
-        };
-        let mut counts: Vec<_> = self.visits.iter().map(estimate_count).collect();
-        counts.sort_by(|a, b| b.1.total_cmp(&a.1));
-        counts
+        let mut valleys = BTreeMap::new();
+        for visit in &self.visits {
+            let valley =
+                valleys.entry(atlas.get_valley_id(visit.charger)).or_insert(VisitCount { count: 0.0, ..*visit });
+            valley.count += visit.count;
+            valley.absence_count = valley.absence_count.min(visit.absence_count);
+        }
+        self.visits.iter().map(move |visit| {
+            let valley = valleys[&atlas.get_valley_id(visit.charger)];
+            let earlier_count = total_count - f64::from(valley.absence_count);
+            let probability = visit.estimate_activity(total_count, ABANDONMENT_RATE)
+                * valley.estimate_activity(earlier_count, RELOCATION_RATE);
+            (visit.charger, (f64::from(visit.count) * probability).max(MIN_ACTIVE_COUNT))
+        })
     }
 
     fn count_visit(&mut self, charger: u32) {
         for visit in &mut self.visits {
             visit.count *= RETENTION;
-            visit.absence_count = if visit.charger == charger { 0 } else { visit.absence_count.saturating_add(1) };
+            visit.absence_count = visit.absence_count.saturating_add(1);
         }
-        match self.visits.iter_mut().find(|visit| visit.charger == charger) {
-            Some(visit) => visit.count += 1.0,
-            None => {
-                self.visits.truncate(MAX_VISITED_CHARGERS - 1);
-                self.visits.push(VisitCount { charger, count: 1.0, absence_count: 0 });
-            }
-        }
+        self.update_count(charger, |count| count + 1.0);
+    }
+
+    fn update_count(&mut self, charger: u32, update: impl FnOnce(f32) -> f32) {
+        let previous = self.visits.extract_if(.., |visit| visit.charger == charger).next();
+        self.visits.truncate(MAX_VISITED_CHARGERS - 1);
+        let count = update(previous.map_or(0.0, |visit| visit.count));
+        self.visits.push(VisitCount { charger, count, absence_count: 0 });
         // Descending order makes the truncation above evict the least visited charger.
         self.visits.sort_by(|a, b| b.count.total_cmp(&a.count));
     }

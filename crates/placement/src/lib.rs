@@ -2,7 +2,7 @@
 //!
 //! A charger sells only against the escrow that the driver holds there, so the wallet must place
 //! credit before it knows the next stop. A [`Forecast`] records one driver's visits and plans. With
-//! the public [`Atlas`] and its [`Population`] it yields a [`Prediction`], from which a [`Policy`] splits grants and
+//! the public [`Atlas`] it yields a [`Prediction`], from which it splits grants and
 //! proposes transfers by marginal expected served energy, net of a price on ledger bytes.
 //!
 //! The crate performs no I/O, and its results are identical on every platform: it uses only
@@ -13,26 +13,21 @@ mod atlas;
 mod demand;
 mod forecast;
 mod grant;
-mod habit;
-mod policy;
-mod population;
 mod prediction;
-mod ranking;
 mod transfer;
 
 pub use atlas::{Atlas, Site};
 pub use forecast::{Forecast, PLAN_LIFETIME_S};
 pub use grant::MAX_GRANT_PARTS;
-pub use policy::{
-    DIRECT_TRANSFER, GRANT_PART, LOCAL_REQUEST_DELAY_S, LedgerBytes, Policy, REMOTE_REQUEST_DELAY_S,
-    REQUESTED_TRANSFER, TRANSFER_DELAY_S,
-};
-pub use population::{LogNormal, Population};
 pub use prediction::{Candidate, Prediction};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// Granularity of a sale, and therefore of the amounts that this crate places.
 pub const STEP_WH: u32 = 100;
+
+/// Expected served energy, in Wh, that an operation must gain per byte, because every charger receives it. Plans are
+/// funded at any price. `journal/credit-placement.md` has the served share and the bytes at other prices.
+const BYTE_PRICE_WH: f64 = 8.0;
 
 /// The wallet's credit at one charger. A slice of holdings names each charger at most once.
 ///

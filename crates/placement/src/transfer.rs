@@ -1,10 +1,8 @@
 //! Moving credit between chargers: for planned stops, from a surplus, and out of disused chargers.
 
 use crate::demand::{DemandCurve, DemandModel};
-use crate::policy::{LOCAL_REQUEST_DELAY_S, REMOTE_REQUEST_DELAY_S};
 use crate::{
-    Atlas, Candidate, DIRECT_TRANSFER, Holding, Policy, Prediction, REQUESTED_TRANSFER, round_down_to_step,
-    round_up_to_step, sum_usable_wh,
+    Atlas, BYTE_PRICE_WH, Candidate, Holding, Prediction, round_down_to_step, round_up_to_step, sum_usable_wh,
 };
 
 pub const MAX_TRANSFERS: usize = 4;
@@ -13,9 +11,18 @@ const MAX_DESTINATIONS: usize = 4;
 /// Share of the balance over whose demand a transfer is valued. It is lower than for a grant, because a later transfer
 /// can still cover a more distant shortage.
 const HORIZON_SHARE: f64 = 0.42;
-/// Share of a transfer's delay that is subtracted from the horizon. The real horizon varies, so the expected demand
-/// after the arrival falls more slowly than the delay rises.
-const DELAY_SHARE: f64 = 0.65;
+/// Share of a transfer's delay that shortens the horizon. It is below 1, because late credit is still sold eventually.
+const DELAY_SHARE: f64 = 0.5;
+/// No surplus moves if less than this share of the horizon follows its arrival.
+const MIN_LATE_SHARE: f64 = 0.02;
+/// Typical time until a request reaches a source in the same valley. It needs delivery, but no finality.
+const LOCAL_REQUEST_DELAY_S: i64 = 8 * 3_600;
+/// The same for a source in another valley.
+const REMOTE_REQUEST_DELAY_S: i64 = 30 * 3_600;
+/// The final size of a transfer whose source is the charger where the phone is.
+const DIRECT_TRANSFER_BYTES: f64 = 16.0;
+/// The same with a request. An expiring one takes 64 bytes less once it is final, but as many until then.
+const REQUESTED_TRANSFER_BYTES: f64 = 94.0;
 /// By how much a transfer must raise the probability that credit is sold. Below that, waiting for more visits is worth
 /// more, because credit in transit cannot be redirected.
 const MIN_MARGIN: f64 = 0.12;
@@ -105,21 +112,20 @@ struct DividedDemand<'a> {
 }
 
 struct Planner<'a> {
-    policy: Policy,
     prediction: &'a Prediction,
     model: &'a DemandModel,
     accounts: Vec<Account<'a>>,
     horizon_wh: f64,
     transfer_delay_s: f64,
+    applied_moves: Vec<Move>,
 }
 
-impl Policy {
+impl Prediction {
     /// Returns at most [`MAX_TRANSFERS`] transfers between distinct usable chargers. Together they
     /// take no more from a source than its `available_wh`. Unless `is_purchase`, they serve only plans.
-    pub fn propose_transfers(
+    pub(crate) fn propose_transfers(
         &self,
         atlas: &Atlas,
-        prediction: &Prediction,
         current_charger: u32,
         is_purchase: bool,
         holdings: &[Holding],
@@ -127,12 +133,12 @@ impl Policy {
     ) -> Vec<Transfer> {
         let balance_wh = sum_usable_wh(holdings, is_usable);
         let horizon_wh = balance_wh * HORIZON_SHARE;
-        let model = DemandModel::new(prediction, balance_wh);
+        let model = DemandModel::new(self, balance_wh);
         let is_disused =
-            |charger| is_usable(charger) && prediction.candidates.iter().all(|candidate| candidate.charger != charger);
+            |charger| is_usable(charger) && self.candidates.iter().all(|candidate| candidate.charger != charger);
         let disused = holdings.iter().filter(|holding| is_disused(holding.charger));
         let disused = disused.map(|holding| Candidate { charger: holding.charger, ..Candidate::default() });
-        let accounts = prediction.candidates.iter().copied().chain(disused).map(|candidate| Account {
+        let accounts = self.candidates.iter().copied().chain(disused).map(|candidate| Account {
             candidate,
             holding: Holding::find(holdings, candidate.charger),
             route: match candidate.charger {
@@ -143,12 +149,12 @@ impl Policy {
             curve: model.build_curve(&candidate, horizon_wh),
         });
         let mut planner = Planner {
-            policy: *self,
-            prediction,
+            prediction: self,
             model: &model,
             accounts: accounts.collect(),
             horizon_wh,
             transfer_delay_s: atlas.estimate_transfer_delay_s(),
+            applied_moves: Vec::new(),
         };
         let moves = std::iter::from_fn(|| {
             let next = planner.find_plan_move().or_else(|| is_purchase.then(|| planner.find_surplus_move())?)?;
@@ -187,14 +193,16 @@ impl<'a> Planner<'a> {
         let (mut best, mut best_gain_wh) = (None, 0.0);
         for route in [Route::Direct, Route::LocalRequest, Route::RemoteRequest] {
             let Some(late_wh) = self.get_late_wh(route) else { break };
-            let bytes = if route == Route::Direct { DIRECT_TRANSFER } else { REQUESTED_TRANSFER };
-            let cost_wh = self.policy.get_cost_wh(bytes) / GAIN_SHARE;
+            let bytes = if route == Route::Direct { DIRECT_TRANSFER_BYTES } else { REQUESTED_TRANSFER_BYTES };
+            let cost_wh = BYTE_PRICE_WH * bytes / GAIN_SHARE;
             for &(marginal_value, destination) in &destinations {
                 let mut demand = None;
                 for source in (0..self.accounts.len()).filter(|&source| source != destination) {
                     let account = &self.accounts[source];
                     let max_gain_wh = f64::from(account.get_movable_wh()) * marginal_value - cost_wh;
-                    if account.route != route || max_gain_wh <= best_gain_wh {
+                    let is_repeated =
+                        || self.applied_moves.iter().any(|it| (it.source, it.destination) == (source, destination));
+                    if account.route != route || max_gain_wh <= best_gain_wh || is_repeated() {
                         continue;
                     }
                     let demand = demand.get_or_insert_with(|| self.divide_demand(destination, late_wh));
@@ -231,7 +239,9 @@ impl<'a> Planner<'a> {
     fn get_late_wh(&self, route: Route) -> Option<f64> {
         let delay_s = (self.transfer_delay_s + route.get_request_delay_s() as f64) * DELAY_SHARE;
         let early_wh = delay_s / self.prediction.mean_interval_s * self.prediction.mean_session_wh;
-        Some(self.horizon_wh - early_wh).filter(|&late_wh| late_wh > 0.0)
+        // The horizon is taken to be exponentially distributed.
+        let late_share = libm::exp(-early_wh / self.horizon_wh);
+        (late_share > MIN_LATE_SHARE).then_some(late_share * self.horizon_wh)
     }
 
     fn divide_demand(&self, destination: usize, late_wh: f64) -> DividedDemand<'a> {
@@ -240,6 +250,7 @@ impl<'a> Planner<'a> {
     }
 
     fn apply_move(&mut self, Move { source, destination, amount_wh }: Move) -> Transfer {
+        self.applied_moves.push(Move { source, destination, amount_wh });
         self.accounts[source].holding.available_wh -= amount_wh;
         let incoming_wh = &mut self.accounts[destination].holding.incoming_wh;
         *incoming_wh = incoming_wh.saturating_add(amount_wh);

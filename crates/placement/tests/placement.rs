@@ -3,16 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_placement::{
-    Atlas, Forecast, Holding, LogNormal, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, Population, STEP_WH, Site,
-    Transfer,
+    Atlas, Forecast, Holding, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, STEP_WH, Site, Transfer,
 };
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
-use rand::SeedableRng;
-use rand::distr::Distribution;
-use rand::distr::weighted::WeightedIndex;
-use rand::seq::SliceRandom;
-use rand_chacha::ChaCha8Rng;
 
 const HOUR_S: i64 = 3_600;
 const DAY_S: i64 = 24 * HOUR_S;
@@ -70,53 +64,19 @@ fn grant_accounts_for_available_and_incoming_credit() {
 }
 
 #[test]
-fn exploring_driver_gets_more_credit_at_unvisited_chargers() {
-    let sum_unvisited_wh = |forecast: &Forecast| {
-        split_standard_grant(forecast, &[]).range(7..).map(|(_, amount_wh)| amount_wh).sum::<u32>()
+fn exploring_driver_is_more_likely_at_unvisited_chargers() {
+    let sum_unvisited_probability = |forecast: &Forecast| {
+        let candidates = forecast.predict_demand(&build_atlas(), 0, ALL_USABLE).candidates;
+        candidates.iter().filter(|candidate| candidate.charger >= 7).map(|candidate| candidate.probability).sum::<f64>()
     };
     let regular = build_forecast([0, 1], 45);
     let exploring = build_forecast([0, 1].repeat(20).into_iter().chain(2..7), 45);
-    assert!(sum_unvisited_wh(&exploring) > sum_unvisited_wh(&regular));
-}
-
-/// Fits a population to 200 drivers with `habit_count` Zipf-distributed habits among 30 equally busy chargers.
-fn fit_population(habit_count: usize, exploration_ratio: f64) -> Population {
-    let atlas = Atlas::new(vec![Site::default(); 30]);
-    let get_rate = |index| exploration_ratio / 30.0 + if index < habit_count { 1.0 / (index + 1) as f64 } else { 0.0 };
-    let ranks = WeightedIndex::new((0..30).map(get_rate)).unwrap();
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let draw_forecast = |_| {
-        let mut chargers = Vec::from_iter(0..30);
-        chargers.shuffle(&mut rng);
-        build_forecast(Vec::from_iter((0..40).map(|_| chargers[ranks.sample(&mut rng)])), 40)
-    };
-    Population::fit_histories(&atlas, &Vec::from_iter((0..200).map(draw_forecast))).unwrap()
+    assert!(sum_unvisited_probability(&exploring) > sum_unvisited_probability(&regular));
 }
 
 #[test]
-fn population_fit_recovers_habit_count_and_exploration_ratio() {
-    for (habit_count, exploration_ratio) in [(3, 0.6), (7, 0.1)] {
-        let population = fit_population(habit_count, exploration_ratio);
-        assert!((population.habit_count.median - habit_count as f64).abs() < 1.0, "population={population:?}");
-        assert!(
-            (population.exploration_ratio.median / exploration_ratio).ln().abs() < 0.4,
-            "population={population:?}"
-        );
-        assert!(population.unranked_share < 0.1, "population={population:?}");
-    }
-}
-
-#[test]
-fn population_fit_needs_20_drivers_with_visits() {
-    let mut forecasts = vec![build_forecast([4, 5], 10); 20];
-    assert!(Population::fit_histories(&build_atlas(), &forecasts).is_some());
-    forecasts[0] = Forecast::default();
-    assert_eq!(Population::fit_histories(&build_atlas(), &forecasts), None);
-}
-
-#[test]
-fn long_history_overrides_population() {
-    let atlas = build_atlas().with_population(fit_population(7, 0.6));
+fn long_history_overrides_traffic() {
+    let atlas = build_atlas();
     let forecast = build_forecast([4, 4, 4, 4, 4, 4, 4, 4, 4, 5], 200);
     let candidates = forecast.predict_demand(&atlas, 0, ALL_USABLE).candidates;
     let favorite = candidates.iter().find(|candidate| candidate.charger == 4).unwrap();
@@ -138,10 +98,35 @@ fn tourist_gets_credit_at_busiest_charger_of_every_valley() {
 }
 
 #[test]
-fn grant_follows_relocated_driver_within_30_visits() {
-    let forecast = build_forecast([3, 4].repeat(150).into_iter().chain([23, 24].repeat(15)), 330);
+fn grant_follows_relocated_driver_within_4_visits() {
+    let forecast = build_forecast([3, 4].repeat(150).into_iter().chain([23, 24].repeat(2)), 304);
     let parts = split_standard_grant(&forecast, &[]);
     assert!(sum_valley_wh(&parts, 2) > 180_000, "parts={parts:?}");
+}
+
+#[test]
+fn one_stop_in_another_valley_is_no_relocation() {
+    let parts = split_standard_grant(&build_forecast([3, 4].repeat(20).into_iter().chain([23]), 41), &[]);
+    assert!(sum_valley_wh(&parts, 0) > 170_000, "parts={parts:?}");
+}
+
+#[test]
+fn newcomer_gets_credit_across_a_large_valley_without_traffic_figures() {
+    for valley_size in [20, 50, 120] {
+        let (atlas, mut forecast) = (Atlas::new(vec![Site::default(); valley_size]), Forecast::default());
+        forecast.set_home_valley(0);
+        let parts = forecast.split_grant(&atlas, DAY_S, 100_000, &[], ALL_USABLE);
+        assert!(parts.iter().all(|&(_, part_wh)| part_wh <= 10_000), "valley_size={valley_size}: parts={parts:?}");
+    }
+}
+
+#[test]
+fn newcomer_gets_most_credit_at_usual_chargers_in_their_order() {
+    let (atlas, mut forecast) = (Atlas::new(vec![Site::default(); 50]), Forecast::default());
+    forecast.set_usual_chargers(&[30, 7, 12]);
+    let parts = BTreeMap::from_iter(forecast.split_grant(&atlas, DAY_S, 100_000, &[], ALL_USABLE));
+    assert!(parts[&30] > parts[&7] && parts[&7] > parts[&12], "parts={parts:?}");
+    assert!(parts[&30] + parts[&7] + parts[&12] > 90_000, "parts={parts:?}");
 }
 
 #[test]
@@ -184,7 +169,7 @@ fn surplus_is_requested_from_another_habitual_charger() {
 
 #[test]
 fn surplus_stays_if_transfer_would_arrive_after_next_top_up() {
-    let holdings = build_holdings(&[(4, 50_000)]);
+    let holdings = build_holdings(&[(4, 10_000)]);
     assert_eq!(build_forecast([4, 5], 60).propose_transfers(&build_atlas(), 0, 4, true, &holdings, ALL_USABLE), []);
 }
 
@@ -285,14 +270,8 @@ fn generate_case() -> impl Strategy<Value = Case> {
         .prop_map(|(valley, position, daily_sessions)| Site { valley, position, daily_sessions });
     let rows = |max_count| vec((time(), prop_oneof![0..4u32, 0..160u32], generate_energy_wh()), 0..max_count);
     let holdings = btree_map(0..160u32, (generate_energy_wh(), generate_energy_wh()), 0..12);
-    let parameter = || prop_oneof![0.0..8.0f64, proptest::num::f64::ANY];
-    let log_normal = || (parameter(), parameter()).prop_map(|(median, spread)| LogNormal { median, spread });
-    let population =
-        (log_normal(), log_normal(), parameter()).prop_map(|(exploration_ratio, habit_count, unranked_share)| {
-            Population { exploration_ratio, habit_count, unranked_share }
-        });
     (
-        (vec(site, 1..150), population).prop_map(|(sites, population)| Atlas::new(sites).with_population(population)),
+        vec(site, 1..150).prop_map(Atlas::new),
         rows(600),
         rows(4),
         proptest::option::of(0..8u32),
@@ -327,7 +306,6 @@ proptest! {
         let candidates = case.forecast.predict_demand(&case.atlas, case.time, &is_usable).candidates;
         prop_assert!((candidates.iter().map(|candidate| candidate.probability).sum::<f64>() - 1.0).abs() < 1e-9);
         prop_assert!(candidates.iter().all(|candidate| candidate.probability >= 0.0));
-        prop_assert!(candidates.iter().all(|candidate| (0.0..f64::INFINITY).contains(&candidate.relative_variance)));
     }
 
     #[test]

@@ -17,8 +17,8 @@ pub struct ChargerInfo {
     pub daily_sessions: f32,
 }
 
-/// How drivers spread their visits over chargers, fitted to past traffic. Wallets use it as a prior, and nothing else
-/// depends on it. A spread is the standard deviation, over drivers, of the natural logarithm.
+/// How drivers spread their visits, as release 0.1.0 fitted it. Nothing reads it, but it is part of the hash that names
+/// such a network. A spread is the standard deviation, over drivers, of the natural logarithm.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct DriverHabits {
     /// A driver's visits outside any habit, per habitual visit to the most used charger.
@@ -38,7 +38,7 @@ pub struct Roster {
     /// Unix time in seconds from which entries and counters count minutes.
     pub start_time: i64,
     pub chargers: Vec<ChargerInfo>,
-    /// `None` without past traffic.
+    /// `None` unless release 0.1.0 founded the cooperative.
     pub habits: Option<DriverHabits>,
     pub openings_hash: Hash,
 }
@@ -99,14 +99,13 @@ impl Genesis {
         office_key: PublicKey,
         start_time: i64,
         chargers: Vec<ChargerInfo>,
-        habits: Option<DriverHabits>,
         openings: &Openings,
         ledger_key: &LedgerKey,
     ) -> Self {
         let mut sealed_openings = encode(openings);
         let openings_hash = blake3::keyed_hash(&ledger_key.0, &sealed_openings).into();
         ledger_key.apply_keystream(Stream::Openings, 0, 0, &openings_hash, &mut sealed_openings);
-        Self { roster: Roster { office_key, start_time, chargers, habits, openings_hash }, sealed_openings }
+        Self { roster: Roster { office_key, start_time, chargers, habits: None, openings_hash }, sealed_openings }
     }
 
     /// Decrypts the opening balances, and checks them against the roster.

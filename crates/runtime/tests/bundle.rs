@@ -57,7 +57,7 @@ impl Cooperative {
             daily_sessions: 0.0,
         };
         let infos = (0..CHARGER_COUNT).map(describe_charger).collect();
-        let (genesis, identity) = create_genesis(create_key(100), 0, infos, None, &Openings::default());
+        let (genesis, identity) = create_genesis(create_key(100), 0, infos, &Openings::default());
         let network = GenesisFile { genesis, enrolments: Vec::new() }.unseal_network(&identity).unwrap();
         let region = Region::new(network.directory.clone());
         let mut phone = Phone::create(region, create_key(101), Box::new(MemoryDisk::default())).unwrap();

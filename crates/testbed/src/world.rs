@@ -6,7 +6,7 @@ use anyhow::Context;
 use cowbridge_charger::Tuning;
 use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
-use cowbridge_phone::{Phone, Region, fit_driver_habits};
+use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::{AllowanceSlip, ChargerInfo, Directory, Genesis, Openings, SecretKey, SharedCache};
 use cowbridge_scenario::{DAY_S, Identifiers, Scenario, Visit};
 use cowbridge_storage::{Disk, FramePool, MemoryDisk};
@@ -84,8 +84,7 @@ impl World {
     /// Lets each founding member's wallet split its opening balance, and writes the result into a genesis file.
     pub fn create_genesis(scenario: &Scenario, histories: &Histories, seed: u64) -> anyhow::Result<Genesis> {
         let (office_key, chargers) = (derive_key(seed, "office", 0, 0), describe_chargers(scenario, seed));
-        let habits = fit_driver_habits(&chargers, scenario.history.iter().map(|visit| (visit.driver, visit.charger)));
-        let (draft, _) = create_genesis(office_key.clone(), 0, chargers.clone(), habits, &Openings::default());
+        let (draft, _) = create_genesis(office_key.clone(), 0, chargers.clone(), &Openings::default());
         let region = Region::new(Directory::new(draft.roster));
         let plan_openings = |(driver, balance_wh): (usize, u32)| {
             let driver = driver as u32;
@@ -98,13 +97,13 @@ impl World {
             Ok(phone.plan_openings(driver, balance_wh))
         };
         let members = list_opening_balances(scenario)?.into_par_iter().enumerate().map(plan_openings);
-        Ok(create_genesis(office_key, 0, chargers, habits, &Openings(members.collect::<anyhow::Result<_>>()?)).0)
+        Ok(create_genesis(office_key, 0, chargers, &Openings(members.collect::<anyhow::Result<_>>()?)).0)
     }
 
     /// A process with many parties passes a `cache`, and purges it.
     pub fn new(genesis: &Genesis, seed: u64, cache: Option<Arc<SharedCache>>) -> anyhow::Result<Self> {
         let (_, mut office_identity) =
-            create_genesis(derive_key(seed, "office", 0, 0), 0, Vec::new(), None, &Openings::default());
+            create_genesis(derive_key(seed, "office", 0, 0), 0, Vec::new(), &Openings::default());
         office_identity.network = genesis.roster.compute_network_id();
         let directory = cache.into_iter().fold(Directory::new(genesis.roster.clone()), Directory::with_cache);
         let openings = genesis.unseal_openings(&office_identity.ledger_key)?.into();

@@ -31,6 +31,7 @@ fn wrong_files_are_refused() {
     cooperative.assert_failure("phone top-up apply request", "expected a file of kind answer, found kind request");
     cooperative.assert_failure("phone init -d other chargers.csv", "expected a cowbridge file of kind roster");
     cooperative.assert_failure("phone init -d other office/roster --home-valley x", "\"x\" is not in the roster");
+    cooperative.assert_failure("phone init -d other office/roster --usual-chargers x", "--usual-chargers is invalid");
     cooperative.run_command("phone init -d other office/roster --home-valley s");
     cooperative.assert_failure("phone -d other top-up apply answer", "for another wallet");
     cooperative.assert_failure("phone init office/roster", "not empty");

@@ -106,7 +106,7 @@ fn found_office(directory: &OfficeDirectory, quorum_set: &QuorumSet, time: i64) 
         daily_sessions: 67.0,
     };
     let chargers = (0..CHARGER_COUNT).map(describe_charger).collect();
-    let (genesis, identity) = create_genesis(derive_key("office", 0), time, chargers, None, &Openings::default());
+    let (genesis, identity) = create_genesis(derive_key("office", 0), time, chargers, &Openings::default());
     let (genesis, path) = (GenesisFile { genesis, enrolments: Vec::new() }, &directory.path);
     let [mut secure, data, _] =
         ["secure", "data", "treasury"].map(|name| FileDisk::open(&path.join(name)).expect("the directory is writable"));

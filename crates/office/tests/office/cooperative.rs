@@ -52,7 +52,7 @@ impl Cooperative {
             daily_sessions: 10.0,
         };
         let roster = (0..6).map(describe_charger).collect();
-        let (genesis, identity) = create_genesis(derive_key("office", 0), 0, roster, None, &Openings::default());
+        let (genesis, identity) = create_genesis(derive_key("office", 0), 0, roster, &Openings::default());
         let network = Network { directory: Directory::new(genesis.roster), openings: Default::default() };
         let (office_data_disk, mut office_secure_disk) = (MemoryDisk::new(), MemoryDisk::new());
         provision_identity(&mut office_secure_disk, &identity).unwrap();

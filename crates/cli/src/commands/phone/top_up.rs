@@ -56,6 +56,9 @@ fn write_request(directory: &PhoneDirectory, arguments: RequestArguments) -> any
     for &(charger, amount_wh) in &request.top_up.parts_wh {
         println!("  {} at {}", format_kwh(amount_wh), phone.get_directory().format_charger(charger));
     }
+    if arguments.charger.is_none() && !phone.knows_usual_chargers() {
+        println!("The wallet knows none of your chargers yet. `phone init --usual-chargers` gives a better split.");
+    }
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use cowbridge_phone::{BackupFile, Phone, Region};
 use cowbridge_runtime::{FileFormat, RosterFile, create_empty_directory};
 use cowbridge_storage::MemoryDisk;
 
-use super::directory::PhoneDirectory;
+use super::directory::{PhoneDirectory, find_usable_charger};
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -17,6 +17,9 @@ pub struct InitArguments {
     /// Where the driver expects to charge. It guides the first top-up, before the wallet has any history
     #[arg(long, value_name = "VALLEY")]
     home_valley: Option<String>,
+    /// Where the driver usually charges, the most used first. A better guide than the valley alone
+    #[arg(long, value_name = "CHARGER,...", value_delimiter = ',')]
+    usual_chargers: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -36,7 +39,9 @@ pub fn create_wallet(directory: &PhoneDirectory, arguments: InitArguments) -> an
         if let Some(valley) = &arguments.home_valley {
             ensure!(phone.set_home_valley(valley)?, "--home-valley={valley:?} is not in the roster");
         }
-        Ok(())
+        let chargers = arguments.usual_chargers.iter().map(|name| find_usable_charger(phone, name.trim()));
+        let chargers = chargers.collect::<anyhow::Result<Vec<_>>>().context("--usual-chargers is invalid")?;
+        Ok(phone.set_usual_chargers(&chargers)?)
     })?;
     println!("Created a wallet in {}", directory.path.display());
     Ok(ExitCode::SUCCESS)
