@@ -103,7 +103,7 @@ impl Charger {
             if !previous.contains(&record)
                 && let Some((PrivateRecord::Grant(grant), minute)) = self.read_dated_record(record)
                 && let Some(account) = state.find_account(driver)
-                && grant.find_total(self.id) > Some(state.list_accounts()[account as usize].deposited_wh)
+                && grant.find_total(self.id) > state.get_resident_account(account).map(|it| it.deposited_wh)
             {
                 deposits.extend(filter.is_request_due(minute).then_some(Operation::Deposit { account, record }));
             } else {

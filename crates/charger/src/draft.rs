@@ -45,7 +45,7 @@ impl AccountIndexes<'_> {
                 self.opened.push(driver);
                 self.opened.len() - 1
             });
-            (self.state.list_accounts().len() + offset) as u32
+            self.state.count_accounts() + offset as u32
         })
     }
 }
@@ -90,7 +90,7 @@ impl Charger {
         let mut operations = self.draft_closes(state);
         let mut indexes = AccountIndexes { state, opened: Vec::new() };
         let account_index = indexes.resolve(driver, &mut operations);
-        let existing = state.list_accounts().get(account_index as usize).copied();
+        let existing = state.get_resident_account(account_index);
         let mut account = existing.unwrap_or_else(|| Account::open(driver, self.id, replica.get_openings()));
         for operation in &operations {
             if let &Operation::Close { session_index, returned_wh, .. } = operation

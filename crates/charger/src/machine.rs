@@ -201,6 +201,7 @@ impl Charger {
         }
         // A caller that accepts contacts also runs steps. Tools that only use the node compact within each commit.
         self.node.defer_compaction();
+        self.node.set_max_resident_account_count(self.tuning.max_resident_account_count);
         let contact = ChargerContact::new(self, window_bytes, time)?;
         let scheduler = &mut self.scheduler;
         scheduler.contact_count += 1;

@@ -48,7 +48,7 @@ impl Charger {
         is_signer: impl Fn(PublicKey) -> bool,
     ) -> Option<Receipt> {
         let state = self.node.get_own_state().ok()?;
-        let account = &state.list_accounts()[state.find_account(customer.driver)? as usize];
+        let account = &state.get_resident_account(state.find_account(customer.driver)?)?;
         let key = self.read_driver_key(customer.driver, account.get_key_record()).ok()?;
         is_signer(key).then(|| self.reissue_receipt(account))?
     }

@@ -24,7 +24,7 @@ impl Charger {
         let Ok(state) = self.node.get_own_state() else { return Vec::new() };
         let is_paid_by_driver = |session: &&mut Session| {
             let open = state.list_open_sessions().iter().find(|open| open.sequence == session.sequence);
-            open.is_some_and(|open| state.list_accounts()[open.account as usize].driver == driver)
+            open.is_some_and(|open| state.get_driver(open.account) == Some(driver))
         };
         let control_session = |session: &mut Session| {
             let Session { sequence, connector, paid_wh, .. } = *session;

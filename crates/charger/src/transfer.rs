@@ -33,7 +33,7 @@ impl Charger {
     fn is_order_void(&self, order: &TransferOrder) -> bool {
         let replica = self.node.get_replica();
         let state = replica.get_checked_state(order.source);
-        let account = state.and_then(|state| state.list_accounts().get(state.find_account(order.driver)? as usize));
+        let account = state.and_then(|state| state.read_account(state.find_account(order.driver)?, replica).ok());
         account.is_some_and(|account| {
             order.nonce <= account.order_nonce && account.get_key_record() == replica.find_key_record(order.driver)
         })

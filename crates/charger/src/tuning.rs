@@ -9,12 +9,19 @@ pub struct Tuning {
     /// The most deposits, transfers and closes that share an entry with a payment or an order. The default is the most
     /// that fit beside the largest of those.
     pub max_preparatory_count: usize,
+    /// Accounts of other chargers' logs above which the least recently used half moves to the archive.
+    pub max_resident_account_count: usize,
     /// Leaves compactions to a caller that runs [`cowbridge_node::Node::run_compaction_step`] itself.
     pub is_compaction_manual: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { step_write_bytes: 128 * 1_024, max_preparatory_count: 12, is_compaction_manual: false }
+        Self {
+            step_write_bytes: 128 * 1_024,
+            max_preparatory_count: 12,
+            max_resident_account_count: cowbridge_node::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT,
+            is_compaction_manual: false,
+        }
     }
 }

@@ -42,7 +42,7 @@ impl Charger {
     /// Decides whether `driver` may cause an entry.
     pub(crate) fn admit_write(&mut self, driver: DriverId, kind: WriteKind) -> Result<(), Refusal> {
         let state = self.node.get_own_state().map_err(|_| Refusal::OutOfService)?;
-        let payers = state.list_open_sessions().iter().map(|open| state.list_accounts()[open.account as usize].driver);
+        let payers = state.list_open_sessions().iter().filter_map(|open| state.get_driver(open.account));
         if payers.filter(|&payer| payer == driver).count() >= MAX_DRIVER_SESSION_COUNT {
             return Err(Refusal::RateLimited);
         }

@@ -84,10 +84,10 @@ impl Branch {
     fn resolve_account(&self, driver: DriverId) -> (Vec<Operation>, u32, Account) {
         let state = self.copy_state();
         match state.find_account(driver) {
-            Some(index) => (Vec::new(), index, state.list_accounts()[index as usize]),
+            Some(index) => (Vec::new(), index, state.get_resident_account(index).unwrap()),
             None => {
                 let account = Account::open(driver, self.log, &self.founding.network.openings);
-                (vec![Operation::OpenAccount { driver }], state.list_accounts().len() as u32, account)
+                (vec![Operation::OpenAccount { driver }], state.count_accounts(), account)
             }
         }
     }

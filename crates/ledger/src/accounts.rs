@@ -1,26 +1,47 @@
 //! The accounts of one log: the largest structure in a charger's memory.
 
-use std::ops::{Index, IndexMut};
+mod byte_planes;
+mod pages;
+
 use std::sync::Arc;
 
 use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::Account;
+pub use self::pages::PageReference;
+use self::pages::PageTable;
+use crate::{Account, Dependency, Rejection, Violation};
 
-/// A list of accounts. The nodes of one process can store theirs as differences from a common base.
+/// A list of accounts, stored as differences from a base. An account is *resident* unless it is only in a page.
 ///
-/// The base is only a representation: every method returns the same with any base, or without one.
+/// The base is only a representation: an account reads the same with any base, or without one. Lists are equal if their
+/// resident accounts and their pages are.
 #[derive(Clone, Debug, Default, Deserialize)]
-#[serde(from = "Vec<Account>")]
-pub struct Accounts {
+#[serde(from = "StoredAccounts")]
+pub(crate) struct Accounts {
     /// Has the drivers of the first accounts, in order.
-    base: Option<Arc<Vec<Account>>>,
+    base: Base,
     /// The length of `base`, without the pointer chase.
     base_length: usize,
     /// Sorted by index, each below `base_length`. They replace the accounts in `base`.
     overrides: Vec<(u32, Account)>,
     /// The accounts from `base_length` on.
+    appended: Vec<Account>,
+}
+
+#[derive(Clone, Debug, Default)]
+enum Base {
+    #[default]
+    Empty,
+    /// Common to the nodes of one process.
+    Shared(Arc<Vec<Account>>),
+    Paged(Arc<PageTable>),
+}
+
+#[derive(Deserialize, Serialize)]
+struct StoredAccounts {
+    table: Option<Arc<PageTable>>,
+    overrides: Vec<(u32, Account)>,
     appended: Vec<Account>,
 }
 
@@ -36,89 +57,128 @@ impl Accounts {
         self.base_length + self.appended.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
+    /// Counts the resident accounts that no other node shares.
+    pub fn count_private(&self) -> usize {
+        self.overrides.len() + self.appended.len()
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.get_page_table().is_some()
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Option<&Account> {
+    pub fn get_resident(&self, index: usize) -> Option<&Account> {
         match index.checked_sub(self.base_length) {
             Some(offset) => self.appended.get(offset),
-            None => {
-                Some(self.find_override(index).map_or_else(|_| &self.get_base()[index], |at| &self.overrides[at].1))
+            None => match (self.find_override(index), &self.base) {
+                (Ok(position), _) => Some(&self.overrides[position].1),
+                (Err(_), Base::Shared(accounts)) => Some(&accounts[index]),
+                (Err(_), _) => None,
+            },
+        }
+    }
+
+    #[inline]
+    pub fn read(
+        &self,
+        index: u32,
+        read_page: impl FnOnce(PageReference) -> Option<Vec<u8>>,
+    ) -> Result<Account, Rejection> {
+        if let Some(account) = self.get_resident(index as usize) {
+            return Ok(*account);
+        }
+        let table = self.get_page_table().filter(|_| (index as usize) < self.base_length);
+        let account = table.ok_or(Violation::UnknownAccount(index))?.read_account(index as usize, read_page);
+        Ok(account.ok_or(Dependency::AccountPage(index))?)
+    }
+
+    pub fn get_driver(&self, index: usize) -> Option<DriverId> {
+        match &self.base {
+            Base::Paged(table) if index < self.base_length => Some(table.drivers.get(index)),
+            _ => self.get_resident(index).map(|account| account.driver),
+        }
+    }
+
+    pub fn find_index(&self, driver: DriverId) -> Option<usize> {
+        let find_in = |accounts: &[Account]| accounts.iter().position(|account| account.driver == driver);
+        let base_index = match &self.base {
+            Base::Empty => None,
+            Base::Shared(accounts) => find_in(accounts),
+            Base::Paged(table) => table.drivers.find_index(driver),
+        };
+        base_index.or_else(|| Some(self.base_length + find_in(&self.appended)?))
+    }
+
+    /// Returns every account in order, with `None` for one that is not resident.
+    pub fn iter(&self) -> impl Iterator<Item = Option<&Account>> + Clone {
+        let shared = if let Base::Shared(accounts) = &self.base { accounts.as_slice() } else { &[] };
+        let mut overrides = self.overrides.iter().peekable();
+        let first_accounts = (0..self.base_length).map(move |index| {
+            let replacement = overrides.next_if(|(override_index, _)| *override_index as usize == index);
+            replacement.map(|(_, account)| account).or(shared.get(index))
+        });
+        first_accounts.chain(self.appended.iter().map(Some))
+    }
+
+    /// Replaces the account at `index` with one of the same driver, which is resident afterwards.
+    #[inline]
+    pub fn set(&mut self, index: usize, account: Account) {
+        if let Some(offset) = index.checked_sub(self.base_length) {
+            self.appended[offset] = account;
+            return;
+        }
+        match self.find_override(index) {
+            Ok(position) => self.overrides[position].1 = account,
+            Err(position) => {
+                reserve_one(&mut self.overrides);
+                self.overrides.insert(position, (index as u32, account));
             }
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Account> + Clone {
-        let mut overrides = self.overrides.iter().peekable();
-        let first_accounts = (0..).zip(self.get_base()).map(move |(index, account)| {
-            overrides.next_if(|(override_index, _)| *override_index == index).map_or(account, |(_, account)| account)
-        });
-        first_accounts.chain(&self.appended)
-    }
-
-    pub(crate) fn find_index(&self, driver: DriverId) -> Option<usize> {
-        self.get_base().iter().chain(&self.appended).position(|account| account.driver == driver)
-    }
-
-    pub(crate) fn push(&mut self, account: Account) {
+    pub fn push(&mut self, account: Account) {
         reserve_one(&mut self.appended);
         self.appended.push(account);
     }
 
-    /// Undoes a [`Self::push`] that no [`Self::rebase`] has followed.
-    pub(crate) fn pop(&mut self) {
-        self.appended.pop().expect("an account was pushed after the last rebase");
+    /// Undoes a [`Self::push`] that no change of the base has followed.
+    pub fn pop(&mut self) {
+        self.appended.pop().expect("an account was pushed after the last change of the base");
     }
 
     /// Stores only what differs from `base`. Does nothing unless `base` has the same drivers, as it may on a fork.
-    pub(crate) fn rebase(&mut self, base: Arc<Vec<Account>>) {
-        if base.len() != self.len() {
+    pub fn rebase(&mut self, base: Arc<Vec<Account>>) {
+        if base.len() != self.len() || self.has_pages() {
             return;
         }
-        let pairs = (0..).zip(self.iter()).zip(base.iter());
+        let pairs = (0..).zip(self.iter().flatten()).zip(base.iter());
         let mut overrides =
             Vec::from_iter(pairs.filter(|((_, own), shared)| own != shared).map(|((index, own), _)| (index, *own)));
         if overrides.iter().all(|(index, own)| own.driver == base[*index as usize].driver) {
             overrides.shrink_to_fit();
-            *self = Self { base_length: base.len(), base: Some(base), overrides, appended: Vec::new() };
+            *self = Self { base_length: base.len(), base: Base::Shared(base), overrides, appended: Vec::new() };
         }
     }
 
-    #[inline]
-    fn get_base(&self) -> &[Account] {
-        self.base.as_deref().map_or(&[], Vec::as_slice)
+    /// Returns the same accounts, with the half of the resident ones that paid least recently moved to new pages.
+    pub fn evict_older_half(&self, write_page: impl FnMut(&[u8]) -> PageReference) -> Self {
+        let mut resident = Vec::from_iter((0..).zip(self.iter()).filter_map(|(index, it)| Some((index, *it?))));
+        resident.sort_by_key(|(_, account)| account.payment_end);
+        let mut overrides = resident.split_off(resident.len().div_ceil(2));
+        overrides.sort_unstable_by_key(|&(index, _)| index);
+        let drivers = Vec::from_iter((0..self.len()).filter_map(|index| self.get_driver(index)));
+        let retained = self.iter().enumerate().filter_map(|(index, account)| account.is_none().then_some(index));
+        let table = PageTable::build(&drivers, self.get_page_table().map(Arc::as_ref), retained, &resident, write_page);
+        StoredAccounts { table: Some(table.into()), overrides, appended: Vec::new() }.into()
+    }
+
+    fn get_page_table(&self) -> Option<&Arc<PageTable>> {
+        if let Base::Paged(table) = &self.base { Some(table) } else { None }
     }
 
     #[inline]
     fn find_override(&self, index: usize) -> Result<usize, usize> {
         self.overrides.binary_search_by_key(&index, |(override_index, _)| *override_index as usize)
-    }
-}
-
-impl Index<usize> for Accounts {
-    type Output = Account;
-
-    fn index(&self, index: usize) -> &Account {
-        self.get(index).unwrap_or_else(|| panic!("index={index} exceeds account_count={}", self.len()))
-    }
-}
-
-/// The caller must not change the account's driver.
-impl IndexMut<usize> for Accounts {
-    #[inline]
-    fn index_mut(&mut self, index: usize) -> &mut Account {
-        if let Some(offset) = index.checked_sub(self.base_length) {
-            return &mut self.appended[offset];
-        }
-        let position = self.find_override(index).unwrap_or_else(|position| {
-            let account = self.get_base()[index];
-            reserve_one(&mut self.overrides);
-            self.overrides.insert(position, (index as u32, account));
-            position
-        });
-        &mut self.overrides[position].1
     }
 }
 
@@ -128,9 +188,16 @@ impl From<Vec<Account>> for Accounts {
     }
 }
 
+impl From<StoredAccounts> for Accounts {
+    fn from(StoredAccounts { table, overrides, appended }: StoredAccounts) -> Self {
+        let base_length = table.as_ref().map_or(0, |table| table.drivers.len());
+        Self { base: table.map_or(Base::Empty, Base::Paged), base_length, overrides, appended }
+    }
+}
+
 impl PartialEq for Accounts {
     fn eq(&self, other: &Self) -> bool {
-        self.iter().eq(other.iter())
+        self.iter().eq(other.iter()) && self.get_page_table() == other.get_page_table()
     }
 }
 
@@ -138,44 +205,14 @@ impl Eq for Accounts {}
 
 impl Serialize for Accounts {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter())
+        let table = self.get_page_table().cloned();
+        let (overrides, appended) = match table {
+            Some(_) => (self.overrides.clone(), self.appended.clone()),
+            None => (Vec::new(), self.iter().flatten().copied().collect()),
+        };
+        StoredAccounts { table, overrides, appended }.serialize(serializer)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use cowbridge_protocol::codec::{decode, encode};
-
-    use super::*;
-
-    fn create_accounts(fields: &[(DriverId, u32)]) -> Vec<Account> {
-        fields.iter().map(|&(driver, escrow_wh)| Account { driver, escrow_wh, ..Account::default() }).collect()
-    }
-
-    #[test]
-    fn no_base_changes_a_result() {
-        let equal = [(7, 1), (8, 2), (9, 3)];
-        let bases: [(&[_], bool); 4] = [
-            (&equal, true),
-            (&[(7, 1), (8, 5), (9, 6)], true),
-            (&[(7, 1), (4, 2), (9, 3)], false),
-            (&equal[..2], false),
-        ];
-        for (fields, is_adopted) in bases {
-            let mut accounts = Accounts::from(create_accounts(&equal));
-            accounts.rebase(create_accounts(fields).into());
-            assert_eq!(accounts.base.is_some(), is_adopted, "base={fields:?}");
-            accounts[2].escrow_wh += 10;
-            accounts[0].escrow_wh += 10;
-            create_accounts(&[(5, 4), (6, 4)]).into_iter().for_each(|account| accounts.push(account));
-            accounts.pop();
-            let expected = create_accounts(&[(7, 11), (8, 2), (9, 13), (5, 4)]);
-            for (index, account) in expected.iter().enumerate() {
-                assert_eq!((accounts.get(index), accounts.find_index(account.driver)), (Some(account), Some(index)));
-            }
-            assert_eq!((accounts.get(4), accounts.find_index(4)), (None, None), "base={fields:?}");
-            assert_eq!(encode(&accounts), encode(&expected), "base={fields:?}");
-            assert_eq!(decode::<Accounts>(&encode(&expected)).unwrap(), accounts, "base={fields:?}");
-        }
-    }
-}
+mod tests;

@@ -11,7 +11,7 @@ mod transition;
 pub mod v1;
 
 pub use account::{Account, Channel, OpenSession};
-pub use accounts::Accounts;
+pub use accounts::PageReference;
 pub use advances::{Advances, Recalled};
 pub use chain::Chain;
 pub use prefetch::{ChainAccess, prefetch_chains};

@@ -20,6 +20,8 @@ pub enum Dependency {
     Transfer { log: ChargerId, sequence: u32 },
     #[error("it has an operation that only a later release can check")]
     Release,
+    #[error("the page of the evicted account={0} is damaged")]
+    AccountPage(u32),
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]

@@ -9,8 +9,9 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::Accounts;
 use crate::transition::Transition;
-use crate::{Accounts, Advances, OpenSession, Recalled, Rejection, WRITE_BUDGET_CAPACITY};
+use crate::{Account, Advances, OpenSession, PageReference, Recalled, Rejection, WRITE_BUDGET_CAPACITY};
 
 /// Entries between two bases of the accounts. Each base costs a comparison of all accounts, and the accounts changed
 /// since the last one are private.
@@ -30,6 +31,11 @@ pub trait Citations {
     /// Returns whether `record` is known, and is a plan that `log` may switch to.
     fn is_plan_for(&self, _log: ChargerId, _record: RecordNumber) -> bool {
         false
+    }
+
+    /// Returns exactly the bytes that [`LogState::evict_accounts`] wrote to `page`, or `None` if they are damaged.
+    fn read_account_page(&self, _log: ChargerId, _page: PageReference) -> Option<Vec<u8>> {
+        None
     }
 }
 
@@ -143,7 +149,7 @@ pub struct LogState {
     /// single-use without a set that grows with the ledger.
     pub(crate) transfer_ends: BTreeMap<ChargerId, u32>,
     pub(crate) advances: Advances,
-    /// Few accounts are ever recalled from, so this is not a field of [`Account`](crate::Account).
+    /// Few accounts are ever recalled from, so this is not a field of [`Account`].
     pub(crate) recalls: BTreeMap<DriverId, Recalled>,
     /// The epoch in which operations name records by their offset.
     pub(crate) selected_epoch: Epoch,
@@ -197,8 +203,9 @@ impl LogState {
     #[inline]
     pub fn share_accounts(&mut self, directory: &Directory) {
         if self.length.is_multiple_of(REBASE_INTERVAL)
+            && !self.accounts.has_pages()
             && let Some(base) =
-                directory.share_base((self.log, self.length), || self.accounts.iter().copied().collect())
+                directory.share_base((self.log, self.length), || self.accounts.iter().flatten().copied().collect())
         {
             self.accounts.rebase(base);
         }
@@ -220,8 +227,35 @@ impl LogState {
         self.write_budget
     }
 
-    pub fn list_accounts(&self) -> &Accounts {
-        &self.accounts
+    pub fn count_accounts(&self) -> u32 {
+        self.accounts.len() as u32
+    }
+
+    /// Counts the accounts that take memory in this state alone: those that are neither evicted nor shared.
+    pub fn count_resident_accounts(&self) -> usize {
+        self.accounts.count_private()
+    }
+
+    pub fn get_driver(&self, account_index: u32) -> Option<DriverId> {
+        self.accounts.get_driver(account_index as usize)
+    }
+
+    /// Returns `None` also for an evicted account. A node's own log has none, nor has a state that started as
+    /// [`Self::new`] outside a node; for any other state use [`Self::read_account`].
+    pub fn get_resident_account(&self, index: u32) -> Option<Account> {
+        self.accounts.get_resident(index as usize).copied()
+    }
+
+    #[inline]
+    pub fn read_account(&self, index: u32, citations: &impl Citations) -> Result<Account, Rejection> {
+        self.accounts.read(index, |page| citations.read_account_page(self.log, page))
+    }
+
+    /// Returns an equivalent state in which the less recently used half of the resident accounts is only in the pages
+    /// passed to `write_page`.
+    #[must_use]
+    pub fn evict_accounts(&self, write_page: impl FnMut(&[u8]) -> PageReference) -> Self {
+        Self { accounts: self.accounts.evict_older_half(write_page), ..self.clone() }
     }
 
     /// Returns the index of the driver's account.
@@ -277,7 +311,7 @@ impl LogState {
     fn find_driver(&self, entry: &Entry, operation_index: usize, account: u32) -> Option<DriverId> {
         match account {
             OPENED_ACCOUNT => entry.find_opened_driver(operation_index),
-            _ => Some(self.accounts.get(account as usize)?.driver),
+            _ => self.get_driver(account),
         }
     }
 

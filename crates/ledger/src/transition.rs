@@ -132,8 +132,8 @@ impl<'a, C: Citations> Transition<'a, C> {
         for undo in self.undo_log.into_iter().rev() {
             match undo {
                 Undo::OpenAccount => state.accounts.pop(),
-                Undo::ChangeAccount(index, account) => state.accounts[index] = account,
                 Undo::SwitchPlan => _ = state.plan_switches.pop(),
+                Undo::ChangeAccount(index, account) => state.accounts.set(index, account),
                 Undo::OpenSession => _ = state.open_sessions.pop(),
                 Undo::CloseSession(index, session) => state.open_sessions.insert(index, session),
                 Undo::TakeTransfer(source, Some(end)) => _ = state.transfer_ends.insert(source, end),
@@ -312,9 +312,10 @@ impl<'a, C: Citations> Transition<'a, C> {
         change: impl FnOnce(&mut Self, &mut Account) -> Result<PostingKind, Rejection>,
     ) -> Result<Posting, Rejection> {
         let index = self.resolve_account(index);
-        let mut account = *self.state.accounts.get(index as usize).ok_or(Violation::UnknownAccount(index))?;
+        let previous = self.state.read_account(index, self.citations)?;
+        let mut account = previous;
         let kind = change(self, &mut account)?;
-        let previous = std::mem::replace(&mut self.state.accounts[index as usize], account);
+        self.state.accounts.set(index as usize, account);
         self.undo_log.push(Undo::ChangeAccount(index as usize, previous));
         Ok(Posting { driver: account.driver, kind })
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::ChargerId;
 use serde::Deserialize;
 
-use crate::{Accounts, Advances, OpenSession};
+use crate::{Account, Advances, OpenSession};
 
 #[derive(Deserialize)]
 pub struct LogState {
@@ -13,7 +13,7 @@ pub struct LogState {
     length: u32,
     minute: u32,
     write_budget: u32,
-    accounts: Accounts,
+    accounts: Vec<Account>,
     open_sessions: Vec<OpenSession>,
     transfer_ends: BTreeMap<ChargerId, u32>,
     advances: Advances,
@@ -22,6 +22,7 @@ pub struct LogState {
 impl From<LogState> for crate::LogState {
     fn from(state: LogState) -> Self {
         let LogState { log, length, minute, write_budget, accounts, open_sessions, transfer_ends, advances } = state;
+        let accounts = accounts.into();
         Self { length, minute, write_budget, accounts, open_sessions, transfer_ends, advances, ..Self::new(log) }
     }
 }

@@ -24,8 +24,10 @@ impl Replica {
     fn describe_account(&self, driver: DriverId, log: ChargerId) -> Option<AccountRow> {
         let state = self.get_checked_state(log)?;
         let index = state.find_account(driver);
-        let open_account = || Account::open(driver, log, self.get_openings());
-        let account = index.map_or_else(open_account, |index| state.list_accounts()[index as usize]);
+        let account = match index {
+            Some(index) => state.read_account(index, self).ok()?,
+            None => Account::open(driver, log, self.get_openings()),
+        };
         Some(AccountRow {
             log_length: state.get_length(),
             escrow_wh: account.escrow_wh,
@@ -40,7 +42,7 @@ impl Replica {
         })
     }
 
-    /// Returns the logs in which the driver has an account or an opening balance. It reads every account.
+    /// Returns the logs in which the driver has an account or an opening balance. It scans the driver of every account.
     pub fn list_logs_with_account(&self, driver: DriverId) -> impl Iterator<Item = ChargerId> {
         (0..self.count_logs()).filter(move |&log| {
             self.get_checked_state(log).is_some_and(|state| state.find_account(driver).is_some())

@@ -1,4 +1,4 @@
-//! The append-only file of final blocks, of records, and of the pages that index them.
+//! The append-only file of final blocks, of records, of the pages that index them, and of evicted accounts.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
@@ -19,16 +19,26 @@ pub(crate) struct Location(u64);
 impl Location {
     const LENGTH_BITS: u32 = 20;
 
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(u64::from_le_bytes(bytes))
+    }
+
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
+
     fn get_byte_count(self) -> usize {
         (self.0 % (1 << Self::LENGTH_BITS)) as usize
     }
 }
 
-/// What a frame that cannot be read held. The node forgets it, and phones bring it again.
+/// What a frame that cannot be read held. The node forgets it, and computes it again or has phones bring it.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) enum Damage {
     Log(ChargerId),
     Record(RecordNumber),
+    /// A page of evicted accounts.
+    Accounts(ChargerId),
 }
 
 pub(crate) struct Archive {

@@ -22,6 +22,9 @@ const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
 
 /// The next step of a compaction.
 pub(crate) enum Compaction {
+    EvictAccounts {
+        first_log: ChargerId,
+    },
     /// Without `is_snapshot`, the compaction ends after the last log.
     ArchiveBlocks {
         first_log: ChargerId,
@@ -61,11 +64,15 @@ impl Node {
 
     /// Schedules a snapshot or an archiving if either is due, and runs it unless it is deferred.
     pub(crate) fn compact_store(&mut self, time: i64) -> Result<(), NodeError> {
+        let has_evicted = self.replica.account_budget.urgent_eviction.take().transpose()?.is_some();
+        if self.store.compaction.is_none() && self.replica.is_eviction_due() {
+            self.store.compaction = Some(Compaction::EvictAccounts { first_log: 0 });
+        }
         let store = &mut self.store;
         let max_journal_bytes = (JOURNAL_SNAPSHOT_RATIO * store.snapshot_bytes).max(MIN_JOURNAL_BYTES);
         // Only a snapshot makes such a change durable, so the commit cannot return without one. It supersedes a
         // compaction in progress, whose frames may predate the change.
-        let is_forced = std::mem::take(&mut store.is_snapshot_due);
+        let is_forced = std::mem::take(&mut store.is_snapshot_due) || has_evicted;
         let is_snapshot = is_forced || store.journal_bytes >= max_journal_bytes;
         let is_due =
             is_snapshot || store.journal_bytes >= store.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT;
@@ -83,6 +90,12 @@ impl Node {
         // The snapshot must not be ahead of the guard, and every offset below must be that of a complete journal.
         self.persist_own_log()?;
         self.store.compaction = match compaction {
+            Compaction::EvictAccounts { first_log } => {
+                Some(match self.replica.evict_accounts(first_log, max_bytes)? {
+                    Some(first_log) => Compaction::EvictAccounts { first_log },
+                    None => Compaction::ArchiveBlocks { first_log: 0, is_snapshot: true },
+                })
+            }
             Compaction::ArchiveBlocks { first_log, is_snapshot } => {
                 self.archive_next_blocks(first_log, is_snapshot, max_bytes)?
             }

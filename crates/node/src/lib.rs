@@ -3,6 +3,7 @@
 //!
 //! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first. See `docs/architecture.md`.
 
+mod account_eviction;
 mod account_reports;
 mod accusation;
 mod accused_prefixes;
@@ -43,6 +44,7 @@ mod tamper;
 mod unmatched_receipts;
 mod validation;
 
+pub use account_eviction::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT;
 pub use account_reports::PastSession;
 pub use archive::ARCHIVE_FILE;
 pub use compaction::JOURNAL_SNAPSHOT_RATIO;

@@ -117,6 +117,7 @@ impl Node {
                 logs: Vec::new(),
                 records: Default::default(),
                 archive: Archive::new(disks.data),
+                account_budget: Default::default(),
                 dirty_valleys: Vec::new(),
             },
             identity,
@@ -325,6 +326,7 @@ impl Node {
             self.store.is_snapshot_due = true;
             match damage {
                 Damage::Record(number) => self.replica.records.forget(number),
+                Damage::Accounts(id) => self.replica.discard_state(id),
                 Damage::Log(id) => {
                     self.update_vote_guard();
                     // Phones bring final entries stripped, and the node takes those only while they are settled.

@@ -45,7 +45,7 @@ impl Node {
         let id = state.get_log();
         let minute = self.replica.directory.get_roster().count_minutes(self.correct_entry_time(time));
         let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
-        entry.abbreviate_accounts(state.list_accounts().len() as u32);
+        entry.abbreviate_accounts(state.count_accounts());
         entry.abbreviate_records(state.get_selected_epoch());
         self.attach_report(&mut entry, time);
         let plaintext = self.replica.directory.encode_entry(&entry);

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use cowbridge_fba::{PlanId, Terms};
-use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, Transfer, prefetch_chains};
+use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, PageReference, Transfer, prefetch_chains};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, Hash, LedgerKey, MAX_ENTRY_BYTES, MAX_SECTION_LOG_COUNT,
     Openings, PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, ValleyIndex,
     WireSegment,
 };
 
+use crate::account_eviction::AccountBudget;
 use crate::archive::{Archive, Damage};
 use crate::consensus::{LANE_COUNT, Lanes};
 use crate::log::{Log, Notice};
@@ -25,6 +26,7 @@ pub struct Replica {
     pub(crate) logs: Vec<Log>,
     pub(crate) records: Records,
     pub(crate) archive: Archive,
+    pub(crate) account_budget: AccountBudget,
     /// Per valley: something has changed since it was last tallied.
     pub(crate) dirty_valleys: Vec<bool>,
 }
@@ -287,6 +289,10 @@ impl Citations for Replica {
 
     fn is_plan_for(&self, log: ChargerId, record: RecordNumber) -> bool {
         self.directory.list_later_plans(log).any(|plan| plan == record)
+    }
+
+    fn read_account_page(&self, log: ChargerId, page: PageReference) -> Option<Vec<u8>> {
+        self.read_evicted_accounts(log, page)
     }
 
     fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {

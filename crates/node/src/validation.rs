@@ -110,7 +110,7 @@ impl Replica {
         }
         // No entry cites its own log, so nothing reads the placeholder.
         let mut state = std::mem::replace(&mut log.state, LogState::new(id));
-        let mut notices = std::mem::take(&mut log.notices);
+        let (mut notices, resident_count) = (std::mem::take(&mut log.notices), state.count_resident_accounts());
         let log = &self.logs[id as usize];
         let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
         let switch_count = state.list_plan_switches().len();
@@ -121,7 +121,10 @@ impl Replica {
         }
         let log = &mut self.logs[id as usize];
         (log.state, log.notices, log.obstacle) = (state, notices, obstacle);
-        log.get_checked() > checked
+        let (has_grown, account_growth) =
+            (log.get_checked() > checked, log.state.count_resident_accounts().saturating_sub(resident_count));
+        self.limit_account_growth(account_growth);
+        has_grown
     }
 
     pub(crate) fn collect_notices(&self, entry: &AppliedEntry, notices: &mut Vec<Notice>) {

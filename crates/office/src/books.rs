@@ -119,7 +119,7 @@ impl Office {
         states.extend((states.len() as ChargerId..replica.count_logs()).map(LogState::new));
         let mut incomplete_count = 0;
         for (log, state) in (0..).zip(states) {
-            let account_count = state.list_accounts().len();
+            let account_count = state.count_accounts();
             let is_replayed = replica.replay_final_entries(state, |entry: AppliedEntry| {
                 for Posting { driver, kind } in entry.postings {
                     get_flows_mut(flows, log, *driver).outflow.apply(kind);
@@ -138,8 +138,8 @@ impl Office {
                     }
                 }
             });
-            for (index, account) in (0..).zip(state.list_accounts().iter()).skip(account_count) {
-                get_flows_mut(flows, log, account.driver).account_index = Some(index);
+            for (index, driver) in (account_count..).map_while(|index| Some((index, state.get_driver(index)?))) {
+                get_flows_mut(flows, log, driver).account_index = Some(index);
             }
             let is_recovering = self.node.get_log_status(log).is_some_and(|status| status.is_recovering);
             incomplete_count += usize::from(!is_replayed || is_recovering);
@@ -158,7 +158,7 @@ impl Office {
         let member = &self.registry.members[&driver];
         let flows = self.books.flows.get(&charger).and_then(|flows| flows.get(&driver)).copied().unwrap_or_default();
         let account =
-            flows.account_index.map(|index| &self.books.states[charger as usize].list_accounts()[index as usize]);
+            flows.account_index.and_then(|index| self.books.states[charger as usize].get_resident_account(index));
         let allocated_wh = member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh));
         let replaced_wh = member.replaced_wh.get(&charger).copied().unwrap_or(0);
         let (escrow_wh, deposited_wh) =

@@ -14,7 +14,7 @@ impl Office {
     /// as much as loading it.
     pub fn encode_due_checkpoint(&mut self) -> Option<Vec<u8>> {
         let books = &mut self.books;
-        let account_count: usize = books.states.iter().map(|state| state.list_accounts().len()).sum();
+        let account_count: usize = books.states.iter().map(|state| state.count_accounts() as usize).sum();
         (count_entries(&books.states) > books.checkpoint_entry_count + account_count as u64).then(|| {
             books.checkpoint_entry_count = count_entries(&books.states);
             encode(&(&books.states, &books.flows, &books.loans))

@@ -42,7 +42,7 @@ pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, 
         _ => None,
     };
     let Some((loan, index)) = loan.and_then(|loan| Some((loan, state.find_account(driver)?))) else { return };
-    let account = &state.list_accounts()[index as usize];
+    let account = state.get_resident_account(index).expect("the books evict no account");
     if loan.current.key_record != account.get_key_record() {
         let previous =
             std::mem::replace(&mut loan.current, KeyPeriod { key_record: account.get_key_record(), advanced_wh: 0 });

@@ -7,9 +7,9 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH,
-    MAX_CHARGER_COUNT, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicRecord, RESERVE, Record, RecordNumber,
-    SecretKey, TopUpRequest, WalletUpdate,
+    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH, MAX_CHARGER_COUNT,
+    MAX_GRANT_PART_COUNT, Openings, PrivateRecord, PublicRecord, RESERVE, Record, RecordNumber, SecretKey,
+    TopUpRequest, WalletUpdate,
 };
 use cowbridge_sync::Peer;
 

@@ -113,7 +113,7 @@ impl Office {
         let assess_driver = |driver| {
             let position = self.get_position(driver, charger);
             let sessions = state.list_open_sessions().iter();
-            let sessions = sessions.filter(|session| state.list_accounts()[session.account as usize].driver == driver);
+            let sessions = sessions.filter(|session| state.get_driver(session.account) == Some(driver));
             let unclosed_wh = sessions.map(|session| i64::from(session.paid_wh)).sum();
             let credit_wh = position.sum_credit_wh();
             if credit_wh <= 0 && unclosed_wh == 0 {

@@ -29,7 +29,7 @@ fn finish_sale(cooperative: &mut Cooperative, seen: Option<Receipt>, case: &str)
     assert_eq!(Vec::from_iter(sessions), [(receipt.terms.sequence, AMOUNT_WH)], "{case}");
     let (replica, state) = (machine.get_node().get_replica(), machine.get_node().get_own_state().expect(case));
     assert_eq!(replica.get_hash(0, receipt.terms.sequence + 1), Some(receipt.terms.entry_hash), "{case}");
-    let channel = state.list_accounts()[state.find_account(0).unwrap() as usize].channel;
+    let channel = state.get_resident_account(state.find_account(0).unwrap()).unwrap().channel;
     assert_eq!((channel.number, u32::from(channel.position)), (1, AMOUNT_WH.div_ceil(100)), "{case}");
     receipt
 }
@@ -129,7 +129,10 @@ fn replayed_payment_returns_the_same_receipt_and_starts_no_session() {
         machine.restart(0);
     }
     assert!(receipts.iter().all(|receipt| *receipt == receipts[0]));
-    assert_eq!(machine.get_node().get_own_state().unwrap().list_accounts()[0].escrow_wh, OPENING_WH - 2_000);
+    assert_eq!(
+        machine.get_node().get_own_state().unwrap().get_resident_account(0).unwrap().escrow_wh,
+        OPENING_WH - 2_000
+    );
 }
 
 #[test]

@@ -1,3 +1,4 @@
+mod account_eviction;
 mod account_reports;
 mod accusations;
 mod agreement;

@@ -306,7 +306,7 @@ fn stolen_key_costs_the_member_one_driver_limit_in_all() {
             let channel = ChannelId {
                 driver: NEWCOMER,
                 charger: charger as u32,
-                number: state.list_accounts()[0].channel.number + 1,
+                number: state.get_resident_account(0).unwrap().channel.number + 1,
             };
             let payment = derive_key("driver", 10)
                 .sign(cooperative.founding.get_network(), SingleUsePayment { channel, amount_wh });

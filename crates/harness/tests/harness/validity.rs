@@ -88,7 +88,7 @@ impl Log {
     }
 
     fn get_escrow_wh(&self) -> u32 {
-        self.state.list_accounts()[0].escrow_wh
+        self.state.get_resident_account(0).unwrap().escrow_wh
     }
 }
 
@@ -120,7 +120,7 @@ fn opens_each_account_once() {
     log.assert_rejected(&[OpenAccount { driver: 0 }], None, Violation::DuplicateAccount(0));
     log.assert_rejected(&[Payment { account: 1, amount_wh: 1 }], None, Violation::UnknownAccount(1));
     log.apply(&[OpenAccount { driver: 77 }], None).unwrap();
-    assert_eq!(log.state.list_accounts()[1].escrow_wh, 0);
+    assert_eq!(log.state.get_resident_account(1).unwrap().escrow_wh, 0);
 }
 
 #[test]
@@ -355,7 +355,7 @@ fn generate_log(rng: &mut impl Rng) -> (Cited, Vec<Entry>) {
     for sequence in 0..120 {
         entries.extend(candidates.drain(..).filter(|operations| log.apply(operations, None).is_ok()));
         let (account, amount_wh) = (rng.random_range(0..3), rng.random_range(1..4_000));
-        let Account { escrow_wh, deposited_wh, .. } = log.state.list_accounts()[account as usize];
+        let Account { escrow_wh, deposited_wh, .. } = log.state.get_resident_account(account).unwrap();
         let opening = OpenChannel { account, number: sequence + 2, root: [0; 16] };
         candidates.push(match rng.random_range(0..7) {
             0 => vec![Deposit { account, record: log.add_grant(account, 0, deposited_wh + amount_wh) }],

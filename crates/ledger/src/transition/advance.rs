@@ -8,7 +8,7 @@
 use cowbridge_protocol::{AllowanceTerms, DriverId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber};
 
 use super::{Transition, Undo};
-use crate::{Citations, Dependency, Posting, PostingKind, Rejection, Violation};
+use crate::{Account, Citations, Dependency, Posting, PostingKind, Rejection, Violation};
 
 impl<C: Citations> Transition<'_, C> {
     /// Lends the part of a payment of `amount_wh` that the escrow does not cover, under the allowance last cited.
@@ -41,10 +41,11 @@ impl<C: Citations> Transition<'_, C> {
     pub(super) fn repay_debt(&mut self, driver: DriverId) -> Option<Posting> {
         let debt_wh = Some(self.state.advances.get_debt_wh(driver)).filter(|&debt_wh| debt_wh > 0)?;
         let index = self.state.find_account(driver)? as usize;
-        let account = &mut self.state.accounts[index];
+        // A debtor has escrow only if this operation has changed the account, which makes it resident.
+        let account = *self.state.accounts.get_resident(index)?;
         let amount_wh = Some(debt_wh.min(account.escrow_wh)).filter(|&amount_wh| amount_wh > 0)?;
-        self.undo_log.push(Undo::ChangeAccount(index, *account));
-        account.escrow_wh -= amount_wh;
+        self.undo_log.push(Undo::ChangeAccount(index, account));
+        self.state.accounts.set(index, Account { escrow_wh: account.escrow_wh - amount_wh, ..account });
         self.set_debt(driver, debt_wh - amount_wh);
         Some(Posting { driver, kind: PostingKind::Repayment { amount_wh } })
     }

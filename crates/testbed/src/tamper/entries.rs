@@ -48,10 +48,10 @@ fn get_last_valid_state(node: &Node) -> &LogState {
 fn resolve_account(node: &Node, driver: DriverId) -> (u32, Account, Vec<Operation>) {
     let state = get_last_valid_state(node);
     match state.find_account(driver) {
-        Some(index) => (index, state.list_accounts()[index as usize], Vec::new()),
+        Some(index) => (index, state.get_resident_account(index).unwrap(), Vec::new()),
         None => {
             let account = Account::open(driver, state.get_log(), node.get_replica().get_openings());
-            (state.list_accounts().len() as u32, account, vec![Operation::OpenAccount { driver }])
+            (state.count_accounts(), account, vec![Operation::OpenAccount { driver }])
         }
     }
 }
@@ -64,7 +64,9 @@ pub(super) fn forge_debit(
     rng: &mut impl Rng,
 ) -> Result<bool, NodeError> {
     let state = get_last_valid_state(node);
-    let funded = Vec::from_iter(state.list_accounts().iter().filter(|account| account.escrow_wh > 0));
+    let funded = Vec::from_iter(
+        (0..).map_while(|index| state.get_resident_account(index)).filter(|account| account.escrow_wh > 0),
+    );
     let Some(victim) = funded.choose(rng).filter(|_| forgery != Forgery::FalseReceipt) else { return Ok(false) };
     let cheater = accomplices.drivers.choose(rng).filter(|_| forgery == Forgery::Overdraft).cloned();
     let (driver, key) = cheater.unwrap_or_else(|| (victim.driver, node.get_identity().secret_key.clone()));
@@ -116,7 +118,9 @@ impl RepeatedTransfer {
             let funded = candidates.into_iter().filter(|&(driver, _)| get_escrow_wh(driver) > 0);
             funded.max_by_key(|&(driver, _)| get_escrow_wh(driver)).map(|(driver, key)| (driver, key.clone()))
         };
-        let victims = state.list_accounts().iter().map(|account| (account.driver, &node.get_identity().secret_key));
+        let victims = (0..)
+            .map_while(|index| state.get_resident_account(index))
+            .map(|account| (account.driver, &node.get_identity().secret_key));
         let (driver, key) = pick_richest(accomplices.drivers.iter().map(|(driver, key)| (*driver, key)).collect())
             .or_else(|| pick_richest(victims.collect()))?;
         let openings = replica.get_openings().get_member(driver).into_iter().flat_map(|member| &member.openings);

@@ -85,6 +85,7 @@ fn draw_burst_replay(seed: u64) -> Replay {
         replay.tuning = Tuning {
             step_write_bytes: 1 << rng.random_range(8..14),
             max_preparatory_count: rng.random_range(0..=1),
+            max_resident_account_count: 1 << rng.random_range(3..9),
             ..replay.tuning
         };
     }

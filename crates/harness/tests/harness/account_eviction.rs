@@ -1,0 +1,127 @@
+//! Accounts that have moved from memory to the archive.
+
+use cowbridge_harness::{Cooperative, DRIVER_COUNT, Machine};
+use cowbridge_ledger::{Account, Authorizations, Violation};
+use cowbridge_protocol::{Entry, Operation};
+use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
+
+const SELLER: u32 = 0;
+const EVICTING_CHARGER: usize = 1;
+
+fn sell_to_every_driver(cooperative: &mut Cooperative) {
+    for driver in 0..DRIVER_COUNT {
+        cooperative.buy_energy(driver, SELLER, 1_000 + 100 * driver).unwrap();
+    }
+    cooperative.converge();
+}
+
+fn read_accounts(machine: &Machine) -> Vec<Account> {
+    let replica = machine.get_node().get_replica();
+    let state = replica.get_checked_state(SELLER).unwrap();
+    let read_account = |index| {
+        let mut account = state.read_account(index, replica).unwrap();
+        // These depend on which entries were applied with their authorizations.
+        (account.channel.verified_position, account.channel.verified_link) = Default::default();
+        account
+    };
+    (0..state.count_accounts()).map(read_account).collect()
+}
+
+/// Returns a cooperative in which the evicting charger has none of the seller's accounts in memory.
+fn evict_all_accounts() -> Cooperative {
+    let mut cooperative = Cooperative::default();
+    cooperative.machines[EVICTING_CHARGER].charger.tuning.max_resident_account_count = 0;
+    sell_to_every_driver(&mut cooperative);
+    assert_eq!(cooperative.machines[EVICTING_CHARGER].get_node().get_replica().count_resident_accounts(), 0);
+    cooperative
+}
+
+#[track_caller]
+fn assert_same_accounts(cooperative: &Cooperative) {
+    let expected = read_accounts(&cooperative.machines[SELLER as usize]);
+    assert_eq!(expected.len(), DRIVER_COUNT as usize);
+    assert_eq!(read_accounts(&cooperative.machines[EVICTING_CHARGER]), expected);
+}
+
+#[test]
+fn evicted_accounts_survive_a_restart_and_validate_later_payments() {
+    let mut cooperative = evict_all_accounts();
+    cooperative.machines[EVICTING_CHARGER].restart(0);
+    assert_eq!(cooperative.machines[EVICTING_CHARGER].get_node().get_replica().count_resident_accounts(), 0);
+    assert_same_accounts(&cooperative);
+    sell_to_every_driver(&mut cooperative);
+    assert_same_accounts(&cooperative);
+}
+
+#[test]
+fn evicted_account_still_rejects_replays() {
+    let cooperative = evict_all_accounts();
+    let replica = cooperative.machines[EVICTING_CHARGER].get_node().get_replica();
+    for (operation, violation) in [
+        (Operation::OpenAccount { driver: 0 }, Violation::DuplicateAccount(0)),
+        (
+            Operation::OpenChannel { account: 0, number: 1, root: [0; _] },
+            Violation::ChannelReused { number: 1, previous_number: 1 },
+        ),
+    ] {
+        let (mut state, operations) = (replica.get_checked_state(SELLER).unwrap().clone(), vec![operation]);
+        let entry = Entry { operations, ..Entry::default() };
+        assert_eq!(state.apply(&entry, Authorizations::Absent, replica, &mut Vec::new()), Err(violation.into()));
+    }
+}
+
+#[test]
+fn damaged_pages_convict_nobody_and_are_computed_again() {
+    let damages: [fn(&mut MemoryDisk, u64); 2] = [
+        |disk, size| (0..size).step_by(16).for_each(|offset| disk.flip_bit("archive", 8 * offset)),
+        |disk, _| disk.truncate("archive", 0).unwrap(),
+    ];
+    for damage_archive in damages {
+        let mut cooperative = evict_all_accounts();
+        let machine = &mut cooperative.machines[EVICTING_CHARGER];
+        let size = machine.data.get_size("archive").unwrap();
+        damage_archive(&mut machine.data, size);
+        machine.restart(0);
+        let replica = machine.get_node().get_replica();
+        assert!(replica.get_checked_state(SELLER).unwrap().read_account(0, replica).is_err());
+        machine.restart(0);
+        sell_to_every_driver(&mut cooperative);
+        assert_same_accounts(&cooperative);
+    }
+}
+
+#[test]
+fn failed_write_of_an_eviction_loses_no_account() {
+    let mut cooperative = Cooperative::default();
+    sell_to_every_driver(&mut cooperative);
+    let original = &cooperative.machines[EVICTING_CHARGER];
+    for timing in FaultTiming::ALL {
+        for success_count in 0.. {
+            let mut machine = original.duplicate().unwrap();
+            machine.fault_plan.fail_after(success_count, timing, FaultKind::DiskFull);
+            machine.charger.get_node_mut().set_max_resident_account_count(0);
+            let has_failed = machine.charger.get_node_mut().commit(cooperative.time).is_err();
+            machine.restart(success_count);
+            assert_eq!(read_accounts(&machine), read_accounts(original), "{timing:?}, success_count={success_count}");
+            if !has_failed {
+                assert!(success_count > 2, "the commit has evicted nothing");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn catching_up_evicts_before_the_commit() {
+    let mut cooperative = Cooperative::default();
+    let mut lagging = cooperative.machines[EVICTING_CHARGER].duplicate().unwrap();
+    (0..DRIVER_COUNT).for_each(|driver| _ = cooperative.buy_energy(driver, SELLER, 1_000).unwrap());
+    let mut writer = cowbridge_protocol::SegmentWriter::default();
+    let segment = cooperative.machines[SELLER as usize].get_node().get_replica().read_segment(SELLER, 0).unwrap();
+    writer.write(&segment, 0, 0, true);
+    let node = lagging.charger.get_node_mut();
+    node.set_max_resident_account_count(0);
+    node.receive_segments(&writer.take_bytes()).unwrap();
+    node.check_received_entries(&mut 0);
+    assert_eq!(node.get_replica().count_resident_accounts(), DRIVER_COUNT as usize / 2);
+}

@@ -1,0 +1,119 @@
+//! Idle accounts, evicted from memory to immutable pages.
+//!
+//! An account protects against the replay of grants, links and orders, so it is never forgotten. What stays in memory
+//! is its driver and the index of its page: 4 or 5 bytes instead of 52. See `journal/bounded-state.md`.
+
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{ChannelLink, DriverId};
+use serde::{Deserialize, Serialize};
+
+use super::byte_planes::BytePlanes;
+use crate::account::KeyRecordEnd;
+use crate::{Account, Channel};
+
+/// Keeps a page within one 4 kB read.
+const MAX_PAGE_ACCOUNT_COUNT: usize = 96;
+
+/// Identifies a page to the store that holds it.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct PageReference {
+    pub location: [u8; 8],
+    /// Of the page's contents. A stale account would make a valid entry look invalid, so the location is not trusted.
+    pub digest: [u8; 4],
+}
+
+/// An [`Account`] in a page. Most idle accounts have paid only with signatures, and so have no link.
+#[derive(Deserialize, Serialize)]
+struct PagedAccount {
+    driver: DriverId,
+    escrow_wh: u32,
+    deposited_wh: u32,
+    key_record_end: KeyRecordEnd,
+    order_nonce: u32,
+    payment_end: u32,
+    number: u32,
+    position: u16,
+    verified_position: u16,
+    verified_link: Option<ChannelLink>,
+}
+
+impl From<Account> for PagedAccount {
+    fn from(account: Account) -> Self {
+        let Account { driver, escrow_wh, deposited_wh, key_record_end, order_nonce, payment_end, channel } = account;
+        let Channel { number, position, verified_position, verified_link } = channel;
+        let verified_link = Some(verified_link).filter(|link| *link != ChannelLink::default());
+        Self {
+            driver,
+            escrow_wh,
+            deposited_wh,
+            key_record_end,
+            order_nonce,
+            payment_end,
+            number,
+            position,
+            verified_position,
+            verified_link,
+        }
+    }
+}
+
+impl From<PagedAccount> for Account {
+    fn from(paged: PagedAccount) -> Self {
+        let PagedAccount { driver, escrow_wh, deposited_wh, key_record_end, order_nonce, payment_end, .. } = paged;
+        let PagedAccount { number, position, verified_position, verified_link, .. } = paged;
+        let channel = Channel { number, position, verified_position, verified_link: verified_link.unwrap_or_default() };
+        Self { driver, escrow_wh, deposited_wh, key_record_end, order_nonce, payment_end, channel }
+    }
+}
+
+/// The first accounts of a log, by account index.
+#[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(super) struct PageTable {
+    pub drivers: BytePlanes,
+    /// Indexes into `pages`. Meaningless for an account that is resident.
+    page_indexes: BytePlanes,
+    pages: Box<[PageReference]>,
+}
+
+impl PageTable {
+    /// Writes the `evicted` accounts to new pages. `retained` lists the indexes of the accounts that stay in a page of
+    /// `previous`; its other pages are dropped.
+    pub fn build(
+        drivers: &[DriverId],
+        previous: Option<&Self>,
+        retained: impl Iterator<Item = usize>,
+        evicted: &[(u32, Account)],
+        mut write_page: impl FnMut(&[u8]) -> PageReference,
+    ) -> Self {
+        let (mut page_indexes, mut pages) = (vec![0; drivers.len()], Vec::new());
+        let mut add_page = |page| {
+            pages.push(page);
+            pages.len() as u32 - 1
+        };
+        if let Some(previous) = previous {
+            let mut new_page_indexes = vec![None; previous.pages.len()];
+            for index in retained {
+                let old_index = previous.page_indexes.get(index) as usize;
+                page_indexes[index] =
+                    *new_page_indexes[old_index].get_or_insert_with(|| add_page(previous.pages[old_index]));
+            }
+        }
+        for chunk in evicted.chunks(MAX_PAGE_ACCOUNT_COUNT) {
+            let accounts = Vec::from_iter(chunk.iter().map(|&(_, account)| PagedAccount::from(account)));
+            let page_index = add_page(write_page(&encode(&accounts)));
+            chunk.iter().for_each(|&(index, _)| page_indexes[index as usize] = page_index);
+        }
+        Self { drivers: BytePlanes::new(drivers), page_indexes: BytePlanes::new(&page_indexes), pages: pages.into() }
+    }
+
+    /// Returns the evicted account at `index`, or `None` if its page is damaged.
+    pub fn read_account(
+        &self,
+        index: usize,
+        read_page: impl FnOnce(PageReference) -> Option<Vec<u8>>,
+    ) -> Option<Account> {
+        let bytes = read_page(self.pages[self.page_indexes.get(index) as usize])?;
+        let (accounts, driver) = (decode::<Vec<PagedAccount>>(&bytes).ok()?, self.drivers.get(index));
+        accounts.into_iter().find(|account| account.driver == driver).map(Account::from)
+    }
+}
