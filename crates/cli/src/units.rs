@@ -41,3 +41,8 @@ pub fn format_clock_offset(offset_minutes: i32) -> String {
         minutes => format!("{} days {direction}", (minutes + 720) / 1_440),
     }
 }
+
+pub fn parse_day_count(text: &str) -> Result<f64, String> {
+    let day_count = text.parse().ok().filter(|count: &f64| count.is_finite() && *count > 0.0);
+    day_count.ok_or_else(|| "expected a positive number of days, such as 3 or 0.5".into())
+}

@@ -23,6 +23,7 @@ impl Action {
         matches!(self, BackUp(_) | EnrollCharger(_) | GetPassphrase(_) | SetMirror(_))
             || matches!(self, ExportCdrs(_) | ExportJournal(_) | ExportStatements(_))
             || matches!(self, Self::PublishPlan(plan) if plan.history.is_some() || plan.slices.is_some())
+            || matches!(self, Self::PlanAllowances(request) if request.history.is_some())
     }
 
     /// Returns `None` for the requests that precede a login. A change that is not listed needs the treasurer.

@@ -12,6 +12,8 @@ use crate::{Command, Context};
 pub struct AllowanceReport {
     /// The largest possible loss: the sum of the chargers' exposures.
     pub signed_bound_wh: u64,
+    /// The total within which the office fits the caps, if a plan is in force.
+    pub budget_wh: Option<u64>,
     pub outstanding_wh: u64,
     pub lost_wh: u64,
     /// Each with the charger's name.
@@ -27,10 +29,12 @@ impl Command for ListAllowances {
 
     fn run(self, context: &mut Context) -> anyhow::Result<AllowanceReport> {
         let balances = context.books.office.list_allowance_balances()?;
+        let budget_wh = context.books.office.get_allowance_budget()?.map(|budget| budget.total_wh);
         let roster = context.books.office.get_node().get_replica().get_directory();
         let sum_wh = |get_amount: fn(&AllowanceBalance) -> u32| balances.iter().map(get_amount).map(u64::from).sum();
         Ok(AllowanceReport {
             signed_bound_wh: sum_wh(|row| row.exposure_wh),
+            budget_wh,
             outstanding_wh: sum_wh(|row| row.outstanding_wh),
             lost_wh: sum_wh(|row| row.lost_wh),
             chargers: balances.iter().map(|&row| (roster.format_charger(row.charger), row)).collect(),
@@ -63,6 +67,7 @@ impl Command for SignAllowances {
             context.books.office.set_reserve_percent(reserve_percent, context.time)?;
         }
         context.books.office.sign_allowances(&caps_wh, driver_limit_wh, context.time)?;
+        context.books.office.end_allowance_budget(context.time)?;
         ListAllowances.run(context)
     }
 }
@@ -84,6 +89,7 @@ impl Command for RevokeAllowances {
         context.books.office.sign_allowances(&caps_wh, 0, context.time)?;
         if self.chargers.is_empty() {
             context.books.office.set_reserve_percent(0, context.time)?;
+            context.books.office.end_allowance_budget(context.time)?;
         }
         ListAllowances.run(context)
     }

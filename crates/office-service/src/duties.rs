@@ -3,6 +3,7 @@
 use cowbridge_office::{Replacement, SettlementReport};
 use serde::{Deserialize, Serialize};
 
+use crate::allowance_plan::fit_allowances;
 use crate::checkpoint::write_due_checkpoint;
 use crate::delivery::{Delivery, deliver_due_payments};
 use crate::{Command, Context};
@@ -18,6 +19,7 @@ const DUTIES: &[Duty] = &[
     Duty { name: "retirements", needs_all_records: true, run: sign_due_retirements },
     Duty { name: "replacements", needs_all_records: true, run: replace_stranded_credit },
     Duty { name: "advances", needs_all_records: true, run: settle_advances },
+    Duty { name: "caps", needs_all_records: true, run: fit_allowances },
     Duty { name: "corrections", needs_all_records: false, run: sign_corrections },
     Duty { name: "validators", needs_all_records: true, run: review_validators },
     // Duties above read the office alone. Those below can read current reports.
@@ -38,6 +40,7 @@ pub struct DutyReport {
     /// The valleys whose validators have lost half of their slack.
     pub weakened_valleys: Vec<String>,
     pub settlement: SettlementReport,
+    pub changed_cap_count: usize,
     pub failures: Vec<DutyFailure>,
 }
 

@@ -11,6 +11,7 @@
 mod access;
 pub mod accounts;
 pub mod allowance;
+pub mod allowance_plan;
 pub mod app_config;
 mod audit_log;
 pub mod backup;

@@ -145,6 +145,7 @@ define_actions! {
     Command allowance::ListAllowances,
     Command allowance::RevokeAllowances,
     Command allowance::SignAllowances,
+    Command allowance_plan::PlanAllowances,
 
     Command backup::BackUp,
     Command backup::SetMirror,

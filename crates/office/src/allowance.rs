@@ -35,7 +35,7 @@ pub struct AllowanceBalance {
 pub(crate) struct AllowanceHistory(BTreeMap<RecordNumber, AllowanceTerms>);
 
 impl AllowanceHistory {
-    fn get_newest(&self) -> (RecordNumber, AllowanceTerms) {
+    pub fn get_newest(&self) -> (RecordNumber, AllowanceTerms) {
         self.0.last_key_value().map(|(&record, &terms)| (record, terms)).unwrap_or_default()
     }
 
@@ -82,8 +82,14 @@ impl Office {
         chargers_by_record.into_iter().filter_map(build_slip).collect()
     }
 
-    /// Returns `cap_wh` for every charger in good standing. Caps in proportion to traffic serve less for the same
-    /// total: see `journal/rescue-allowance.md`.
+    /// Returns the terms with the highest cap that each charger has ever had.
+    pub fn list_highest_allowances(&self) -> impl Iterator<Item = (ChargerId, AllowanceTerms)> {
+        let histories = self.registry.allowances.iter();
+        histories
+            .filter_map(|(&charger, history)| Some((charger, *history.0.values().max_by_key(|terms| terms.cap_wh)?)))
+    }
+
+    /// Returns `cap_wh` for every charger in good standing.
     pub fn assign_equal_caps(&self, cap_wh: u32) -> BTreeMap<ChargerId, u32> {
         let chargers = 0..self.node.get_replica().get_directory().count_logs() as ChargerId;
         chargers.filter(|&charger| self.node.is_in_good_standing(charger)).map(|charger| (charger, cap_wh)).collect()

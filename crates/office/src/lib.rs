@@ -4,6 +4,7 @@
 mod accounts;
 mod activation;
 mod allowance;
+mod allowance_budget;
 mod books;
 mod checkpoint;
 mod contact;
@@ -21,6 +22,7 @@ mod text;
 mod validators;
 
 pub use allowance::{AllowanceBalance, DEFAULT_DRIVER_LIMIT_WH};
+pub use allowance_budget::AllowancePlan;
 pub use books::Balance;
 pub use contact::OfficeContact;
 pub use error::OfficeError;

@@ -28,6 +28,7 @@ pub struct Office {
     pub(crate) is_in_batch: bool,
     /// The size of the records signed since the last write.
     pub(crate) unsaved_bytes: usize,
+    pub(crate) last_fitting_time: Option<i64>,
 }
 
 /// Founds a cooperative. Returns the genesis file, and the identity for the office's secure directory.
@@ -70,6 +71,7 @@ impl Office {
             claimed_number: None,
             is_in_batch: false,
             unsaved_bytes: 0,
+            last_fitting_time: None,
         };
         if !office.catch_up_registry() {
             // The guard's records replace only those that are known to be lost.

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_protocol::{
-    ChargerId, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, Openings, PrivateRecord, PublicKey, RecordNumber,
+    AllowanceBudget, ChargerId, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, Openings, PrivateRecord, PublicKey,
+    RecordNumber,
 };
 use cowbridge_sync::RecordSet;
 
@@ -90,6 +91,8 @@ pub struct Registry {
     /// The first applied grant for each payment.
     pub(crate) references: HashMap<[u8; 8], RecordNumber>,
     pub(crate) allowances: BTreeMap<ChargerId, AllowanceHistory>,
+    /// The newest one.
+    pub(crate) allowance_budget: Option<(RecordNumber, Option<AllowanceBudget>)>,
     /// The newest repayment policy, and its `reserve_percent`.
     repayment_policy: Option<(RecordNumber, u8)>,
 }
@@ -162,6 +165,9 @@ impl Registry {
             }
             Some(PrivateRecord::RepaymentPolicy { reserve_percent }) => {
                 self.repayment_policy = self.repayment_policy.max(Some((number, reserve_percent)));
+            }
+            Some(PrivateRecord::AllowanceBudget(budget)) => {
+                self.allowance_budget = self.allowance_budget.max(Some((number, budget)))
             }
             Some(PrivateRecord::CloseAccount { driver }) => self.members.entry(driver).or_default().is_closed = true,
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),

@@ -22,6 +22,10 @@ impl Region {
             build_atlas((0..directory.count_logs() as ChargerId).map(|charger| directory.get_charger(charger)));
         Self { directory, atlas: atlas.into(), valleys: valleys.into() }
     }
+
+    pub fn get_atlas(&self) -> &Atlas {
+        &self.atlas
+    }
 }
 
 impl Phone {

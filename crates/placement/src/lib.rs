@@ -5,6 +5,8 @@
 //! the public [`Atlas`] it yields a [`Prediction`], from which it splits grants and
 //! proposes transfers by marginal expected served energy, net of a price on ledger bytes.
 //!
+//! The office uses the same policy to size rescue allowances from past [`Traffic`], and to estimate what they serve.
+//!
 //! The crate performs no I/O, and its results are identical on every platform: it uses only
 //! IEEE 754 arithmetic and `libm`. No safety property depends on it. A wrong prediction causes a
 //! refusal, never an overspend.
@@ -14,12 +16,16 @@ mod demand;
 mod forecast;
 mod grant;
 mod prediction;
+mod served_share;
+mod traffic;
 mod transfer;
 
 pub use atlas::{Atlas, Site};
 pub use forecast::{Forecast, PLAN_LIFETIME_S};
 pub use grant::MAX_GRANT_PARTS;
 pub use prediction::{Candidate, Prediction};
+pub use served_share::estimate_served_share;
+pub use traffic::{PastSession, Traffic, compute_cap_shares};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// Granularity of a sale, and therefore of the amounts that this crate places.

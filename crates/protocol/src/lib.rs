@@ -48,8 +48,8 @@ pub use prefetch::PrefetchDepth;
 pub use proof::{Accusation, Attestation, Evidence, Path, Proof, Role};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{
-    Allowance, AllowanceTerms, Annex, Grant, GrantKind, PrivateRecord, PublicRecord, RECORD_CHAIN_LENGTH, Recall,
-    Record, RecordContent, RecordHash,
+    Allowance, AllowanceBudget, AllowanceTerms, Annex, Grant, GrantKind, PrivateRecord, PublicRecord,
+    RECORD_CHAIN_LENGTH, Recall, Record, RecordContent, RecordHash,
 };
 pub use record_run::{RecordRun, RunEnd};
 pub use release::{ChargerReport, LedgerFormat, Release, SoftwareVersion};

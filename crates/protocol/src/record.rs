@@ -130,6 +130,16 @@ pub enum PrivateRecord {
         #[serde(with = "crate::packed_totals")]
         amounts_wh: Vec<(ChargerId, u32)>,
     },
+    /// `None` ends the previous one. Only the office reads it.
+    AllowanceBudget(Option<AllowanceBudget>),
+}
+
+/// The limits within which the office may resize rescue allowances by itself.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct AllowanceBudget {
+    /// Bounds the loss at all chargers together, past losses included.
+    pub total_wh: u64,
+    pub driver_limit_wh: u32,
 }
 
 /// Lets chargers move escrow into the driver's reserve, once each.

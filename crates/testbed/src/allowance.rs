@@ -3,6 +3,7 @@
 use cowbridge_audit as audit;
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, provision_identity};
+use cowbridge_protocol::AllowanceTerms;
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::MemoryDisk;
 use serde::{Deserialize, Serialize};
@@ -14,19 +15,35 @@ use crate::{OfficeClerk, World};
 pub struct AllowanceOptions {
     /// The cap of each charger; 0 for no allowance.
     pub cap_wh: u32,
+    /// In place of `cap_wh`: the total within which the office fits the caps, in days of the history's sales.
+    pub day_count: Option<f64>,
     pub driver_limit_wh: u32,
     pub reserve_percent: u8,
 }
 
 impl OfficeClerk {
-    /// Returns the rows of the run record.
-    pub fn sign_allowances(&mut self, options: AllowanceOptions) -> anyhow::Result<Vec<audit::Allowance>> {
-        let AllowanceOptions { cap_wh, driver_limit_wh, reserve_percent } = options;
+    pub fn sign_allowances(&mut self, options: AllowanceOptions) -> anyhow::Result<()> {
+        let AllowanceOptions { cap_wh, day_count, driver_limit_wh, reserve_percent } = options;
         self.office.set_reserve_percent(reserve_percent, 0)?;
-        let mut caps_wh = self.office.assign_equal_caps(cap_wh);
-        caps_wh.retain(|_, cap_wh| *cap_wh > 0);
-        self.office.sign_allowances(&caps_wh, driver_limit_wh, 0)?;
-        Ok(caps_wh.into_iter().map(|(charger, cap_wh)| audit::Allowance { charger, cap_wh, driver_limit_wh }).collect())
+        if let Some(day_count) = day_count {
+            let plan = self.office.plan_allowances(&self.past_traffic, day_count, driver_limit_wh)?;
+            self.office.sign_allowance_plan(&plan, 0)?;
+        } else if cap_wh > 0 {
+            self.office.sign_allowances(&self.office.assign_equal_caps(cap_wh), driver_limit_wh, 0)?;
+        }
+        self.have_caps_changed = true;
+        Ok(())
+    }
+
+    /// Returns the rows of the run record, if a cap has changed since the last call.
+    pub fn take_allowance_rows(&mut self) -> Option<Vec<audit::Allowance>> {
+        let build_row = |(charger, AllowanceTerms { cap_wh, driver_limit_wh })| audit::Allowance {
+            charger,
+            cap_wh,
+            driver_limit_wh,
+        };
+        std::mem::take(&mut self.have_caps_changed)
+            .then(|| self.office.list_highest_allowances().map(build_row).collect())
     }
 }
 

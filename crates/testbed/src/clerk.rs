@@ -5,6 +5,7 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::Disks;
 use cowbridge_office::{Office, OfficeContact};
 use cowbridge_phone::{Phone, PlugIn};
+use cowbridge_placement::{PastSession, Traffic};
 use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::ValleySets;
@@ -28,6 +29,8 @@ pub struct OfficeClerk {
     courier: Phone,
     /// The office settles no advances after this, so that the ledger stops growing before the replay ends.
     last_sale_time: i64,
+    pub(crate) past_traffic: Traffic,
+    pub(crate) have_caps_changed: bool,
     /// The scenario's index of each driver number.
     pub driver_indexes: Vec<u32>,
     pub grants: Vec<audit::Grant>,
@@ -71,6 +74,13 @@ impl OfficeClerk {
                 Box::new(MemoryDisk::new()),
             )?,
             last_sale_time: scenario.contacts.iter().rfind(|contact| contact.requested_wh > 0).map_or(0, |it| it.time),
+            past_traffic: Traffic::new(scenario.history.iter().map(|visit| PastSession {
+                time: visit.time,
+                driver: visit.driver,
+                charger: visit.charger,
+                energy_wh: visit.delivered_wh,
+            })),
+            have_caps_changed: false,
             driver_indexes: (0..world.network.openings.0.len() as u32).collect(),
             plan_changes: Vec::new(),
             grants: opening_grants.collect(),
@@ -121,6 +131,7 @@ impl OfficeClerk {
         self.office.close_plans(false, time)?;
         if time <= self.last_sale_time {
             self.office.settle_advances(time)?;
+            self.have_caps_changed |= self.office.fit_allowances(time)? > 0;
         }
         for replacement in self.office.replace_stranded_credit(time)? {
             let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh);

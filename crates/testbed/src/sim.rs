@@ -124,7 +124,7 @@ pub fn simulate_with_hook(
         samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
     };
     simulation.clerk.lock().plan_changes = options.plan_changes.to_vec();
-    let allowances = simulation.clerk.lock().sign_allowances(options.allowance)?;
+    simulation.clerk.lock().sign_allowances(options.allowance)?;
     let events = &simulation.schedule.events;
     let parties = events.iter().map(|event| Schedule::list_parties(scenario, event.kind));
     execute_in_order(parties, Schedule::count_parties(scenario), options.thread_count, |index| {
@@ -140,6 +140,7 @@ pub fn simulate_with_hook(
         }
         Ok(())
     })?;
+    let allowances = simulation.clerk.lock().take_allowance_rows().unwrap_or_default();
     Ok(RunRecord { allowances, ..simulation.collect_record()? })
 }
 

@@ -7,7 +7,7 @@ use crate::run::Run;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AllowanceUse {
-    /// The sum of the caps: the worst-case loss.
+    /// The sum of each charger's highest cap. Where the office fits the caps, its total bounds the loss more tightly.
     pub signed_bound_wh: u64,
     pub advance_count: u64,
     pub advanced_wh: i64,

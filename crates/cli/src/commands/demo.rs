@@ -4,15 +4,17 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use cowbridge_audit::{LedgerRow, Outcome, RunRecord};
+use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::{Fault, FaultKind, Scenario, build_demo_scenario};
-use cowbridge_slices::{TrafficHistory, plan_default};
-use cowbridge_testbed::AllowanceOptions;
+use cowbridge_slices::{QuorumPlan, TrafficHistory, plan_default};
 use cowbridge_testbed::cluster::Setup;
+use cowbridge_testbed::{AllowanceOptions, SimOptions, simulate};
 
 use super::cluster::{WorkerArguments, replay_locally, save_run};
 use super::replay::{print_report, save_quorum_sets};
 
 const SEED: u64 = 1;
+const ALLOWANCE_DAY_COUNT: f64 = 3.0;
 const HOUR_S: i64 = 3_600;
 
 #[derive(clap::Args)]
@@ -37,15 +39,48 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "Replaying {} plug-ins of {driver_count} phones at {charger_count} charger processes.",
         scenario.contacts.len()
     );
-    let setup = Setup::new(&scenario, quorum_sets, SEED, AllowanceOptions::default())?;
+    let setup = Setup::new(&scenario, quorum_sets.clone(), SEED, AllowanceOptions::default())?;
     let run = replay_locally(&scenario, &setup, directory, &arguments.workers)?;
-    let outcomes =
+    let mut outcomes =
         Vec::from_iter(scenario.faults.iter().filter_map(|fault| describe_outcome(&scenario, &run.record, fault)));
+    outcomes.push(describe_allowance(&scenario, &quorum_sets, &run.record)?);
     let report = save_run(&scenario, run, directory)?;
     if !arguments.json {
         println!("\n{}\n", outcomes.join("\n\n"));
     }
     print_report(&report, directory, arguments.json)
+}
+
+/// Simulates the scenario again with a rescue allowance, and compares that with `record`.
+fn describe_allowance(scenario: &Scenario, quorum_sets: &QuorumPlan, record: &RunRecord) -> anyhow::Result<String> {
+    let (day_count, driver_limit_wh) = (Some(ALLOWANCE_DAY_COUNT), DEFAULT_DRIVER_LIMIT_WH);
+    let allowance = AllowanceOptions { day_count, driver_limit_wh, ..AllowanceOptions::default() };
+    let options = SimOptions {
+        seed: SEED,
+        thread_count: 1,
+        allowance,
+        plan_changes: &[],
+        fast_margin: None,
+        report_progress: &|| {},
+    };
+    let simulated = simulate(scenario, quorum_sets, &options)?;
+    let is_honest = |driver, charger| !scenario.is_cheating(driver) && !scenario.is_tampered(charger);
+    let contacts = scenario.contacts.iter().filter(|row| is_honest(row.driver, row.charger));
+    let demand_wh: f64 = contacts.map(|row| f64::from(row.delivered_wh)).sum();
+    let sum_delivered_wh = |is_selected: &dyn Fn(u32, u32) -> bool| {
+        [record, &simulated].map(|record| {
+            let rows = record.plug_ins.iter().filter(|row| is_selected(row.driver, row.charger));
+            rows.map(|row| f64::from(row.delivered_wh)).sum::<f64>()
+        })
+    };
+    let [served_without, served_with] = sum_delivered_wh(&is_honest).map(|served_wh| 100.0 * served_wh / demand_wh);
+    let [cloned_wh, cloned_with_wh] = sum_delivered_wh(&|driver, _| scenario.is_cheating(driver));
+    Ok(format!(
+        "Rescue allowance: there was none, and honest drivers got {served_without:.1}% of their demand.\n  \
+         Simulated with --allowance-days {ALLOWANCE_DAY_COUNT}, they get {served_with:.1}%, and the cloned wallet takes \
+         {:.1} kWh more.",
+        (cloned_with_wh - cloned_wh) / 1e3
+    ))
 }
 
 fn describe_outcome(scenario: &Scenario, record: &RunRecord, fault: &Fault) -> Option<String> {

@@ -33,6 +33,9 @@ pub struct ReplayArguments {
     /// Rescue allowance that the office signs at the start: the most that drivers may owe each charger
     #[arg(long, value_name = "WH", default_value_t = 0)]
     pub allowance_wh: u32,
+    /// Rescue allowance as `office allowance plan` signs it: the largest possible loss, in days of the sales in history.csv
+    #[arg(long, value_name = "N", value_parser = crate::units::parse_day_count, conflicts_with = "allowance_wh")]
+    pub allowance_days: Option<f64>,
     /// The most that one driver may owe under the rescue allowance
     #[arg(long, value_name = "WH", default_value_t = DEFAULT_DRIVER_LIMIT_WH)]
     pub driver_limit_wh: u32,
@@ -50,6 +53,7 @@ impl ReplayArguments {
     pub fn get_allowance(&self) -> AllowanceOptions {
         AllowanceOptions {
             cap_wh: self.allowance_wh,
+            day_count: self.allowance_days,
             driver_limit_wh: self.driver_limit_wh,
             reserve_percent: self.reserve_percent,
         }
@@ -58,6 +62,10 @@ impl ReplayArguments {
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
     pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, QuorumPlan)> {
         let scenario = Scenario::load(&self.scenario)?;
+        anyhow::ensure!(
+            self.allowance_days.is_none() || scenario.history.iter().any(|visit| visit.delivered_wh > 0),
+            "--allowance-days needs past sales in history.csv; use --allowance-wh for a scenario without them"
+        );
         let load_history = || TrafficHistory::from_scenario(&scenario);
         let plan = match (&self.slices, self.one_exchange.get_fast_margin()) {
             (Some(path), _) => read_slices(path, &scenario.chargers)?,

@@ -15,7 +15,13 @@ fn count_data_directories(fixture: &Fixture, record: &str) -> usize {
 fn demo_reports_each_fault_and_passes_the_check() {
     let fixture = Fixture::new();
     let output = fixture.run_command("demo");
-    for expected in ["11 of 11 honest chargers held one", "asked 6 chargers", "SIGKILL", "cowbridge-demo/report.html"] {
+    for expected in [
+        "11 of 11 honest chargers held one",
+        "asked 6 chargers",
+        "SIGKILL",
+        "--allowance-days 3",
+        "cowbridge-demo/report.html",
+    ] {
         assert!(output.contains(expected), "{expected:?} is not in:\n{output}");
     }
     assert_eq!(count_data_directories(&fixture, "cowbridge-demo"), 0);

@@ -1,3 +1,4 @@
+mod allowance_plan;
 mod books;
 mod cooperative;
 mod delivery;

@@ -71,8 +71,7 @@ impl JournaledOffice {
             }
         }
         if entries.is_empty() {
-            let allowances = office.use_clerk(|clerk| clerk.sign_allowances(setup.allowance))?;
-            office.journal.append(&Entry::Allowances(allowances));
+            office.use_clerk(|clerk| clerk.sign_allowances(setup.allowance))?;
         }
         if let Some(request) = interrupted_request {
             office.handle_request(request)?;
@@ -108,5 +107,8 @@ impl JournaledOffice {
         let driver_indexes = self.clerk.driver_indexes[self.journaled_driver_count..].to_vec();
         self.journaled_driver_count = self.clerk.driver_indexes.len();
         self.journal.append(&Entry::OfficeChanged(OfficeChange { grants, driver_indexes, topup_index }));
+        if let Some(rows) = self.clerk.take_allowance_rows() {
+            self.journal.append(&Entry::Allowances(rows));
+        }
     }
 }

@@ -24,7 +24,8 @@ const DELIVERY_REGRESSION_SEEDS: [u64; 2] = [2409, 5593];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
 /// Leaves 8 days of the drain: two each for dissemination and both quorum exchanges, and two to spare.
 const DELIVERY_DEADLINE_DAYS: i64 = 4;
-const ALLOWANCE: AllowanceOptions = AllowanceOptions { cap_wh: 50_000, driver_limit_wh: 15_000, reserve_percent: 0 };
+const ALLOWANCE: AllowanceOptions =
+    AllowanceOptions { cap_wh: 50_000, day_count: None, driver_limit_wh: 15_000, reserve_percent: 0 };
 /// Less than the news of one day, in most scenarios.
 const TIGHT_WINDOW_BYTES: u32 = 8_000;
 

@@ -3,8 +3,8 @@
 use cowbridge_office_service::allowance::{AllowanceReport, ListAllowances, RevokeAllowances, SignAllowances};
 use serde_json::json;
 
-use super::Client;
 use super::output::Output;
+use super::{Client, allowance_plan};
 use crate::units::{format_kwh, parse_kwh};
 
 #[derive(clap::Args)]
@@ -15,7 +15,10 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Let chargers advance energy, at the cooperative's risk, to drivers whose credit is elsewhere
+    /// Let chargers advance energy, at the cooperative's risk, to drivers whose credit is elsewhere. Sizes each charger's
+    /// cap from past traffic
+    Plan(allowance_plan::Arguments),
+    /// The same with fixed caps. It ends a plan
     Sign {
         /// The most that drivers may owe one charger.
         #[arg(long = "kwh", value_name = "KWH", value_parser = parse_kwh)]
@@ -43,6 +46,7 @@ enum Command {
 
 pub fn run_command(client: &Client, arguments: Arguments) -> anyhow::Result<Output> {
     let report = match arguments.command {
+        Command::Plan(arguments) => return allowance_plan::run_command(client, arguments),
         Command::Sign { cap_wh, driver_limit_wh, reserve_percent, names } => {
             client.call(SignAllowances { cap_wh, driver_limit_wh, reserve_percent, chargers: names })?
         }
@@ -69,7 +73,10 @@ fn format_report(report: &AllowanceReport) -> String {
         table += &format_row(name, [row.cap_wh, row.driver_limit_wh, row.outstanding_wh, row.lost_wh].map(format_kwh));
     }
     let [outstanding, lost, bound] = [report.outstanding_wh, report.lost_wh, report.signed_bound_wh].map(format_kwh);
+    let budget =
+        report.budget_wh.map(|total_wh| format!("\nThe office fits the caps within {}.", format_kwh(total_wh)));
     format!(
-        "{table}Outstanding: {outstanding}, of that lost: {lost}. The caps that chargers can still cite bound the loss at {bound}."
+        "{table}Outstanding: {outstanding}, of that lost: {lost}. The caps that chargers can still cite bound the loss at {bound}.{}",
+        budget.unwrap_or_default()
     )
 }

@@ -9,6 +9,11 @@ use cowbridge_runtime::get_unix_time;
 use super::output::Output;
 use super::start_spinner;
 
+const ALLOWANCE_CHOICE: &str = "
+Decide whether chargers may lend. For now, each sells only the credit that a driver has placed there: the cooperative
+risks nothing, but 5 to 30% of the demand is refused. A rescue allowance serves nearly all of it, and risks an amount
+that you choose. `office allowance plan --days 3 --history FILE` prints both for your traffic, and signs nothing.";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The founding chargers: a CSV file with the columns charger_id and valley, and optionally latitude and longitude
@@ -28,6 +33,7 @@ pub fn run_command(directory: &OfficeDirectory, Arguments { roster, history }: A
         format!("Liars tolerated: {} against splitting, {} against blocking", tolerance.splitting, tolerance.blocking),
         format!("Give {} to drivers. Run `office enroll-charger` for each charger.", roster_path.display()),
         "Set up `office mirror` and `office backup`, and keep the output of `office passphrase` on paper.".into(),
+        ALLOWANCE_CHOICE.into(),
     ];
     Ok(Output::new(&report, lines.join("\n")))
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod allowance;
+mod allowance_plan;
 mod backup;
 mod bank;
 mod duties;
@@ -62,7 +63,7 @@ enum Command {
     Duties(duties::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
-    /// Sign, revoke or show rescue allowances. There is none by default
+    /// Plan, sign, revoke or show rescue allowances. There is none by default
     Allowance(allowance::Arguments),
     /// Show or change the chargers that validate each valley's logs
     #[command(subcommand)]
@@ -85,8 +86,12 @@ struct Client {
 
 impl Client {
     fn call<C: Call>(&self, call: C) -> anyhow::Result<C::Output> {
+        self.send_request(call, self.is_dry_run)
+    }
+
+    fn send_request<C: Call>(&self, call: C, is_dry_run: bool) -> anyhow::Result<C::Output> {
         let _spinner = start_spinner("waiting for the office");
-        let request = Request { actor: Actor::Shell, is_dry_run: self.is_dry_run, action: call.into() };
+        let request = Request { actor: Actor::Shell, is_dry_run, action: call.into() };
         Ok(C::extract_output(self.office.execute(request)?))
     }
 

@@ -1,0 +1,215 @@
+//! Divides one signed total among the chargers' caps, and moves it to where drivers borrow.
+//!
+//! Invariant: no cap is raised unless the sum of the [exposures](crate::AllowanceBalance::exposure_wh) then stays within
+//! the total. A lowered cap frees its difference only once the charger's citation of it is final.
+
+use std::collections::BTreeMap;
+
+use cowbridge_placement::{Traffic, compute_cap_shares};
+use cowbridge_protocol::{AllowanceBudget, ChargerId, MAX_AMOUNT_WH, PrivateRecord, STEP_WH};
+
+use crate::{AllowanceBalance, Office, OfficeError};
+
+/// Share of the total that no cap gets, so that a new or exhausted charger need not wait for other caps to fall.
+const UNASSIGNED_SHARE: f64 = 0.1;
+const FITTING_INTERVAL_S: u64 = 86_400;
+/// A cap is doubled when the debts exceed this share of it.
+const HIGH_UTILIZATION: f64 = 0.6;
+/// Only a cap that is used less than this is lowered.
+const LOW_UTILIZATION: f64 = 0.25;
+/// Share of a cap that is kept when it is lowered.
+const REDUCTION_FACTOR: f64 = 0.7;
+
+/// What [`Office::sign_allowance_plan`] signs.
+#[derive(Clone, Debug)]
+pub struct AllowancePlan {
+    pub budget: AllowanceBudget,
+    pub caps_wh: BTreeMap<ChargerId, u32>,
+    /// Beyond what is already lost. It exceeds the requested amount only by earlier caps that can still be cited.
+    pub max_loss_wh: u64,
+}
+
+impl AllowanceBalance {
+    /// Returns the part of the cap that no loss occupies.
+    fn get_usable_cap_wh(&self) -> f64 {
+        self.cap_wh.saturating_sub(self.lost_wh).into()
+    }
+
+    fn get_repayable_wh(&self) -> f64 {
+        self.outstanding_wh.saturating_sub(self.lost_wh).into()
+    }
+
+    /// Returns the cap with about `usable_cap_wh`. It is never 0, which would revoke the allowance.
+    fn compute_cap_wh(&self, usable_cap_wh: f64) -> u32 {
+        (usable_cap_wh as u32).saturating_add(self.lost_wh).clamp(STEP_WH, MAX_AMOUNT_WH) / STEP_WH * STEP_WH
+    }
+}
+
+fn sum_exposures_wh<'a>(rows: impl IntoIterator<Item = &'a AllowanceBalance>) -> u64 {
+    rows.into_iter().map(|row| u64::from(row.exposure_wh)).sum()
+}
+
+/// Returns the `targets` as caps, with all raises scaled down until they add at most `free_wh` to the exposures.
+fn limit_raises(targets: &[(&AllowanceBalance, u32)], free_wh: u64) -> BTreeMap<ChargerId, u32> {
+    let get_raise_wh = |&(row, cap_wh): &(&AllowanceBalance, u32)| u128::from(cap_wh.saturating_sub(row.exposure_wh));
+    let requested_wh = targets.iter().map(get_raise_wh).sum::<u128>().max(1);
+    let limit_raise = |target @ &(row, cap_wh): &(&AllowanceBalance, u32)| {
+        let raise_wh = get_raise_wh(target) * requested_wh.min(free_wh.into()) / requested_wh;
+        (row.charger, cap_wh.min(row.exposure_wh + raise_wh as u32 / STEP_WH * STEP_WH))
+    };
+    targets.iter().map(limit_raise).filter(|&(_, cap_wh)| cap_wh > 0).collect()
+}
+
+/// Returns the caps that should change. `rows` are the chargers that may lend, and `free_wh` is the total less the
+/// exposures of all chargers.
+fn fit_caps(rows: &[AllowanceBalance], free_wh: u64) -> BTreeMap<ChargerId, u32> {
+    let assigned_wh: f64 = rows.iter().map(AllowanceBalance::get_usable_cap_wh).sum();
+    let usable_wh =
+        rows.iter().map(|row| f64::from(row.exposure_wh) - f64::from(row.lost_wh)).sum::<f64>() + free_wh as f64;
+    let shares = compute_cap_shares(&Vec::from_iter(rows.iter().map(AllowanceBalance::get_repayable_wh)));
+    let fair_caps_wh = shares.iter().map(|share| share * usable_wh * (1.0 - UNASSIGNED_SHARE));
+    let (mut targets, mut reductions) = (Vec::new(), Vec::new());
+    // What must be freed for the raises, and to restore half of the unassigned share.
+    let mut deficit_wh = assigned_wh - usable_wh * (1.0 - UNASSIGNED_SHARE / 2.0);
+    for (row, fair_cap_wh) in rows.iter().zip(fair_caps_wh) {
+        let (cap_wh, debt_wh) = (row.get_usable_cap_wh(), row.get_repayable_wh());
+        if f64::from(row.outstanding_wh) >= HIGH_UTILIZATION * f64::from(row.cap_wh) {
+            let target_wh = fair_cap_wh.max(if debt_wh >= HIGH_UTILIZATION * cap_wh { 2.0 * cap_wh } else { cap_wh });
+            deficit_wh += target_wh - cap_wh;
+            targets.push((row, row.compute_cap_wh(target_wh).max(row.cap_wh)));
+        } else if debt_wh < LOW_UTILIZATION * cap_wh && fair_cap_wh < REDUCTION_FACTOR * cap_wh {
+            reductions.push((fair_cap_wh / cap_wh, row));
+        }
+    }
+    reductions.sort_by(|a, b| a.0.total_cmp(&b.0));
+    for (_, row) in reductions {
+        if deficit_wh > 0.0 {
+            deficit_wh -= (1.0 - REDUCTION_FACTOR) * row.get_usable_cap_wh();
+            targets.push((row, row.compute_cap_wh(REDUCTION_FACTOR * row.get_usable_cap_wh())));
+        }
+    }
+    let mut caps_wh = limit_raises(&targets, free_wh);
+    for (row, _) in targets {
+        if caps_wh.get(&row.charger) == Some(&row.cap_wh) {
+            caps_wh.remove(&row.charger);
+        }
+    }
+    caps_wh
+}
+
+impl Office {
+    /// Returns a row for every charger in good standing, and the rows of the others.
+    fn partition_allowances(&mut self) -> Result<(Vec<AllowanceBalance>, Vec<AllowanceBalance>), OfficeError> {
+        let mut rows = BTreeMap::from_iter(self.list_allowance_balances()?.into_iter().map(|row| (row.charger, row)));
+        let take_row = |charger| rows.remove(&charger).unwrap_or(AllowanceBalance { charger, ..Default::default() });
+        let directory = self.node.get_replica().get_directory();
+        let chargers =
+            self.assign_equal_caps(0).into_keys().filter(|&charger| directory.get_charger(charger).is_some());
+        Ok((chargers.map(take_row).collect(), rows.into_values().collect()))
+    }
+
+    /// Sizes the caps from `traffic`, so that further losses cannot exceed the sales of `day_count` days. Signs nothing.
+    pub fn plan_allowances(
+        &mut self,
+        traffic: &Traffic,
+        day_count: f64,
+        driver_limit_wh: u32,
+    ) -> Result<AllowancePlan, OfficeError> {
+        let ((rows, stopped_rows), amount_wh) = (self.partition_allowances()?, traffic.compute_sales_wh(day_count));
+        let sum_lost_wh = |rows: &[AllowanceBalance]| rows.iter().map(|row| u64::from(row.lost_wh)).sum::<u64>();
+        let total_wh = amount_wh.saturating_add(sum_lost_wh(&rows) + sum_exposures_wh(&stopped_rows));
+        let exposure_wh = sum_exposures_wh(rows.iter().chain(&stopped_rows));
+        let get_sales_wh =
+            |row: &AllowanceBalance| traffic.daily_sales_wh.get(row.charger as usize).copied().unwrap_or(0.0);
+        let shares = compute_cap_shares(&Vec::from_iter(rows.iter().map(get_sales_wh)));
+        let assigned_wh = amount_wh as f64 * (1.0 - UNASSIGNED_SHARE);
+        let targets =
+            Vec::from_iter(rows.iter().zip(shares).map(|(row, share)| (row, row.compute_cap_wh(share * assigned_wh))));
+        Ok(AllowancePlan {
+            budget: AllowanceBudget { total_wh, driver_limit_wh },
+            caps_wh: limit_raises(&targets, total_wh.saturating_sub(exposure_wh)),
+            max_loss_wh: total_wh.max(exposure_wh) - sum_lost_wh(&rows) - sum_lost_wh(&stopped_rows),
+        })
+    }
+
+    /// `plan` must be from [`Self::plan_allowances`], with no allowance signed since.
+    pub fn sign_allowance_plan(&mut self, plan: &AllowancePlan, time: i64) -> Result<(), OfficeError> {
+        self.sign_private(&PrivateRecord::AllowanceBudget(Some(plan.budget)), time)?;
+        self.last_fitting_time = Some(time);
+        self.sign_allowances(&plan.caps_wh, plan.budget.driver_limit_wh, time)
+    }
+
+    pub fn get_allowance_budget(&mut self) -> Result<Option<AllowanceBudget>, OfficeError> {
+        Ok(self.get_registry()?.allowance_budget.and_then(|(_, budget)| budget))
+    }
+
+    /// Leaves the caps as they are, and stops fitting them.
+    pub fn end_allowance_budget(&mut self, time: i64) -> Result<(), OfficeError> {
+        if self.get_allowance_budget()?.is_some() {
+            self.sign_private(&PrivateRecord::AllowanceBudget(None), time)?;
+        }
+        Ok(())
+    }
+
+    /// Adjusts the caps within the signed budget, if there is one, at most once a day. A charger whose allowance was
+    /// revoked after the budget gets none. Returns the number of changed caps.
+    pub fn fit_allowances(&mut self, time: i64) -> Result<usize, OfficeError> {
+        let Some((budget_record, Some(budget))) = self.get_registry()?.allowance_budget else { return Ok(0) };
+        if self.last_fitting_time.is_some_and(|last_time| time.abs_diff(last_time) < FITTING_INTERVAL_S) {
+            return Ok(0);
+        }
+        // A lost record may hold a higher cap than any that the exposures count.
+        self.require_all_records()?;
+        let (mut rows, stopped_rows) = self.partition_allowances()?;
+        let free_wh = budget.total_wh.saturating_sub(sum_exposures_wh(rows.iter().chain(&stopped_rows)));
+        let histories = &self.registry.allowances;
+        rows.retain(|row| {
+            row.cap_wh > 0 || histories.get(&row.charger).is_none_or(|history| history.get_newest().0 < budget_record)
+        });
+        let caps_wh = fit_caps(&rows, free_wh);
+        self.sign_allowances(&caps_wh, budget.driver_limit_wh, time)?;
+        self.last_fitting_time = Some(time);
+        Ok(caps_wh.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TOTAL_WH: u64 = 10_000_000;
+
+    /// Returns the rows after 60 daily fittings, in which each charger lends up to its demand and its cited cap.
+    fn fit_repeatedly(demands_wh: [u32; 10], is_cut_off: fn(ChargerId) -> bool) -> Vec<AllowanceBalance> {
+        let build_row = |charger| {
+            let cap_wh = if charger < 9 { 1_000_000 } else { 0 };
+            AllowanceBalance { charger, cap_wh, exposure_wh: cap_wh, ..Default::default() }
+        };
+        let mut rows = Vec::from_iter((0..10).map(build_row));
+        for day in 0..60 {
+            let caps_wh = fit_caps(&rows, TOTAL_WH - sum_exposures_wh(&rows));
+            assert!(day < 50 || caps_wh.is_empty(), "the caps oscillate: {caps_wh:?}");
+            for (row, demand_wh) in rows.iter_mut().zip(demands_wh) {
+                row.cap_wh = caps_wh.get(&row.charger).copied().unwrap_or(row.cap_wh);
+                let is_cited = day % 3 == 2 && !is_cut_off(row.charger);
+                row.exposure_wh = if is_cited { row.cap_wh } else { row.exposure_wh.max(row.cap_wh) };
+                row.outstanding_wh = demand_wh.min(row.exposure_wh);
+            }
+            assert!(sum_exposures_wh(&rows) <= TOTAL_WH, "day={day}: {rows:?}");
+        }
+        rows
+    }
+
+    #[test]
+    fn caps_move_to_an_exhausted_and_a_new_charger() {
+        let demands_wh = [3_000_000, 400_000, 50_000, 50_000, 50_000, 0, 0, 0, 0, 500_000];
+        let rows = fit_repeatedly(demands_wh, |_| false);
+        assert!(rows.iter().zip(demands_wh).all(|(row, demand_wh)| row.cap_wh > demand_wh + 100_000), "{rows:?}");
+    }
+
+    #[test]
+    fn uncited_reductions_fund_no_raise() {
+        let rows = fit_repeatedly([9_000_000, 0, 0, 0, 0, 0, 0, 0, 0, 0], |charger| charger > 0);
+        assert!(rows[1].cap_wh < 1_000_000 && (1_000_001..=2_000_000).contains(&rows[0].cap_wh), "{rows:?}");
+    }
+}
