@@ -131,6 +131,7 @@ impl Bookkeeper {
             books.store_records(time)?;
             let Self { office, treasury, position, progress, .. } = books;
             treasury.store_chargers(office.get_node())?;
+            treasury.withhold_unpaid_payouts(time)?;
             treasury.store_balances(office, time)?;
             treasury.store_sessions(office.get_node().get_replica(), &mut position.states, progress, time)?;
             treasury.execute("UPDATE status SET refresh_time = ?, problem = NULL", [time]).map(drop)

@@ -93,15 +93,28 @@ impl Treasury {
         }
     }
 
+    /// Withholds the unpaid payouts of chargers that were convicted after the close. A payout that holds a release has
+    /// been decided on.
+    pub(crate) fn withhold_unpaid_payouts(&self, time: i64) -> Result<()> {
+        let sql = format!(
+            "{PAYABLES_SQL} AND standing = 'convicted' AND amount_minor > 0
+             AND (SELECT released_minor FROM payouts WHERE period = payables.period AND charger = payables.charger) = 0"
+        );
+        for Payable { id, charger, amount_minor, .. } in self.query_rows(&sql, [])? {
+            self.execute("UPDATE payables SET file_id = '' WHERE id = ?", [id])?;
+            self.execute("INSERT INTO late_withholdings VALUES (?)", [id])?;
+            let entry = self.begin_entry("payout withheld", time).with_party(&charger.unwrap_or_default());
+            entry.post(Account::OwedToHosts, Account::WithheldPayouts, amount_minor)?;
+        }
+        Ok(())
+    }
+
     /// Adds all that closed periods have withheld from a charger to its payout in the open period, or if `is_forfeited`
     /// sets it against the cooperative's losses. Returns the amount.
     pub fn release_payout(&self, name: &str, is_forfeited: bool, time: i64) -> Result<i64> {
         let charger = self.get_charger(name)?;
-        let amount_minor = self.query_row(
-            "SELECT (SELECT coalesce(sum(withheld_minor), 0) FROM payouts WHERE charger = ?1)
-                  - (SELECT coalesce(sum(amount_minor), 0) FROM payout_releases WHERE charger = ?1)",
-            [charger],
-        )?;
+        let amount_minor =
+            self.query_row("SELECT coalesce(sum(amount_minor), 0) FROM withheld_payouts WHERE charger = ?", [charger])?;
         if amount_minor == 0 {
             return Err(TreasuryError::NothingWithheld(name.into()));
         }

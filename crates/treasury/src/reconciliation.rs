@@ -22,11 +22,7 @@ const SUBLEDGERS: [(Account, &str); 10] = [
         "SELECT -sum(amount_minor) FROM (SELECT amount_minor FROM payables WHERE file_id IS NULL AND kind = 'payout'
          UNION ALL SELECT payable_minor + withheld_minor FROM open_payouts)",
     ),
-    (
-        Account::WithheldPayouts,
-        "SELECT sum(amount_minor)
-         FROM (SELECT amount_minor FROM payout_releases UNION ALL SELECT -withheld_minor FROM payouts)",
-    ),
+    (Account::WithheldPayouts, "SELECT -sum(amount_minor) FROM withheld_payouts"),
 ];
 
 /// Running totals over one driver or all.

@@ -73,13 +73,14 @@ fn closed_period_survives_a_late_close_new_names_and_a_conviction() {
         [1_400, 1_400, 1_000]
     );
     assert_eq!([first, second].map(|statement| statement.vat_lines[0].gross_minor), [600, 640 - 240]);
-    assert_eq!(cooperative.get_balances_minor([OwedToHosts, WithheldPayouts]), [-450, -300]);
+    assert_eq!(cooperative.get_balances_minor([OwedToHosts, WithheldPayouts]), [0, -450 - 300]);
 
     let build_release = || ReleasePayout { charger: "C5".into(), is_forfeited: false };
-    assert_eq!(cooperative.call(build_release()), 300);
+    assert_eq!(cooperative.call(build_release()), 750);
     cooperative.assert_refusal(build_release(), "no closed period withholds");
-    assert_eq!(cooperative.call(ListPayouts { period: None }).1[0].payable_minor, 300);
+    assert_eq!(cooperative.call(ListPayouts { period: None }).1[0].payable_minor, 750);
     cooperative.call(ClosePeriod::default());
+    cooperative.call(RunDuties);
     let ids = Vec::from_iter(cooperative.call(ListPayables).iter().map(|payable| payable.id));
     assert_eq!(cooperative.call(MarkPaid { ids: ids.clone(), reference: "ORDER".into() }), 750);
     cooperative.assert_refusal(MarkPaid { ids, reference: "AGAIN".into() }, "already paid");

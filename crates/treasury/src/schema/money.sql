@@ -81,7 +81,7 @@ CREATE TABLE payout_releases (
     period INTEGER NOT NULL, charger INTEGER NOT NULL, amount_minor INTEGER NOT NULL, is_forfeited INTEGER NOT NULL
 ) STRICT;
 
--- What the cooperative has to pay out. `file_id` names the bank order that paid it.
+-- What the cooperative has to pay out. `file_id` names the bank order that paid it, and is empty if it was withheld.
 CREATE TABLE payables (
     id INTEGER PRIMARY KEY, kind TEXT NOT NULL CHECK (kind IN ('payout', 'refund', 'return')),
     period INTEGER NOT NULL, charger INTEGER, payee TEXT, member_id TEXT, reference TEXT,

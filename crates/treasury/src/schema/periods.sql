@@ -34,6 +34,14 @@ FROM (SELECT period, charger, sum(session_count) AS session_count, sum(delivered
       WHERE period IN open_period GROUP BY charger)
 JOIN chargers USING (charger) LEFT JOIN sites USING (name);
 
+-- Payouts of closed periods that were still unpaid when their charger was convicted.
+CREATE TABLE late_withholdings (payable INTEGER PRIMARY KEY) STRICT;
+
+CREATE VIEW withheld_payouts AS
+SELECT charger, withheld_minor AS amount_minor FROM payouts
+UNION ALL SELECT charger, amount_minor FROM late_withholdings CROSS JOIN payables ON id = payable
+UNION ALL SELECT charger, -amount_minor FROM payout_releases;
+
 -- A payee who is registered for VAT. The payouts of such a payee include it.
 CREATE TABLE host_vat_numbers (payee TEXT PRIMARY KEY, vat_number TEXT NOT NULL) STRICT;
 
