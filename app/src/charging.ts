@@ -1,10 +1,19 @@
 /** What the driver does at a charger: pay, follow and stop a session, and carry updates. */
 
 import { computed, signal } from "@preact/signals";
-import { type Contact, isContactRunning, runContact } from "./contact";
+import { type Contact, isContactRunning, runContact, runWhenIdle } from "./contact";
 import { hasCode } from "./errors";
 import { closeConnection, hasConnection, openChargerLink } from "./link";
-import { fatalError, formatReceiptKey, getCharger, profile, receipts, updateProfile, wallet } from "./state";
+import {
+  fatalError,
+  formatReceiptKey,
+  getCharger,
+  isCacheLoaded,
+  profile,
+  receipts,
+  updateProfile,
+  wallet,
+} from "./state";
 import type { ContactRequest, Outcome, Receipt, SessionStatus } from "./types";
 
 /** The address in `packaging/access-point`. */
@@ -76,19 +85,30 @@ async function contactCharger(
 /** Resolves with the result of the sale. The exchange of updates goes on, and reports to `relayProgress`. */
 export function visitCharger(request: ContactRequest): Promise<Outcome> {
   return new Promise((resolve, reject) => {
-    let byteCount = 0;
+    let [isSaleDone, byteCount] = [false, 0];
     const onGossipProgress = (exchangedBytes: number): void => {
       byteCount = exchangedBytes;
       relayProgress.value = { state: "running", byteCount };
     };
-    contactCharger(request, { onSaleDone: resolve, onGossipProgress })
+    const onSaleDone = (outcome: Outcome): void => {
+      isSaleDone = true;
+      onGossipProgress(0);
+      resolve(outcome);
+    };
+    const runContacts = async (): Promise<Outcome> => {
+      if (isCacheLoaded.value) return contactCharger(request, { onSaleDone, onGossipProgress });
+      // Loading the cache within the contact would use up the charger's 30 s.
+      const { charger } = await contactCharger(request, { onSaleDone });
+      return runWhenIdle(() => contactCharger({ expectedCharger: charger ?? undefined }, { onGossipProgress }));
+    };
+    runContacts()
       .then(async () => {
         const carriedContactCount = (profile.value.carriedContactCount ?? 0) + 1;
         await updateProfile({ carriedContactCount, hasUpdatesForOffice: true });
         relayProgress.value = { state: "complete", byteCount };
       })
       .catch((error: Error) => {
-        relayProgress.value = byteCount > 0 ? { state: "interrupted", byteCount } : undefined;
+        relayProgress.value = isSaleDone ? { state: "interrupted", byteCount } : undefined;
         reject(error);
       });
   });
@@ -110,8 +130,9 @@ async function pollSession(): Promise<void> {
   if (wallet.value?.unconfirmedChargers.includes(receipt.charger)) return;
   const request = { expectedCharger: receipt.charger };
   await contactCharger(request);
-  // The session has ended. Its final amount becomes final only if some phone takes it along.
-  if (runningReceipts.value[0]?.encoded !== receipt.encoded && !isContactRunning.value) await visitCharger(request);
+  // A session's close becomes final only if some phone takes it along.
+  const isBusy = isContactRunning.value || relayProgress.value?.state === "running";
+  if (runningReceipts.value[0]?.encoded !== receipt.encoded && !isBusy) await visitCharger(request);
 }
 
 export function startSessionPolling(): void {

@@ -3,7 +3,7 @@
 import { signal } from "@preact/signals";
 import { AppError, hasCode } from "./errors";
 import type { Link } from "./link";
-import { fatalError, refreshSnapshot, refreshState, worker } from "./state";
+import { fatalError, loadCache, refreshSnapshot, refreshState, worker } from "./state";
 import type { Bytes, ContactRequest, Outcome } from "./types";
 
 export const WINDOW_BYTES = 2_000_000;
@@ -60,6 +60,13 @@ async function exchangeBytes(contact: Contact, controller: AbortController): Pro
     contact.onGossipProgress(byteCount);
   }
   return outcome;
+}
+
+/** Calls `begin` once the relay cache is loaded and no contact is running, so that it interrupts no payment. */
+export async function runWhenIdle<T>(begin: () => Promise<T>): Promise<T> {
+  await loadCache();
+  while (isContactRunning.value) await latest?.result.catch(() => undefined);
+  return begin();
 }
 
 /** Runs `contact`, after ending the one that is running. A cut contact keeps all that it has received. */

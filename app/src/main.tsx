@@ -2,14 +2,14 @@ import { render } from "preact";
 import { App } from "./app";
 import { startSessionPolling } from "./charging";
 import { startOfficeSync } from "./office";
-import { fatalError, openWallet, worker } from "./state";
+import { fatalError, loadCache, openWallet } from "./state";
 import "./style.css";
 
 async function startApp(): Promise<void> {
   await openWallet();
   startOfficeSync();
   startSessionPolling();
-  await worker.preloadCache();
+  await loadCache();
 }
 
 render(<App />, document.body);

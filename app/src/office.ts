@@ -4,7 +4,7 @@ import { signal } from "@preact/signals";
 import { isContactRunning, runContact } from "./contact";
 import { AppError, type ErrorCode, hasCode } from "./errors";
 import { Link } from "./link";
-import { fatalError, profile, refreshState, updateProfile, wallet, worker } from "./state";
+import { fatalError, loadCache, profile, refreshState, updateProfile, wallet, worker } from "./state";
 import type { Account, Bytes, Cooperative } from "./types";
 
 const REQUEST_TIMEOUT_MS = 15_000;
@@ -82,6 +82,7 @@ async function collectCredit(): Promise<void> {
 /** The office, like a charger, learns the ledger only from phones. */
 async function relayUpdates(): Promise<void> {
   if (!profile.value.hasUpdatesForOffice || profile.value.isOfficeRelayDisabled) return;
+  await loadCache();
   const credentials = await signRequest(0);
   if (isContactRunning.value) return;
   await runContact({

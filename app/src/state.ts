@@ -69,6 +69,14 @@ export async function updateProfile(changes: Profile): Promise<void> {
   await refreshSnapshot();
 }
 
+export const isCacheLoaded = signal(false);
+let cacheLoad: Promise<void> | undefined;
+
+/** Loading a full relay cache takes a slow phone several seconds. */
+export function loadCache(): Promise<void> {
+  return (cacheLoad ??= worker.loadCache().finally(() => (isCacheLoaded.value = true)));
+}
+
 /** Opens the wallet, and tells the app's other windows to stop. Storage rejects their writes even if they do not. */
 export async function openWallet(): Promise<void> {
   thread.onerror = (event) => (fatalError.value = new Error(event.message));

@@ -2,7 +2,7 @@
 
 import { chromium, test } from "@playwright/test";
 import { execFileSync, spawn } from "node:child_process";
-import { cpSync, mkdtempSync, readdirSync, rmSync, statSync } from "node:fs";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Worker } from "node:worker_threads";
@@ -10,7 +10,7 @@ import { preview } from "vite";
 import { APP_DIRECTORY, PROGRAM, waitForOutput } from "../sandbox/cooperative";
 import { launchOptions } from "./browser";
 
-const ROUND_COUNT = 6;
+const ROUND_COUNT = Number(process.env.ROUND_COUNT ?? 6);
 const SLOWDOWN = Number(process.env.SLOWDOWN ?? 4);
 
 /** DevTools throttles only a page's main thread. This suspends every process of the browser for all but 1 ms in turn. */
@@ -30,9 +30,9 @@ function throttleProcessGroup(groupId) {
 
 /** Runs in the page. Records when each text first appears, the longest task, and the bytes on the link. */
 function installProbes() {
-  const probes = (window.probes = { times: {}, longestTaskMs: 0, sentBytes: 0, receivedBytes: 0 });
+  const probes = (window.probes = { times: {}, longestTaskMs: 0, contacts: [] });
   new MutationObserver(() => {
-    for (const text of ["Your credit", "Pay and start", "Paid for", "pdates exchanged"]) {
+    for (const text of ["Your credit", "Paid for", "pdates exchanged", "Thank you"]) {
       if (document.body?.textContent.includes(text))
         requestAnimationFrame(() => (probes.times[text] ??= performance.now()));
     }
@@ -45,10 +45,11 @@ function installProbes() {
   const { createDataChannel } = RTCPeerConnection.prototype;
   RTCPeerConnection.prototype.createDataChannel = function (label) {
     const channel = createDataChannel.call(this, label);
-    probes.sentBytes = probes.receivedBytes = 0;
-    channel.addEventListener("message", (event) => (probes.receivedBytes += event.data.byteLength));
+    const contact = { start: performance.now(), sentBytes: 0, receivedBytes: 0 };
+    probes.contacts.push(contact);
+    channel.addEventListener("message", (event) => (contact.receivedBytes += event.data.byteLength));
     channel.send = (bytes) => {
-      probes.sentBytes += bytes.length;
+      contact.sentBytes += bytes.length;
       RTCDataChannel.prototype.send.call(channel, bytes);
     };
     return channel;
@@ -86,12 +87,16 @@ async function measureRound(context, url, charger) {
   await page.goto(`${url}#/charge?${new URLSearchParams({ charger, connector: "0" })}`);
   await page.getByText("Pay and start").tap();
   await page.waitForFunction(() => window.probes.times["pdates exchanged"], null, { polling: 500 });
-  const { times, longestTaskMs, sentBytes, receivedBytes } = await page.evaluate(() => window.probes);
+  const { times, longestTaskMs, contacts } = await page.evaluate(() => window.probes);
+  const [{ start, sentBytes, receivedBytes }] = contacts.sort(
+    (left, right) => right.receivedBytes - left.receivedBytes,
+  );
   const result = {
     open_ms: Math.round(times["Your credit"]),
     receipt_ms: Math.round(times["Paid for"] - times.tap),
-    contact_ms: Math.round(times["pdates exchanged"] - times.tap),
-    is_complete: await page.getByText("Thank you!").isVisible(),
+    cache_wait_ms: Math.max(0, Math.round(start - times["Paid for"])),
+    contact_ms: Math.round(times["pdates exchanged"] - start),
+    is_complete: "Thank you" in times,
     up_kb: Math.round(sentBytes / 1000),
     down_kb: Math.round(receivedBytes / 1000),
     written_kb: Math.round((await page.workers()[0].evaluate(() => self.writtenBytes)) / 1000),
@@ -106,10 +111,12 @@ test("full-size roster and relay cache", async ({ viewport }) => {
   const cleanups = [() => rmSync(directory, { recursive: true })];
   try {
     execFileSync(`${PROGRAM}-benchmark`, ["--history-days=0", "--days=18", "--app-fixture", directory]);
+    const config = join(directory, "charger.toml");
+    writeFileSync(config, readFileSync(config, "utf8").replace("127.0.0.1:0", "10.74.20.1:7420"));
     const chargerProcess = spawn(PROGRAM, ["charger", "run"], { cwd: directory });
     cleanups.push(() => chargerProcess.kill());
-    const pattern = /for phones charger="(.*)" address=(\S+)\n/;
-    const [, charger, address] = pattern.exec(await waitForOutput(chargerProcess, pattern));
+    const pattern = /for phones charger="(.*)"/;
+    const [, charger] = pattern.exec(await waitForOutput(chargerProcess, pattern));
     cpSync(APP_DIRECTORY, directory, { recursive: true });
     const server = await preview({ configFile: false, build: { outDir: directory }, preview: { host: "127.0.0.1" } });
     cleanups.push(() => server.close());
@@ -122,7 +129,7 @@ test("full-size roster and relay cache", async ({ viewport }) => {
     await page.goto(url);
     await page.getByLabel("Invitation code").waitFor();
     await page.waitForFunction(() => navigator.serviceWorker.controller);
-    const profile = { usualChargers: [0], cooperative: { chargerAddresses: { [charger]: address } } };
+    const profile = { usualChargers: [0] };
     await page.evaluate(installPhone, { files, profile });
     await page.close();
     console.log(

@@ -22,7 +22,7 @@ export function RelayStatus(): VNode | null {
         <Notice kind="info" title="Carrying updates: please stay connected">
           <progress aria-label="Updates exchanged" max={WINDOW_BYTES} value={progress.byteCount} />
           Chargers have no internet. Phones carry their records, which confirms your payments and moves your credit. It
-          takes 30 seconds at most.
+          takes about half a minute.
         </Notice>
       );
     case "complete":

@@ -6,8 +6,12 @@ import type { Bytes, Charger, ContactRequest, Outcome, Profile, Snapshot, Wallet
 import { DurableWallet } from "./durable-wallet";
 import { Storage } from "./storage";
 
+const SALE_POLL_INTERVAL_MS = 200;
+
 let current: DurableWallet | undefined;
 let queue: Promise<unknown> = Promise.resolve();
+let isSaleDone = false;
+/** Until the page has shown the result of the sale, and continues or ends the contact. */
 let isSaleRunning = false;
 
 function getTime(): number {
@@ -49,9 +53,11 @@ const api = {
 
   updateProfile: (changes: Profile): Promise<void> => runTransaction(() => undefined, changes),
 
-  /** Loads the relay cache in steps, between which other calls run. It yields to a sale. */
-  async preloadCache(): Promise<void> {
-    while (await runTransaction(async (state) => !isSaleRunning && (await state.loadCachePartition())));
+  /** Loads the relay cache in steps, between which other calls run. It pauses during a sale. */
+  async loadCache(): Promise<void> {
+    do {
+      while (isSaleRunning) await new Promise((resolve) => setTimeout(resolve, SALE_POLL_INTERVAL_MS));
+    } while (await runTransaction((state) => state.loadCachePartition()));
   },
 
   createWallet: (roster: Bytes): Promise<void> =>
@@ -85,17 +91,18 @@ const api = {
 
   /** Returns the first bytes to send. */
   beginContact(request: ContactRequest): Promise<Bytes> {
-    isSaleRunning = true;
+    [isSaleRunning, isSaleDone] = [true, false];
     return callWallet((wallet) => wallet.beginContact(request, getTime()) as Bytes);
   },
 
   /** Returns the bytes to send. Input that follows the end of the sale stays buffered until the next call. */
   receiveBytes: (bytes: Bytes): Promise<{ output: Bytes; outcome: Outcome }> =>
     runTransaction(async (state) => {
-      while (!isSaleRunning && (await state.loadCachePartition()));
+      if (isSaleDone) isSaleRunning = false;
+      while (isSaleDone && (await state.loadCachePartition()));
       const output = state.getWallet().receiveBytes(bytes) as Bytes;
       const outcome = state.getWallet().getOutcome(getTime()) as Outcome;
-      isSaleRunning = !outcome.isSaleDone;
+      isSaleDone = outcome.isSaleDone;
       return { output, outcome };
     }),
 
