@@ -42,11 +42,10 @@ async function exchangeBytes(contact: Contact, controller: AbortController): Pro
     clearTimeout(answerTimer);
     const { output, outcome } = await worker.receiveBytes(input);
     byteCount += input.length + output.length;
-    // A lost link must not hide a receipt that has arrived. The next read reports it.
-    await link.send(output).catch(() => undefined);
+    link.send(output);
     return outcome;
   };
-  await link.send(greeting);
+  link.send(greeting);
   let outcome;
   do outcome = await answerBytes(await link.receive());
   while (!outcome.isSaleDone);

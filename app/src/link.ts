@@ -3,8 +3,9 @@
 import { AppError } from "./errors";
 import type { Bytes } from "./types";
 
-/** The largest message that every data channel accepts. */
-const MESSAGE_BYTES = 16 * 1024;
+// The same values as in `crates/webrtc/src/bridge.rs`.
+const MESSAGE_BYTES = 8 * 1024;
+const FLOW_WINDOW_BYTES = 32 * 1024;
 /** Of the published certificate in `crates/webrtc`. The wallet authenticates the charger inside the channel. */
 const DTLS_FINGERPRINT =
   "A2:26:F1:FF:7E:EF:2E:EA:FE:B6:4E:21:94:24:98:D2:15:35:4D:69:F6:E1:A1:AF:66:86:AF:20:05:79:F3:11";
@@ -14,7 +15,8 @@ const IDLE_TIMEOUT_MS = 60_000;
 /** An ordered byte stream that ends when `signal` aborts. */
 export class Link {
   private readonly received: Bytes[] = [];
-  private isOpen = false;
+  private readonly unsent: Bytes[] = [];
+  private windowBytes: number;
   private isClosed = false;
   private notify = (): void => undefined;
 
@@ -28,35 +30,44 @@ export class Link {
         this.notify();
       });
     channel.binaryType = "arraybuffer";
-    handleEvent(channel, "open", () => (this.isOpen = true));
+    this.windowBytes = channel instanceof WebSocket ? Infinity : FLOW_WINDOW_BYTES;
+    handleEvent(channel, "open", () => this.flushMessages());
     handleEvent(channel, "close", () => (this.isClosed = true));
-    handleEvent(channel, "message", (event) =>
-      this.received.push(new Uint8Array((event as MessageEvent<ArrayBuffer>).data)),
-    );
+    handleEvent(channel, "message", (event) => this.handleMessage(event as MessageEvent<ArrayBuffer | string>));
     handleEvent(signal, "abort", () => channel.close());
   }
 
-  private async waitUntil(isReady: () => boolean): Promise<void> {
-    for (this.signal.throwIfAborted(); !isReady(); this.signal.throwIfAborted()) {
-      if (this.isClosed) throw new AppError("ConnectionLost");
-      await new Promise<void>((resolve) => (this.notify = resolve));
+  /** A text message acknowledges that many bytes. */
+  private handleMessage({ data }: MessageEvent<ArrayBuffer | string>): void {
+    if (typeof data === "string") this.windowBytes += Number(data);
+    else this.received.push(new Uint8Array(data));
+    this.flushMessages();
+  }
+
+  private flushMessages(): void {
+    const isOpen = (): boolean => this.channel.readyState === "open" || this.channel.readyState === WebSocket.OPEN;
+    while (isOpen() && this.unsent[0] && this.unsent[0].length <= this.windowBytes) {
+      this.windowBytes -= this.unsent[0].length;
+      this.channel.send(this.unsent.shift()!);
     }
   }
 
-  async send(bytes: Bytes): Promise<void> {
-    await this.waitUntil(() => this.isOpen);
-    try {
-      for (let offset = 0; offset < bytes.length; offset += MESSAGE_BYTES) {
-        this.channel.send(bytes.subarray(offset, offset + MESSAGE_BYTES));
-      }
-    } catch (error) {
-      throw new AppError("ConnectionLost", error);
+  /** Queues `bytes`. If the link is lost, `receive` reports that. */
+  send(bytes: Bytes): void {
+    for (let offset = 0; offset < bytes.length; offset += MESSAGE_BYTES) {
+      this.unsent.push(bytes.subarray(offset, offset + MESSAGE_BYTES));
     }
+    this.flushMessages();
   }
 
   async receive(): Promise<Bytes> {
-    await this.waitUntil(() => this.received.length > 0);
-    return this.received.shift()!;
+    for (;;) {
+      this.signal.throwIfAborted();
+      const bytes = this.received.shift();
+      if (bytes) return bytes;
+      if (this.isClosed) throw new AppError("ConnectionLost");
+      await new Promise<void>((resolve) => (this.notify = resolve));
+    }
   }
 }
 

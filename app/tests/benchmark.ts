@@ -47,7 +47,7 @@ function installProbes() {
     const channel = createDataChannel.call(this, label);
     const contact = { start: performance.now(), sentBytes: 0, receivedBytes: 0 };
     probes.contacts.push(contact);
-    channel.addEventListener("message", (event) => (contact.receivedBytes += event.data.byteLength));
+    channel.addEventListener("message", (event) => (contact.receivedBytes += event.data.byteLength ?? 0));
     channel.send = (bytes) => {
       contact.sentBytes += bytes.length;
       RTCDataChannel.prototype.send.call(channel, bytes);

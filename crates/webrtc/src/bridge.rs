@@ -1,4 +1,7 @@
 //! Copies the bytes of one contact between a data channel and a TCP connection to the charger.
+//!
+//! Binary messages carry the contact. A data channel has no receive backpressure, so the gateway also sends text messages,
+//! each with the decimal count of further bytes that it has passed to the charger.
 
 use std::collections::VecDeque;
 use std::future::pending;
@@ -10,11 +13,10 @@ use str0m::channel::ChannelId;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-/// The largest message that every browser accepts (RFC 8831, section 6.6).
-const MESSAGE_BYTES: usize = 16 * 1_024;
-/// A data channel has no receive backpressure, so the upload waits here while the charger is busy. This holds a default
-/// window.
-const MAX_UPLOAD_BUFFER_BYTES: usize = 2 << 20;
+/// The most unacknowledged bytes in each direction. SCTP's own windows are far larger. On a slow radio link they fill its
+/// queue until retransmission timers expire, which wastes a fifth of the link (`journal/app.md`).
+pub(crate) const FLOW_WINDOW_BYTES: usize = 32 * 1_024;
+pub(crate) const MESSAGE_BYTES: usize = 8 * 1_024;
 
 pub(crate) enum Transfer {
     /// The data channel has new output.
@@ -28,6 +30,7 @@ pub(crate) struct Bridge {
     channel: ChannelId,
     stream: TcpStream,
     upload: VecDeque<u8>,
+    unacknowledged_bytes: usize,
     /// One message that the data channel has not accepted yet.
     download: Vec<u8>,
     is_stream_closed: bool,
@@ -37,7 +40,7 @@ impl Bridge {
     pub async fn connect(channel: ChannelId, charger_address: SocketAddr) -> io::Result<Self> {
         let stream = TcpStream::connect(charger_address).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { channel, stream, upload: VecDeque::new(), download: Vec::new(), is_stream_closed: false })
+        Ok(Self { channel, stream, upload: VecDeque::new(), unacknowledged_bytes: 0, download: Vec::new(), is_stream_closed: false })
     }
 
     pub fn get_channel(&self) -> ChannelId {
@@ -45,8 +48,8 @@ impl Bridge {
     }
 
     pub fn queue_upload(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.upload.len() + bytes.len() > MAX_UPLOAD_BUFFER_BYTES {
-            return Err(io::Error::other(format!("the unread upload exceeds {MAX_UPLOAD_BUFFER_BYTES} bytes")));
+        if self.upload.len() + bytes.len() > FLOW_WINDOW_BYTES {
+            return Err(io::Error::other(format!("the unread upload exceeds {FLOW_WINDOW_BYTES} bytes")));
         }
         self.upload.extend(bytes);
         Ok(())
@@ -57,6 +60,12 @@ impl Bridge {
         self.write_stream();
         self.read_stream();
         let Some(mut channel) = rtc.channel(self.channel) else { return Transfer::Finished };
+        if self.unacknowledged_bytes >= MESSAGE_BYTES
+            && let Ok(true) = channel.write(false, self.unacknowledged_bytes.to_string().as_bytes())
+        {
+            self.unacknowledged_bytes = 0;
+            return Transfer::Progressed;
+        }
         if self.download.is_empty() {
             let is_finished = self.is_stream_closed && channel.buffered_amount() == 0;
             return if is_finished { Transfer::Finished } else { Transfer::Blocked };
@@ -89,7 +98,7 @@ impl Bridge {
     fn write_stream(&mut self) {
         while !self.upload.is_empty() {
             match self.stream.try_write(self.upload.as_slices().0) {
-                Ok(byte_count) => _ = self.upload.drain(..byte_count),
+                Ok(byte_count) => self.unacknowledged_bytes += self.upload.drain(..byte_count).len(),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 // The charger has ended the contact. Its last reply may still be readable.
                 Err(_) => self.upload.clear(),

@@ -12,7 +12,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep_until;
 
-use crate::bridge::{Bridge, Transfer};
+use crate::bridge::{Bridge, FLOW_WINDOW_BYTES, MESSAGE_BYTES, Transfer};
 
 // The app holds the same values. None is a secret: Noise encrypts the contact and authenticates the charger.
 const ICE_USERNAME_FRAGMENT: &str = "cowbridge";
@@ -62,6 +62,8 @@ impl Peer {
     ) -> Self {
         let mut rtc = Rtc::builder()
             .set_ice_lite(true)
+            .set_sctp_max_buffered_amount(FLOW_WINDOW_BYTES)
+            .set_sctp_max_message_size(MESSAGE_BYTES as u32)
             .set_local_ice_credentials(IceCreds { ufrag: ICE_USERNAME_FRAGMENT.into(), pass: ICE_PASSWORD.into() })
             .set_dtls_cert(DtlsCert { certificate: DTLS_CERTIFICATE.into(), private_key: DTLS_KEY.into() })
             // Without signalling, the browser's certificate and ICE password are unknown. ICE-lite never uses the latter.
