@@ -48,3 +48,22 @@ test("a new member pays without the office, stops early, and carries the payment
   expect(savedReceipt).toContain(`Cost: CHF ${(sessions[0].cost_minor / 100).toFixed(2)}\n`);
   await expect(driver.page.getByLabel("Balance")).toContainText(`CHF ${(closing.credit_minor / 100).toFixed(2)}`);
 });
+
+test("the app collects the replacement of credit at a retired charger", async ({ cooperative, driver }) => {
+  await driver.joinWithCredit([HOME_CHARGER, "Quarry"]);
+  await cooperative.stopCharger("Quarry");
+  await cooperative.runOffice("retire", "Quarry", "--destroyed", "--grace-days=0");
+  const carryUpdatesUntil = (expectedBalance) =>
+    expect(async () => {
+      for (const name of CHARGER_NAMES.slice(0, 3)) await driver.carryUpdates(name);
+      await driver.restartApp();
+      await expect(driver.page.getByLabel("Balance")).toHaveText(expectedBalance, { timeout: 1000 });
+    }).toPass({ intervals: [0] });
+  await carryUpdatesUntil(/being replaced/);
+  await driver.tapControl("Chargers");
+  await driver.checkScreen("chargers-stranded");
+  await driver.openRoute("/charger", { charger: "Quarry" });
+  await driver.expectText("This charger has been taken out of use");
+  await driver.checkScreen("charger-retired");
+  await carryUpdatesUntil(/^200\skWh/);
+});

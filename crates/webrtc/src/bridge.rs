@@ -40,7 +40,14 @@ impl Bridge {
     pub async fn connect(channel: ChannelId, charger_address: SocketAddr) -> io::Result<Self> {
         let stream = TcpStream::connect(charger_address).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { channel, stream, upload: VecDeque::new(), unacknowledged_bytes: 0, download: Vec::new(), is_stream_closed: false })
+        Ok(Self {
+            channel,
+            stream,
+            upload: VecDeque::new(),
+            unacknowledged_bytes: 0,
+            download: Vec::new(),
+            is_stream_closed: false,
+        })
     }
 
     pub fn get_channel(&self) -> ChannelId {
