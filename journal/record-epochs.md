@@ -62,6 +62,10 @@ A lost record and one from a second live office look alike. We first planned ack
 
 The first version raised a false alarm in its own test: a stale copy inherits that time from its original, and took the original's later records for a rival's. The time now counts only while the lease is held.
 
+## The same key twice
+
+Binding a key restarts the account's channel numbers and nonces, which was safe because the office never enrolled a key twice. A restored office that repeats a lost `replace-phone` does. A tampered charger could then have bound the second record and replayed the driver's old links. Binding the key that an account already has is now invalid.
+
 ## What remains
 
 Charger indexes must stay dense, because frontiers are arrays. Two copies that each enrol a charger can therefore use one index. An office that knows of missing records refuses to enrol. Otherwise it reports the clash once it sees both records, and the treasurer retires that index.

@@ -100,6 +100,9 @@ impl Charger {
             }
         }
         if let Some(record) = replica.find_key_record(driver).filter(|&record| Some(record) > account.get_key_record())
+            && account
+                .get_key_record()
+                .is_none_or(|bound| replica.read_private_record(bound) != replica.read_private_record(record))
         {
             operations.push(Operation::BindKey { account: account_index, record });
             (account.channel, account.order_nonce) = (Channel::default(), 0);

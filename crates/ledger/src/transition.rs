@@ -192,7 +192,12 @@ impl<'a, C: Citations> Transition<'a, C> {
             Operation::BindKey { account, record } => self.change_account(account, |this, account| {
                 let record = this.resolve_record(record);
                 match this.citations.get_record(record) {
-                    Some(PrivateRecord::DriverKey { driver, .. }) if driver == account.driver => {}
+                    Some(PrivateRecord::DriverKey { driver, key }) if driver == account.driver => {
+                        // A restored office can enrol the same key again. A partial state may lack the earlier record.
+                        if key.is_some() && this.state.unknown_escrows.is_none() && this.find_key(account)? == key {
+                            return Err(Violation::StaleRecord(record).into());
+                        }
+                    }
                     // The record's content matters only to `find_key`, which reads it again.
                     None if this.state.unknown_escrows.is_some() => {}
                     _ => return Err(Dependency::Record(record).into()),
@@ -200,7 +205,7 @@ impl<'a, C: Citations> Transition<'a, C> {
                 if Some(record) <= account.get_key_record() {
                     return Err(Violation::StaleRecord(record).into());
                 }
-                // The office never enrols a key twice, so nothing signed under an earlier key can be replayed.
+                // The key changes, so nothing signed under an earlier key can be replayed.
                 (account.order_nonce, account.channel) = (0, Channel::default());
                 account.key_record_end = (record + 1).into();
                 Ok(PostingKind::BindKey { record })

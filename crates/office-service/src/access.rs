@@ -12,6 +12,7 @@ impl Action {
                 self,
                 Self::InspectDriver(_)
                     | Self::ListAllowances(_)
+                    | Self::ListFleet(_)
                     | Self::ListValidators(_)
                     | Self::ListPendingSessions(_)
             )

@@ -31,8 +31,7 @@ pub trait EpochLease: Send {
     fn find_confirmed_end(&self, epoch: Epoch) -> Option<RecordNumber>;
 }
 
-/// An office whose records are all on disk, and in the mirror if there is one. A contact needs this, and nothing can be
-/// signed while it exists.
+/// An office whose records are all on disk. A contact needs this, and nothing can be signed while it exists.
 pub struct Committed<'a>(pub(crate) &'a mut Office);
 
 impl Office {
@@ -72,21 +71,13 @@ impl Office {
         if is_nested { Ok(()) } else { self.commit().map(drop) }
     }
 
-    /// For an office without a mirror.
+    /// Makes all signed records durable. An owner with a mirror writes that first.
     pub fn commit(&mut self) -> Result<Committed<'_>, OfficeError> {
-        self.commit_with(|_| Ok(()))
-    }
-
-    /// Makes all signed records durable, and then calls `write_mirror`.
-    pub fn commit_with<E: From<OfficeError>>(
-        &mut self,
-        write_mirror: impl FnOnce(&Self) -> Result<(), E>,
-    ) -> Result<Committed<'_>, E> {
         self.get_registry()?;
         if self.unsaved_bytes > 0 {
             self.save_records()?;
         }
-        write_mirror(self).map(|()| Committed(self))
+        Ok(Committed(self))
     }
 
     pub(crate) fn save_records(&mut self) -> Result<(), OfficeError> {

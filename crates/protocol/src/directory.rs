@@ -179,9 +179,9 @@ impl Directory {
                 if let PublicRecord::EnrolChargerUnderPlan { plan, .. } = public {
                     self.plans.insert_first_plan(*charger, plan);
                 }
-                if (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&(*charger as usize)) {
-                    // Two copies of the office can enrol one index. A log never changes its key.
-                    self.joined.entry(*charger).or_insert_with(|| (info.clone(), record.value.number));
+                // Two copies of the office can enrol one index. A log never changes its key or its valley.
+                if (*charger as usize) < MAX_CHARGER_COUNT && self.get_charger(*charger).is_none() {
+                    self.joined.insert(*charger, (info.clone(), record.value.number));
                     Arc::make_mut(&mut self.valleys).insert_charger(*charger, &info.valley);
                 }
             }

@@ -3,7 +3,7 @@
 use std::mem::swap;
 
 use cowbridge_office::{Conflict, EpochLease, Office, OfficeError};
-use cowbridge_protocol::{ChargerInfo, Epoch, RecordNumber, TopUpRequest};
+use cowbridge_protocol::{ChargerInfo, Epoch, Operation, RecordNumber, TopUpRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -136,6 +136,23 @@ fn lost_key_that_overrides_a_later_block_is_reported() {
     assert_eq!(cooperative.office.find_conflict(), Some(Conflict::OverriddenKey { driver: 0 }));
     cooperative.office.block_account(0, 2).unwrap();
     assert_eq!(cooperative.office.get_member(0).unwrap().key, None);
+}
+
+#[test]
+fn key_that_two_copies_enrol_keeps_its_channel() {
+    let mut cooperative = Cooperative::new();
+    cooperative.enroll_phone(&[(4, 10_000)]);
+    let (copy, mut phone) = (copy_office(&cooperative, 1), cooperative.create_phone());
+    phone.apply_update(&cooperative.office.replace_key(0, phone.get_public_key(), 0).unwrap()).unwrap();
+    cooperative.charge(&phone, 4, 1_000, 1_000);
+    cooperative.office = copy;
+    let record = cooperative.office.replace_key(0, phone.get_public_key(), 0).unwrap().key_record.unwrap().value.number;
+    cooperative.spread_news(&ALL_CHARGERS);
+    cooperative.charge(&phone, 4, 1_000, 1_000);
+    // Binding it again would let the charger replay the channel's opening and links.
+    let node = cooperative.chargers[4].get_node_mut();
+    let error = node.append_entry(vec![Operation::BindKey { account: 0, record }], &[], 0).unwrap_err();
+    assert!(error.to_string().contains("adds nothing"), "{error}");
 }
 
 #[test]
