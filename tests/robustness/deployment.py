@@ -11,7 +11,18 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-from history import CHARGERS, OFFICE, OPEN_SESSION_CHARGER, Export, History, Ledger, digest_log, read_ledger
+from history import (
+    CHARGERS,
+    OFFICE,
+    OPEN_SESSION_CHARGER,
+    PAYOUT_MINOR_PER_KWH,
+    PRICE_MINOR_PER_KWH,
+    Export,
+    History,
+    Ledger,
+    digest_log,
+    read_ledger,
+)
 
 ANY_PORT = "127.0.0.1:0"
 # Only ends a run that hangs.
@@ -107,6 +118,8 @@ class Deployment:
         roster = "charger_id,valley\n" + "".join(f"{name},Upper\n" for name in CHARGERS)
         (self.directory / "chargers.csv").write_text(roster)
         self.require_command("office", "init", "chargers.csv")
+        rates = [f"--price-minor-per-kwh={PRICE_MINOR_PER_KWH}", f"--payout-minor-per-kwh={PAYOUT_MINOR_PER_KWH}"]
+        self.require_command("office", "set-price", "--currency=CHF", *rates)
         for name in CHARGERS:
             self.require_command("office", "enroll-charger", name, f"--output-directory={name}", f"--listen={ANY_PORT}")
             self.servers[name].set_session_duration(86_400 if name == OPEN_SESSION_CHARGER else 0)

@@ -16,6 +16,9 @@ OPEN_SESSION_CHARGER = "C1"
 FORKED_CHARGER = "C2"
 HONEST_CHARGERS = [name for name in CHARGERS if name != FORKED_CHARGER]
 OFFICE = "office"
+# Neither is a whole amount per watt-hour, so nearly every session needs rounding.
+PRICE_MINOR_PER_KWH = 43
+PAYOUT_MINOR_PER_KWH = 31
 
 
 class Row(NamedTuple):
@@ -103,6 +106,8 @@ class History:
     vanished_receipts: list[Receipt] = field(default_factory=list)
     # Drivers whose wallet was cloned or restored.
     copied_drivers: set[int] = field(default_factory=set)
+    # Those of them that use two phones at once.
+    cloned_drivers: set[int] = field(default_factory=set)
     damaged_opens: list[DamagedOpen] = field(default_factory=list)
     faults: list[tuple[str, str]] = field(default_factory=list)
     # Panics, exits that no fault caused, and failures of commands that have no reason to fail.
@@ -115,6 +120,10 @@ class History:
     # The charger that each honest charger's exported proof convicts.
     final_proofs: dict[str, str] = field(default_factory=dict)
     final_statements: dict[int, Any] = field(default_factory=dict)
+    # `phone balance`, by phone directory.
+    final_balances: dict[str, Any] = field(default_factory=dict)
+    final_payouts: list[Any] = field(default_factory=list)
+    final_journal: list[dict[str, str]] = field(default_factory=list)
     final_stranded_credits: list[Any] = field(default_factory=list)
 
 

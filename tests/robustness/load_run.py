@@ -3,6 +3,7 @@
 The seed fixes each phone's choices and the order of the faults. The scheduler decides how they interleave.
 """
 
+import csv
 import itertools
 import json
 import random
@@ -83,6 +84,7 @@ class LoadRun:
     def clone_phone(self, original: Phone) -> Phone:
         clone = Phone(self.deployment, f"{original.name}-clone", original.driver, self.seed)
         clone.restore_wallet(original.back_up_wallet())
+        self.history.cloned_drivers.add(original.driver)
         self.deployment.record_fault("clone_wallet", clone.name)
         return clone
 
@@ -252,3 +254,9 @@ class LoadRun:
         history.final_stranded_credits = deployment.run_office("stranded")
         for driver in {phone.driver for phone in self.phones}:
             history.final_statements[driver] = deployment.run_office("statement", f"#{driver}")
+        for phone in self.phones:
+            history.final_balances[phone.name] = json.loads(phone.require_command("balance", "--json"))
+        history.final_payouts = deployment.run_office("payouts")
+        deployment.require_command("office", "export-journal", "journal.csv")
+        with (deployment.directory / "journal.csv").open(newline="", encoding="utf-8-sig") as file:
+            history.final_journal = list(csv.DictReader(file))

@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+import balance_checks
 import promise_checks as checks
 import pytest
 from deployment import Deployment
@@ -55,7 +56,7 @@ def test_run_covers_every_fault_and_operation(history: History) -> None:
     assert any(len(top_up.answers) > 1 for top_up in history.top_ups)
 
 
-@pytest.mark.parametrize("check", checks.CHECKS)
+@pytest.mark.parametrize("check", checks.CHECKS + balance_checks.BALANCE_CHECKS)
 def test_promise_holds(history: History, check: checks.Check) -> None:
     violations = list(check(history))
     assert not violations, "\n".join([f"violation_count={len(violations)}", *violations[:10]])
@@ -126,6 +127,24 @@ def refuse_after_drain(history: History) -> None:
     history.final_purchases[0].receipt = None
 
 
+def show_one_watt_hour_more(history: History) -> None:
+    history.final_balances["phone3"]["total_wh"] += 1
+
+
+def overcharge_session(history: History) -> None:
+    statement = history.final_statements[history.top_ups[0].driver]
+    statement["sessions"][0]["cost_minor"] += 10_000
+    statement["closing"]["credit_minor"] -= 10_000
+
+
+def pay_forked_charger(history: History) -> None:
+    next(payout for payout in history.final_payouts if payout["charger"] == FORKED_CHARGER)["payable_minor"] += 1
+
+
+def post_entry_twice(history: History) -> None:
+    history.final_journal.append(history.final_journal[0])
+
+
 @pytest.mark.parametrize(
     ("corrupt_history", "check"),
     [
@@ -143,6 +162,10 @@ def refuse_after_drain(history: History) -> None:
         (lose_one_watt_hour, checks.check_books_balance),
         (start_with_damaged_register, checks.check_damaged_registers_are_refused),
         (refuse_after_drain, checks.check_service_recovers),
+        (show_one_watt_hour_more, balance_checks.check_phone_balances_equal_books),
+        (overcharge_session, balance_checks.check_member_money),
+        (pay_forked_charger, balance_checks.check_payouts),
+        (post_entry_twice, balance_checks.check_journal),
     ],
 )
 def test_check_detects_violation(

@@ -1,0 +1,77 @@
+"""Compares the phones' balances and the office's money with the top-ups that were bought and the chargers' ledger."""
+
+from collections import Counter
+from collections.abc import Iterator
+from decimal import Decimal
+from fractions import Fraction
+
+from history import FORKED_CHARGER, PAYOUT_MINOR_PER_KWH, PRICE_MINOR_PER_KWH, History
+from promise_checks import Check, get_reference_ledger, sum_caps, sum_spending
+
+
+def check_phone_balances_equal_books(history: History) -> Iterator[str]:
+    """Each phone, restored or not, shows the office's balance to the watt-hour. Cloned wallets are exempt."""
+    caps_wh, spent_wh = sum_caps(history), sum_spending(get_reference_ledger(history))
+    for phone, balance in history.final_balances.items():
+        if (driver := balance["driver"]) in history.cloned_drivers:
+            continue
+        statement = history.final_statements[driver]
+        office_wh = statement["closing"]["credit_wh"]
+        expected_wh = caps_wh[driver] - spent_wh[driver] - statement["balance"]["written_off_wh"]
+        available_wh = sum(credit["amount_wh"] for credit in balance["available"]) + balance["reserve_wh"]
+        if not balance["total_wh"] == available_wh == office_wh == expected_wh:
+            yield f"{phone} shows {balance}, for {office_wh=} and {expected_wh=}"
+
+
+def check_member_money(history: History) -> Iterator[str]:
+    """What each member paid equals the cost of their sessions plus the value of their remaining credit."""
+    caps_wh, spent_wh = sum_caps(history), sum_spending(get_reference_ledger(history))
+    for driver, statement in history.final_statements.items():
+        closing, expected_minor = statement["closing"], Fraction(caps_wh[driver] * PRICE_MINOR_PER_KWH, 1_000)
+        paid_minor = sum(payment["amount_minor"] for payment in statement["payments"])
+        cost_minor = sum(session["cost_minor"] for session in statement["sessions"])
+        if not expected_minor == paid_minor == cost_minor + closing["credit_minor"] + closing["written_off_minor"]:
+            yield f"{driver=} has {paid_minor=}, {cost_minor=} and {closing}, for expected_minor={expected_minor}"
+        # Each session is rounded to a whole minor unit, and so is the credit that was written off.
+        max_error_minor = Fraction(len(statement["sessions"]) + 1, 2)
+        if abs(cost_minor - Fraction(spent_wh[driver] * PRICE_MINOR_PER_KWH, 1_000)) > max_error_minor:
+            yield f"{driver=} has {cost_minor=} for spent_wh={spent_wh[driver]}"
+
+
+def check_payouts(history: History) -> Iterator[str]:
+    """Each host is owed the payout for the final sales of its charger, and only the forked charger's is withheld."""
+    payouts = {payout["charger"]: payout for payout in history.final_payouts}
+    for charger, rows in get_reference_ledger(history).items():
+        payout, sold_wh = payouts[charger], sum(row.debit_wh for row in rows)
+        withheld_wh = sold_wh if charger == FORKED_CHARGER else 0
+        for field, energy_wh in [("withheld_minor", withheld_wh), ("payable_minor", sold_wh - withheld_wh)]:
+            if abs(payout[field] - Fraction(energy_wh * PAYOUT_MINOR_PER_KWH, 1_000)) >= 1:
+                yield f"{field} of {payout} does not match {energy_wh=}"
+
+
+def check_journal(history: History) -> Iterator[str]:
+    """The exported journal adds up to the reported accounts, and those to the top-ups, statements and payouts."""
+    totals_minor: Counter[str] = Counter()
+    for entry in history.final_journal:
+        amount_minor = int(Decimal(entry["amount"]) * 100)
+        totals_minor[entry["debit"]] += amount_minor
+        totals_minor[entry["credit"]] -= amount_minor
+    statements = history.final_statements.values()
+    payout_minor = sum(payout["payable_minor"] + payout["withheld_minor"] for payout in history.final_payouts)
+    expected_minor = {
+        "cash": sum_caps(history).total() * PRICE_MINOR_PER_KWH // 1_000,
+        "prepaid_credit": -sum(statement["closing"]["credit_minor"] for statement in statements),
+        "written_off_credit": -sum(statement["closing"]["written_off_minor"] for statement in statements),
+        "revenue": -sum(session["cost_minor"] for statement in statements for session in statement["sessions"]),
+        "host_costs": payout_minor,
+        "owed_to_hosts": -payout_minor,
+    }
+    reported_minor = {row["account"]: row["closing_minor"] for row in history.reconciliations[-1][-1]["accounts"]}
+    # A run has no bank payment, refund, make-good or VAT, so every other account must end at 0.
+    for account in sorted({*totals_minor, *expected_minor, *reported_minor}):
+        amounts_minor = [source.get(account, 0) for source in [totals_minor, reported_minor, expected_minor]]
+        if len(set(amounts_minor)) > 1:
+            yield f"{account=} has {amounts_minor=} in the journal, in the reconciliation and as expected"
+
+
+BALANCE_CHECKS: list[Check] = [check_phone_balances_equal_books, check_member_money, check_payouts, check_journal]
