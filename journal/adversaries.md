@@ -167,3 +167,34 @@ Seeds 0 to 9,999 at commit `d9c3b79`: no safety violation, progress checked on 9
 Log 9 belongs to a charger that sends garbage. With two liars and one destroyed member, a quorum of 10 of 13 needs every honest member. Member 15 had taken entries up to 20 at hour 99, and the last three never came with authorizations. The others voted for entry 17 from hour 150 on, from a shorter segment. Member 15 could not, probably because a segment keeps authorizations only for a suffix. So the entry waited, with equal ledgers everywhere, until hour 288, when a charger first accepted it, which takes a liar's statement. The trace ends 71 h later, while the accepts are still spreading.
 
 As in seed 7238, a liar chose when its own entry could become final. An honest origin's longer segment exists with its authorizations, and phones bring those. The test is unchanged, and both seeds still fail. Keeping a second, shorter segment of the tip's block would let such a member vote; that was not built.
+
+## Seeds 7238 and 9969: the deadline was wrong
+
+Both still failed after the change to one state machine, on the same entries. The swarm required equal ledgers at a fixed
+time, while tampered chargers stayed active until that time. No protocol with finality can meet that: a tampered charger
+may release an entry, or the vote that it lacks, so late that it becomes final at one charger with the trace's last
+contacts. `entry_that_a_tampered_charger_releases_on_the_last_day_converges_after_it` is such a trace. A faster product
+would only move the failure to other seeds.
+
+The replacement is in `tests/adversaries/convergence.rs`:
+
+- The trace runs as before. Every other check, and convergence of every honest log, keeps its deadline.
+- A difference in a tampered log fails too, unless the entry first became final at an honest charger in the last 4 days:
+  two passes of the drain, for the accept by a blocking set and for the quorum of accepts.
+- In that case the last 8 days are repeated without the tampered chargers, and the whole old check must then pass.
+
+Two traces show that it fails on a late honest entry and on an overdue tampered one. Both seeds are stored under `cases/`
+as release 0.1.0 generated and planned them. When this was written, both needed the continuation, and passed.
+
+## Adversaries against isolation
+
+Each was run against the code before its fix, on seeds 0 to 59 of the swarm with simultaneous contacts.
+
+| Kind | Fault | Caught by | Seeds that failed |
+| --- | --- | --- | --- |
+| `hidden_fork`, `split_authorizations` | C2 | `receipts_durable`: honest logs never became final | 37 |
+| `padding`, `false_initial_hash` | C5, C6 | New invariants: no relayed statement or evidence above 3% of a window; no contact of honest parties fails | 19 |
+
+The first two need a colluding phone that visits each victim: an honest phone would carry one victim's entry to others.
+The swarm gives them to extra chargers that nobody trusts, so that progress is still demanded. The kinds that a seed draws
+from are frozen, so old seeds keep their scenarios.

@@ -33,3 +33,24 @@ finality was 1.05 (p50) and 1.02 (p99) of the limit. SIGKILL keeps the page cach
 
 On `small`, with atomic replaces; `scale.md` has what replaced them. On the shared disk a contact took 40 ms, and on tmpfs 5.9 ms, so the disk accounts for
 most of it; the journal's own fsync is 2.9 ms of the 40. On tmpfs the run used 8 of its 10 cores.
+
+## The production service, and overlapping contacts
+
+Honest chargers now run the service's event loop and `serve_contact`. Length prefixes remain only where one end is
+hostile or is about to be killed. With `--max-overlap 0` the record still equals the simulator's, byte counts included,
+although the service reads 32 kB at a time and the simulator delivers whole messages.
+
+The width of a turn was chosen from the longest chain of dependent events, computed from the scenario files without faults:
+
+| Trace seconds, contacts per turn | `full-faults` 2 (2,911,204 events) | `roaming` 2 (698,310) |
+| --- | --- | --- |
+| 0, 1 | 33,210 | 31,585 |
+| 30, 8 | 18,556 | 21,218 |
+| 120, 8 | 9,025 | 11,410 |
+| 600, 4 | 8,554 | 8,335 |
+| **600, 8** | **4,665** | **4,901** |
+| 600, 16 | 3,102 | 3,787 |
+| 3,600, 16 | 2,159 | 2,114 |
+
+The field's own overlap, 30 s, gains less than a factor of 2. Eight phones is the load for which a charger's memory is
+measured. Updates can move back in trace time by up to 600 s per hop, against days to finality.

@@ -181,3 +181,13 @@ Not fixed:
   check never follows its peripheral members.
 - In 6 of 2,500 seeds one contact at a fork ended with more than eight invalid signatures. That rate fits a collision of the
   one-byte fingerprints, which was not confirmed. The seeded test tolerates such a contact, and demands convergence after it.
+
+## Balances on phones, and money
+
+`tests/robustness/balance_checks.py` was written without having written the wallet or the books. It derives what each
+figure must be from the top-ups that the clients bought and from a charger's exported ledger, at 43 and 31 minor units per
+kWh. Phones, restored ones included, matched the office to the watt-hour at the first run, on seeds 1 and 2.
+
+One guess was wrong: that a member's session costs add up to within one minor unit of energy times price. They differed by
+up to 5 in 59,697, because each session is rounded for its own record and the remainder stays in the member's credit. No
+money is lost: payments equal costs plus credit exactly, which the check requires. Payouts are within one minor unit.
