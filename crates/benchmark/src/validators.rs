@@ -1,0 +1,61 @@
+//! Who validates which logs in the synthetic cooperative.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::Founding;
+use cowbridge_protocol::{ChargerId, ChargerInfo};
+
+pub const LOG_COUNT: u32 = 1_800;
+const VALLEY_COUNT: u32 = 40;
+pub const LOGS_PER_VALLEY: u32 = LOG_COUNT / VALLEY_COUNT;
+/// The planner gives a cooperative of this size about 530 signers.
+const SIGNERS_PER_VALLEY: u32 = 13;
+const MEMBER_COUNT: u32 = 59;
+const THRESHOLD: u32 = 38;
+/// The valleys form a ring, and a set draws its members from this many neighbours.
+const VALLEYS_PER_SET: u32 = 10;
+
+/// One quorum set per valley.
+pub struct Validators(Vec<QuorumSet>);
+
+impl Validators {
+    /// Charger 0 is a member of some sets if `includes_first_charger`.
+    pub fn new(includes_first_charger: bool) -> Self {
+        let build_set = |valley: u32| {
+            let select_member = |index: u32| {
+                let (rank, offset) = (index / VALLEYS_PER_SET, index % VALLEYS_PER_SET);
+                let home = (valley + VALLEY_COUNT + offset - VALLEYS_PER_SET / 2) % VALLEY_COUNT;
+                let signer_index = (rank + offset * MEMBER_COUNT.div_ceil(VALLEYS_PER_SET)) % SIGNERS_PER_VALLEY;
+                home * LOGS_PER_VALLEY + signer_index + u32::from(!includes_first_charger)
+            };
+            QuorumSet::new_flat(THRESHOLD, BTreeSet::from_iter((0..MEMBER_COUNT).map(select_member)))
+        };
+        Self((0..VALLEY_COUNT).map(build_set).collect())
+    }
+
+    pub fn describe_charger(charger: ChargerId) -> ChargerInfo {
+        ChargerInfo { valley: format!("V{}", charger / LOGS_PER_VALLEY), ..Founding::describe_charger(charger) }
+    }
+
+    pub fn list_signers(&self) -> BTreeSet<ChargerId> {
+        self.0.iter().flat_map(|set| &set.validators).copied().collect()
+    }
+
+    /// Returns the sets that name `signer`, each with the logs of its valley.
+    pub fn list_valleys(&self, signer: ChargerId) -> impl Iterator<Item = (&QuorumSet, Range<ChargerId>)> {
+        let valleys = (0..VALLEY_COUNT).map(|valley| valley * LOGS_PER_VALLEY..(valley + 1) * LOGS_PER_VALLEY);
+        self.0.iter().zip(valleys).filter(move |(set, _)| set.validators.contains(&signer))
+    }
+
+    /// Returns the tables of a charger's configuration.
+    pub fn format_toml(&self) -> String {
+        let format_table = |(name, set): (String, &QuorumSet)| {
+            let names = Vec::from_iter(set.validators.iter().map(|&id| Founding::describe_charger(id).name));
+            format!("[{name}]\nthreshold = {THRESHOLD}\nvalidators = {names:?}\n")
+        };
+        let valley_tables = self.0.iter().enumerate().map(|(valley, set)| (format!("valley_quorum_sets.V{valley}"), set));
+        [("quorum_set".to_owned(), &self.0[0])].into_iter().chain(valley_tables).map(format_table).collect()
+    }
+}
