@@ -7,6 +7,7 @@ mod origin;
 mod recovery;
 mod roofline;
 mod service;
+mod validators;
 mod worker;
 mod world;
 
@@ -56,7 +57,7 @@ struct Arguments {
     /// Contacts a day. The average charger has 67.
     #[arg(long, default_value_t = 67, value_parser = clap::value_parser!(u32).range(i64::from(VISITOR_COUNT)..=86_400))]
     daily_contacts: u32,
-    /// Put the charger into the backbone.
+    /// Make the charger a validator.
     #[arg(long)]
     voter: bool,
     /// Rounds of eight concurrent phones against the service.
@@ -175,6 +176,8 @@ impl Benchmark {
             samples.push(sample);
         }
         self.print_contacts("typical", &samples, &phone_samples);
+        let contact_s = compute_mean(&samples, |sample| sample.charger_cpu_time.as_secs_f64());
+        println!("day: charger_cpu_s={:.2}", contact_s * f64::from(self.arguments.daily_contacts));
         let inspection = worker.inspect_charger()?;
         let held_entry_count: u64 = inspection.held_lengths.iter().copied().map(u64::from).sum();
         println!(

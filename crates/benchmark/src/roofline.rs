@@ -18,8 +18,8 @@ const BATCH_SIZE: usize = 200;
 const FSYNC_COUNT: f64 = 4.0;
 /// Key generation, key exchange, and the signatures of both ends and of the receipt, in single verifications.
 const HANDSHAKE_SIGNATURE_COUNT: f64 = 4.0;
-/// A statement's digests cover 32 bytes of each of 1,800 logs, in blocks of 64 bytes.
-const DIGEST_HASH_COUNT: f64 = 900.0;
+/// A statement's digests cover 32 bytes of each of about 204 logs, in blocks of 64 bytes.
+const DIGEST_HASH_COUNT: f64 = 102.0;
 
 /// What went one way.
 #[derive(Clone, Copy, Default)]

@@ -1,18 +1,17 @@
-//! Everything outside the measured charger: the other logs, the office's grants and the backbone's statements.
+//! Everything outside the measured charger: the other logs, the office's grants and the validators' statements.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Founding, ScriptedCharger, UniformDraft, derive_key};
+use cowbridge_harness::{Founding, ScriptedCharger, derive_key};
 use cowbridge_node::{Network, provision_identity};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, PlugIn, Region};
 use cowbridge_protocol::{
     ChargerId, Claim, Directory, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord,
-    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SegmentWriter, SharedCache,
+    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SegmentWriter, SharedCache, LogClaims, SectionDraft, Statement, StatementDraft,
 };
 use cowbridge_runtime::{FileFormat, GenesisFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
@@ -23,16 +22,16 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::origin::{DAY_S, DRIVER_COUNT, Origin, add_transfer, compute_total_wh, count_grants};
+use crate::validators::{LOG_COUNT, LOGS_PER_VALLEY, Validators};
 
 pub const HOUR_S: i64 = 3_600;
 pub const MEASURED_CHARGER: ChargerId = 0;
 /// The drivers who visit the measured charger. They follow the synthetic ones in the genesis file.
 pub const VISITOR_COUNT: u32 = 24;
-const LOG_COUNT: u32 = 1_800;
 const DAILY_SESSION_COUNT: f64 = 120_000.0;
 const ACCOUNTS_PER_DRIVER: f64 = 9.0;
-const BACKBONE_SIZE: u32 = 43;
-const BACKBONE_THRESHOLD: u32 = 29;
+/// Signers fall into this many classes, each half an hour further from the origins than the one before.
+const LAG_CLASS_COUNT: i64 = 43;
 const STATEMENT_INTERVAL_S: i64 = 2 * HOUR_S;
 const MESSAGE_BYTES: usize = 32 * 1_024;
 
@@ -43,7 +42,7 @@ pub struct World {
     founding: Founding,
     cache: Arc<SharedCache>,
     genesis: GenesisFile,
-    quorum_set: QuorumSet,
+    validators: Validators,
     origins: Vec<Origin>,
     history_s: i64,
     pub elapsed_s: i64,
@@ -55,7 +54,7 @@ pub struct World {
 }
 
 impl World {
-    /// The measured charger is in the backbone if `is_voter`.
+    /// The measured charger is a validator if `is_voter`.
     pub fn new(start_time: i64, history_s: i64, is_voter: bool) -> Self {
         // Log-normal rates, with which the busiest tenth of the chargers has about 40% of the sessions.
         let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -81,17 +80,16 @@ impl World {
         for (driver, opening) in origins.par_iter().flat_map_iter(Origin::list_openings).collect::<Vec<_>>() {
             openings.0[driver as usize].openings.push(opening);
         }
-        let chargers = (0..LOG_COUNT).map(Founding::describe_charger).collect();
+        let chargers = (0..LOG_COUNT).map(Validators::describe_charger).collect();
         let (genesis, office_identity) = create_genesis(derive_key("office", 0), start_time, chargers, &openings);
         let cache = Arc::<SharedCache>::default();
         let directory = Directory::new(genesis.roster.clone()).with_cache(cache.clone());
         let region = Region::new(directory.clone());
-        let first_member = u32::from(!is_voter);
         Self {
             founding: Founding { network: Network { directory, openings: openings.into() }, region, office_identity },
             cache,
             genesis: GenesisFile { genesis, enrolments: Vec::new() },
-            quorum_set: QuorumSet::new_flat(BACKBONE_THRESHOLD, first_member..first_member + BACKBONE_SIZE),
+            validators: Validators::new(is_voter),
             origins,
             history_s,
             elapsed_s: 0,
@@ -117,11 +115,9 @@ impl World {
         self.genesis.write(&directory.join("genesis"))?;
         let identity = self.founding.derive_identity(MEASURED_CHARGER);
         provision_identity(&mut FileDisk::open(&directory.join("secure"))?, &identity)?;
-        let names = Vec::from_iter(self.quorum_set.validators.iter().map(|&id| Founding::describe_charger(id).name));
         let config = format!(
             "genesis = 'genesis'\ndata_directory = 'data'\nsecure_directory = 'secure'\nlisten = '127.0.0.1:0'\n\
-             meter = 'full'\nsession_duration_s = 1\n[quorum_set]\nthreshold = {BACKBONE_THRESHOLD}\n\
-             validators = {names:?}\n"
+             meter = 'full'\nsession_duration_s = 1\n{}", self.validators.format_toml()
         );
         let path = directory.join("charger.toml");
         std::fs::write(&path, config)?;
@@ -198,26 +194,31 @@ impl World {
     /// Votes trail an entry's arrival at the measured charger by 12 to 33 h, and accepts by another 24 h.
     fn sign_statement(&self, signer: ChargerId) -> Vec<u8> {
         let is_history = self.elapsed_s <= self.history_s;
-        let offset_s = i64::from(signer) * STATEMENT_INTERVAL_S / i64::from(BACKBONE_SIZE);
+        let lag_class = i64::from(signer) % LAG_CLASS_COUNT;
+let offset_s = lag_class * STATEMENT_INTERVAL_S / LAG_CLASS_COUNT;
         let signing_s =
             self.elapsed_s - if is_history { 0 } else { (self.elapsed_s + offset_s) % STATEMENT_INTERVAL_S };
-        let vote_lag_s = 12 * HOUR_S + i64::from(signer) * HOUR_S / 2;
+        let vote_lag_s = 12 * HOUR_S + lag_class * HOUR_S / 2;
         let [voted, accepted] = [vote_lag_s, vote_lag_s + DAY_S].map(|lag_s| {
             let claim_s = (signing_s - lag_s).max(self.history_s);
             self.past_claims.range(..=claim_s).next_back().expect("past_claims starts at 0").1
         });
-        let claims = Vec::from_iter(voted.iter().zip(accepted).map(|(&voted, &accepted)| [voted, accepted]));
         let counter = 1 + (signing_s.max(self.history_s.min(self.elapsed_s)) / 60) as u32;
-        let draft = UniformDraft { signer, counter, quorum_set: &self.quorum_set, claims: &claims, singles: &[] };
-        self.founding.sign_statement(&draft).as_bytes().to_vec()
+        let describe_log = |log: ChargerId| {
+            LogClaims { log, claims: [voted[log as usize], accepted[log as usize]], is_stopped: false, is_single: false }
+        };
+        let valleys = self.validators.list_valleys(signer);
+        let sections = valleys.map(|(quorum_set, logs)| SectionDraft { quorum_set, logs: logs.map(describe_log).collect() });
+        let draft = StatementDraft { signer, counter, sections: sections.collect(), ..StatementDraft::default() };
+        Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
     }
 
     fn list_signers(&self) -> impl Iterator<Item = ChargerId> {
-        self.quorum_set.validators.iter().copied().filter(|&signer| signer != MEASURED_CHARGER)
+        self.validators.list_signers().into_iter().filter(|&signer| signer != MEASURED_CHARGER)
     }
 
     /// Returns what the measured charger lacks: all grants, and part `index` of `part_count` of the statements and of
-    /// the groups of logs. History comes without authorizations.
+    /// the valleys. History comes without authorizations.
     pub fn collect_news(&self, index: u32, part_count: u32) -> Vec<Message> {
         let is_selected = |number: u32| number % part_count == index % part_count;
         let chains = self.delivered_grant_count / RECORD_CHAIN_LENGTH
@@ -229,7 +230,7 @@ impl World {
         messages.par_extend(signers.into_par_iter().map(|signer| Message::Statement(self.sign_statement(signer))));
         let authorized_start = if self.elapsed_s <= self.history_s { u32::MAX } else { 0 };
         let mut writer = SegmentWriter::default();
-        for origin in self.origins.iter().filter(|origin| is_selected(origin.log / 32)) {
+        for origin in self.origins.iter().filter(|origin| is_selected(origin.log / LOGS_PER_VALLEY)) {
             for segment in origin.list_undelivered() {
                 writer.write(segment, origin.delivered_length, authorized_start, true);
                 if writer.count_bytes() >= MESSAGE_BYTES {
