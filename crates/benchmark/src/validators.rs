@@ -55,7 +55,8 @@ impl Validators {
             let names = Vec::from_iter(set.validators.iter().map(|&id| Founding::describe_charger(id).name));
             format!("[{name}]\nthreshold = {THRESHOLD}\nvalidators = {names:?}\n")
         };
-        let valley_tables = self.0.iter().enumerate().map(|(valley, set)| (format!("valley_quorum_sets.V{valley}"), set));
+        let valley_tables =
+            self.0.iter().enumerate().map(|(valley, set)| (format!("valley_quorum_sets.V{valley}"), set));
         [("quorum_set".to_owned(), &self.0[0])].into_iter().chain(valley_tables).map(format_table).collect()
     }
 }

@@ -10,8 +10,9 @@ use cowbridge_node::{Network, provision_identity};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, PlugIn, Region};
 use cowbridge_protocol::{
-    ChargerId, Claim, Directory, Grant, GrantKind, Opening, OpeningMember, Openings, PrivateRecord,
-    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SegmentWriter, SharedCache, LogClaims, SectionDraft, Statement, StatementDraft,
+    ChargerId, Claim, Directory, Grant, GrantKind, LogClaims, Opening, OpeningMember, Openings, PrivateRecord,
+    RECORD_CHAIN_LENGTH, Record, RecordContent, RecordRun, SectionDraft, SegmentWriter, SharedCache, Statement,
+    StatementDraft,
 };
 use cowbridge_runtime::{FileFormat, GenesisFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
@@ -117,7 +118,8 @@ impl World {
         provision_identity(&mut FileDisk::open(&directory.join("secure"))?, &identity)?;
         let config = format!(
             "genesis = 'genesis'\ndata_directory = 'data'\nsecure_directory = 'secure'\nlisten = '127.0.0.1:0'\n\
-             meter = 'full'\nsession_duration_s = 1\n{}", self.validators.format_toml()
+             meter = 'full'\nsession_duration_s = 1\n{}",
+            self.validators.format_toml()
         );
         let path = directory.join("charger.toml");
         std::fs::write(&path, config)?;
@@ -195,7 +197,7 @@ impl World {
     fn sign_statement(&self, signer: ChargerId) -> Vec<u8> {
         let is_history = self.elapsed_s <= self.history_s;
         let lag_class = i64::from(signer) % LAG_CLASS_COUNT;
-let offset_s = lag_class * STATEMENT_INTERVAL_S / LAG_CLASS_COUNT;
+        let offset_s = lag_class * STATEMENT_INTERVAL_S / LAG_CLASS_COUNT;
         let signing_s =
             self.elapsed_s - if is_history { 0 } else { (self.elapsed_s + offset_s) % STATEMENT_INTERVAL_S };
         let vote_lag_s = 12 * HOUR_S + lag_class * HOUR_S / 2;
@@ -204,11 +206,15 @@ let offset_s = lag_class * STATEMENT_INTERVAL_S / LAG_CLASS_COUNT;
             self.past_claims.range(..=claim_s).next_back().expect("past_claims starts at 0").1
         });
         let counter = 1 + (signing_s.max(self.history_s.min(self.elapsed_s)) / 60) as u32;
-        let describe_log = |log: ChargerId| {
-            LogClaims { log, claims: [voted[log as usize], accepted[log as usize]], is_stopped: false, is_single: false }
+        let describe_log = |log: ChargerId| LogClaims {
+            log,
+            claims: [voted[log as usize], accepted[log as usize]],
+            is_stopped: false,
+            is_single: false,
         };
         let valleys = self.validators.list_valleys(signer);
-        let sections = valleys.map(|(quorum_set, logs)| SectionDraft { quorum_set, logs: logs.map(describe_log).collect() });
+        let sections =
+            valleys.map(|(quorum_set, logs)| SectionDraft { quorum_set, logs: logs.map(describe_log).collect() });
         let draft = StatementDraft { signer, counter, sections: sections.collect(), ..StatementDraft::default() };
         Statement::sign(self.founding.get_directory(), &derive_key("charger", signer), &draft).as_bytes().to_vec()
     }
@@ -245,7 +251,11 @@ let offset_s = lag_class * STATEMENT_INTERVAL_S / LAG_CLASS_COUNT;
     /// Gives `news` to a phone in a contact with a scripted charger.
     pub fn load_phone(&self, phone: &mut Phone, news: &[Message]) -> Result<()> {
         let plug_in = PlugIn { window_bytes: 3 * DEFAULT_WINDOW_BYTES, ..self.plan_plug_in(0) };
-        let (mut source, _) = ScriptedCharger::connect(&self.founding, 1, phone, plug_in)?;
+        let (mut source, answers) = ScriptedCharger::connect(&self.founding, 1, phone, plug_in)?;
+        if answers.iter().any(|answer| matches!(answer, Message::Customer(_))) {
+            // The wallet asks for a report of its account, which this source does not have.
+            source.exchange(phone, &[Message::Refusal(cowbridge_sync::Refusal::Recovering)])?;
+        }
         let request_statement = |signer| StatementPosition {
             signer,
             counter: u32::MAX,

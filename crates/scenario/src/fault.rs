@@ -62,11 +62,16 @@ pub enum FaultKind {
     FalseInitialHash,
     /// The phone sends well-formed payments and orders with a wrong field.
     ForgePayment,
+    /// Reports debts, and balances at other chargers, that do not exist.
+    InventDebt,
+    /// The office continues on a new computer from a backup that is `age_s` old. At `until` the treasurer stops waiting
+    /// for lost records. The target is ignored.
+    RestoreOffice { age_s: i64 },
 }
 
 impl FaultKind {
     /// Every kind, with zero or empty arguments.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::Crash,
         Self::Pause,
         Self::OldDisk { age_s: 0 },
@@ -88,6 +93,8 @@ impl FaultKind {
         Self::Padding,
         Self::FalseInitialHash,
         Self::ForgePayment,
+        Self::InventDebt,
+        Self::RestoreOffice { age_s: 0 },
     ];
 
     /// Returns the kinds that a seed draws from. The list never changes, so that a seed always names the same scenario.
@@ -126,6 +133,8 @@ impl FaultKind {
             Self::Padding => "padding",
             Self::FalseInitialHash => "false_initial_hash",
             Self::ForgePayment => "forge_payment",
+            Self::InventDebt => "invent_debt",
+            Self::RestoreOffice { .. } => "restore_office",
         }
     }
 
@@ -145,6 +154,7 @@ impl FaultKind {
                 | SplitAuthorizations
                 | Padding
                 | FalseInitialHash
+                | InventDebt
         )
     }
 

@@ -220,6 +220,7 @@ impl Generator<'_> {
             let until = (!is_permanent).then(|| time + rng.random_range(600..half_s));
             let kind = match kind {
                 FaultKind::OldDisk { .. } => FaultKind::OldDisk { age_s: rng.random_range(1..=time) },
+                FaultKind::RestoreOffice { .. } => FaultKind::RestoreOffice { age_s: rng.random_range(1..=time) },
                 FaultKind::ClockSkew { .. } => {
                     FaultKind::ClockSkew { offset_s: rng.random_range(-400 * DAY_S..400 * DAY_S) }
                 }

@@ -182,11 +182,13 @@ fn parse_fault_kind(row: &Row, chargers: &[Charger]) -> Result<FaultKind, TableE
     let kind = FaultKind::from_name(name.require_text()?).ok_or_else(|| {
         name.reject(format!("is not one of {}", FaultKind::ALL.map(|kind| kind.get_name()).join(", ")))
     })?;
+    let parse_age = || match parse_seconds(argument)? {
+        ..0 => Err(argument.reject("is a negative age")),
+        age_s => Ok(age_s),
+    };
     match (kind, argument.get_text()?) {
-        (FaultKind::OldDisk { .. }, _) => match parse_seconds(argument)? {
-            ..0 => Err(argument.reject("is a negative age")),
-            age_s => Ok(FaultKind::OldDisk { age_s }),
-        },
+        (FaultKind::OldDisk { .. }, _) => Ok(FaultKind::OldDisk { age_s: parse_age()? }),
+        (FaultKind::RestoreOffice { .. }, _) => Ok(FaultKind::RestoreOffice { age_s: parse_age()? }),
         (FaultKind::ClockSkew { .. }, _) => Ok(FaultKind::ClockSkew { offset_s: parse_seconds(argument)? }),
         (kind, "") => Ok(kind),
         (FaultKind::Equivocate { .. }, valley) if chargers.iter().any(|charger| charger.valley == valley) => {

@@ -42,9 +42,9 @@ impl Scenario {
                 self.get_charger_id(row.target)
             };
             let argument = match &row.kind {
-                FaultKind::OldDisk { age_s: seconds } | FaultKind::ClockSkew { offset_s: seconds } => {
-                    Some(seconds.to_string())
-                }
+                FaultKind::OldDisk { age_s: seconds }
+                | FaultKind::RestoreOffice { age_s: seconds }
+                | FaultKind::ClockSkew { offset_s: seconds } => Some(seconds.to_string()),
                 FaultKind::Equivocate { valley } => valley.clone(),
                 _ => None,
             };

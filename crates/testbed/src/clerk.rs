@@ -1,5 +1,7 @@
 //! The office in a replay: it sells credit, and a courier phone connects it to the first charger.
 
+use std::collections::BTreeMap;
+
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::Disks;
@@ -26,13 +28,16 @@ pub struct OfficeClerk {
     /// Those that are not published yet.
     pub plan_changes: Vec<PlanChange>,
     pub office: Office,
+    pub(crate) policy: QuorumPolicy,
     courier: Phone,
     /// The office settles no advances after this, so that the ledger stops growing before the replay ends.
     last_sale_time: i64,
     pub(crate) past_traffic: Traffic,
     pub(crate) have_caps_changed: bool,
     /// The scenario's index of each driver number.
-    pub driver_indexes: Vec<u32>,
+    pub driver_indexes: BTreeMap<DriverId, u32>,
+    /// The drivers enrolled since the founding, in order, each with their index in the scenario.
+    pub enrolments: Vec<(DriverId, u32)>,
     pub grants: Vec<audit::Grant>,
 }
 
@@ -81,17 +86,19 @@ impl OfficeClerk {
                 energy_wh: visit.delivered_wh,
             })),
             have_caps_changed: false,
-            driver_indexes: (0..world.network.openings.0.len() as u32).collect(),
             plan_changes: Vec::new(),
+            driver_indexes: (0..world.network.openings.0.len() as u32).map(|driver| (driver, driver)).collect(),
+            enrolments: Vec::new(),
+            policy,
             grants: opening_grants.collect(),
         })
     }
 
-    fn find_number(&self, driver: u32) -> Option<DriverId> {
-        let is_founder = self.driver_indexes.get(driver as usize) == Some(&driver);
+    pub(crate) fn find_number(&self, driver: u32) -> Option<DriverId> {
+        let is_founder = self.driver_indexes.get(&driver) == Some(&driver);
         is_founder
             .then_some(driver)
-            .or_else(|| Some(self.driver_indexes.iter().position(|&index| index == driver)? as DriverId))
+            .or_else(|| Some(*self.driver_indexes.iter().rfind(|(_, index)| **index == driver)?.0))
     }
 
     /// Enrols the driver at their first top-up. `topup_index` serves as the payment reference.
@@ -103,8 +110,9 @@ impl OfficeClerk {
         time: i64,
     ) -> anyhow::Result<WalletUpdate> {
         if self.find_number(driver).is_none() {
-            self.office.enroll_driver(request.key, time)?;
-            self.driver_indexes.push(driver);
+            let number = self.office.enroll_driver(request.key, time)?.driver;
+            self.driver_indexes.insert(number, driver);
+            self.enrolments.push((number, driver));
         }
         let update = self.office.top_up(request, &topup_index.to_string(), time)?;
         let amount_wh = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
@@ -124,6 +132,11 @@ impl OfficeClerk {
             run_contact(&mut self.courier, plug_in, radio, &mut Metrics::default())?;
             self.visit_office(plug_in)?;
         }
+        self.office.sign_corrections(time)?;
+        if self.office.count_missing_records() > 0 {
+            // A lost record may have done the remaining duties already.
+            return Ok(());
+        }
         for PlanChange { sets, is_regional, .. } in self.plan_changes.extract_if(.., |change| change.time <= time) {
             let sets = sets.iter().map(|(valley, set)| (valley.as_str(), set.as_ref())).collect();
             self.office.publish_plans(self.office.draft_plans(&sets, is_regional)?, time)?;
@@ -134,7 +147,7 @@ impl OfficeClerk {
             self.have_caps_changed |= self.office.fit_allowances(time)? > 0;
         }
         for replacement in self.office.replace_stranded_credit(time)? {
-            let (driver, amount_wh) = (self.driver_indexes[replacement.driver as usize], replacement.amount_wh);
+            let (driver, amount_wh) = (self.driver_indexes[&replacement.driver], replacement.amount_wh);
             self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Replacement });
         }
         Ok(())
@@ -142,7 +155,7 @@ impl OfficeClerk {
 
     pub fn list_balances(&mut self) -> anyhow::Result<Vec<audit::Balance>> {
         let convert = |balance: cowbridge_office::Balance| audit::Balance {
-            driver: self.driver_indexes[balance.driver as usize],
+            driver: self.driver_indexes[&balance.driver],
             granted_wh: balance.granted_wh,
             spent_wh: balance.spent_wh,
             escrow_wh: balance.escrow_wh,

@@ -14,6 +14,7 @@ mod firmware;
 mod interleaving;
 mod meter;
 mod observer;
+mod office_restore;
 mod radio;
 mod schedule;
 mod sim;

@@ -94,7 +94,7 @@ pub fn list_differences(observer: u32, ends: &[LogEnd], reference: &[LogEnd]) ->
 /// numbers to the scenario's drivers.
 pub fn read_ledger(
     replica: &Replica,
-    driver_indexes: &[u32],
+    driver_indexes: &BTreeMap<u32, u32>,
     metrics: &mut Metrics,
 ) -> anyhow::Result<Vec<audit::LedgerRow>> {
     let mut rows = Vec::new();
@@ -117,7 +117,7 @@ pub fn read_ledger(
             let mut authorization_bytes = 0;
             for posting in entry.postings {
                 authorization_bytes += posting.kind.count_authorization_bytes();
-                let driver = driver_indexes.get(posting.driver as usize).copied();
+                let driver = driver_indexes.get(&posting.driver).copied();
                 push_row(posting.kind.get_name(), driver, posting.kind.get_debit_wh());
             }
             metrics.add(

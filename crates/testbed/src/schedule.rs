@@ -61,6 +61,12 @@ pub enum EventKind {
     },
     /// The office exchanges news with the first charger, and acts on it.
     OfficeRound,
+    /// Copies the office's data directory for the fault with this index.
+    BackUpOffice(usize),
+    /// Moves the office to that copy.
+    RestoreOffice(usize),
+    /// The treasurer stops waiting for lost records.
+    ResumeOffice,
     /// A stop of the colluding phone. It shares the office's position in the order of events, and nothing else.
     Accomplice {
         charger: u32,
@@ -108,6 +114,10 @@ impl Schedule {
                 FaultKind::OldDisk { age_s } => {
                     events.push(((time - age_s, 0), site(SiteEvent::CopyData(fault_index))));
                     outage(DataDirectory::Copy(fault_index))
+                }
+                FaultKind::RestoreOffice { age_s } => {
+                    events.push(((time - age_s, 0), EventKind::BackUpOffice(fault_index)));
+                    (EventKind::RestoreOffice(fault_index), Some(EventKind::ResumeOffice))
                 }
                 FaultKind::EmptyDisk => outage(DataDirectory::Empty),
                 FaultKind::Pause => (site(SiteEvent::Pause), Some(site(SiteEvent::Resume))),
@@ -168,7 +178,10 @@ impl Schedule {
             EventKind::Contact { index, .. } => {
                 [Some(scenario.contacts[index].charger as usize), to_party(scenario.contacts[index].driver)]
             }
-            EventKind::Retire { .. } => [office, None],
+            EventKind::Retire { .. }
+            | EventKind::BackUpOffice(_)
+            | EventKind::RestoreOffice(_)
+            | EventKind::ResumeOffice => [office, None],
             EventKind::OfficeRound => [Some(0), office],
             EventKind::Accomplice { charger, .. } => [Some(charger as usize), office],
         }

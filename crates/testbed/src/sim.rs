@@ -1,5 +1,6 @@
 //! The simulator: every actor in one process, on all cores, deterministic from its seed.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
@@ -47,6 +48,9 @@ struct Simulation<'a> {
     is_honest: Vec<bool>,
     drivers: Vec<Mutex<Driver>>,
     clerk: Mutex<OfficeClerk>,
+    office_disk: Mutex<MemoryDisk>,
+    /// By the index of the fault that restores them.
+    office_backups: Mutex<HashMap<usize, MemoryDisk>>,
     accomplice: Mutex<Accomplice>,
     plug_ins: Vec<OnceLock<audit::PlugIn>>,
     /// Ascending indexes of the sampled contacts, each with its entry once it has given a receipt.
@@ -102,7 +106,8 @@ pub fn simulate_with_hook(
         let phone = world.create_phone(driver, &histories, Box::new(MemoryDisk::new()))?;
         Ok(Mutex::new(Driver::new(driver, phone, &scenario.faults)))
     };
-    let mut office_disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
+    let office_disk = MemoryDisk::new();
+    let mut office_disks = Disks { data: Box::new(office_disk.clone()), secure: Box::new(MemoryDisk::new()) };
     provision_identity(&mut *office_disks.secure, &world.office_identity)?;
     let mut schedule = Schedule::new(scenario);
     let simulation = Simulation {
@@ -119,6 +124,8 @@ pub fn simulate_with_hook(
             .collect::<anyhow::Result<_>>()?,
         clerk: OfficeClerk::open(&world, scenario, policies[World::OFFICE_CHARGER as usize].clone(), office_disks)?
             .into(),
+        office_disk: office_disk.into(),
+        office_backups: Mutex::default(),
         accomplice: Mutex::default(),
         plug_ins: scenario.contacts.iter().map(|_| OnceLock::new()).collect(),
         samples: scenario.select_sampled_contacts().into_iter().map(|index| (index, OnceLock::new())).collect(),
@@ -191,6 +198,17 @@ impl Simulation<'_> {
                 Some(_) => Ok(()),
             },
             EventKind::Retire { charger } => Ok(self.clerk.lock().office.retire_charger(charger, time)?),
+            EventKind::BackUpOffice(fault_index) => {
+                self.office_backups.lock().insert(fault_index, self.office_disk.lock().copy_contents());
+                Ok(())
+            }
+            EventKind::RestoreOffice(fault_index) => {
+                let backup = self.office_backups.lock().remove(&fault_index).unwrap_or_default();
+                *self.office_disk.lock() = backup.clone();
+                let disks = Disks { data: Box::new(backup), secure: Box::new(MemoryDisk::new()) };
+                self.clerk.lock().restore_office(self.world, disks, time)
+            }
+            EventKind::ResumeOffice => Ok(self.clerk.lock().office.accept_records(time)?),
             EventKind::Accomplice { charger, visit } => {
                 let (mut site, network) = (self.sites[charger as usize].lock(), &self.world.office_identity.network);
                 site.host_contact(
@@ -301,6 +319,13 @@ impl Simulation<'_> {
         let mut metrics = Metrics::default();
         sites.iter().flat_map(|site| &site.metrics.counters).for_each(|(name, &amount)| metrics.add(name, amount));
         Schedule::count_outages(scenario, &mut metrics);
+        for (index, driver) in (0..).zip(&self.drivers).filter(|&(index, _)| !scenario.is_cheating(index)) {
+            if let Some((phone, number)) = driver.lock().get_phone().zip(clerk.find_number(index)) {
+                let shown_wh = phone.get_balance(scenario.get_end_time()).get_total_wh();
+                metrics.add("wallets.compared", 1);
+                metrics.add("wallets.mismatched", (clerk.office.sum_usable_wh(number).ok() != Some(shown_wh)).into());
+            }
+        }
         let get_log_ends = |charger| get_replica(charger).map(list_log_ends).unwrap_or_default();
         let first_ends = get_log_ends(0);
         let mut record = RunRecord {

@@ -148,9 +148,10 @@ impl<'a> Site<'a> {
             plan_failed_write(&self.fault_plan, seed, WRITES_PER_CONTACT);
         }
         let remaining_send_count = crash_seed.map_or(u64::MAX, |seed| 2 + seed / 30 % 5);
-        let is_up = firmware.begin_contact(preamble).is_ok();
+        // After a failure the firmware refuses the phone's first message.
+        _ = firmware.begin_contact(preamble);
         let mut radio = SiteRadio { firmware, reply: None, remaining_send_count };
-        let result = visit(is_up.then_some(&mut radio));
+        let result = visit(Some(&mut radio));
         match crash_seed {
             Some(seed) => self.kill_process(seed),
             // A failure here is a storage failure, after which the node refuses every contact by itself.

@@ -38,6 +38,8 @@ fn gives_the_record_of_the_simulator_under_disk_faults() {
         FaultKind::Destroy,
         FaultKind::LosePhone,
         FaultKind::CloneWallet,
+        FaultKind::RestoreOffice { age_s: 0 },
+        FaultKind::HiddenFork,
     ];
     let options = GeneratorOptions { charger_count: 12, valley_count: 3, fault_kinds, ..GeneratorOptions::default() };
     let fixture = Fixture::with_scenario(&options);

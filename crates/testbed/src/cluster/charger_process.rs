@@ -69,11 +69,7 @@ pub(super) struct Observation {
 
 impl ChargerOptions {
     fn open_disks(&self) -> io::Result<(Disks, Box<dyn Disk>)> {
-        let open_disk = |name| FileDisk::open(&self.directory.join(name)).map(Box::new);
-        Ok((
-            Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? },
-            open_disk(METER_DIRECTORY)?,
-        ))
+        Ok((open_disks(&self.directory)?, Box::new(FileDisk::open(&self.directory.join(METER_DIRECTORY))?)))
     }
 
     pub fn open_firmware(&self, world: &World) -> anyhow::Result<Box<dyn Firmware>> {
@@ -168,6 +164,11 @@ impl ChargerProcess {
 
 pub(super) fn measure_process_cpu_us() -> io::Result<u64> {
     Ok(Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?).as_micros() as u64)
+}
+
+pub(super) fn open_disks(directory: &Path) -> io::Result<Disks> {
+    let open_disk = |name| FileDisk::open(&directory.join(name)).map(Box::new);
+    Ok(Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? })
 }
 
 /// Removes `path` with its contents, if it exists.

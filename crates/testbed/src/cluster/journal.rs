@@ -52,6 +52,8 @@ pub(super) enum Entry {
     Metrics(Metrics),
     /// Durable before the office acts, so that a restart can finish the request.
     OfficeBegun(OfficeRequest),
+    /// The office has moved to the directory of the fault with this index.
+    OfficeRestored(usize),
     OfficeChanged(OfficeChange),
     Allowances(Vec<audit::Allowance>),
     /// The hosts that this one no longer waits for.

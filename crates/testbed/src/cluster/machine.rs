@@ -171,7 +171,7 @@ fn forward_reports(mut reports: BufReader<ChildStdout>, journal: &Journal, input
 }
 
 /// Replaces `destination` by a durable copy of the flat directory `source`. A missing `source` counts as empty.
-fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result<()> {
+pub(super) fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result<()> {
     remove_directory(destination)?;
     drop(FileDisk::open(destination)?);
     if source.exists() {

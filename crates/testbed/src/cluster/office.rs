@@ -1,19 +1,20 @@
 //! The office on the first host. Every request is idempotent, so a phone may repeat one whose answer it missed.
 
 use std::collections::HashSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cowbridge_audit as audit;
-use cowbridge_node::{Disks, provision_identity};
-use cowbridge_protocol::{PublicKey, TopUpRequest, WalletUpdate};
+use cowbridge_node::provision_identity;
+use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
 use super::Setup;
-use super::charger_process::{DATA_DIRECTORY, SECURE_DIRECTORY, remove_directory};
+use super::charger_process::{DATA_DIRECTORY, SECURE_DIRECTORY, open_disks, remove_directory};
 use super::journal::{Entry, Journal};
+use super::machine::copy_directory;
 use crate::{OfficeClerk, World};
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -26,14 +27,16 @@ pub(super) enum OfficeRequest {
 #[derive(Deserialize, Serialize)]
 pub(super) struct OfficeChange {
     pub grants: Vec<audit::Grant>,
-    pub driver_indexes: Vec<u32>,
+    enrolments: Vec<(DriverId, u32)>,
     topup_index: Option<usize>,
 }
 
 pub(super) struct JournaledOffice {
     clerk: OfficeClerk,
-    /// How many of `clerk.driver_indexes` the journal has. `clerk.grants` has only those that it lacks.
-    journaled_driver_count: usize,
+    /// The directory of the office's first computer. Those of later ones are beside it.
+    directory: PathBuf,
+    /// The index of the fault that has restored the office last.
+    restoring_fault: Option<usize>,
     journaled_topups: HashSet<usize>,
     journal: Arc<Journal>,
 }
@@ -50,20 +53,22 @@ impl JournaledOffice {
             remove_directory(directory)?;
             provision_identity(&mut FileDisk::open(&directory.join(SECURE_DIRECTORY))?, &world.office_identity)?;
         }
-        let open_disk = |name| FileDisk::open(&directory.join(name)).map(Box::new);
-        let disks = Disks { data: open_disk(DATA_DIRECTORY)?, secure: open_disk(SECURE_DIRECTORY)? };
+        let restoring_fault = entries
+            .iter()
+            .rev()
+            .find_map(|entry| if let Entry::OfficeRestored(index) = *entry { Some(index) } else { None });
+        let disks = open_disks(&locate_computer(directory, restoring_fault))?;
         let clerk = OfficeClerk::open(world, scenario, setup.build_policy(World::OFFICE_CHARGER), disks)?;
-        let mut office = Self { clerk, journaled_driver_count: 0, journaled_topups: HashSet::new(), journal };
+        let mut office =
+            Self { clerk, directory: directory.into(), restoring_fault, journaled_topups: HashSet::new(), journal };
         let mut interrupted_request = None;
         for entry in entries {
             match entry {
                 Entry::OfficeBegun(request) => interrupted_request = Some(request),
                 Entry::OfficeChanged(change) => {
-                    // The first change repeats the founding members and the opening balances.
+                    // The first change repeats the opening balances.
                     office.clerk.grants.clear();
-                    office.clerk.driver_indexes.truncate(office.journaled_driver_count);
-                    office.clerk.driver_indexes.extend(&change.driver_indexes);
-                    office.journaled_driver_count = office.clerk.driver_indexes.len();
+                    office.clerk.driver_indexes.extend(change.enrolments.iter().copied());
                     office.journaled_topups.extend(change.topup_index);
                     interrupted_request = None;
                 }
@@ -96,6 +101,22 @@ impl JournaledOffice {
         }
     }
 
+    pub fn back_up_office(&self, fault_index: usize) -> anyhow::Result<()> {
+        let source = locate_computer(&self.directory, self.restoring_fault).join(DATA_DIRECTORY);
+        copy_directory(&source, &locate_computer(&self.directory, Some(fault_index)).join(DATA_DIRECTORY))
+    }
+
+    pub fn restore_office(&mut self, world: &World, fault_index: usize, time: i64) -> anyhow::Result<()> {
+        // A power loss can keep the restoration and drop the event's completion.
+        if self.restoring_fault.replace(fault_index) == Some(fault_index) {
+            return Ok(());
+        }
+        let directory = locate_computer(&self.directory, self.restoring_fault);
+        remove_directory(&directory.join(SECURE_DIRECTORY))?;
+        self.clerk.restore_office(world, open_disks(&directory)?, time)?;
+        self.journal.commit(&Entry::OfficeRestored(fault_index))
+    }
+
     pub fn use_clerk<T>(&mut self, call: impl FnOnce(&mut OfficeClerk) -> T) -> T {
         let result = call(&mut self.clerk);
         self.journal_change(None);
@@ -104,11 +125,14 @@ impl JournaledOffice {
 
     fn journal_change(&mut self, topup_index: Option<usize>) {
         let grants = std::mem::take(&mut self.clerk.grants);
-        let driver_indexes = self.clerk.driver_indexes[self.journaled_driver_count..].to_vec();
-        self.journaled_driver_count = self.clerk.driver_indexes.len();
-        self.journal.append(&Entry::OfficeChanged(OfficeChange { grants, driver_indexes, topup_index }));
+        let enrolments = std::mem::take(&mut self.clerk.enrolments);
+        self.journal.append(&Entry::OfficeChanged(OfficeChange { grants, enrolments, topup_index }));
         if let Some(rows) = self.clerk.take_allowance_rows() {
             self.journal.append(&Entry::Allowances(rows));
         }
     }
+}
+
+fn locate_computer(first_directory: &Path, restoring_fault: Option<usize>) -> PathBuf {
+    restoring_fault.map_or(first_directory.into(), |index| first_directory.with_extension(index.to_string()))
 }

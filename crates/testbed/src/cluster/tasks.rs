@@ -12,7 +12,7 @@ use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_protocol::SharedCache;
 use cowbridge_protocol::codec::encode;
 use cowbridge_scenario::Scenario;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
 use super::charger_process::{ChargerOptions, measure_process_cpu_us};
@@ -226,6 +226,11 @@ impl<'a> Parties<'a> {
                 return self.journal.commit(&Entry::Completed { party, event: task.event, plug_in });
             }
             EventKind::Retire { charger } => self.use_clerk(|clerk| clerk.office.retire_charger(charger, time))?,
+            EventKind::BackUpOffice(fault_index) => self.lock_office().back_up_office(fault_index)?,
+            EventKind::RestoreOffice(fault_index) => {
+                self.lock_office().restore_office(&self.world, fault_index, time)?
+            }
+            EventKind::ResumeOffice => self.use_clerk(|clerk| clerk.office.accept_records(time))?,
             EventKind::Accomplice { charger, visit } => {
                 let preamble = Schedule::build_accomplice_preamble(self.scenario, charger, visit, time);
                 self.visit_charger(task, (charger, preamble), false, &mut Metrics::default(), |radio, _| {
@@ -251,7 +256,11 @@ impl<'a> Parties<'a> {
     }
 
     fn use_clerk<T>(&self, call: impl FnOnce(&mut OfficeClerk) -> T) -> T {
-        self.collector.as_ref().expect("the office is on the first host").office.lock().use_clerk(call)
+        self.lock_office().use_clerk(call)
+    }
+
+    fn lock_office(&self) -> MutexGuard<'_, JournaledOffice> {
+        self.collector.as_ref().expect("the office is on the first host").office.lock()
     }
 
     fn run_driver_event(

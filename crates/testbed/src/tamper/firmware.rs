@@ -199,6 +199,7 @@ impl TamperedFirmware {
             }
             FaultKind::Padding if is_last_turn => _ = messages.splice(0..0, self.padded_accusation.clone()),
             FaultKind::Padding => garbage::request_own_statements(id, messages),
+            FaultKind::InventDebt => return garbage::invent_debts(id, messages, rng),
             FaultKind::FalseInitialHash => {
                 // A phone that holds the true log would notice the conflict.
                 messages.retain(|message| !matches!(message, Message::Segments(_)));

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 const STALE_MESSAGE_COUNT: usize = 16;
 /// Just above what a link takes.
 const OVERSIZED_BYTES: usize = 257 * 1_024;
+const INVENTED_DEBT_WH: u32 = 5_000_000;
 const EXTREME_VALUES: [u32; 8] = [0, 1, 63, 64, 8_191, 1 << 29, u32::MAX / 2, u32::MAX];
 
 pub(super) fn is_news(message: &Message) -> bool {
@@ -229,4 +230,20 @@ pub(super) fn request_own_statements(charger: ChargerId, messages: &mut [Message
     if let Some(Message::Summary(wire)) = messages.last_mut() {
         wire.rewrite_statements(|positions| positions.push(want_signer(charger)));
     }
+}
+
+/// Makes each account report of `charger` claim a large debt there, and random figures for other chargers from entries
+/// that they have not written. Returns the number of reports.
+pub(super) fn invent_debts(charger: ChargerId, messages: &mut [Message], rng: &mut impl Rng) -> usize {
+    let mut report_count = 0;
+    for message in messages {
+        let Message::AccountReport(report) = message else { continue };
+        for (_, row) in report.rows.iter_mut().filter(|(log, _)| **log != charger) {
+            row.log_length += draw_extreme(rng) / 2;
+            (row.escrow_wh, row.debt_wh) = (draw_extreme(rng), draw_extreme(rng));
+        }
+        report.rows.entry(charger).or_default().debt_wh = INVENTED_DEBT_WH;
+        report_count += 1;
+    }
+    report_count
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use cowbridge_charger::Tuning;
-use cowbridge_scenario::{Contact, Fault, FaultKind, Scenario};
+use cowbridge_scenario::{Contact, DAY_S, Fault, FaultKind, Scenario, Topup};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -68,11 +68,25 @@ fn add_colluding_chargers(replay: &mut Replay, rng: &mut impl Rng) {
     }
 }
 
+/// Moves the office to a new computer. Every driver buys credit around that time, and again later, which returns the
+/// records that the office has lost.
+fn add_office_restore(scenario: &mut Scenario, rng: &mut impl Rng) {
+    let time = rng.random_range(1..DAY_S);
+    // A grant whose phone is lost too has no copy left, so that case needs a backup that is as recent as a mirror.
+    let max_age_s = if scenario.faults.iter().any(|fault| fault.kind == FaultKind::LosePhone) { 0 } else { time };
+    let kind = FaultKind::RestoreOffice { age_s: rng.random_range(0..=max_age_s) };
+    scenario.faults.push(Fault { time, until: Some(time + 7 * DAY_S), target: 0, kind });
+    for driver in 0..scenario.driver_ids.len() as u32 {
+        let times = [rng.random_range(1..2 * time), 2 * DAY_S];
+        scenario.topups.extend(times.map(|time| Topup { time, driver, amount_wh: 20_000 }));
+    }
+}
+
 fn draw_burst_replay(seed: u64) -> Replay {
     let (mut replay, rng) = (draw_replay(seed), &mut ChaCha8Rng::seed_from_u64(seed));
     rng.set_stream(2);
     for fault in replay.scenario.faults.iter_mut().filter(|fault| fault.kind.is_tampering()) {
-        let kinds = [FaultKind::Padding, FaultKind::FalseInitialHash];
+        let kinds = [FaultKind::Padding, FaultKind::FalseInitialHash, FaultKind::InventDebt];
         if rng.random() {
             fault.kind = kinds.choose(rng).unwrap().clone();
         }
@@ -80,6 +94,9 @@ fn draw_burst_replay(seed: u64) -> Replay {
     add_colluding_chargers(&mut replay, rng);
     add_cheating_drivers(&mut replay.scenario, rng);
     add_bursts(&mut replay.scenario, rng);
+    if rng.random_ratio(1, 3) {
+        add_office_restore(&mut replay.scenario, rng);
+    }
     replay.scenario.sort_by_time();
     if rng.random_ratio(3, 4) {
         replay.tuning = Tuning {

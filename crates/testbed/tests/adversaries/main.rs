@@ -1,5 +1,6 @@
 //! The production cores against tampered chargers, cheating drivers and broken machines, in the simulator.
 
+mod accounts;
 mod bursts;
 mod convergence;
 mod forks;
