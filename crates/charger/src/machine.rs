@@ -200,7 +200,9 @@ impl Charger {
             Vacancy::Unavailable => return Ok(None),
         }
         // A caller that accepts contacts also runs steps. Tools that only use the node compact within each commit.
-        self.node.defer_compaction();
+        if self.tuning.has_short_steps {
+            self.node.defer_compaction();
+        }
         self.node.set_max_resident_account_count(self.tuning.max_resident_account_count);
         let contact = ChargerContact::new(self, window_bytes, time)?;
         let scheduler = &mut self.scheduler;
@@ -313,7 +315,8 @@ impl Charger {
             Step::HandleMessages => {
                 let was_gossiping = contact.is_gossiping();
                 match contact.run_step(self, is_connector_available, time)? {
-                    Progress::NeedsInput if !was_gossiping || contact.is_done() => None,
+                    Progress::NeedsInput if !was_gossiping || contact.is_done() || !self.tuning.has_short_steps => None,
+                    Progress::Uploaded if !self.tuning.has_short_steps => Some(Step::HandleMessages),
                     Progress::NeedsInput => Some(Step::CheckEntries { next_log: 0, is_uploaded: false }),
                     Progress::Uploaded => Some(Step::CheckEntries { next_log: 0, is_uploaded: true }),
                     Progress::Committed => Some(Step::HandleMessages),

@@ -4,6 +4,9 @@
 /// the code that otherwise runs only at a large cooperative or a busy charger.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
+    /// Whether commits and compactions are divided into short steps. Without that a sale can wait for a whole snapshot,
+    /// so only the simulator turns it off, to save time and memory (`journal/charger-state-machine.md`).
+    pub has_short_steps: bool,
     /// About as much as one step writes. The default takes 13 ms on flash that writes 10 MB/s.
     pub step_write_bytes: usize,
     /// The most deposits, transfers and closes that share an entry with a payment or an order. The default is the most
@@ -18,6 +21,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
+            has_short_steps: true,
             step_write_bytes: 128 * 1_024,
             max_preparatory_count: 12,
             max_resident_account_count: cowbridge_node::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use cowbridge_audit::Metrics;
+use cowbridge_charger::Tuning;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{ARCHIVE_FILE, Disks, WRITE_ONLY_FILES, provision_identity};
 use cowbridge_scenario::Fault;
@@ -97,7 +98,12 @@ impl<'a> Site<'a> {
         [&self.data_disk, &self.secure_disk].iter().for_each(|disk| disk.set_fault_plan(&self.fault_plan));
         let disks = Disks { data: Box::new(self.data_disk.clone()), secure: Box::new(self.secure_disk.clone()) };
         let disks = (disks, Box::new(self.meter_disk.clone()) as _);
-        self.firmware = Some((self.open_firmware)(self.world, (self.charger, self.policy), self.faults, disks)?);
+        // A compaction in steps copies the end of the journal, which only a restartable site keeps.
+        let world = World {
+            tuning: Tuning { has_short_steps: self.is_restartable, ..self.world.tuning },
+            ..self.world.clone()
+        };
+        self.firmware = Some((self.open_firmware)(&world, (self.charger, self.policy), self.faults, disks)?);
         Ok(())
     }
 
