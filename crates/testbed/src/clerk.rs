@@ -17,7 +17,7 @@ use crate::world::derive_key;
 use crate::{Radio, World, run_contact};
 
 /// Validators that the office publishes during a replay.
-#[derive(Clone)]
+#[derive(Clone, serde::Deserialize, serde::Serialize)]
 pub struct PlanChange {
     pub time: i64,
     pub sets: ValleySets,

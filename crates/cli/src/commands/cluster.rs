@@ -160,6 +160,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn create_setup(replay: &ReplayArguments) -> anyhow::Result<(Scenario, Setup)> {
     let (scenario, quorum_sets) = replay.prepare_replay()?;
     let mut setup = Setup::new(&scenario, quorum_sets, replay.seed, replay.get_allowance())?;
+    setup.plan_changes = replay.read_plan_changes(&scenario)?;
     setup.fast_margin = replay.one_exchange.get_fast_margin();
     Ok((scenario, setup))
 }

@@ -1,6 +1,6 @@
 use std::process::Stdio;
 
-use cowbridge_scenario::{Fault, FaultKind, GeneratorOptions, Scenario};
+use cowbridge_scenario::{DAY_S, Fault, FaultKind, GeneratorOptions, Scenario};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -47,6 +47,32 @@ fn gives_the_record_of_the_simulator_under_disk_faults() {
     fixture.run_command("cluster scenario --output-directory cluster --max-overlap 0 --allowance-wh 20000");
     fixture.assert_same_record("sim", "cluster");
     assert_eq!(fixture.read_file("sim/allowances.csv"), fixture.read_file("cluster/allowances.csv"));
+}
+
+#[test]
+fn overlapping_contacts_pass_the_check_through_a_change_of_validators_and_a_restored_office() {
+    let fault_kinds = vec![FaultKind::RestoreOffice { age_s: 0 }];
+    let options = GeneratorOptions {
+        driver_count: 40,
+        day_count: 8,
+        drain_day_count: 8,
+        fault_kinds,
+        ..GeneratorOptions::default()
+    };
+    let fixture = Fixture::with_scenario(&options);
+    // The first sets have no quorum without these, so the last two days' sales become final only under the new ones.
+    let mut scenario = Scenario::load(&fixture.get_path("scenario")).unwrap();
+    scenario.faults.extend((5..8).map(|target| Fault {
+        time: 6 * DAY_S,
+        until: None,
+        target,
+        kind: FaultKind::Destroy,
+    }));
+    scenario.write(&fixture.get_path("scenario")).unwrap();
+    assert!(!fixture.create_command("sim scenario --output-directory unchanged").output().unwrap().status.success());
+    let set = serde_json::json!({ "threshold": 4, "validators": ["C00", "C01", "C02", "C03", "C04"] });
+    std::fs::write(fixture.get_path("next.json"), serde_json::json!({ "V0": set, "V1": set }).to_string()).unwrap();
+    fixture.run_command("cluster scenario --output-directory record --publish next.json --publish-day 1");
 }
 
 /// Starts a long replay, and returns once its paused charger is stopped.

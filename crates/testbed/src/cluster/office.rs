@@ -61,6 +61,8 @@ impl JournaledOffice {
         let clerk = OfficeClerk::open(world, scenario, setup.build_policy(World::OFFICE_CHARGER), disks)?;
         let mut office =
             Self { clerk, directory: directory.into(), restoring_fault, journaled_topups: HashSet::new(), journal };
+        // Publishing a plan again after a restart changes nothing.
+        office.clerk.plan_changes.clone_from(&setup.plan_changes);
         let mut interrupted_request = None;
         for entry in entries {
             match entry {

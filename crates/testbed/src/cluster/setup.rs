@@ -10,7 +10,7 @@ use cowbridge_scenario::Scenario;
 use cowbridge_slices::QuorumPlan;
 use serde::{Deserialize, Serialize};
 
-use crate::{AllowanceOptions, Histories, World};
+use crate::{AllowanceOptions, Histories, PlanChange, World};
 
 /// Tells the traffic and the journals of different replays apart.
 pub(super) type RunId = [u8; 8];
@@ -22,6 +22,7 @@ pub struct Setup {
     pub(super) seed: u64,
     /// If set, chargers also finalize on the votes of this many members more than a quorum.
     pub fast_margin: Option<u32>,
+    pub plan_changes: Vec<PlanChange>,
     pub(super) allowance: AllowanceOptions,
     pub(super) genesis: Genesis,
 }
@@ -37,6 +38,7 @@ impl Setup {
             quorum_sets,
             seed,
             fast_margin: Some(FULL_FAST_MARGIN),
+            plan_changes: Vec::new(),
             allowance,
             genesis: World::create_genesis(scenario, &Histories::new(scenario), seed)?,
         })
@@ -65,6 +67,7 @@ impl Setup {
         let hash = blake3::hash(&encode(&(
             network,
             &self.quorum_sets,
+            &self.plan_changes,
             self.allowance,
             self.fast_margin,
             &scenario.faults,
