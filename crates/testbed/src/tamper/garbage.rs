@@ -239,7 +239,7 @@ pub(super) fn invent_debts(charger: ChargerId, messages: &mut [Message], rng: &m
     for message in messages {
         let Message::AccountReport(report) = message else { continue };
         for (_, row) in report.rows.iter_mut().filter(|(log, _)| **log != charger) {
-            row.log_length += draw_extreme(rng) / 2;
+            row.log_length = row.log_length.saturating_add(draw_extreme(rng));
             (row.escrow_wh, row.debt_wh) = (draw_extreme(rng), draw_extreme(rng));
         }
         report.rows.entry(charger).or_default().debt_wh = INVENTED_DEBT_WH;
