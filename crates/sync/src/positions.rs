@@ -1,8 +1,9 @@
 //! The two long lists of a summary: a position per log and one per signer.
 
 use cowbridge_protocol::codec::{Reader, Writer, require_range};
-use cowbridge_protocol::{ChargerId, DecodeError, MAX_CHARGER_COUNT, Scope};
+use cowbridge_protocol::{ChargerId, DecodeError, MAX_CHARGER_COUNT};
 
+use crate::statement_cache::{pack_key, unpack_key};
 use crate::{StatementPosition, Summary};
 
 const IS_CLOSED: u32 = 1;
@@ -87,7 +88,7 @@ pub(crate) fn encode_statements(positions: &[StatementPosition]) -> Vec<u8> {
     let (mut output, mut next_key, mut previous) =
         (Vec::with_capacity(5 * positions.len()), 0, StatementPosition::default());
     for &position in positions {
-        let key = position.signer << 1 | position.scope as u32;
+        let key = pack_key(position.signer, position.scope);
         let has_age = position.interest_age_hours != previous.interest_age_hours;
         output
             .write_varint(key.wrapping_sub(next_key) << 2 | u32::from(position.counter > 0) << 1 | u32::from(has_age));
@@ -110,7 +111,7 @@ pub(crate) fn decode_statements(bytes: &[u8]) -> Result<Vec<StatementPosition>, 
     while !reader.is_empty() {
         let field = reader.read_varint()?;
         let key = next_key + (field >> 2);
-        let (signer, scope) = (key >> 1, Scope::BOTH[key as usize & 1]);
+        let (signer, scope) = unpack_key(key);
         require_range((signer as usize) < MAX_CHARGER_COUNT, "signer", signer)?;
         if field & 1 != 0 {
             interest_age_hours = reader.read_bounded("interest_age_hours", u16::MAX.into())? as u16;

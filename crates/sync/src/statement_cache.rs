@@ -48,7 +48,8 @@ impl StatementPosition {
 
 #[derive(Clone)]
 struct Slot {
-    key: (ChargerId, Scope),
+    /// See [`pack_key`].
+    key: u32,
     statement: Option<Arc<Statement>>,
     interest_time: i64,
 }
@@ -66,6 +67,15 @@ pub struct StatementCache {
     slots: Vec<Slot>,
 }
 
+/// Returns a number that orders statements by signer, then scope.
+pub(crate) fn pack_key(signer: ChargerId, scope: Scope) -> u32 {
+    signer << 1 | scope as u32
+}
+
+pub(crate) fn unpack_key(key: u32) -> (ChargerId, Scope) {
+    (key >> 1, Scope::BOTH[key as usize & 1])
+}
+
 fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
     // The signer can reuse the first half of a signature, but the second then depends on the body.
     salt.compute_fingerprint(statement.get_signature().as_bytes().last_chunk().expect("a signature has 64 bytes"))
@@ -73,7 +83,7 @@ fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
 
 impl StatementCache {
     fn find_index(&self, signer: ChargerId, scope: Scope) -> Result<usize, usize> {
-        self.slots.binary_search_by_key(&(signer, scope), |slot| slot.key)
+        self.slots.binary_search_by_key(&pack_key(signer, scope), |slot| slot.key)
     }
 
     pub fn get_statement(&self, signer: ChargerId, scope: Scope) -> Option<&Arc<Statement>> {
@@ -91,7 +101,9 @@ impl StatementCache {
     pub fn note_interest(&mut self, signer: ChargerId, scope: Scope, time: i64) {
         match self.find_index(signer, scope) {
             Ok(index) => self.slots[index].interest_time = self.slots[index].interest_time.max(time),
-            Err(index) => self.slots.insert(index, Slot { key: (signer, scope), statement: None, interest_time: time }),
+            Err(index) => {
+                self.slots.insert(index, Slot { key: pack_key(signer, scope), statement: None, interest_time: time })
+            }
         }
     }
 
@@ -113,8 +125,8 @@ impl StatementCache {
         self.slots.retain(|slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
         self.evict_relayed_statements(time);
         let summarize_slot = |slot: &Slot| StatementPosition {
-            signer: slot.key.0,
-            scope: slot.key.1,
+            signer: unpack_key(slot.key).0,
+            scope: unpack_key(slot.key).1,
             counter: slot.statement.as_ref().map_or(0, |statement| statement.counter),
             fingerprint: slot.statement.as_ref().map_or(0, |statement| compute_fingerprint(statement, salt)),
             interest_age_hours: ((time - slot.interest_time).max(0) as u64).div_ceil(HOUR_S as u64) as u16,
@@ -123,11 +135,21 @@ impl StatementCache {
     }
 
     fn evict_relayed_statements(&mut self, time: i64) {
-        let range_count = self.slots.last().map_or(0, |slot| slot.key.0 / EXEMPT_SIGNER_COUNT) + 1;
+        let range_count = self.slots.last().map_or(0, |slot| unpack_key(slot.key).0 / EXEMPT_SIGNER_COUNT) + 1;
         let exempt_range = (time / EXEMPTION_PERIOD_S).rem_euclid(range_count.into()) as ChargerId;
-        let is_evictable =
-            |slot: &&mut Slot| slot.interest_time < time && slot.key.0 / EXEMPT_SIGNER_COUNT != exempt_range;
+        let is_evictable = |slot: &&mut Slot| {
+            slot.interest_time < time && unpack_key(slot.key).0 / EXEMPT_SIGNER_COUNT != exempt_range
+        };
         let mut relayed = Vec::from_iter(self.slots.iter_mut().filter(is_evictable).map(|slot| &mut slot.statement));
+        if relayed
+            .iter()
+            .flat_map(|statement| statement.iter())
+            .map(|statement| statement.as_bytes().len())
+            .sum::<usize>()
+            <= MAX_RELAYED_BYTES
+        {
+            return;
+        }
         relayed.sort_by_cached_key(|statement| Reverse(statement.as_ref().map(|statement| statement.counter)));
         let mut bytes_left = MAX_RELAYED_BYTES;
         for statement in relayed {

@@ -37,7 +37,7 @@ struct History<T, const BITS: u32>(VecDeque<T>);
 
 impl<T, const BITS: u32> Default for History<T, BITS> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        Self(VecDeque::with_capacity(16))
     }
 }
 
@@ -213,7 +213,7 @@ impl StatementDecoder {
         let copied = reader.read_varint().and_then(|length| reader.read_bytes(length as usize))?;
         let (mut bytes, mut bits) = (Reader::new(copied), BitReader::new(reader.get_rest()));
         let section_count = Preamble::read(&mut bytes)?.section_count;
-        let mut output = Vec::with_capacity(8 * coding.len());
+        let mut output = Vec::with_capacity(16 * coding.len());
         output.extend(&copied[..copied.len() - bytes.get_rest().len()]);
         for _ in 0..section_count {
             self.read_section(&mut bytes, &mut bits, &mut output)?;
@@ -245,7 +245,7 @@ impl StatementDecoder {
                 *frontier = frontiers.0[index];
             }
             apply_differences(bits, frontier, *log_count)?;
-            output.extend(frontier.map(u32::to_le_bytes)[..*log_count].as_flattened());
+            output.extend(frontier[..*log_count].iter().flat_map(|length| length.to_le_bytes()));
             if bits.read_flag()? {
                 frontiers.push(*frontier);
             }

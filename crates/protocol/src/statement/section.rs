@@ -171,7 +171,8 @@ impl<'a> Section<'a> {
     }
 
     pub(super) fn find_index(self, log: ChargerId) -> Option<usize> {
-        slice(&self.statement.logs, &self.layout.logs).binary_search(&log.try_into().ok()?).ok()
+        let (logs, log) = (slice(&self.statement.logs, &self.layout.logs), log.try_into().ok()?);
+        (logs[0]..=logs[logs.len() - 1]).contains(&log).then(|| logs.binary_search(&log).ok())?
     }
 
     pub(super) fn get_length(self, index: usize, side: Side) -> u32 {
