@@ -95,7 +95,8 @@ impl MemoryDisk {
         self.0.lock().files.keys().cloned().collect()
     }
 
-    /// From now on, tracks only the size of `file`; reading it is an error. Saves memory on write-only files.
+    /// From now on, tracks only the size of `file`; it reads as zeros. Saves memory on files that are only written
+    /// and copied.
     pub fn discard_file(&self, file: &str) {
         self.0.lock().files.entry(file.to_owned()).or_default().contents = Contents::Discarded;
     }
@@ -134,7 +135,7 @@ impl Disk for MemoryDisk {
         let stored = state.files.get(file).unwrap_or(&missing);
         check_range(file, offset, length, stored.size as u64)?;
         let bytes = stored.read(offset as usize..offset as usize + length);
-        bytes.ok_or_else(|| io::Error::other(format!("file {file} has been discarded")))
+        Ok(bytes.unwrap_or_else(|| vec![0; length]))
     }
 
     fn open_reader(&self, file: &str) -> io::Result<FileReader> {

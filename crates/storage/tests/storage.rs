@@ -148,7 +148,7 @@ fn discarded_file_keeps_only_its_size() {
     disk.discard_file("log");
     assert_eq!(disk.append("log", b"c").unwrap(), 2);
     assert_eq!(disk.get_size("log").unwrap(), 3);
-    assert!(disk.read("log").is_err());
+    assert_eq!(disk.read("log").unwrap(), [0; 3]);
     assert_eq!(disk.list_files(), ["log"]);
 }
 
