@@ -54,11 +54,10 @@ impl Charger {
     /// Sums the driver's accounts in `logs`, and in those that the genesis file and recent grants name.
     fn assess_solvency(&self, driver: DriverId, mut logs: BTreeSet<ChargerId>, escrow_wh: u32) -> Solvency {
         let replica = self.node.get_replica();
-        let mut totals = GrantTotals::default();
+        let mut totals = replica.get_openings().get_member(driver).map(GrantTotals::from_openings).unwrap_or_default();
         let grants = Vec::from_iter(replica.list_recent_grants(driver).take(MAX_COUNTED_GRANT_COUNT));
         grants.iter().rev().for_each(|(_, grant)| totals.add_grant(grant));
-        let openings = replica.get_openings().get_member(driver).into_iter().flat_map(|member| &member.openings);
-        logs.extend(openings.map(|opening| opening.charger).chain(totals.totals_wh.keys().copied()));
+        logs.extend(totals.totals_wh.keys());
         let (mut net_wh, mut debt_wh) = (0, 0);
         // Too high if settlements precede the counted grants. The driver limit binds in any case.
         let mut reserve_wh = i64::from(totals.get_total_wh(RESERVE)) - totals.get_cancelled_wh(RESERVE);

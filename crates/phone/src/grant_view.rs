@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::{ChargerId, Grant, GrantList, GrantTotals, RecordNumber};
+use cowbridge_protocol::{ChargerId, Grant, GrantList, GrantTotals, OpeningMember, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::account_view::{Basis, PROPAGATION_TIMEOUT_S};
@@ -38,6 +38,10 @@ fn raise_values<T: Copy + Ord>(values: &mut BTreeMap<ChargerId, T>, others: &BTr
 }
 
 impl GrantView {
+    pub fn from_openings(member: &OpeningMember) -> Self {
+        Self { totals: GrantTotals::from_openings(member), ..Self::default() }
+    }
+
     pub fn get_record_end(&self) -> RecordNumber {
         self.record_end
     }

@@ -10,6 +10,7 @@ use cowbridge_protocol::{
 use cowbridge_storage::{Disk, StorageError, decode_migrated, load_migrated, save_value};
 
 use crate::account_view::Basis;
+use crate::grant_view::GrantView;
 use crate::positions::{Positions, clamp_amount, list_holdings};
 use crate::relay::Relay;
 use crate::report::Recovery;
@@ -205,6 +206,7 @@ impl Phone {
         let build_row = |&Opening { charger, amount_wh, .. }: &Opening| {
             (charger, AccountRow { escrow_wh: amount_wh, deposited_wh: amount_wh, ..AccountRow::default() })
         };
+        self.wallet.grant_view = GrantView::from_openings(member);
         self.wallet.accounts.apply_trusted_rows(&member.openings.iter().map(build_row).collect());
         self.save_wallet()
     }

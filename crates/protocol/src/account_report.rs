@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChargerId, Grant, GrantKind, RESERVE, RecordNumber};
+use crate::{ChargerId, Grant, GrantKind, OpeningMember, RESERVE, RecordNumber};
 
 /// The most items in [`GrantList::grants`].
 pub const MAX_LISTED_GRANT_COUNT: usize = 256;
@@ -70,6 +70,12 @@ pub struct GrantTotals {
 }
 
 impl GrantTotals {
+    /// Running totals start at the opening balances.
+    pub fn from_openings(member: &OpeningMember) -> Self {
+        let totals_wh = member.openings.iter().map(|opening| (opening.charger, opening.amount_wh)).collect();
+        Self { totals_wh, ..Self::default() }
+    }
+
     pub fn get_total_wh(&self, charger: ChargerId) -> u32 {
         self.totals_wh.get(&charger).copied().unwrap_or(0)
     }

@@ -8,6 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const SEED_COUNT: u64 = 24;
+/// A settlement to a charger where the driver has an opening balance and no top-up.
+const REGRESSION_SEEDS: [u64; 1] = [85];
 const STEP_COUNT: u32 = 120;
 
 fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u32, rng: &mut impl Rng) {
@@ -54,7 +56,7 @@ fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u32, r
 
 #[test]
 fn wallet_agrees_with_the_office_after_a_random_history() {
-    for seed in 0..SEED_COUNT {
+    for seed in (0..SEED_COUNT).chain(REGRESSION_SEEDS) {
         let (mut cooperative, mut rng) = (Cooperative::default(), ChaCha8Rng::seed_from_u64(seed));
         if seed % 3 > 0 {
             let caps_wh = BTreeMap::from_iter((0..4).map(|charger| (charger, 150_000)));
