@@ -37,6 +37,7 @@ impl Phone {
         let unsettled = rows.filter(|&(&log, row)| row.has_open_session || !wallet.accounts.is_confirmed(log));
         chargers.extend(unsettled.map(|(log, _)| log));
         chargers.extend(wallet.payments.iter().map(|payment| payment.entry.log));
+        chargers.extend(self.list_unanswered_payments().iter().map(|payment| payment.charger));
         let orders = wallet.transfers.iter().map(|transfer| transfer.order.value);
         chargers.extend(orders.flat_map(|order| [order.source, order.destination]));
         chargers

@@ -8,8 +8,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const SEED_COUNT: u64 = 24;
-/// A settlement to a charger where the driver has an opening balance and no top-up.
-const REGRESSION_SEEDS: [u64; 1] = [85];
+/// A settlement to a charger where the driver has an opening balance and no top-up; a lost receipt at a charger where
+/// the driver has neither credit nor debt.
+const REGRESSION_SEEDS: [u64; 2] = [85, 175];
 const STEP_COUNT: u32 = 120;
 
 fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u32, rng: &mut impl Rng) {
