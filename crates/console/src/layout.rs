@@ -11,7 +11,16 @@ const NAVIGATION: [(&str, &[(&str, &str)]); 6] = [
     ("Members", &[("/members", "All members"), ("/invitations", "Invitations"), ("/disputes", "Disputes")]),
     ("Bank", &[("/payments", "Payments in"), ("/payouts", "Payments out")]),
     ("Books", &[("/books", "Periods"), ("/statements", "Statements"), ("/prices", "Prices")]),
-    ("Chargers", &[("/chargers", "All chargers"), ("/network", "Map and finality"), ("/proofs", "Proofs")]),
+    (
+        "Chargers",
+        &[
+            ("/chargers", "All chargers"),
+            ("/network", "Map and finality"),
+            ("/proofs", "Proofs"),
+            ("/allowances", "Allowances"),
+            ("/validators", "Validators"),
+        ],
+    ),
     ("Office", &[("/settings", "Cooperative"), ("/staff", "Staff"), ("/audit", "Audit log")]),
 ];
 

@@ -22,7 +22,7 @@ pub enum Standing {
     Convicted,
 }
 
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct ChargerRow {
     pub name: String,
     pub valley: String,

@@ -7,6 +7,7 @@ pub mod chargers;
 pub mod invitations;
 pub mod members;
 pub mod payments;
+pub mod policies;
 pub mod staff;
 
 use cowbridge_treasury::{Correction, ImportSummary, Role};
@@ -51,6 +52,10 @@ pub const OPERATIONS: &[&Operation] = &[
     &payments::DISMISS_TRANSACTION,
     &payments::RETURN_TRANSACTION,
     &payments::REVERSE_PAYMENT,
+    &policies::CLOSE_PLANS,
+    &policies::PUBLISH_PLAN,
+    &policies::REVOKE_ALLOWANCES,
+    &policies::SIGN_ALLOWANCES,
     &staff::ADD_STAFF,
     &staff::CHANGE_PASSWORD,
     &staff::RESET_PASSWORD,

@@ -1,9 +1,14 @@
 //! Why a charger needs attention.
 
-use cowbridge_treasury::{ChargerRow, DAY_S, Standing};
+use std::collections::HashMap;
 
-use crate::format::format_duration;
-use crate::widgets::Severity;
+use cowbridge_office_service::fleet::{FleetRow, ListFleet};
+use cowbridge_treasury::{ChargerRow, DAY_S, Standing};
+use maud::{Markup, html};
+
+use crate::format::{format_age, format_count, format_date, format_duration, format_number};
+use crate::view::View;
+use crate::widgets::{Severity, render_badge, render_cells, render_charger_link, render_table};
 
 /// Updates from a remote charger normally take up to three days.
 const MAX_SILENCE_S: i64 = 7 * DAY_S;
@@ -12,60 +17,166 @@ const MAX_SILENCE_S: i64 = 7 * DAY_S;
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub enum ProblemKind {
     Convicted,
+    StationFault,
     Silent,
+    WrongClock,
+    Outdated,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 2] = [Self::Convicted, Self::Silent];
-
-    /// Returns the value of the parameter `problem`.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Convicted => "convicted",
-            Self::Silent => "silent",
-        }
-    }
-
-    pub fn get_label(self) -> &'static str {
-        match self {
-            Self::Convicted => "Convicted of tampering",
-            Self::Silent => "No updates for a week",
-        }
-    }
+    /// Each with its value of the parameter `problem`, and its label.
+    pub const ALL: [(Self, &str, &str); 5] = [
+        (Self::Convicted, "convicted", "Convicted of tampering"),
+        (Self::StationFault, "station", "Reporting station faults"),
+        (Self::Silent, "silent", "No updates for a week"),
+        (Self::WrongClock, "clock", "Wrong clock"),
+        (Self::Outdated, "outdated", "Outdated software"),
+    ];
 
     pub fn get_severity(self) -> Severity {
         match self {
             Self::Convicted => Severity::Error,
-            Self::Silent => Severity::Warning,
+            Self::StationFault | Self::Silent | Self::WrongClock => Severity::Warning,
+            Self::Outdated => Severity::Neutral,
         }
     }
 }
 
-pub struct Problem {
-    pub kind: ProblemKind,
-    pub text: String,
+pub struct ChargerHealth {
+    pub row: ChargerRow,
+    pub software_version: Option<String>,
+    /// Most urgent first, each with its text.
+    problems: Vec<(ProblemKind, String)>,
 }
 
-/// Most urgent first.
-pub fn list_problems(charger: &ChargerRow, now: i64) -> Vec<Problem> {
-    let silence = match charger.news_time {
-        None => Some("never heard from".into()),
-        Some(time) => (now - time > MAX_SILENCE_S).then(|| format!("silent for {}", format_duration(now - time))),
-    };
-    let texts = match charger.standing {
-        Standing::Retired => vec![],
-        // Once it is silent, it has been switched off.
-        Standing::Convicted => vec![(ProblemKind::Convicted, silence.is_none().then(|| "convicted".into()))],
-        Standing::Good => vec![(ProblemKind::Silent, silence.filter(|_| charger.retirement_time.is_none()))],
-    };
-    texts.into_iter().filter_map(|(kind, text)| Some(Problem { kind, text: text? })).collect()
+fn parse_version(version: &str) -> Vec<u32> {
+    version.split('.').map_while(|part| part.parse().ok()).collect()
 }
 
-/// Chargers without a problem come last, and keep their order.
-pub fn sort_by_urgency(chargers: &mut [ChargerRow], now: i64) {
-    chargers.sort_by_cached_key(|charger| {
-        let urgency =
-            list_problems(charger, now).first().map(|problem| (problem.kind, charger.news_time.unwrap_or(now)));
+fn describe_clock(report: &FleetRow) -> Option<String> {
+    let offset_s = 60 * i64::from(report.clock_offset_minutes);
+    (offset_s != 0)
+        .then(|| format!("clock {} {}", format_duration(offset_s.abs()), if offset_s > 0 { "ahead" } else { "behind" }))
+}
+
+impl ChargerHealth {
+    fn new(row: ChargerRow, report: Option<&FleetRow>, office_version: &str, now: i64) -> Self {
+        let silence = match row.news_time {
+            None => Some("never heard from".into()),
+            Some(time) => (now - time > MAX_SILENCE_S).then(|| format!("silent for {}", format_duration(now - time))),
+        };
+        // Every later release reports its version in its first entry.
+        let software_version = report
+            .and_then(|report| report.software_version.clone().or((row.final_length > 0).then(|| "0.1.0".into())));
+        let outdated =
+            software_version.as_ref().filter(|version| parse_version(version) < parse_version(office_version));
+        let fault_count = report.map(|report| report.station_fault_count as usize).filter(|&count| count > 0);
+        let problems = match row.standing {
+            Standing::Retired => vec![],
+            // Once it is silent, it has been switched off.
+            Standing::Convicted => vec![(ProblemKind::Convicted, silence.is_none().then(|| "convicted".into()))],
+            Standing::Good => vec![
+                (ProblemKind::StationFault, fault_count.map(|count| format_count(count, "station fault"))),
+                (ProblemKind::Silent, silence.filter(|_| row.retirement_time.is_none())),
+                (ProblemKind::WrongClock, report.and_then(describe_clock)),
+                (ProblemKind::Outdated, outdated.map(|version| format!("runs {version}"))),
+            ],
+        };
+        Self {
+            problems: problems.into_iter().filter_map(|(kind, text)| Some((kind, text?))).collect(),
+            row,
+            software_version,
+        }
+    }
+
+    pub fn needs_attention(&self) -> bool {
+        !self.problems.is_empty()
+    }
+
+    pub fn has_problem(&self, kind: ProblemKind) -> bool {
+        self.problems.iter().any(|problem| problem.0 == kind)
+    }
+
+    pub fn render_state(&self) -> Markup {
+        html! {
+            @for (kind, text) in &self.problems { (render_badge(kind.get_severity(), text)) }
+            @match (self.row.standing, self.row.retirement_time.map(format_date)) {
+                (Standing::Good, Some(date)) => (render_badge(Severity::Neutral, &format!("retires on {date}"))),
+                _ if self.needs_attention() => {}
+                (Standing::Good, None) => (render_badge(Severity::Success, "in service")),
+                (Standing::Retired, _) => (render_badge(Severity::Neutral, "retired")),
+                (Standing::Convicted, _) => (render_badge(Severity::Error, "convicted")),
+            }
+        }
+    }
+}
+
+pub struct HealthReport {
+    /// Most urgent first. Chargers without a problem keep their order.
+    pub chargers: Vec<ChargerHealth>,
+    /// Empty unless the office was too busy to give the chargers' own reports.
+    pub busy_notice: Markup,
+}
+
+pub fn assess_chargers(view: &View, rows: Vec<ChargerRow>) -> anyhow::Result<HealthReport> {
+    let fleet = view.try_query(ListFleet)?;
+    let reports: HashMap<_, _> =
+        fleet.iter().flat_map(|fleet| &fleet.chargers).map(|report| (&report.charger, report)).collect();
+    let office_version = fleet.as_ref().map_or("", |fleet| &fleet.office_version);
+    let mut chargers = Vec::from_iter(rows.into_iter().map(|row| {
+        let report = reports.get(&row.name).copied();
+        ChargerHealth::new(row, report, office_version, view.time)
+    }));
+    chargers.sort_by_key(|charger| {
+        let urgency = charger.problems.first().map(|&(kind, _)| (kind, charger.row.news_time.unwrap_or(view.time)));
         (urgency.is_none(), urgency)
     });
+    let notice = "The office is busy, so versions, clocks and station faults are missing. Reload the page in a moment.";
+    Ok(HealthReport { chargers, busy_notice: html! { @if fleet.is_none() { p.notice { (notice) } } } })
+}
+
+pub fn render_charger_table<'a>(
+    view: &View,
+    chargers: impl IntoIterator<Item = &'a ChargerHealth>,
+    empty_text: &str,
+) -> Markup {
+    let describe_charger = |charger @ ChargerHealth { row, .. }: &ChargerHealth| {
+        let (age, waiting_count) = (format_age(row.news_time, view.time), format_number(row.count_waiting_entries()));
+        render_cells![render_charger_link(&row.name), row.valley, charger.render_state(), age, waiting_count]
+    };
+    let columns = ["Charger", "Valley", "State", ">Last update", ">Entries not final"];
+    render_table(columns, chargers.into_iter().map(describe_charger), empty_text)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    fn list_problems(silent_days: i64, version: &str, clock_offset_minutes: i32, fault_count: u32) -> Vec<String> {
+        let row = json!({
+            "name": "C1", "valley": "Upper", "standing": "good", "held_length": 1, "final_length": 1, "news_time": 0,
+        });
+        let report = json!({
+            "charger": "C1", "software_version": version, "clock_offset_minutes": clock_offset_minutes,
+            "station_fault_count": fault_count, "is_blocking_activation": false,
+        });
+        let health = ChargerHealth::new(
+            from_value(row).unwrap(),
+            Some(&from_value(report).unwrap()),
+            "0.9.0",
+            silent_days * DAY_S,
+        );
+        health.problems.into_iter().map(|(_, text)| text).collect()
+    }
+
+    #[test]
+    fn lists_each_problem_of_a_charger() {
+        assert!(list_problems(7, "0.10.0", 0, 0).is_empty());
+        assert_eq!(
+            list_problems(10, "0.2.0", -730 * 1_440, 2),
+            ["2 station faults", "silent for 10 days", "clock 730 days behind", "runs 0.2.0"]
+        );
+    }
 }

@@ -5,8 +5,8 @@ use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_treasury::{AffectedDriver, ChargerDetails, ChargerRow, Paged, SearchPattern, Standing, format_decimal};
 use maud::{Markup, html};
 
-use super::charger_health::{ProblemKind, list_problems, sort_by_urgency};
-use crate::format::{format_age, format_count, format_date, format_kwh, format_number};
+use super::charger_health::{HealthReport, ProblemKind, assess_chargers, render_charger_table};
+use crate::format::{format_age, format_count, format_kwh, format_number};
 use crate::forms::render_select;
 use crate::layout::Page;
 use crate::operations::chargers::{CANCEL_RETIREMENT, CORRECT_PAYOUT, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE};
@@ -19,43 +19,6 @@ use crate::widgets::{
 
 const MAX_LISTED_DRIVERS: usize = 10;
 
-fn render_state(view: &View, charger: &ChargerRow) -> Markup {
-    let problems = list_problems(charger, view.time);
-    html! {
-        @for problem in &problems { (render_badge(problem.kind.get_severity(), &problem.text)) }
-        @match (charger.standing, charger.retirement_time) {
-            (Standing::Good, Some(time)) => (render_badge(Severity::Neutral, &format!("retires on {}", format_date(time)))),
-            _ if !problems.is_empty() => {}
-            (Standing::Good, None) => (render_badge(Severity::Success, "in service")),
-            (Standing::Retired, _) => (render_badge(Severity::Neutral, "retired")),
-            (Standing::Convicted, _) => (render_badge(Severity::Error, "convicted")),
-        }
-    }
-}
-
-pub fn render_charger_table<'a>(
-    view: &View,
-    chargers: impl IntoIterator<Item = &'a ChargerRow>,
-    empty_text: &str,
-) -> Markup {
-    let describe_charger = |charger: &ChargerRow| {
-        let (age, waiting_count) =
-            (format_age(charger.news_time, view.time), format_number(charger.count_waiting_entries()));
-        render_cells![
-            render_charger_link(&charger.name),
-            charger.valley,
-            render_state(view, charger),
-            age,
-            waiting_count
-        ]
-    };
-    render_table(
-        ["Charger", "Valley", "State", ">Last update", ">Entries not final"],
-        chargers.into_iter().map(describe_charger),
-        empty_text,
-    )
-}
-
 pub fn matches_charger(pattern: &SearchPattern, charger: &ChargerRow) -> bool {
     pattern.matches(&format!("{} {}", charger.name, charger.valley))
 }
@@ -63,16 +26,15 @@ pub fn matches_charger(pattern: &SearchPattern, charger: &ChargerRow) -> bool {
 pub fn render_chargers(view: &View) -> anyhow::Result<Page> {
     let (pattern, problem_name) =
         (SearchPattern::new(&view.fields.find_text("filter").unwrap_or_default()), view.fields.find_text("problem"));
-    let mut chargers = view.query(ListChargers)?;
+    let HealthReport { mut chargers, busy_notice } = assess_chargers(view, view.query(ListChargers)?)?;
+    let problem = ProblemKind::ALL.into_iter().find(|&(_, name, _)| Some(name) == problem_name.as_deref());
     chargers.retain(|charger| {
-        let has_problem =
-            |name| list_problems(charger, view.time).iter().any(|problem| problem.kind.get_name() == name);
-        matches_charger(&pattern, charger) && problem_name.as_deref().is_none_or(has_problem)
+        matches_charger(&pattern, &charger.row) && problem.is_none_or(|(kind, ..)| charger.has_problem(kind))
     });
-    sort_by_urgency(&mut chargers, view.time);
     let page = Paged::select(&chargers, view.fields.get_page_index()?);
-    let options = [("", "All")].into_iter().chain(ProblemKind::ALL.map(|kind| (kind.get_name(), kind.get_label())));
+    let options = [("", "All")].into_iter().chain(ProblemKind::ALL.map(|(_, name, label)| (name, label)));
     let body = html! {
+        (busy_notice)
         section {
             (render_filter(view, "Name or valley", render_select(view, "problem", "Show", options)))
             p.note { (format_count(chargers.len(), "charger")) ", those that need attention first. A silent one may be idle, or selling behind a closed road." }
@@ -88,7 +50,9 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
     let (charger, parameters) = (&details.row, [("charger", details.row.name.as_str())]);
     let payouts = if view.office.currency.is_some() { view.query(ListPayouts { period: None })?.1 } else { Vec::new() };
     let drivers = Paged::select(&details.affected_drivers, view.fields.get_page_index()?);
+    let health = assess_chargers(view, vec![charger.clone()])?;
     let body = html! {
+        (health.busy_notice)
         @if let Some(payout) = payouts.iter().find(|payout| payout.charger == charger.name) {
             .tiles {
                 (render_tile("Sold in this period", &format_kwh(payout.sold_wh), &format_count(payout.session_count as usize, "session")))
@@ -97,7 +61,8 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         }
         section {
             (render_facts! {
-                "State" => render_state(view, charger),
+                "State" => health.chargers[0].render_state(),
+                "Software" => health.chargers[0].software_version.as_deref().unwrap_or_default(),
                 "Valley" => charger.valley,
                 "Address" => details.address.as_deref().unwrap_or_default(),
                 "Host" => details.payee.as_deref().unwrap_or("not imported yet"),
@@ -166,7 +131,13 @@ pub fn render_proofs(view: &View) -> anyhow::Result<Page> {
         @if page.rows.is_empty() { p.success { "No charger is convicted or retired." } }
         @for charger in &page.rows {
             section {
-                h2 { (render_charger_link(&charger.row.name)) " in " (charger.row.valley) " " (render_state(view, &charger.row)) }
+                h2 {
+                    (render_charger_link(&charger.row.name)) " in " (charger.row.valley) " "
+                    @match charger.row.standing {
+                        Standing::Convicted => (render_badge(Severity::Error, "convicted")),
+                        _ => (render_badge(Severity::Neutral, "retired")),
+                    }
+                }
                 (render_consequences(view, charger, charger.affected_drivers.iter().take(MAX_LISTED_DRIVERS)))
                 @if charger.affected_drivers.len() > MAX_LISTED_DRIVERS { p { a href=(format_charger_url(&charger.row.name)) { "Show all members" } } }
             }

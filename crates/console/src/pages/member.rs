@@ -165,7 +165,7 @@ fn describe_next_step(member: &MemberRow) -> &'static str {
     match member {
         MemberRow { driver: None, .. } => "It becomes credit when the member joins with a phone.",
         MemberRow { block_time: Some(_), .. } => "It waits until the member has a new phone, or it is refunded.",
-        _ => "It becomes credit when the phone next reaches the office.",
+        _ => "The app collects it when it is online. After a day, the office sends it to the member's chargers.",
     }
 }
 

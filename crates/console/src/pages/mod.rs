@@ -9,6 +9,7 @@ mod member;
 mod network;
 mod office;
 mod plots;
+mod policies;
 pub mod receipt;
 mod search;
 mod today;
@@ -22,6 +23,7 @@ type Route<T> = (&'static str, fn(&View) -> anyhow::Result<T>);
 
 pub const PAGES: &[Route<Page>] = &[
     ("/", today::render_today),
+    ("/allowances", policies::render_allowances),
     ("/audit", office::render_audit_log),
     ("/books", books::render_books),
     ("/charger", chargers::render_charger),
@@ -39,6 +41,7 @@ pub const PAGES: &[Route<Page>] = &[
     ("/settings", office::render_settings),
     ("/staff", office::render_staff),
     ("/statements", books::render_statement_list),
+    ("/validators", policies::render_validators),
 ];
 
 /// Responses without the console's frame.

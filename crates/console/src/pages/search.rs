@@ -5,7 +5,8 @@ use cowbridge_treasury::{MemberRow, Paged, PaymentMatch, SearchPattern};
 use maud::{Markup, html};
 
 use super::bank::render_transactions;
-use super::chargers::{matches_charger, render_charger_table};
+use super::charger_health::{assess_chargers, render_charger_table};
+use super::chargers::matches_charger;
 use super::member::render_account_state;
 use super::receipt::{parse_receipt, render_receipt};
 use crate::format::format_date;
@@ -54,7 +55,12 @@ pub fn render_search(view: &View) -> anyhow::Result<Page> {
     let results = html! {
         @if let Some(receipt) = receipt { section #receipt { (render_receipt(view, &receipt)?) } }
         @if !members.rows.is_empty() { section #members { h2 { "Members" } (render_member_table(&members.rows)) } }
-        @if !chargers.rows.is_empty() { section #chargers { h2 { "Chargers" } (render_charger_table(view, chargers.rows, "")) } }
+        @if !chargers.rows.is_empty() {
+            @let health = assess_chargers(view, chargers.rows.into_iter().cloned().collect())?;
+            section #chargers {
+                h2 { "Chargers" } (health.busy_notice) (render_charger_table(view, &health.chargers, ""))
+            }
+        }
         @if !transactions.rows.is_empty() { section #transactions { h2 { "Bank transactions" } (render_transactions(view, &transactions.rows)) } }
         @if !payments.is_empty() {
             section #payments { h2 { "Payments" } (render_table(["Date", "Reference", "Member", ">Amount"], payments.iter().map(describe_payment), "")) }

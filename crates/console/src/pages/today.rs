@@ -3,12 +3,12 @@
 use cowbridge_office_service::bank::{FindBankAccount, PlanTransfers};
 use cowbridge_office_service::lookup::{GetBacklog, ListChargers, ListStoppedChargers};
 use cowbridge_office_service::reports::Reconcile;
+use cowbridge_office_service::validators::ListValidators;
 use cowbridge_treasury::banking::AccountHolder;
-use cowbridge_treasury::{Backlog, ChargerRow, DAY_S, Reconciliation, Standing};
+use cowbridge_treasury::{Backlog, DAY_S, Reconciliation, Standing};
 use maud::html;
 
-use super::charger_health::{ProblemKind, list_problems, sort_by_urgency};
-use super::chargers::render_charger_table;
+use super::charger_health::{ChargerHealth, HealthReport, ProblemKind, assess_chargers, render_charger_table};
 use crate::format::{format_age, format_count, format_duration, format_kwh, format_message, format_number};
 use crate::layout::Page;
 use crate::operations::bank_files::IMPORT_BANK_FILE;
@@ -141,7 +141,7 @@ impl TaskList<'_> {
         }
     }
 
-    fn add_charger_tasks(&mut self, chargers: &[ChargerRow]) -> anyhow::Result<()> {
+    fn add_charger_tasks(&mut self, chargers: &[ChargerHealth]) -> anyhow::Result<()> {
         let view = self.view;
         for charger in view.query(ListStoppedChargers)? {
             if let withheld_minor @ 1.. = charger.undecided_minor + charger.open_withheld_minor {
@@ -153,35 +153,47 @@ impl TaskList<'_> {
                 self.add_task(Severity::Error, format_charger_url(&charger.row.name), text);
             }
         }
-        let problems = Vec::from_iter(chargers.iter().flat_map(|charger| list_problems(charger, view.time)));
-        for kind in ProblemKind::ALL {
-            if let count @ 1.. = problems.iter().filter(|problem| problem.kind == kind).count() {
-                let text = format!("{}: {}", kind.get_label(), format_count(count, "charger"));
-                self.add_task(kind.get_severity(), format!("/chargers?problem={}", kind.get_name()), text);
+        for (kind, name, label) in ProblemKind::ALL {
+            if let count @ 1.. = chargers.iter().filter(|charger| charger.has_problem(kind)).count() {
+                let text = format!("{label}: {}", format_count(count, "charger"));
+                self.add_task(kind.get_severity(), format!("/chargers?problem={name}"), text);
             }
+        }
+        Ok(())
+    }
+
+    fn add_validator_tasks(&mut self) -> anyhow::Result<()> {
+        let valleys = self.view.try_query(ListValidators)?.unwrap_or_default();
+        if let count @ 1.. = valleys.iter().filter(|valley| valley.needs_new_plan).count() {
+            let text =
+                format!("Plan new validators, because too many have failed for {}", format_count(count, "valley"));
+            self.add_task(Severity::Error, "/validators", text);
         }
         Ok(())
     }
 }
 
 pub fn render_today(view: &View) -> anyhow::Result<Page> {
-    let (backlog, books, mut chargers) =
-        (view.query(GetBacklog)?, view.query(Reconcile { period: None })?, view.query(ListChargers)?);
+    let (backlog, books) = (view.query(GetBacklog)?, view.query(Reconcile { period: None })?);
+    let HealthReport { mut chargers, busy_notice } = assess_chargers(view, view.query(ListChargers)?)?;
     let mut list = TaskList { view, tasks: Vec::new() };
     list.add_setup_tasks(&backlog)?;
     list.add_book_tasks(&books, &backlog);
     list.add_bank_tasks(&backlog)?;
     list.add_member_tasks(&backlog);
     list.add_charger_tasks(&chargers)?;
+    if busy_notice.0.is_empty() {
+        list.add_validator_tasks()?;
+    }
     list.tasks.sort_by_key(|task| std::cmp::Reverse(task.severity));
-    let service_count = chargers.iter().filter(|charger| charger.standing == Standing::Good).count();
-    chargers.retain(|charger| !list_problems(charger, view.time).is_empty());
-    sort_by_urgency(&mut chargers, view.time);
+    let service_count = chargers.iter().filter(|charger| charger.row.standing == Standing::Good).count();
+    chargers.retain(ChargerHealth::needs_attention);
     let period = format!("in period {}", books.period);
     let body = html! {
         section #tasks {
             h2 { "Needs a person" }
-            @if list.tasks.is_empty() { p.success { "Nothing is waiting." } }
+            (busy_notice)
+            @if list.tasks.is_empty() && busy_notice.0.is_empty() { p.success { "Nothing is waiting." } }
             ul.tasks {
                 @for Task { severity, url, text } in list.tasks {
                     @let label = match severity { Severity::Error => "Urgent", Severity::Warning => "To do", _ => "Note" };

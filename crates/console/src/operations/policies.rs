@@ -1,0 +1,116 @@
+//! Rescue allowances and validator plans.
+
+use cowbridge_office_service::allowance::{AllowanceReport, RevokeAllowances, SignAllowances};
+use cowbridge_office_service::validators::{ClosePlans, ListValidators, PublishPlan};
+use cowbridge_treasury::Role;
+use maud::{Markup, html};
+
+use super::{Operation, Outcome};
+use crate::format::format_kwh;
+use crate::forms::Input;
+use crate::view::View;
+use crate::widgets::render_facts;
+
+fn render_chargers_input(view: &View) -> Markup {
+    let hint = "Names, separated by commas. The default is all chargers.";
+    html! { (Input::new(view, "chargers", "Chargers").make_optional().with_hint(hint)) }
+}
+
+fn parse_charger_names(view: &View) -> Vec<String> {
+    let names = view.fields.find_text("chargers");
+    names.iter().flat_map(|names| names.split(',')).map(|name| name.trim().to_owned()).collect()
+}
+
+fn describe_allowances(report: &AllowanceReport) -> Outcome {
+    let body = html! {
+        (render_facts! {
+            "Chargers with an allowance" => report.chargers.iter().filter(|(_, balance)| balance.cap_wh > 0).count(),
+            "Largest possible loss" => format_kwh(report.signed_bound_wh as i64),
+        })
+        p { "A charger can use its highest cap until it hears of a lower one, which takes days." }
+    };
+    Outcome::new("/allowances", body)
+}
+
+pub const SIGN_ALLOWANCES: Operation = Operation {
+    path: "/allowances/set",
+    parent_path: "/allowances",
+    title: "Set allowances",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(html! {
+            (Input::new(view, "cap", "Cap per charger, in kWh").with_decimal_keyboard())
+            (Input::new(view, "member_limit", "Limit per member, in kWh").with_decimal_keyboard().make_optional())
+            (render_chargers_input(view))
+        })
+    },
+    run: |view| {
+        let (fields, chargers) = (&view.fields, parse_charger_names(view));
+        let driver_limit_wh =
+            fields.find_text("member_limit").map(|_| fields.parse_fixed_point("member_limit", 3)).transpose()?;
+        let cap_wh = fields.parse_fixed_point("cap", 3)?;
+        Ok(describe_allowances(&view.submit(SignAllowances {
+            cap_wh,
+            driver_limit_wh,
+            chargers,
+            ..Default::default()
+        })?))
+    },
+};
+
+pub const REVOKE_ALLOWANCES: Operation = Operation {
+    path: "/allowances/revoke",
+    parent_path: "/allowances",
+    title: "Revoke allowances",
+    role: Role::Treasurer,
+    has_preview: false,
+    render_form: |view| Ok(render_chargers_input(view)),
+    run: |view| Ok(describe_allowances(&view.submit(RevokeAllowances { chargers: parse_charger_names(view) })?)),
+};
+
+pub const PUBLISH_PLAN: Operation = Operation {
+    path: "/validators/plan",
+    parent_path: "/validators",
+    title: "Plan new validators",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(html! {
+            p { "The plan uses four weeks of sessions, and leaves out convicted, retired and silent chargers." }
+            (Input::new(view, "valley_tolerance", "Whole valleys that may fail").make_optional())
+        })
+    },
+    run: |view| {
+        let valley_tolerance = view.fields.parse_optional("valley_tolerance")?;
+        let plan = view.submit(PublishPlan { valley_tolerance, ..PublishPlan::default() })?;
+        let facts = render_facts! { "Valleys with new validators" => format_names(&plan.changed_valleys) };
+        Ok(Outcome::new("/validators", html! { (facts) p.message { (plan.summary) } }))
+    },
+};
+
+fn format_names(names: &[String]) -> String {
+    if names.is_empty() { "none".into() } else { names.join(", ") }
+}
+
+pub const CLOSE_PLANS: Operation = Operation {
+    path: "/validators/close",
+    parent_path: "/validators",
+    title: "Close earlier plans",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |_| {
+        Ok(html! { p { "The office does this by itself once every charger has switched to the new plan." } })
+    },
+    run: close_plans,
+};
+
+fn close_plans(view: &View) -> anyhow::Result<Outcome> {
+    let facts = if view.is_preview {
+        let unswitched = Vec::from_iter(view.query(ListValidators)?.into_iter().flat_map(|valley| valley.unswitched));
+        render_facts! { "Chargers that have not switched" => format_names(&unswitched) }
+    } else {
+        render_facts! { "Valleys whose earlier plans are closed" => format_names(&view.submit(ClosePlans)?) }
+    };
+    Ok(Outcome::new("/validators", facts))
+}

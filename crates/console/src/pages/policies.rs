@@ -1,0 +1,70 @@
+//! What the office has signed for chargers: rescue allowances and validator plans.
+
+use cowbridge_office_service::allowance::ListAllowances;
+use cowbridge_office_service::validators::{ListValidators, ValleyValidators};
+use cowbridge_treasury::Paged;
+use maud::html;
+
+use crate::format::{format_count, format_kwh};
+use crate::layout::Page;
+use crate::operations::policies::{CLOSE_PLANS, PUBLISH_PLAN, REVOKE_ALLOWANCES, SIGN_ALLOWANCES};
+use crate::view::View;
+use crate::widgets::{
+    Severity, render_badge, render_cells, render_charger_link, render_pager, render_table, render_tile,
+};
+
+pub fn render_allowances(view: &View) -> anyhow::Result<Page> {
+    let mut report = view.query(ListAllowances)?;
+    report.chargers.sort_by_key(|(_, balance)| std::cmp::Reverse((balance.lost_wh, balance.outstanding_wh)));
+    let page = Paged::select(&report.chargers, view.fields.get_page_index()?);
+    let rows = page.rows.iter().map(|(name, balance)| {
+        let [cap, limit, outstanding, lost] =
+            [balance.cap_wh, balance.driver_limit_wh, balance.outstanding_wh, balance.lost_wh].map(format_kwh);
+        render_cells![render_charger_link(name), cap, limit, outstanding, lost]
+    });
+    let body = html! {
+        p { "With an allowance, a charger advances energy to a member whose credit is at other chargers." }
+        .tiles {
+            (render_tile("Largest possible loss", &format_kwh(report.signed_bound_wh as i64), "at all chargers"))
+            (render_tile("Advanced", &format_kwh(report.outstanding_wh as i64), "and not repaid yet"))
+            (render_tile("Lost", &format_kwh(report.lost_wh as i64), "not expected to be repaid"))
+        }
+        section {
+            (render_table(["Charger", ">Cap", ">Per member", ">Advanced", ">Lost"], rows, "No charger has one."))
+            (render_pager(view, page.has_more)?)
+        }
+    };
+    let actions = html! { (SIGN_ALLOWANCES.render_button(view, &[])) (REVOKE_ALLOWANCES.render_button(view, &[])) };
+    Ok(Page::new("Rescue allowances", body).with_actions(actions))
+}
+
+pub fn render_validators(view: &View) -> anyhow::Result<Page> {
+    let valleys = view.query(ListValidators)?;
+    let describe_valley = |valley: &ValleyValidators| {
+        let failures = [("convicted", &valley.convicted), ("retired", &valley.retired), ("silent", &valley.silent)];
+        let failed = html! {
+            @for (cause, names) in failures { @for name in names { (render_charger_link(name)) " (" (cause) ") " } }
+        };
+        let state = match valley {
+            ValleyValidators { remaining_slack: None, .. } => render_badge(Severity::Error, "blocked"),
+            ValleyValidators { needs_new_plan: true, .. } => render_badge(Severity::Warning, "needs a new plan"),
+            ValleyValidators { has_earlier_open_plan: true, unswitched, .. } => render_badge(
+                Severity::Neutral,
+                &format!("changing, {} to go", format_count(unswitched.len(), "charger")),
+            ),
+            _ => render_badge(Severity::Success, "sufficient"),
+        };
+        let slack = format!("{} of {}", valley.remaining_slack.unwrap_or(0), valley.planned_slack);
+        render_cells![valley.valley, state, valley.validator_count, slack, failed]
+    };
+    let columns = ["Valley", "State", ">Validators", ">Further failures tolerated", "Failed validators"];
+    let body = html! {
+        p { "Validators are the chargers whose votes make a valley's sales final." }
+        section { (render_table(columns, valleys.iter().map(describe_valley), "There is no valley.")) }
+    };
+    let actions = html! {
+        (PUBLISH_PLAN.render_button(view, &[]))
+        @if valleys.iter().any(|valley| valley.has_earlier_open_plan) { (CLOSE_PLANS.render_button(view, &[])) }
+    };
+    Ok(Page::new("Validators", body).with_actions(actions))
+}
