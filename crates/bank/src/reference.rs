@@ -1,4 +1,4 @@
-//! Structured payment references. Each is a function of the member ID alone, so a restored office derives the same ones.
+//! Structured payment references. Each depends only on the member ID, so a restored office derives the same ones.
 
 use std::collections::HashMap;
 

@@ -77,7 +77,9 @@ pub fn render_select<'a>(
         label {
             (label)
             select name=(name) {
-                @for (value, text) in options { option value=(value) selected[view.fields.find_raw_text(name) == Some(value)] { (text) } }
+                @for (value, text) in options {
+                    option value=(value) selected[view.fields.find_raw_text(name) == Some(value)] { (text) }
+                }
             }
         }
     }

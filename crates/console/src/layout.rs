@@ -60,7 +60,9 @@ pub fn render_head(title: &str, stylesheet_url: &str) -> Markup {
 }
 
 pub fn render_document(title: &str, body: Markup) -> Markup {
-    html! { (DOCTYPE) html lang="en" { (render_head(&format!("{title} · Cowbridge office"), "/style.css")) body { (body) } } }
+    html! {
+        (DOCTYPE) html lang="en" { (render_head(&format!("{title} · Cowbridge office"), "/style.css")) body { (body) } }
+    }
 }
 
 pub fn render_page(view: &View, Page { title, body, actions, parent_path }: Page) -> Markup {
@@ -71,25 +73,36 @@ pub fn render_page(view: &View, Page { title, body, actions, parent_path }: Page
         header {
             a.brand href="/" { "Cowbridge" }
             nav aria-label="Sections" {
-                @for (name, pages) in NAVIGATION { a href=(pages[0].0) aria-current=[is_current(pages).then_some("true")] { (name) } }
+                @for (name, pages) in NAVIGATION {
+                    a href=(pages[0].0) aria-current=[is_current(pages).then_some("true")] { (name) }
+                }
             }
             form action="/search" role="search" {
-                input type="search" name="q" aria-label="Search" required placeholder="Name, reference, charger or receipt"
+                input type="search" name="q" aria-label="Search" required
+                    placeholder="Name, reference, charger or receipt"
                     value=[view.fields.find_text("q").filter(|_| view.path == "/search")];
                 button { "Search" }
             }
-            form.account method="post" action="/logout" { a href="/staff" { (view.account.login) } button { "Log out" } }
+            form.account method="post" action="/logout" {
+                a href="/staff" { (view.account.login) } button { "Log out" }
+            }
         }
         main {
             @if let Some(tabs) = tabs {
                 nav.tabs aria-label="Pages" {
-                    @for &(path, name) in tabs { a href=(path) aria-current=[(path == current_path).then_some("page")] { (name) } }
+                    @for &(path, name) in tabs {
+                        a href=(path) aria-current=[(path == current_path).then_some("page")] { (name) }
+                    }
                 }
             }
             .heading { h1 { (title) } .actions { (actions) } }
-            @if let Some(problem) = &view.office.status.problem { p.alert { "The figures are not being updated: " (problem) } }
+            @if let Some(problem) = &view.office.status.problem {
+                p.alert { "The figures are not being updated: " (problem) }
+            }
             (body)
-            @if let Some(time) = view.office.status.refresh_time { footer.note { "The books were updated on " (format_time(time)) "." } }
+            @if let Some(time) = view.office.status.refresh_time {
+                footer.note { "The books were updated on " (format_time(time)) "." }
+            }
         }
     };
     render_document(&title, body)

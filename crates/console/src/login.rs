@@ -61,11 +61,17 @@ fn render_form(form: &LoginForm, problem: Option<&str>) -> Markup {
             form.fields method="post" action="/login" {
                 @if let Some(problem) = problem { p.alert role="alert" { (problem) } }
                 input type="hidden" name="next" value=(form.next);
-                label { "Login" input name="login" value=(form.login) autocomplete="username" autocapitalize="none" autofocus required; }
+                label {
+                    "Login" input name="login" value=(form.login) autocomplete="username" autocapitalize="none"
+                    autofocus required;
+                }
                 label { "Password" input type="password" name="password" autocomplete="current-password" required; }
                 button.primary { "Log in" }
             }
-            p.note { "The first login is “treasurer”, with the password from the file console-password in the office's directory." }
+            p.note {
+                "The first login is “treasurer”, with the password from the file console-password in the office's \
+                 directory."
+            }
         }
     };
     render_document("Log in", body)

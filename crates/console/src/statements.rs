@@ -39,7 +39,11 @@ pub fn write_statement_archive(
             let party =
                 String::from_iter(party.filter(|character| character.is_alphanumeric()).take(MAX_FILE_STEM_LENGTH));
             archive.start_file(format!("{:07}-{party}.html", summary.number), SimpleFileOptions::default())?;
-            let head = html! { head { meta charset="utf-8"; title { "Statement " (summary.number) } style { (PreEscaped(STYLESHEET)) } } };
+            let head = html! {
+                head {
+                    meta charset="utf-8"; title { "Statement " (summary.number) } style { (PreEscaped(STYLESHEET)) }
+                }
+            };
             archive.write_all(render_statements(head, &[statement]).0.as_bytes())?;
         }
     }
@@ -71,7 +75,10 @@ fn render_letterhead(issuer: &Organization, recipient: Markup) -> Markup {
     html! {
         header {
             p { (recipient) }
-            p.issuer { b { (issuer.name) } br; (issuer.address) @if let Some(number) = &issuer.vat_number { br; "VAT number " (number) } }
+            p.issuer {
+                b { (issuer.name) }
+                br; (issuer.address) @if let Some(number) = &issuer.vat_number { br; "VAT number " (number) }
+            }
         }
     }
 }
@@ -127,16 +134,32 @@ fn render_member_statement(statement: &Statement) -> Markup {
         ]
     };
     html! {
-        (render_letterhead(&statement.organization, html! { b { (member.name.as_deref().unwrap_or_default()) } br; "Member " (member.format_key()) }))
+        (render_letterhead(
+            &statement.organization,
+            html! { b { (member.name.as_deref().unwrap_or_default()) } br; "Member " (member.format_key()) },
+        ))
         h1 { "Statement " (statement.number.unwrap_or_default()) }
-        p { "Period " (statement.period.unwrap_or_default()) ", closed on " (format_date(statement.status.refresh_time.unwrap_or_default())) }
+        p {
+            "Period " (statement.period.unwrap_or_default()) ", closed on "
+            (format_date(statement.status.refresh_time.unwrap_or_default()))
+        }
         (render_table(["", ">At the start", ">At the close"], [credit_row].into_iter().chain(balance_rows), ""))
         h2 { "Payments" }
-        (render_table(["Date", "Reference", "State", ">Energy", ">Amount"], statement.payments.iter().map(describe_payment), "No payments."))
+        (render_table(
+            ["Date", "Reference", "State", ">Energy", ">Amount"],
+            statement.payments.iter().map(describe_payment),
+            "No payments.",
+        ))
         h2 { "Charging sessions" }
-        (render_table(["Start", "Receipt", ">Energy", ">Cost with VAT"], statement.sessions.iter().map(describe_session), "No sessions."))
+        (render_table(
+            ["Start", "Receipt", ">Energy", ">Cost with VAT"],
+            statement.sessions.iter().map(describe_session),
+            "No sessions.",
+        ))
         (render_vat_lines(&statement.vat_lines, statement.currency.as_ref()))
-        p.note { "Sessions are paid from credit. Those of the last days before the close appear on the next statement." }
+        p.note {
+            "Sessions are paid from credit. Those of the last days before the close appear on the next statement."
+        }
     }
 }
 
@@ -153,7 +176,11 @@ fn render_host_statement(statement: &HostStatement) -> Markup {
         (render_letterhead(&statement.organization, recipient))
         h1 { "Statement " (statement.number) ": payout" }
         p { "Period " (statement.period) ", closed on " (format_date(statement.close_time)) }
-        (render_table(["Charger", ">Sessions", ">Energy", ">Adjustments", ">Withheld", ">Payout"], statement.payouts.iter().map(describe_payout), ""))
+        (render_table(
+            ["Charger", ">Sessions", ">Energy", ">Adjustments", ">Withheld", ">Payout"],
+            statement.payouts.iter().map(describe_payout),
+            "",
+        ))
         (render_vat_lines(&[statement.total], Some(&statement.currency)))
     }
 }

@@ -22,7 +22,11 @@ pub fn render_table<const N: usize>(
                 thead { tr { @for (name, class) in columns { th class=[class] { (name) } } } }
                 tbody {
                     @for row in rows {
-                        tr { @for (cell, (name, class)) in row.iter().zip(columns) { td class=[class] data-label=(name) { (cell) } } }
+                        tr {
+                            @for (cell, (name, class)) in row.iter().zip(columns) {
+                                td class=[class] data-label=(name) { (cell) }
+                            }
+                        }
                     }
                 }
             }
@@ -118,9 +122,13 @@ pub fn render_pager(view: &View, has_more: bool) -> anyhow::Result<Markup> {
     Ok(html! {
         @if has_more || number > 1 {
             nav.actions aria-label="Paging" {
-                @if number > 1 { a.button rel="prev" href={ "?" (view.fields.format_query("page", number - 1)) } { "Previous" } }
+                @if number > 1 {
+                    a.button rel="prev" href={ "?" (view.fields.format_query("page", number - 1)) } { "Previous" }
+                }
                 span.note { "Page " (number) }
-                @if has_more { a.button rel="next" href={ "?" (view.fields.format_query("page", number + 1)) } { "Next" } }
+                @if has_more {
+                    a.button rel="next" href={ "?" (view.fields.format_query("page", number + 1)) } { "Next" }
+                }
             }
         }
     })

@@ -58,7 +58,9 @@ pub fn render_findings(report: &Report) -> Markup {
         dl #findings {
             dt { "Were the promises kept?" }
             dd {
-                @if report.verdicts.passed { "Yes. " } @else { b.failed { "No. Failed checks: " (count_checks(Status::Failed)) ". " } }
+                @if report.verdicts.passed { "Yes. " } @else {
+                    b.failed { "No. Failed checks: " (count_checks(Status::Failed)) ". " }
+                }
                 (count_checks(Status::Passed)) " of " (report.verdicts.checks.len()) " checks passed, and "
                 (count_checks(Status::NotExercised)) " had nothing to check in this run."
             }
@@ -67,11 +69,13 @@ pub fn render_findings(report: &Report) -> Markup {
                 dd {
                     "The driver charges at once. "
                     @if hours.p50.is_finite() {
-                        "In half of all cases, another charger had the sale as final within " (format_duration(hours.p50))
+                        "In half of all cases, another charger had the sale as final within "
+                        (format_duration(hours.p50))
                         @if hours.p99.is_finite() { ", and in 99 of 100 within " (format_duration(hours.p99)) } ". "
                     }
                     @if limit_hours.p50.is_finite() {
-                        "With unlimited data on each phone, half would take " (format_duration(limit_hours.p50)) " or less. "
+                        "With unlimited data on each phone, half would take " (format_duration(limit_hours.p50))
+                        " or less. "
                     }
                     @if hours.infinite_count > 0 {
                         (format_share(Some(hours.infinite_count as f64 / hours.count as f64)))
@@ -82,7 +86,8 @@ pub fn render_findings(report: &Report) -> Markup {
             @if served.overall.share.is_some() {
                 dt { "Did drivers get their energy?" }
                 dd {
-                    "They received " (format_share(served.overall.share)) " of what they asked for. A charger sells less "
+                    "They received " (format_share(served.overall.share))
+                    " of what they asked for. A charger sells less "
                     "when too little of the driver's credit is placed there."
                 }
             }
@@ -99,7 +104,8 @@ pub fn render_findings(report: &Report) -> Markup {
             }
             dt { "How many faults would it take?" }
             dd {
-                "Tampered chargers needed to make honest ones disagree: " (format_set_size(tolerance.smallest_splitting_set))
+                "Tampered chargers needed to make honest ones disagree: "
+                (format_set_size(tolerance.smallest_splitting_set))
                 ". Failed chargers needed to stop confirmation: " (format_set_size(tolerance.smallest_blocking_set)) "."
             }
         }

@@ -79,7 +79,8 @@ fn reports_pending_entries_other_currencies_and_inconsistent_balances() {
     let entry = format_entry("B1", "50.00", "CRDT", &[]);
     let format_balance = |code, amount| {
         format!(
-            "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='CHF'>{amount}</Amt><CdtDbtInd>CRDT</CdtDbtInd></Bal>"
+            "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp>
+             <Amt Ccy='CHF'>{amount}</Amt><CdtDbtInd>CRDT</CdtDbtInd></Bal>"
         )
     };
     for (closing_balance, warning_count) in [(60, 2), (61, 3)] {

@@ -59,7 +59,10 @@ pub const COLLECT: Operation = Operation {
             return create_member_outcome(view, html! { p { (text) } });
         }
         let answer = view.submit(call)?;
-        let facts = render_facts! { "Payments" => answer.summary.payment_count, "Credit" => format_kwh(answer.summary.amount_wh as i64) };
+        let facts = render_facts! {
+            "Payments" => answer.summary.payment_count,
+            "Credit" => format_kwh(answer.summary.amount_wh as i64),
+        };
         Ok(create_member_outcome(view, facts)?.with_download(ANSWER_FILE_NAME.into(), answer.update.encode_file()))
     },
 };
@@ -119,8 +122,13 @@ pub const CLOSE_ACCOUNT: Operation = Operation {
 fn close_account(view: &View) -> anyhow::Result<Outcome> {
     let (member, waiting_days) = (view.fields.require_text("member")?, view.fields.parse_value("waiting_days")?);
     let body = html! {
-        (render_facts! { "Credit left to refund" => format_credit(view, &view.submit(CloseAccount { member, waiting_days })?) })
-        p { "A closed account cannot be reopened. If a session becomes final after the refund, the cooperative loses up to that credit." }
+        (render_facts! {
+            "Credit left to refund" => format_credit(view, &view.submit(CloseAccount { member, waiting_days })?),
+        })
+        p {
+            "A closed account cannot be reopened. If a session becomes final after the refund, the cooperative loses \
+             up to that credit."
+        }
     };
     create_member_outcome(view, body)
 }
@@ -140,7 +148,10 @@ pub const REFUND_ACCOUNT: Operation = Operation {
         let label = if is_forfeited { "Kept by the cooperative" } else { "Paid with the next payment file" };
         create_member_outcome(
             view,
-            render_facts! { "Credit cancelled" => format_kwh(refund.amount_wh), label => view.format_money(refund.amount_minor) },
+            render_facts! {
+                "Credit cancelled" => format_kwh(refund.amount_wh),
+                label => view.format_money(refund.amount_minor),
+            },
         )
     },
 };

@@ -26,9 +26,18 @@ pub const IMPORT_BANK_FILE: Operation = Operation {
     render_form: |view| {
         let mappings = view.query(ListBankMappings)?;
         Ok(html! {
-            (render_file_input(view, "Bank file", "camt.053, camt.054, or CSV with a saved mapping. Files may overlap: no payment is credited twice."))
+            (render_file_input(
+                view,
+                "Bank file",
+                "camt.053, camt.054, or CSV with a saved mapping. Files may overlap: no payment is credited twice.",
+            ))
             @if mappings.len() > 1 {
-                (render_select(view, "mapping", "Mapping, for a CSV file", mappings.iter().map(|(name, _)| (name.as_str(), name.as_str()))))
+                (render_select(
+                    view,
+                    "mapping",
+                    "Mapping, for a CSV file",
+                    mappings.iter().map(|(name, _)| (name.as_str(), name.as_str())),
+                ))
             }
         })
     },
@@ -141,7 +150,10 @@ pub const SET_BANK_ACCOUNT: Operation = Operation {
         })?;
         Ok(Outcome::new(
             next_url,
-            render_facts! { "Holder" => view.fields.require_text("holder")?, "IBAN" => view.fields.require_text("iban")? },
+            render_facts! {
+                "Holder" => view.fields.require_text("holder")?,
+                "IBAN" => view.fields.require_text("iban")?,
+            },
         ))
     },
 };
@@ -155,7 +167,10 @@ fn render_account_form(view: &View) -> anyhow::Result<Markup> {
         (render_facts! { "Holder" => view.fields.require_text("holder")? })
         (render_hidden_input(view, "kind")?) (render_hidden_input(view, "holder")?)
         (Input::new(view, "iban", "IBAN").with_default(iban))
-        (Input::new(view, "town", "The holder's town").with_default(town).make_optional().with_hint("Some banks refuse a transfer without it."))
+        (Input::new(view, "town", "The holder's town")
+            .with_default(town)
+            .make_optional()
+            .with_hint("Some banks refuse a transfer without it."))
         @if holder == AccountHolder::Cooperative { (Input::new(view, "bic", "BIC").with_default(bic).make_optional()) }
     })
 }
@@ -188,9 +203,12 @@ pub const CREATE_PAYMENT_FILE: Operation = Operation {
     role: Role::Treasurer,
     has_preview: true,
     render_form: |view| {
-        Ok(
-            html! { (Input::new(view, "execution_date", "Execution date").with_type("date").make_optional().with_hint("The default is today.")) },
-        )
+        Ok(html! {
+            (Input::new(view, "execution_date", "Execution date")
+                .with_type("date")
+                .make_optional()
+                .with_hint("The default is today."))
+        })
     },
     run: create_payment_file,
 };
@@ -207,7 +225,10 @@ fn create_payment_file(view: &View) -> anyhow::Result<Outcome> {
         (render_facts! { "Total" => view.format_money(file.total_minor), "Transfers" => file.transfer_count })
         p { "The transfers are marked as paid, so upload the file to the bank exactly once." }
         @if !omitted.is_empty() {
-            p.notice { "Left for a later file: " (format_count(omitted.len(), "payee")) " without a bank account or with a negative total." }
+            p.notice {
+                "Left for a later file: " (format_count(omitted.len(), "payee"))
+                " without a bank account or with a negative total."
+            }
         }
         details open[payable.len() <= 10] { summary { "Payees" } (render_transfers(view, &payable)) }
     };

@@ -40,10 +40,19 @@ fn render_price_form(view: &View) -> anyhow::Result<Markup> {
             (Input::new(view, "currency", "Currency").with_hint("For example CHF. It cannot be changed later."))
             (Input::new(view, "decimal_places", "Its decimal places").with_default(Some(2)))
         }
-        (Input::new(view, "price", "Price per kWh").with_decimal_keyboard().with_default(price).with_hint("What members pay, with VAT."))
-        (Input::new(view, "payout", "Payout per kWh").with_decimal_keyboard().with_default(payout).with_hint("What a charger's host gets."))
+        (Input::new(view, "price", "Price per kWh")
+            .with_decimal_keyboard()
+            .with_default(price)
+            .with_hint("What members pay, with VAT."))
+        (Input::new(view, "payout", "Payout per kWh")
+            .with_decimal_keyboard()
+            .with_default(payout)
+            .with_hint("What a charger's host gets."))
         (Input::new(view, "vat", "VAT in percent").with_decimal_keyboard().with_default(vat_percent))
-        (Input::new(view, "effective_date", "First day").with_type("date").make_optional().with_hint("Without it, the price applies at once."))
+        (Input::new(view, "effective_date", "First day")
+            .with_type("date")
+            .make_optional()
+            .with_hint("Without it, the price applies at once."))
         (render_checkbox(view, "allows_loss", "Allow a payout above the price"))
     })
 }
@@ -75,7 +84,11 @@ fn set_price(view: &View) -> anyhow::Result<Outcome> {
     };
     Ok(Outcome::new(
         "/prices",
-        html! { (facts) p { "It applies to all later payments and sales. Credit that members have already bought keeps its price." } },
+        html! {
+            (facts) p {
+                "It applies to all later payments and sales. Credit that members have already bought keeps its price."
+            }
+        },
     ))
 }
 
@@ -110,8 +123,15 @@ pub const CLOSE_PERIOD: Operation = Operation {
     has_preview: true,
     render_form: |view| {
         Ok(html! {
-            p { "This fixes period " (view.office.periods[0].period) " for good, numbers all statements, and makes the hosts' payouts due." }
-            (render_checkbox(view, "allows_stale_ledger", "Close it even if the office has had no updates for over a week"))
+            p {
+                "This fixes period " (view.office.periods[0].period)
+                " for good, numbers all statements, and makes the hosts' payouts due."
+            }
+            (render_checkbox(
+                view,
+                "allows_stale_ledger",
+                "Close it even if the office has had no updates for over a week",
+            ))
         })
     },
     run: close_period,
@@ -132,9 +152,13 @@ fn close_period(view: &View) -> anyhow::Result<Outcome> {
             "Withheld" => view.format_money(payouts.iter().map(|payout| payout.withheld_minor).sum()),
         })
         @if backlog.unmatched_count > 0 {
-            p.notice { "Not on these statements: " (format_count(backlog.unmatched_count, "unmatched transaction")) "." }
+            p.notice {
+                "Not on these statements: " (format_count(backlog.unmatched_count, "unmatched transaction")) "."
+            }
         }
-        @if view.office.organization.name.is_empty() { p.notice { "The statements have no issuer, because the cooperative's name is not set." } }
+        @if view.office.organization.name.is_empty() {
+            p.notice { "The statements have no issuer, because the cooperative's name is not set." }
+        }
         p { "A closed period cannot be reopened. Whatever becomes final later belongs to the next one." }
     };
     Ok(Outcome::new(if view.is_preview { "/books" } else { "/statements" }, body)
@@ -149,7 +173,10 @@ pub const EXPORT_STATEMENTS: Operation = Operation {
     has_preview: false,
     render_form: |view| {
         Ok(html! {
-            p { "This makes a ZIP archive with one printable file per statement of period " (view.fields.parse_value::<u32>("period")?) "." }
+            p {
+                "This makes a ZIP archive with one printable file per statement of period "
+                (view.fields.parse_value::<u32>("period")?) "."
+            }
             (render_hidden_input(view, "period")?)
         })
     },
@@ -174,7 +201,11 @@ pub const RESUME: Operation = Operation {
     render_form: |view| {
         Ok(html! {
             p { "First import all bank files since the backup again, and let phones bring the lost records back." }
-            (render_checkbox(view, "writes_off_unmatched", "Book credit that still has no payment at the cooperative's cost"))
+            (render_checkbox(
+                view,
+                "writes_off_unmatched",
+                "Book credit that still has no payment at the cooperative's cost",
+            ))
         })
     },
     run: |view| {
@@ -187,7 +218,11 @@ pub const RESUME: Operation = Operation {
         };
         Ok(Outcome::new(
             "/books",
-            html! { (facts) p { "If a lost record has already credited a released payment, the cooperative bears that amount." } },
+            html! {
+                (facts) p {
+                    "If a lost record has already credited a released payment, the cooperative bears that amount."
+                }
+            },
         ))
     },
 };

@@ -17,9 +17,10 @@ use crate::widgets::{format_charger_url, render_facts};
 
 fn render_charger(view: &View) -> anyhow::Result<Markup> {
     let charger = view.query(GetCharger { name: view.fields.require_text("charger")? })?;
-    Ok(
-        render_facts! { "Charger" => format!("{} in {}", charger.row.name, charger.row.valley), "Host" => charger.payee.unwrap_or_default() },
-    )
+    Ok(render_facts! {
+        "Charger" => format!("{} in {}", charger.row.name, charger.row.valley),
+        "Host" => charger.payee.unwrap_or_default(),
+    })
 }
 
 fn render_charger_form(view: &View, inputs: Markup) -> anyhow::Result<Markup> {
@@ -62,7 +63,9 @@ pub const RETIRE: Operation = Operation {
             p { "Silence is no reason to retire a charger: one behind a closed road is still selling." }
             (render_checkbox(view, "is_destroyed", "Somebody has seen that it is destroyed"))
             (Input::new(view, "last_entry", "Or: its last entry before it was switched off").make_optional())
-            (Input::new(view, "grace_days", "Days of grace").with_default(Some(DEFAULT_WAITING_DAYS)).with_hint("Receipts on phones need this long to become final."))
+            (Input::new(view, "grace_days", "Days of grace")
+                .with_default(Some(DEFAULT_WAITING_DAYS))
+                .with_hint("Receipts on phones need this long to become final."))
         };
         render_charger_form(view, inputs)
     },
@@ -81,8 +84,14 @@ fn schedule_retirement(view: &View) -> anyhow::Result<Outcome> {
         grace_days: view.fields.parse_value("grace_days")?,
     })?;
     let body = html! {
-        (render_facts! { "Can be cancelled until" => format_time(notice.due_time), "Members' credit there" => format_kwh(notice.credit_wh) })
-        p { "Then members get that credit back at other chargers. Sales that are not final by then are never billed, so it is also the largest possible loss." }
+        (render_facts! {
+            "Can be cancelled until" => format_time(notice.due_time),
+            "Members' credit there" => format_kwh(notice.credit_wh),
+        })
+        p {
+            "Then members get that credit back at other chargers. Sales that are not final by then are never billed, \
+             so it is also the largest possible loss."
+        }
     };
     create_charger_outcome(view, body)
 }

@@ -18,13 +18,18 @@ use crate::widgets::render_facts;
 fn create_invitation(view: &View, replaces_phone: bool) -> anyhow::Result<Outcome> {
     let invitation = view.submit(CreateInvitation { member: view.fields.require_text("member")?, replaces_phone })?;
     let body = html! {
-        .qr-code role="img" aria-label="QR code of the link" { (PreEscaped(QrCode::new(&invitation.url)?.render::<svg::Color>().build())) }
+        .qr-code role="img" aria-label="QR code of the link" {
+            (PreEscaped(QrCode::new(&invitation.url)?.render::<svg::Color>().build()))
+        }
         (render_facts! {
             "Code" => html! { b #code { (invitation.code) } },
             "Link" => invitation.url,
             "Valid until" => format_date(invitation.expiry_time),
         })
-        p { "Let the member scan it, or print this page. Whoever has the code gets the account. It works once, and is not stored." }
+        p {
+            "Let the member scan it, or print this page. Whoever has the code gets the account. It works once, and \
+             is not stored."
+        }
     };
     create_member_outcome(view, body)
 }
@@ -46,7 +51,8 @@ pub const REPLACE_LOST_PHONE: Operation = Operation {
     role: Role::Desk,
     has_preview: true,
     render_form: |view| {
-        let text = "This makes an invitation for the new phone. The old one works until it is used, so block the account first if the phone was stolen.";
+        let text = "This makes an invitation for the new phone. The old one works until it is used, so block the \
+            account first if the phone was stolen.";
         render_member_form(view, html! { p { (text) } })
     },
     run: |view| match view.is_preview {
@@ -65,9 +71,12 @@ pub const INVITE_NEW_MEMBERS: Operation = Operation {
     role: Role::Desk,
     has_preview: false,
     render_form: |_| {
-        Ok(
-            html! { p { "This invites every member who has neither a phone nor an invitation, and makes a CSV file for a mail merge." } },
-        )
+        Ok(html! {
+            p {
+                "This invites every member who has neither a phone nor an invitation, and makes a CSV file for a \
+                 mail merge."
+            }
+        })
     },
     run: |view| {
         let invitations = view.submit(InviteNewMembers)?;
@@ -75,7 +84,11 @@ pub const INVITE_NEW_MEMBERS: Operation = Operation {
         for Invitation { member_id, name, code, url, expiry_time } in &invitations {
             writer.write_row(&[member_id, name, code, url, &format_date(*expiry_time)])?;
         }
-        let body = html! { (render_facts! { "Invitations" => invitations.len() }) p { "The codes are not stored, so download the file now." } };
+        let body = html! {
+            (render_facts! { "Invitations" => invitations.len() }) p {
+                "The codes are not stored, so download the file now."
+            }
+        };
         Ok(Outcome::new("/invitations", body).with_download("invitations.csv".into(), writer.finish()?))
     },
 };

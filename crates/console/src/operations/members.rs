@@ -106,7 +106,10 @@ pub const MAKE_GOOD: Operation = Operation {
 };
 
 fn render_make_good(view: &View, amount_wh: u32, cost_minor: i64) -> Markup {
-    render_facts! { "Credit given" => format_kwh(amount_wh), "Cost to the cooperative" => view.format_money(cost_minor) }
+    render_facts! {
+        "Credit given" => format_kwh(amount_wh),
+        "Cost to the cooperative" => view.format_money(cost_minor),
+    }
 }
 
 fn parse_session_key(view: &View) -> anyhow::Result<SessionKey> {

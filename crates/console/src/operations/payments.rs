@@ -50,7 +50,8 @@ pub const ASSIGN_TRANSACTION: Operation = Operation {
             view.submit(AssignTransaction { id, member, remembers_payer: view.fields.is_checked("remembers_payer") })?;
         let effect = match transaction.state {
             TransactionState::Chargeback => {
-                "The member's payment of this amount is cancelled. If its credit has been issued, the member owes the amount."
+                "The member's payment of this amount is cancelled. If its credit has been issued, the member owes \
+                 the amount."
             }
             _ => "The member gets credit for this amount. Credit that has been issued cannot be taken back.",
         };
@@ -76,8 +77,11 @@ fn render_assignment_form(view: &View) -> anyhow::Result<Markup> {
                 }
             }
         }
-        (Input::new(view, "member", "Member ID").with_default(member_id.filter(|_| state == TransactionState::Unmatched)))
-        @if !iban.is_empty() { (render_checkbox(view, "remembers_payer", "Match later payments from this account to this member")) }
+        (Input::new(view, "member", "Member ID")
+            .with_default(member_id.filter(|_| state == TransactionState::Unmatched)))
+        @if !iban.is_empty() {
+            (render_checkbox(view, "remembers_payer", "Match later payments from this account to this member"))
+        }
     };
     render_transaction_form(view, inputs)
 }
@@ -91,7 +95,8 @@ pub const RETURN_TRANSACTION: Operation = Operation {
     render_form: |view| render_transaction_form(view, Markup::default()),
     run: |view| {
         let transaction = view.submit(ReturnTransaction { id: view.fields.require_text("id")? })?;
-        let effect = "The next payment file sends the amount to the payer, or a returned transfer to its payee's current account.";
+        let effect = "The next payment file sends the amount to the payer, or a returned transfer to its payee's \
+            current account.";
         Ok(Outcome::new("/payments", html! { (render_transaction(view, &transaction)) p { (effect) } }))
     },
 };
@@ -131,9 +136,9 @@ pub const REVERSE_PAYMENT: Operation = Operation {
     role: Role::Treasurer,
     has_preview: true,
     render_form: |view| {
-        Ok(
-            html! { (Input::new(view, "reference", "Reference")) (render_select(view, "kind", "Action", REVERSAL_KINDS)) },
-        )
+        Ok(html! {
+            (Input::new(view, "reference", "Reference")) (render_select(view, "kind", "Action", REVERSAL_KINDS))
+        })
     },
     run: reverse_payment,
 };

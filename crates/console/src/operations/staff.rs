@@ -36,7 +36,11 @@ fn hash_new_password(view: &View) -> anyhow::Result<PasswordHash> {
 fn create_outcome(account: &StaffAccount) -> Outcome {
     Outcome::new(
         "/staff",
-        render_facts! { "Login" => account.login, "Name" => account.name, "Role" => account.role.map_or("disabled", Role::get_name) },
+        render_facts! {
+            "Login" => account.login,
+            "Name" => account.name,
+            "Role" => account.role.map_or("disabled", Role::get_name),
+        },
     )
 }
 
@@ -100,7 +104,8 @@ pub const CHANGE_PASSWORD: Operation = Operation {
     has_preview: false,
     render_form: |view| {
         Ok(html! {
-            (Input::new(view, "current_password", "Current password").with_type("password")) (render_password_inputs(view))
+            (Input::new(view, "current_password", "Current password").with_type("password"))
+            (render_password_inputs(view))
             p { "This logs you out on all devices." }
         })
     },

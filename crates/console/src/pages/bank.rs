@@ -26,13 +26,17 @@ pub fn render_transactions(view: &View, transactions: &[BankTransactionRow]) -> 
             ([("id", transaction.id.as_str())], transaction.state == TransactionState::Unmatched);
         let state = html! {
             (render_badge(if is_unmatched { Severity::Warning } else { Severity::Neutral }, transaction.state.into()))
-            @if let Some(member_id) = transaction.member_id.as_ref().filter(|_| !is_unmatched) { (render_member_link(member_id, None)) }
+            @if let Some(member_id) = transaction.member_id.as_ref().filter(|_| !is_unmatched) {
+                (render_member_link(member_id, None))
+            }
             @if let Some(note) = &transaction.note { small { (note) } }
         };
         let buttons = html! {
             @if is_unmatched {
                 (ASSIGN_TRANSACTION.render_labelled_button(view, "Assign", &parameters))
-                @if transaction.amount_minor > 0 { (RETURN_TRANSACTION.render_labelled_button(view, "Send back", &parameters)) }
+                @if transaction.amount_minor > 0 {
+                    (RETURN_TRANSACTION.render_labelled_button(view, "Send back", &parameters))
+                }
                 (DISMISS_TRANSACTION.render_labelled_button(view, "Dismiss", &parameters))
             } @else if transaction.state == TransactionState::Credited {
                 (ASSIGN_TRANSACTION.render_labelled_button(view, "Move", &parameters))
@@ -70,10 +74,16 @@ pub fn render_payments(view: &View) -> anyhow::Result<Page> {
     let mapping_rows = (view.query(ListBankMappings)?.into_iter())
         .map(|(name, _)| render_cells![name, SAVE_MAPPING.render_labelled_button(view, "Edit", &[("name", &name)])]);
     let body = html! {
-        section #unmatched { h2 { "Unmatched" } (render_transactions(view, &unmatched.rows)) (render_pager(view, unmatched.has_more)?) }
+        section #unmatched {
+            h2 { "Unmatched" } (render_transactions(view, &unmatched.rows)) (render_pager(view, unmatched.has_more)?)
+        }
         section {
             h2 { "Latest imports" }
-            (render_table(["Imported", "File", ">Transactions", ">New", ">Credited"], import_rows, "No bank file has been imported yet."))
+            (render_table(
+                ["Imported", "File", ">Transactions", ">New", ">Credited"],
+                import_rows,
+                "No bank file has been imported yet.",
+            ))
         }
         section {
             h2 { "CSV mappings" }
@@ -87,9 +97,15 @@ pub fn render_payments(view: &View) -> anyhow::Result<Page> {
 pub fn render_transfers(view: &View, transfers: &[PlannedTransfer]) -> Markup {
     let describe_transfer = |PlannedTransfer { destination, account, amount_minor, text, .. }: &PlannedTransfer| {
         let account = html! {
-            @match account { Some(account) => { (format_code(&account.iban)) " " } None => (render_badge(Severity::Warning, "missing")) }
+            @match account {
+                Some(account) => {
+                    (format_code(&account.iban)) " "
+                } None => (render_badge(Severity::Warning, "missing"))
+            }
             @match &destination.holder {
-                Some(holder) => (render_account_button(view, if account.is_some() { "Change" } else { "Enter" }, holder)),
+                Some(holder) => (
+                    render_account_button(view, if account.is_some() { "Change" } else { "Enter" }, holder),
+                ),
                 None if account.is_none() => (IMPORT_CHARGERS.render_button(view, &[])),
                 None => {}
             }

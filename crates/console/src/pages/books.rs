@@ -36,18 +36,28 @@ pub fn render_books(view: &View) -> anyhow::Result<Page> {
             form.actions { (render_period_select(view, true)) button { "Show" } }
             @if books.is_balanced { p.success { "The books balance, in money and in energy." } }
             @for discrepancy in &books.discrepancies { p.alert { "The books do not balance: " (discrepancy) } }
-            @for caveat in &books.caveats { p.notice { "The books cannot be confirmed. " (format_message(&caveat.to_string())) } }
+            @for caveat in &books.caveats {
+                p.notice { "The books cannot be confirmed. " (format_message(&caveat.to_string())) }
+            }
         }
         .tiles {
             (render_tile("Received", &view.format_money(books.received_minor), "from members"))
             (render_tile("Sold", &format_kwh(books.sold_wh), "in final sessions"))
             (render_tile("Given", &format_kwh(books.made_good_wh), "at the cooperative's cost"))
         }
-        section #money { h2 { "Money" } (render_accounts(view, &books)) p.note { "Assets and costs are positive. Liabilities and income are negative." } }
+        section #money {
+            h2 { "Money" }
+            (render_accounts(view, &books)) p.note {
+                "Assets and costs are positive. Liabilities and income are negative."
+            }
+        }
         section #energy {
             h2 { "Energy" }
             (render_table(["", ">Opening", ">Change", ">Closing"], energy_rows, ""))
-            p.note { "All credit that was granted is spent, held at a charger (in escrow), moving between chargers, or written off." }
+            p.note {
+                "All credit that was granted is spent, held at a charger (in escrow), moving between chargers, or \
+                 written off."
+            }
         }
     };
     let actions = html! {
@@ -95,7 +105,11 @@ pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
     let summaries = list_statements(view, period)?;
     let page = Paged::select(&summaries, view.fields.get_page_index()?);
     let describe_statement = |summary: &StatementSummary| {
-        let link = html! { a href={ "/statements/print?period=" (period) "&number=" (summary.number) } { "Statement " (summary.number) } };
+        let link = html! {
+            a href={ "/statements/print?period=" (period) "&number=" (summary.number) } {
+                "Statement " (summary.number)
+            }
+        };
         let party = match &summary.member {
             Some(key) => render_member_link(key, summary.name.as_deref()),
             None => html! { (summary.name.as_deref().unwrap_or_default()) " (host)" },
@@ -106,12 +120,18 @@ pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
         section {
             (render_filter(view, "Name, member ID or number", render_period_select(view, false)))
             p.note { (format_count(summaries.len(), "statement")) }
-            (render_table(["Number", "For", ">Total", ">VAT included"], page.rows.into_iter().map(describe_statement), "No statement matches."))
+            (render_table(
+                ["Number", "For", ">Total", ">VAT included"],
+                page.rows.into_iter().map(describe_statement),
+                "No statement matches.",
+            ))
             (render_pager(view, page.has_more)?)
         }
     };
     let actions = html! {
-        a.button href={ "/statements/print?" (view.fields.format_query("period", period)) } { "Print those on this page" }
+        a.button href={ "/statements/print?" (view.fields.format_query("period", period)) } {
+            "Print those on this page"
+        }
         (EXPORT_STATEMENTS.render_button(view, &[("period", &period.to_string())]))
     };
     Ok(Page::new(format!("Statements of period {period}"), body).with_actions(actions))
@@ -153,7 +173,11 @@ pub fn render_prices(view: &View) -> anyhow::Result<Page> {
     let columns = ["From", ">Members pay per kWh", ">Hosts get per kWh", ">VAT included"];
     let body = html! {
         section {
-            (render_table(columns, tariffs.iter().rev().map(describe_tariff), "No price is set, so no payment can be imported."))
+            (render_table(
+                columns,
+                tariffs.iter().rev().map(describe_tariff),
+                "No price is set, so no payment can be imported.",
+            ))
             p.note { "A kWh keeps the price at which it was bought. A sale keeps the payout rate of its time." }
         }
     };

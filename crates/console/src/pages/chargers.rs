@@ -37,7 +37,10 @@ pub fn render_chargers(view: &View) -> anyhow::Result<Page> {
         (busy_notice)
         section {
             (render_filter(view, "Name or valley", render_select(view, "problem", "Show", options)))
-            p.note { (format_count(chargers.len(), "charger")) ", those that need attention first. A silent one may be idle, or selling behind a closed road." }
+            p.note {
+                (format_count(chargers.len(), "charger"))
+                ", those that need attention first. A silent one may be idle, or selling behind a closed road."
+            }
             (render_charger_table(view, page.rows, "No charger matches."))
             (render_pager(view, page.has_more)?)
         }
@@ -55,7 +58,11 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         (health.busy_notice)
         @if let Some(payout) = payouts.iter().find(|payout| payout.charger == charger.name) {
             .tiles {
-                (render_tile("Sold in this period", &format_kwh(payout.sold_wh), &format_count(payout.session_count as usize, "session")))
+                (render_tile(
+                    "Sold in this period",
+                    &format_kwh(payout.sold_wh),
+                    &format_count(payout.session_count as usize, "session"),
+                ))
                 (render_tile("Payout so far", &view.format_money(payout.payable_minor), "due at the close"))
             }
         }
@@ -72,7 +79,11 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
             })
         }
         @if charger.standing != Standing::Good {
-            section { h2 { "Consequences" } (render_consequences(view, &details, drivers.rows)) (render_pager(view, drivers.has_more)?) }
+            section {
+                h2 {
+                    "Consequences"
+                } (render_consequences(view, &details, drivers.rows)) (render_pager(view, drivers.has_more)?)
+            }
         }
     };
     let actions = html! {
@@ -111,8 +122,12 @@ fn render_consequences<'a>(
             "Affected members" => charger.affected_drivers.len(),
             "Withheld payout" => html! {
                 (view.format_money(charger.undecided_minor + charger.open_withheld_minor)) " "
-                @if charger.undecided_minor != 0 { (RELEASE_PAYOUT.render_button(view, &[("charger", &charger.row.name)])) }
-                @if charger.open_withheld_minor != 0 { small { "The open period's part can be decided after its close." } }
+                @if charger.undecided_minor != 0 {
+                    (RELEASE_PAYOUT.render_button(view, &[("charger", &charger.row.name)]))
+                }
+                @if charger.open_withheld_minor != 0 {
+                    small { "The open period's part can be decided after its close." }
+                }
             },
         })
         (render_table(columns, drivers.into_iter().map(describe_driver), "No member had credit there."))
@@ -139,7 +154,9 @@ pub fn render_proofs(view: &View) -> anyhow::Result<Page> {
                     }
                 }
                 (render_consequences(view, charger, charger.affected_drivers.iter().take(MAX_LISTED_DRIVERS)))
-                @if charger.affected_drivers.len() > MAX_LISTED_DRIVERS { p { a href=(format_charger_url(&charger.row.name)) { "Show all members" } } }
+                @if charger.affected_drivers.len() > MAX_LISTED_DRIVERS {
+                    p { a href=(format_charger_url(&charger.row.name)) { "Show all members" } }
+                }
             }
         }
         (render_pager(view, page.has_more)?)

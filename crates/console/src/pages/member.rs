@@ -46,7 +46,12 @@ pub fn render_member(view: &View) -> anyhow::Result<Page> {
     let activity = activity.unwrap_or_default();
     let sessions = Paged::select(statement.sessions.iter().rev(), view.fields.get_page_index()?);
     let body = html! {
-        @if is_busy { p.notice { "The office is busy, so pending sessions and the location of the credit are missing. Reload the page in a moment." } }
+        @if is_busy {
+            p.notice {
+                "The office is busy, so pending sessions and the location of the credit are missing. Reload the page \
+                 in a moment."
+            }
+        }
         (render_credit(view, &statement, &activity.pending_sessions))
         .columns {
             section #account { h2 { "Account" } (render_account(view, member)?) }
@@ -73,7 +78,11 @@ fn render_actions(view: &View, Statement { member, closing, .. }: &Statement) ->
         (REFUND_ACCOUNT, !is_open && closing.written_off_minor > 0),
         (MAKE_GOOD, is_open),
     ];
-    html! { @for (operation, applies) in operations { @if applies { (operation.render_button(view, &[("member", &member.format_key())])) } } }
+    html! {
+        @for (operation, applies) in operations {
+            @if applies { (operation.render_button(view, &[("member", &member.format_key())])) }
+        }
+    }
 }
 
 fn compute_used_wh(session: &PendingSession) -> i64 {
@@ -94,13 +103,25 @@ fn render_credit(view: &View, statement: &Statement, pending_sessions: &[Pending
     html! {
         .tiles #credit {
             (render_tile("Credit left", &format_kwh(left_wh), &format!("worth {}", view.format_money(left_minor))))
-            (render_tile("Pending, already deducted", &format_kwh(pending_wh), &format_count(pending_sessions.len(), "session")))
-            (render_tile("Paid, credit not issued yet", &view.format_money(closing.uncollected_minor), &format!("buys {}", format_kwh(uncollected_wh))))
+            (render_tile(
+                "Pending, already deducted",
+                &format_kwh(pending_wh),
+                &format_count(pending_sessions.len(), "session"),
+            ))
+            (render_tile(
+                "Paid, credit not issued yet",
+                &view.format_money(closing.uncollected_minor),
+                &format!("buys {}", format_kwh(uncollected_wh)),
+            ))
             @if closing.written_off_minor != 0 {
-                @let label = if statement.member.is_closed { "To be refunded" } else { "In doubt at a stopped charger" };
+                @let label = if statement.member.is_closed { "To be refunded" }
+                else { "In doubt at a stopped charger" }
+                ;
                 (render_tile(label, &view.format_money(closing.written_off_minor), ""))
             }
-            @if closing.debt_minor != 0 { (render_tile("Owes", &view.format_money(closing.debt_minor), "taken from the next payment")) }
+            @if closing.debt_minor != 0 {
+                (render_tile("Owes", &view.format_money(closing.debt_minor), "taken from the next payment"))
+            }
         }
     }
 }
@@ -110,12 +131,18 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
     let parameters = [("member", key.as_str())];
     let statement_links = html! {
         @for period in view.office.periods.iter().skip(1).map(|row| row.period.to_string()) {
-            a href=(format_url("/statements/print", &[("period", &period), ("member", &key)])) { "Period\u{a0}" (period) } " "
+            a href=(format_url("/statements/print", &[("period", &period), ("member", &key)])) {
+                "Period\u{a0}" (period)
+            } " "
         }
     };
     Ok(html! {
         (render_facts! {
-            "State" => html! { (render_account_state(member)) @if let Some(time) = member.block_time { "blocked since " (format_date(time)) } },
+            "State" => html! {
+                (render_account_state(member)) @if let Some(time) = member.block_time {
+                    "blocked since " (format_date(time))
+                }
+            },
             "Member ID" => member.member_id.as_deref().unwrap_or_default(),
             "Driver number" => member.driver.map(|driver| format!("#{driver}")).unwrap_or_default(),
             "Statements" => statement_links,
@@ -126,8 +153,12 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
             @let invitation = view.query(ListInvitations { member_id: Some(key.clone()) })?.pop();
             (render_facts! {
                 "Invited until" => invitation.map(|row| format_date(row.expiry_time)).unwrap_or_default(),
-                "Payment reference" => format_code(&view.query(GetPaymentInstructions { member: key.clone() })?.reference),
-                "Refunds go to" => html! { (iban.as_deref().unwrap_or("the paying account")) " " (render_account_button(view, "Change", &holder)) },
+                "Payment reference" =>
+                format_code(&view.query(GetPaymentInstructions { member: key.clone() })?.reference),
+                "Refunds go to" => html! {
+                    (iban.as_deref().unwrap_or("the paying account")) " "
+                    (render_account_button(view, "Change", &holder))
+                },
             })
         }
         .actions {
@@ -141,7 +172,11 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
 /// Shows the first `visible_count` of `rows`, and the rest on request.
 fn render_collapsed<T>(rows: &[T], visible_count: usize, render_rows: impl Fn(&[T]) -> Markup) -> Markup {
     let (visible, hidden) = rows.split_at(visible_count.min(rows.len()));
-    html! { (render_rows(visible)) @if !hidden.is_empty() { details { summary { (hidden.len()) " more" } (render_rows(hidden)) } } }
+    html! {
+        (render_rows(visible)) @if !hidden.is_empty() {
+            details { summary { (hidden.len()) " more" } (render_rows(hidden)) }
+        }
+    }
 }
 
 fn render_holdings(activity: &DriverActivity) -> Markup {
@@ -154,7 +189,9 @@ fn render_holdings(activity: &DriverActivity) -> Markup {
     holdings.sort_by_key(|&(_, amount_wh)| -amount_wh);
     html! {
         (render_collapsed(&holdings, MAX_LISTED_HOLDINGS, |holdings| {
-            let rows = holdings.iter().map(|&(name, amount_wh)| render_cells![render_charger_link(name), format_kwh(amount_wh)]);
+            let rows = holdings.iter().map(
+                |&(name, amount_wh)| render_cells![render_charger_link(name), format_kwh(amount_wh)],
+            );
             render_table(["Charger", ">Credit"], rows, "No charger holds credit.")
         }))
         p.note { "The office learns of sessions and moves a few days late, so the member's phone is more current." }
@@ -179,9 +216,15 @@ fn render_payments(view: &View, statement: &Statement) -> Markup {
             },
             _ => render_badge(Severity::Neutral, text),
         };
-        let reference = html! { a href=(format_url("/search", &[("q", &payment.reference)])) { (payment.reason.as_ref().unwrap_or(&payment.reference)) } };
+        let reference = html! {
+            a href=(format_url("/search", &[("q", &payment.reference)])) {
+                (payment.reason.as_ref().unwrap_or(&payment.reference))
+            }
+        };
         let button = html! {
-            @if payment.state.ends_with("collected") { (REVERSE_PAYMENT.render_labelled_button(view, "Reverse", &[("reference", &payment.reference)])) }
+            @if payment.state.ends_with("collected") {
+                (REVERSE_PAYMENT.render_labelled_button(view, "Reverse", &[("reference", &payment.reference)]))
+            }
         };
         render_cells![
             format_date(payment.time),

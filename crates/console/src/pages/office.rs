@@ -28,7 +28,11 @@ pub fn render_settings(view: &View) -> anyhow::Result<Page> {
     let body = html! {
         section {
             h2 { "Issuer of statements" }
-            (render_facts! { "Name" => name, "Address" => address, "VAT number" => vat_number.as_deref().unwrap_or("not set") })
+            (render_facts! {
+                "Name" => name,
+                "Address" => address,
+                "VAT number" => vat_number.as_deref().unwrap_or("not set"),
+            })
             .actions { (SET_ORGANIZATION.render_labelled_button(view, "Edit name and address", &[])) }
         }
         section {
@@ -37,7 +41,9 @@ pub fn render_settings(view: &View) -> anyhow::Result<Page> {
                 "IBAN" => render_account("Edit the IBAN", AccountHolder::Cooperative)?,
                 "Swiss QR-IBAN" => render_account("Edit the QR-IBAN", AccountHolder::CooperativeQr)?,
             })
-            p.note { "With a QR-IBAN, members are shown a QR reference instead of an RF reference. Payments match by either." }
+            p.note {
+                "With a QR-IBAN, members are shown a QR reference instead of an RF reference. Payments match by either."
+            }
         }
     };
     Ok(Page::new("Cooperative", body))
@@ -46,7 +52,9 @@ pub fn render_settings(view: &View) -> anyhow::Result<Page> {
 pub fn render_staff(view: &View) -> anyhow::Result<Page> {
     let describe_account = |account: StaffAccount| {
         let parameters = [("login", account.login.as_str()), ("role", account.role.map_or("", Role::get_name))];
-        let buttons = html! { (SET_ROLE.render_button(view, &parameters)) (RESET_PASSWORD.render_button(view, &parameters[..1])) };
+        let buttons = html! {
+            (SET_ROLE.render_button(view, &parameters)) (RESET_PASSWORD.render_button(view, &parameters[..1]))
+        };
         render_cells![account.login, account.name, account.role.map_or("disabled", Role::get_name), buttons]
     };
     let table =
@@ -89,7 +97,9 @@ pub fn render_audit_log(view: &View) -> anyhow::Result<Page> {
         let result = format_json(view, &record.result);
         let details = html! {
             (format_json(view, &record.parameters))
-            @if result.len() > MAX_RESULT_LENGTH { details { summary { "Result" } small { (result) } } } @else { small { (result) } }
+            @if result.len() > MAX_RESULT_LENGTH {
+                details { summary { "Result" } small { (result) } }
+            } @else { small { (result) } }
         };
         let action = format_sentence(&record.action.to_snake_case().replace('_', " "));
         render_cells![html! { time { (format_time(record.time)) } }, record.actor, action, details]
@@ -97,7 +107,11 @@ pub fn render_audit_log(view: &View) -> anyhow::Result<Page> {
     let body = html! {
         section {
             (render_filter(view, "Login, member ID or other text", Markup::default()))
-            (render_table(["Time", "Who", "Action", "Details"], records.rows.iter().map(describe_record), "No change matches."))
+            (render_table(
+                ["Time", "Who", "Action", "Details"],
+                records.rows.iter().map(describe_record),
+                "No change matches.",
+            ))
             (render_pager(view, records.has_more)?)
         }
     };

@@ -56,7 +56,8 @@ fn render_session(view: &View, session: &SessionRow) -> Markup {
         "Charger" => render_charger_link(&session.charger),
         "Start" => format_time(session.start_time),
         "Paid at plug-in" => format_kwh(session.paid_wh),
-        "Delivered" => delivery.as_deref().unwrap_or("not known yet; the unused part returns when the end of the session is final"),
+        "Delivered" =>
+        delivery.as_deref().unwrap_or("not known yet; the unused part returns when the end of the session is final"),
         "Cost" => format!("{} in period {}", view.format_money(session.cost_minor), session.period),
     }
 }
@@ -73,10 +74,14 @@ pub fn render_receipt(view: &View, receipt: &Receipt) -> anyhow::Result<Markup> 
     Ok(html! {
         h2 { "Receipt " (format_receipt(&key.charger, key.sequence)) }
         @match view.query(FindSession(key.clone()))? {
-            Some(session) => { (render_finality(receipt, &session)) (render_session(view, &session)) (render_dispute_state(view, key)?) }
+            Some(session) => {
+                (render_finality(receipt, &session)) (render_session(view, &session)) (render_dispute_state(view, key)?)
+            }
             None if receipt.sequence < receipt.charger.final_length => p.notice {
                 "This entry is final, but it holds no payment. "
-                @if receipt.charger.standing == Standing::Convicted { "The charger is convicted: a receipt with this number will never be billed." }
+                @if receipt.charger.standing == Standing::Convicted {
+                    "The charger is convicted: a receipt with this number will never be billed."
+                }
             }
             None => (render_pending_receipt(view, receipt)?),
         }
@@ -87,10 +92,14 @@ pub fn render_receipt(view: &View, receipt: &Receipt) -> anyhow::Result<Markup> 
 fn render_finality(receipt: &Receipt, session: &SessionRow) -> Markup {
     html! {
         @if receipt.paid_wh.is_some_and(|paid_wh| ![session.paid_wh, session.spent_wh].contains(&paid_wh)) {
-            p.alert { "The ledger has a different payment under this number, shown below. A receipt for the amount that you typed will never be billed." }
+            p.alert {
+                "The ledger has a different payment under this number, shown below. A receipt for the amount that \
+                 you typed will never be billed."
+            }
         } @else if receipt.charger.standing == Standing::Convicted {
             p.notice {
-                "This charger is convicted, and may have used this number twice. Only the payment below is billed. If the "
+                "This charger is convicted, and may have used this number twice. Only the payment below is billed. \
+                 If the "
                 "receipt shows another member or amount, it will never be billed."
             }
         } @else {
@@ -110,7 +119,8 @@ fn render_pending_receipt(view: &View, &Receipt { charger, sequence, .. }: &Rece
             } @else if sequence < charger.held_length {
                 "Pending. This entry has reached the office, and normally becomes final within three days."
             } @else {
-                "This entry has not reached the office yet. Last update from the charger: " (format_age(charger.news_time, view.time)) "."
+                "This entry has not reached the office yet. Last update from the charger: "
+                (format_age(charger.news_time, view.time)) "."
             }
         }
         @if sessions.is_none() { p.note { "The office is busy. Reload the page for the details." } }
@@ -120,9 +130,15 @@ fn render_pending_receipt(view: &View, &Receipt { charger, sequence, .. }: &Rece
                 "Member" => render_driver(view, session.driver),
                 "Start" => format_time(session.start_time),
                 "Paid at plug-in" => format_kwh(session.paid_wh),
-                "Delivered" => session.returned_wh.map_or("not known yet".into(), |returned_wh| format_kwh(session.paid_wh - returned_wh)),
+                "Delivered" =>
+                session.returned_wh.map_or(
+                    "not known yet".into(),
+                    |returned_wh| format_kwh(session.paid_wh - returned_wh),
+                ),
             })
-            @if charger.standing == Standing::Convicted { p.note { "This is the office's copy. The receipt may show another payment." } }
+            @if charger.standing == Standing::Convicted {
+                p.note { "This is the office's copy. The receipt may show another payment." }
+            }
         }
     })
 }
@@ -133,7 +149,14 @@ fn render_dispute_state(view: &View, key: SessionKey) -> anyhow::Result<Markup> 
             render_facts! { "Complaint" => dispute.complaint, "Decision" => render_decision(view, &dispute) }
         }
         None => {
-            html! { .actions { (OPEN_DISPUTE.render_button(view, &[("charger", &key.charger), ("sequence", &key.sequence.to_string())])) } }
+            html! {
+                .actions {
+                    (OPEN_DISPUTE.render_button(
+                        view,
+                        &[("charger", &key.charger), ("sequence", &key.sequence.to_string())],
+                    ))
+                }
+            }
         }
     })
 }
@@ -141,7 +164,13 @@ fn render_dispute_state(view: &View, key: SessionKey) -> anyhow::Result<Markup> 
 fn render_decision(view: &View, dispute: &Dispute) -> Markup {
     html! {
         @match &dispute.resolution {
-            None => { "Open " (RESOLVE_DISPUTE.render_button(view, &[("charger", &dispute.charger), ("sequence", &dispute.sequence.to_string())])) }
+            None => {
+                "Open "
+                (RESOLVE_DISPUTE.render_button(
+                    view,
+                    &[("charger", &dispute.charger), ("sequence", &dispute.sequence.to_string())],
+                ))
+            }
             Some(resolution) if dispute.made_good_wh == 0 => { "Rejected: " (resolution) }
             Some(resolution) => { (format_kwh(dispute.made_good_wh)) " given back: " (resolution) }
         }

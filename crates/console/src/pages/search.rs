@@ -26,7 +26,10 @@ pub fn render_members(view: &View) -> anyhow::Result<Page> {
     let text = view.fields.find_text("filter").unwrap_or_default();
     let members = view.query(SearchMembers { text, page_index: view.fields.get_page_index()? })?;
     let body = html! {
-        section { (render_filter(view, "Name or member ID", Markup::default())) (render_member_table(&members.rows)) (render_pager(view, members.has_more)?) }
+        section {
+            (render_filter(view, "Name or member ID", Markup::default())) (render_member_table(&members.rows))
+            (render_pager(view, members.has_more)?)
+        }
     };
     Ok(Page::new("Members", body)
         .with_actions(html! { (ADD_MEMBER.render_button(view, &[])) (IMPORT_MEMBERS.render_button(view, &[])) }))
@@ -61,16 +64,25 @@ pub fn render_search(view: &View) -> anyhow::Result<Page> {
                 h2 { "Chargers" } (health.busy_notice) (render_charger_table(view, &health.chargers, ""))
             }
         }
-        @if !transactions.rows.is_empty() { section #transactions { h2 { "Bank transactions" } (render_transactions(view, &transactions.rows)) } }
+        @if !transactions.rows.is_empty() {
+            section #transactions { h2 { "Bank transactions" } (render_transactions(view, &transactions.rows)) }
+        }
         @if !payments.is_empty() {
-            section #payments { h2 { "Payments" } (render_table(["Date", "Reference", "Member", ">Amount"], payments.iter().map(describe_payment), "")) }
+            section #payments {
+                h2 {
+                    "Payments"
+                } (render_table(["Date", "Reference", "Member", ">Amount"], payments.iter().map(describe_payment), ""))
+            }
         }
     };
     let body = html! {
         @if results.0.is_empty() {
             section {
                 p { "Nothing matches." }
-                p.note { "Try a name, a member ID, #driver, a payment reference, an IBAN, a charger, or a receipt such as “C17, entry 4”." }
+                p.note {
+                    "Try a name, a member ID, #driver, a payment reference, an IBAN, a charger, or a receipt such as \
+                     “C17, entry 4”."
+                }
             }
         }
         (results)

@@ -196,7 +196,9 @@ pub fn render_today(view: &View) -> anyhow::Result<Page> {
             @if list.tasks.is_empty() && busy_notice.0.is_empty() { p.success { "Nothing is waiting." } }
             ul.tasks {
                 @for Task { severity, url, text } in list.tasks {
-                    @let label = match severity { Severity::Error => "Urgent", Severity::Warning => "To do", _ => "Note" };
+                    @let label = match severity {
+                        Severity::Error => "Urgent", Severity::Warning => "To do", _ => "Note"
+                    };
                     li { (render_badge(severity, label)) a href=(url) { (text) } }
                 }
             }

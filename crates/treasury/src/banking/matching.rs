@@ -54,7 +54,8 @@ impl Matcher<'_> {
         let mut member_ids = self.find_referenced_members(transaction);
         if member_ids.is_empty() {
             let sql = "SELECT member_id FROM payer_accounts WHERE iban = ?1
-                       UNION SELECT holder FROM bank_accounts INDEXED BY bank_accounts_by_iban WHERE iban = ?1 AND kind = 'member'";
+                       UNION SELECT holder FROM bank_accounts INDEXED BY bank_accounts_by_iban
+                       WHERE iban = ?1 AND kind = 'member'";
             member_ids = self.treasury.query_rows(sql, [&transaction.iban])?;
         }
         let member_id = match member_ids.as_slice() {

@@ -79,7 +79,8 @@ impl Treasury {
         self.query_page(
             "SELECT * FROM bank_transactions
              WHERE id = ?1 OR substr(id, 14) = ltrim(?1, '0') OR reference = ?1 OR iban = ?1 OR end_to_end_id = ?2
-             UNION SELECT * FROM bank_transactions WHERE state = 'unmatched' AND instr(lower(name || ' ' || text), lower(?2))
+             UNION SELECT * FROM bank_transactions
+             WHERE state = 'unmatched' AND instr(lower(name || ' ' || text), lower(?2))
              ORDER BY booking_time DESC, id",
             (String::from_iter(text.split_whitespace()).to_uppercase(), text.trim()),
             page_index,
