@@ -1,5 +1,6 @@
 """`office bank`: bank files in, payment files out."""
 
+import shutil
 from typing import Any
 
 import pytest
@@ -152,3 +153,18 @@ def test_pays_each_payee_once_and_again_after_a_return(cooperative: Cooperative)
     xml = create_payment_file(cooperative, "second.xml")
     assert list_transfers(xml) == [[PAYER_IBAN, "3.00"], [PAYER_IBAN, "1.50"]]
     assert get_balances(cooperative) == {"bank": -450, "host_costs": 450}
+
+
+def test_pays_nobody_twice_after_losing_a_payment_file(cooperative: Cooperative) -> None:
+    cooperative.run_office("correct-payout", "C0", "--amount-minor=150", "--reference=R1", "--reason=rent")
+    cooperative.run_office("bank", "set-account", HOST_IBAN, "--payee==Dairy")
+    cooperative.run_office("close-period")
+    office, old_copy = cooperative.directory / "office", cooperative.directory / "copy"
+    shutil.copytree(office, old_copy)
+    [[end_to_end_id]] = list_transfers(create_payment_file(cooperative, "lost.xml"), "EndToEndId")
+    shutil.rmtree(office)
+    old_copy.rename(office)
+
+    details = format_details(extra=f"<Refs><EndToEndId>{end_to_end_id}</EndToEndId></Refs>")
+    assert import_entries(cooperative, format_entry("B1", "-1.50", details)) == {"unmatched": -150}
+    assert "a payment file that these books lack" in cooperative.get_office_error("bank", "pay", "again.xml")

@@ -117,6 +117,7 @@ impl StatementReader<'_> {
             booking_date: parse_booking_date(entry)?,
             amount_minor: sign * self.parse_amount(find_element(entry, "Amt").ok_or("Amt is missing")?)?,
             is_reversal: is_reversal(entry),
+            end_to_end_id: find_reference(entry, "NtryDtls/Btch/PmtInfId").unwrap_or_default().into(),
             text: join_texts(find_children(entry, "AddtlNtryInf")),
             ..BankTransaction::default()
         };

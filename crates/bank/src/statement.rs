@@ -49,6 +49,7 @@ pub struct BankTransaction {
     pub counterparty_iban: String,
     /// The structured reference, without spaces.
     pub reference: String,
+    /// For the total of a batch, its payment information ID.
     pub end_to_end_id: String,
     pub text: String,
 }

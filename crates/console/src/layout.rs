@@ -61,7 +61,8 @@ pub fn render_head(title: &str, stylesheet_url: &str) -> Markup {
 
 pub fn render_document(title: &str, body: Markup) -> Markup {
     html! {
-        (DOCTYPE) html lang="en" { (render_head(&format!("{title} · Cowbridge office"), "/style.css")) body { (body) } }
+        (DOCTYPE)
+        html lang="en" { (render_head(&format!("{title} · Cowbridge office"), "/style.css")) body { (body) } }
     }
 }
 

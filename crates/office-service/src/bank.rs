@@ -120,8 +120,6 @@ impl Command for AssignTransaction {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
-        // A lost record may already have credited the payment, possibly to another member.
-        context.books.require_all_records()?;
         Ok(context.books.treasury.assign_transaction(&self.id, &self.member, self.remembers_payer, context.time)?)
     }
 }

@@ -1,10 +1,11 @@
 //! Bank files in and out, and the mappings and accounts that they need.
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use cowbridge_office_service::bank::{
     CreatePaymentFile, FindBankAccount, GetPaymentFile, ImportBankAccounts, ImportBankFile, ListBankMappings,
     PlanTransfers, SaveBankMapping, SetBankAccount,
 };
+use cowbridge_office_service::money::MarkPaid;
 use cowbridge_treasury::Role;
 use cowbridge_treasury::banking::{AccountHolder, BankAccount, PlannedTransfer};
 use maud::{Markup, html};
@@ -13,7 +14,6 @@ use serde_json::Value;
 use super::{Operation, Outcome, render_file_input, render_import_summary};
 use crate::format::{format_code, format_count, format_number, format_sentence};
 use crate::forms::{Input, render_hidden_input, render_select};
-use crate::pages::bank::render_transfers;
 use crate::view::View;
 use crate::widgets::{format_member_url, render_cells, render_facts, render_table};
 
@@ -221,6 +221,10 @@ fn create_payment_file(view: &View) -> anyhow::Result<Outcome> {
         execution_date,
         expected_total_minor: view.fields.parse_optional("expected_total")?,
     })?;
+    let rows = payable.iter().map(|PlannedTransfer { destination, account, amount_minor, .. }| {
+        let iban = format_code(account.as_ref().map_or("", |account| &account.iban));
+        render_cells![destination.name, iban, view.format_money(*amount_minor)]
+    });
     let body = html! {
         (render_facts! { "Total" => view.format_money(file.total_minor), "Transfers" => file.transfer_count })
         p { "The transfers are marked as paid, so upload the file to the bank exactly once." }
@@ -230,7 +234,9 @@ fn create_payment_file(view: &View) -> anyhow::Result<Outcome> {
                 " without a bank account or with a negative total."
             }
         }
-        details open[payable.len() <= 10] { summary { "Payees" } (render_transfers(view, &payable)) }
+        details open[payable.len() <= 10] {
+            summary { "Payees" } (render_table(["Payee", "Bank account", ">Amount"], rows, ""))
+        }
     };
     let outcome = Outcome::new("/payouts", body).with_expected_value("expected_total", file.total_minor);
     if view.is_preview {
@@ -238,4 +244,33 @@ fn create_payment_file(view: &View) -> anyhow::Result<Outcome> {
     }
     Ok(outcome
         .with_download(format!("{}.xml", file.file_id), view.query(GetPaymentFile { file_id: file.file_id })?.into()))
+}
+
+pub const MARK_PAID: Operation = Operation {
+    path: "/payouts/mark-paid",
+    parent_path: "/payouts",
+    title: "Mark as paid",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(html! {
+            (render_facts! { "Payee" => get_transfer(view)?.destination.name })
+            (render_hidden_input(view, "payable")?)
+            (Input::new(view, "reference", "Reference").with_hint("For money that was paid in another way."))
+        })
+    },
+    run: |view| {
+        let PlannedTransfer { destination, payable_ids, .. } = get_transfer(view)?;
+        let paid_minor =
+            view.submit(MarkPaid { ids: payable_ids, reference: view.fields.require_text("reference")? })?;
+        let facts = render_facts! { "Payee" => destination.name, "No longer owed" => view.format_money(paid_minor) };
+        Ok(Outcome::new("/payouts", facts))
+    },
+};
+
+/// The field `payable` is the transfer's last payable, so a transfer that has grown since the preview is not found.
+fn get_transfer(view: &View) -> anyhow::Result<PlannedTransfer> {
+    let id = view.fields.parse_value("payable")?;
+    let transfer = view.query(PlanTransfers)?.into_iter().find(|transfer| transfer.payable_ids.last() == Some(&id));
+    transfer.context("this amount has been paid or has changed")
 }

@@ -85,7 +85,8 @@ fn set_price(view: &View) -> anyhow::Result<Outcome> {
     Ok(Outcome::new(
         "/prices",
         html! {
-            (facts) p {
+            (facts)
+            p {
                 "It applies to all later payments and sales. Credit that members have already bought keeps its price."
             }
         },
@@ -219,7 +220,8 @@ pub const RESUME: Operation = Operation {
         Ok(Outcome::new(
             "/books",
             html! {
-                (facts) p {
+                (facts)
+                p {
                     "If a lost record has already credited a released payment, the cooperative bears that amount."
                 }
             },

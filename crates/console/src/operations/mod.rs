@@ -26,6 +26,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &bank_files::CREATE_PAYMENT_FILE,
     &bank_files::IMPORT_BANK_ACCOUNTS,
     &bank_files::IMPORT_BANK_FILE,
+    &bank_files::MARK_PAID,
     &bank_files::SAVE_MAPPING,
     &bank_files::SET_BANK_ACCOUNT,
     &books::CLOSE_PERIOD,

@@ -11,7 +11,7 @@ use maud::{Markup, html};
 use crate::format::{format_code, format_count, format_date, format_number, format_time};
 use crate::layout::Page;
 use crate::operations::bank_files::{
-    CREATE_PAYMENT_FILE, IMPORT_BANK_ACCOUNTS, IMPORT_BANK_FILE, SAVE_MAPPING, render_account_button,
+    CREATE_PAYMENT_FILE, IMPORT_BANK_ACCOUNTS, IMPORT_BANK_FILE, MARK_PAID, SAVE_MAPPING, render_account_button,
 };
 use crate::operations::chargers::IMPORT_CHARGERS;
 use crate::operations::payments::{ASSIGN_TRANSACTION, DISMISS_TRANSACTION, RETURN_TRANSACTION};
@@ -94,26 +94,33 @@ pub fn render_payments(view: &View) -> anyhow::Result<Page> {
     Ok(Page::new("Payments in", body).with_actions(IMPORT_BANK_FILE.render_button(view, &[])))
 }
 
-pub fn render_transfers(view: &View, transfers: &[PlannedTransfer]) -> Markup {
-    let describe_transfer = |PlannedTransfer { destination, account, amount_minor, text, .. }: &PlannedTransfer| {
-        let account = html! {
-            @match account {
-                Some(account) => {
-                    (format_code(&account.iban)) " "
-                } None => (render_badge(Severity::Warning, "missing"))
-            }
-            @match &destination.holder {
-                Some(holder) => (
-                    render_account_button(view, if account.is_some() { "Change" } else { "Enter" }, holder),
-                ),
-                None if account.is_none() => (IMPORT_CHARGERS.render_button(view, &[])),
-                None => {}
-            }
+fn render_transfers(view: &View, transfers: &[PlannedTransfer]) -> Markup {
+    let describe_transfer =
+        |PlannedTransfer { destination, account, amount_minor, text, payable_ids }: &PlannedTransfer| {
+            let account = html! {
+                @match account {
+                    Some(account) => {
+                        (format_code(&account.iban)) " "
+                    } None => (render_badge(Severity::Warning, "missing"))
+                }
+                @match &destination.holder {
+                    Some(holder) => (
+                        render_account_button(view, if account.is_some() { "Change" } else { "Enter" }, holder),
+                    ),
+                    None if account.is_none() => (IMPORT_CHARGERS.render_button(view, &[])),
+                    None => {}
+                }
+            };
+            let button = MARK_PAID.render_button(view, &[("payable", &payable_ids.last().unwrap_or(&0).to_string())]);
+            render_cells![
+                html! { (destination.name) small { (text) } },
+                account,
+                view.format_money(*amount_minor),
+                button
+            ]
         };
-        render_cells![html! { (destination.name) small { (text) } }, account, view.format_money(*amount_minor)]
-    };
     render_table(
-        ["Payee", "Bank account", ">Amount"],
+        ["Payee", "Bank account", ">Amount", ">"],
         transfers.iter().map(describe_transfer),
         "Nothing is owed. Payouts become due when a period is closed.",
     )

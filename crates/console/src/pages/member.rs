@@ -114,9 +114,7 @@ fn render_credit(view: &View, statement: &Statement, pending_sessions: &[Pending
                 &format!("buys {}", format_kwh(uncollected_wh)),
             ))
             @if closing.written_off_minor != 0 {
-                @let label = if statement.member.is_closed { "To be refunded" }
-                else { "In doubt at a stopped charger" }
-                ;
+                @let label = if statement.member.is_closed { "To be refunded" } else { "Credit in doubt" };
                 (render_tile(label, &view.format_money(closing.written_off_minor), ""))
             }
             @if closing.debt_minor != 0 {
@@ -139,7 +137,8 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
     Ok(html! {
         (render_facts! {
             "State" => html! {
-                (render_account_state(member)) @if let Some(time) = member.block_time {
+                (render_account_state(member))
+                @if let Some(time) = member.block_time {
                     "blocked since " (format_date(time))
                 }
             },
@@ -154,9 +153,9 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
             (render_facts! {
                 "Invited until" => invitation.map(|row| format_date(row.expiry_time)).unwrap_or_default(),
                 "Payment reference" =>
-                format_code(&view.query(GetPaymentInstructions { member: key.clone() })?.reference),
+                    format_code(&view.query(GetPaymentInstructions { member: key.clone() })?.reference),
                 "Refunds go to" => html! {
-                    (iban.as_deref().unwrap_or("the paying account")) " "
+                    (iban.as_deref().unwrap_or("the paying account, if only one")) " "
                     (render_account_button(view, "Change", &holder))
                 },
             })
@@ -173,7 +172,8 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
 fn render_collapsed<T>(rows: &[T], visible_count: usize, render_rows: impl Fn(&[T]) -> Markup) -> Markup {
     let (visible, hidden) = rows.split_at(visible_count.min(rows.len()));
     html! {
-        (render_rows(visible)) @if !hidden.is_empty() {
+        (render_rows(visible))
+        @if !hidden.is_empty() {
             details { summary { (hidden.len()) " more" } (render_rows(hidden)) }
         }
     }

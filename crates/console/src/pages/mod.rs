@@ -1,6 +1,6 @@
 //! Everything that the console shows.
 
-pub mod bank;
+mod bank;
 mod books;
 mod charger_health;
 mod chargers;

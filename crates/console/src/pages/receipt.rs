@@ -57,7 +57,9 @@ fn render_session(view: &View, session: &SessionRow) -> Markup {
         "Start" => format_time(session.start_time),
         "Paid at plug-in" => format_kwh(session.paid_wh),
         "Delivered" =>
-        delivery.as_deref().unwrap_or("not known yet; the unused part returns when the end of the session is final"),
+            delivery.as_deref().unwrap_or(
+                "not known yet; the unused part returns when the end of the session is final",
+            ),
         "Cost" => format!("{} in period {}", view.format_money(session.cost_minor), session.period),
     }
 }
@@ -131,7 +133,7 @@ fn render_pending_receipt(view: &View, &Receipt { charger, sequence, .. }: &Rece
                 "Start" => format_time(session.start_time),
                 "Paid at plug-in" => format_kwh(session.paid_wh),
                 "Delivered" =>
-                session.returned_wh.map_or(
+                    session.returned_wh.map_or(
                     "not known yet".into(),
                     |returned_wh| format_kwh(session.paid_wh - returned_wh),
                 ),

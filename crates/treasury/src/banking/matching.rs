@@ -2,6 +2,7 @@
 
 use cowbridge_bank::ReferenceIndex;
 
+use super::payment_files::LOST_FILE_NOTE;
 use super::{BankTransactionRow, TransactionState};
 use crate::{DAY_S, Result, Treasury, TreasuryError};
 
@@ -97,6 +98,10 @@ impl Matcher<'_> {
 
     fn book_debit(&self, transaction: &mut BankTransactionRow, is_reversal: bool) -> Result<()> {
         transaction.member_id = self.find_referenced_members(transaction).pop();
+        if self.treasury.is_from_lost_file(&transaction.end_to_end_id)? {
+            transaction.note = Some(LOST_FILE_NOTE.into());
+            return Ok(());
+        }
         if !is_reversal {
             // CSV files do not mark reversals, and the cooperative's own transfers have no member reference.
             match transaction.member_id {

@@ -37,6 +37,8 @@ pub enum BankingError {
     ExpectedQrIban(String),
     #[error("a payment file needs the cooperative's name and bank account; set them first")]
     NoDebtor,
+    #[error("unmatched transaction {0} is from a payment file that these books lack; settle it first")]
+    LostPaymentFile(String),
     #[error("no payee with a bank account is owed anything")]
     NothingToPay,
     #[error("no payment file has file_id={0}")]

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::{AccountHolder, BankAccount, BankingError};
 use crate::{Paged, Payable, PayableKind, Result, Treasury};
 
+const FILE_ID_PREFIX: &str = "COWB";
+pub(super) const LOST_FILE_NOTE: &str =
+    "A payment file that is missing from these books has paid this. Mark its payees as paid, then dismiss it.";
+
 #[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Destination {
     pub name: String,
@@ -26,7 +30,7 @@ pub struct PlannedTransfer {
     /// The sum of the payables. Corrections can make it negative.
     pub amount_minor: i64,
     pub text: String,
-    payable_ids: Vec<i64>,
+    pub payable_ids: Vec<i64>,
 }
 
 impl PlannedTransfer {
@@ -63,6 +67,13 @@ impl Treasury {
         Ok(json.as_deref().map(serde_json::from_str).transpose()?)
     }
 
+    /// Returns whether `end_to_end_id` belongs to a payment file that a restore has lost.
+    pub(super) fn is_from_lost_file(&self, end_to_end_id: &str) -> Result<bool> {
+        let sql = "SELECT 1 FROM bank_transfers WHERE end_to_end_id = ?1
+                   UNION SELECT 1 FROM payment_files WHERE file_id = ?1";
+        Ok(end_to_end_id.starts_with(FILE_ID_PREFIX) && self.find_row::<u32>(sql, [end_to_end_id])?.is_none())
+    }
+
     fn get_destination(&self, payable: &Payable) -> Result<Destination> {
         let reference = payable.reference.as_deref().unwrap_or_default();
         Ok(match payable.kind {
@@ -73,8 +84,9 @@ impl Treasury {
             },
             PayableKind::Refund => {
                 let member = self.get_member(payable.member_id.as_deref().unwrap_or_default())?;
-                let sql = "SELECT iban FROM bank_transactions WHERE member_id = ? AND state = 'credited' AND iban != ''
-                           ORDER BY id = ? DESC, booking_time DESC LIMIT 1";
+                // If several accounts have paid, one may be somebody else's, so the treasurer must choose.
+                let sql = "SELECT min(iban) FROM bank_transactions WHERE member_id = ? AND ? IN ('', id)
+                           AND state = 'credited' HAVING count(DISTINCT iban) = 1";
                 let holder = AccountHolder::Member(member.format_key());
                 let payer_iban = if self.find_bank_account(&holder)?.is_some() {
                     None
@@ -121,6 +133,10 @@ impl Treasury {
 
     /// Stores a pain.001 file with all payable transfers, and marks their payables as paid.
     pub fn create_payment_file(&self, execution_date: Date, time: i64) -> Result<PaymentFile> {
+        let sql = "SELECT id FROM bank_transactions WHERE state = 'unmatched' AND note = ?";
+        if let Some(id) = self.find_row(sql, [LOST_FILE_NOTE])? {
+            return Err(BankingError::LostPaymentFile(id).into());
+        }
         let debtor = Some(self.get_organization()?)
             .filter(|organization| !organization.name.is_empty())
             .zip(self.find_bank_account(&AccountHolder::Cooperative)?);
@@ -128,7 +144,7 @@ impl Treasury {
         let creation_time = Timestamp::from_second(time).unwrap_or_default();
         // The time keeps IDs unique after a restore has lost some files.
         let file_number: u32 = self.query_row("SELECT count(*) + 1 FROM payment_files", [])?;
-        let file_id = format!("CB{file_number}-{}", creation_time.strftime("%Y%m%d%H%M%S"));
+        let file_id = format!("{FILE_ID_PREFIX}{file_number}-{}", creation_time.strftime("%Y%m%d%H%M%S"));
         let (mut transfers, mut total_minor) = (Vec::new(), 0);
         for planned in self.plan_transfers()?.into_iter().filter(PlannedTransfer::is_payable) {
             let end_to_end_id = format!("{file_id}-{}", transfers.len() + 1);
