@@ -39,6 +39,11 @@ pub struct ChargerRow {
     pub unaccepted_count: Option<i64>,
     /// The end of the grace period, while a retirement is pending.
     pub retirement_time: Option<i64>,
+    /// From the charger's last report, like the next two fields. `None` if it has made none.
+    pub software_version: Option<String>,
+    /// Positive if its clock is ahead, and 0 if the clock is right.
+    pub clock_offset_minutes: i32,
+    pub station_fault_count: u32,
 }
 
 impl ChargerRow {

@@ -54,7 +54,7 @@ pub const SIGN_ALLOWANCES: Operation = Operation {
             cap_wh,
             driver_limit_wh,
             chargers,
-            ..Default::default()
+            reserve_percent: None,
         })?))
     },
 };

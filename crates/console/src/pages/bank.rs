@@ -99,14 +99,12 @@ fn render_transfers(view: &View, transfers: &[PlannedTransfer]) -> Markup {
         |PlannedTransfer { destination, account, amount_minor, text, payable_ids }: &PlannedTransfer| {
             let account = html! {
                 @match account {
-                    Some(account) => {
-                        (format_code(&account.iban)) " "
-                    } None => (render_badge(Severity::Warning, "missing"))
+                    Some(account) => { (format_code(&account.iban)) " " }
+                    None => (render_badge(Severity::Warning, "missing")),
                 }
+                @let label = if account.is_some() { "Change" } else { "Enter" };
                 @match &destination.holder {
-                    Some(holder) => (
-                        render_account_button(view, if account.is_some() { "Change" } else { "Enter" }, holder),
-                    ),
+                    Some(holder) => (render_account_button(view, label, holder)),
                     None if account.is_none() => (IMPORT_CHARGERS.render_button(view, &[])),
                     None => {}
                 }

@@ -1,8 +1,5 @@
 //! Why a charger needs attention.
 
-use std::collections::HashMap;
-
-use cowbridge_office_service::fleet::{FleetRow, ListFleet};
 use cowbridge_treasury::{ChargerRow, DAY_S, Standing};
 use maud::{Markup, html};
 
@@ -53,24 +50,23 @@ fn parse_version(version: &str) -> Vec<u32> {
     version.split('.').map_while(|part| part.parse().ok()).collect()
 }
 
-fn describe_clock(report: &FleetRow) -> Option<String> {
-    let offset_s = 60 * i64::from(report.clock_offset_minutes);
+fn describe_clock(row: &ChargerRow) -> Option<String> {
+    let offset_s = 60 * i64::from(row.clock_offset_minutes);
     (offset_s != 0)
         .then(|| format!("clock {} {}", format_duration(offset_s.abs()), if offset_s > 0 { "ahead" } else { "behind" }))
 }
 
 impl ChargerHealth {
-    fn new(row: ChargerRow, report: Option<&FleetRow>, office_version: &str, now: i64) -> Self {
+    fn new(row: ChargerRow, office_version: &str, now: i64) -> Self {
         let silence = match row.news_time {
             None => Some("never heard from".into()),
             Some(time) => (now - time > MAX_SILENCE_S).then(|| format!("silent for {}", format_duration(now - time))),
         };
         // Every later release reports its version in its first entry.
-        let software_version = report
-            .and_then(|report| report.software_version.clone().or((row.final_length > 0).then(|| "0.1.0".into())));
+        let software_version = row.software_version.clone().or((row.final_length > 0).then(|| "0.1.0".into()));
         let outdated =
             software_version.as_ref().filter(|version| parse_version(version) < parse_version(office_version));
-        let fault_count = report.map(|report| report.station_fault_count as usize).filter(|&count| count > 0);
+        let fault_count = Some(row.station_fault_count as usize).filter(|&count| count > 0);
         let problems = match row.standing {
             Standing::Retired => vec![],
             // Once it is silent, it has been switched off.
@@ -78,7 +74,7 @@ impl ChargerHealth {
             Standing::Good => vec![
                 (ProblemKind::StationFault, fault_count.map(|count| format_count(count, "station fault"))),
                 (ProblemKind::Silent, silence.filter(|_| row.retirement_time.is_none())),
-                (ProblemKind::WrongClock, report.and_then(describe_clock)),
+                (ProblemKind::WrongClock, describe_clock(&row)),
                 (ProblemKind::Outdated, outdated.map(|version| format!("runs {version}"))),
             ],
         };
@@ -111,28 +107,15 @@ impl ChargerHealth {
     }
 }
 
-pub struct HealthReport {
-    /// Most urgent first. Chargers without a problem keep their order.
-    pub chargers: Vec<ChargerHealth>,
-    /// Empty unless the office was too busy to give the chargers' own reports.
-    pub busy_notice: Markup,
-}
-
-pub fn assess_chargers(view: &View, rows: Vec<ChargerRow>) -> anyhow::Result<HealthReport> {
-    let fleet = view.try_query(ListFleet)?;
-    let reports: HashMap<_, _> =
-        fleet.iter().flat_map(|fleet| &fleet.chargers).map(|report| (&report.charger, report)).collect();
-    let office_version = fleet.as_ref().map_or("", |fleet| &fleet.office_version);
-    let mut chargers = Vec::from_iter(rows.into_iter().map(|row| {
-        let report = reports.get(&row.name).copied();
-        ChargerHealth::new(row, report, office_version, view.time)
-    }));
+/// Returns the most urgent first. Chargers without a problem keep their order.
+pub fn assess_chargers(view: &View, rows: Vec<ChargerRow>) -> Vec<ChargerHealth> {
+    let mut chargers =
+        Vec::from_iter(rows.into_iter().map(|row| ChargerHealth::new(row, env!("CARGO_PKG_VERSION"), view.time)));
     chargers.sort_by_key(|charger| {
         let urgency = charger.problems.first().map(|&(kind, _)| (kind, charger.row.news_time.unwrap_or(view.time)));
         (urgency.is_none(), urgency)
     });
-    let notice = "The office is busy, so versions, clocks and station faults are missing. Reload the page in a moment.";
-    Ok(HealthReport { chargers, busy_notice: html! { @if fleet.is_none() { p.notice { (notice) } } } })
+    chargers
 }
 
 pub fn render_charger_table<'a>(
@@ -157,17 +140,10 @@ mod tests {
     fn list_problems(silent_days: i64, version: &str, clock_offset_minutes: i32, fault_count: u32) -> Vec<String> {
         let row = json!({
             "name": "C1", "valley": "Upper", "standing": "good", "held_length": 1, "final_length": 1, "news_time": 0,
+            "software_version": version, "clock_offset_minutes": clock_offset_minutes,
+            "station_fault_count": fault_count,
         });
-        let report = json!({
-            "charger": "C1", "software_version": version, "clock_offset_minutes": clock_offset_minutes,
-            "station_fault_count": fault_count, "is_blocking_activation": false,
-        });
-        let health = ChargerHealth::new(
-            from_value(row).unwrap(),
-            Some(&from_value(report).unwrap()),
-            "0.9.0",
-            silent_days * DAY_S,
-        );
+        let health = ChargerHealth::new(from_value(row).unwrap(), "0.9.0", silent_days * DAY_S);
         health.problems.into_iter().map(|(_, text)| text).collect()
     }
 

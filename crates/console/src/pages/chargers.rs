@@ -5,7 +5,7 @@ use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_treasury::{AffectedDriver, ChargerDetails, ChargerRow, Paged, SearchPattern, Standing, format_decimal};
 use maud::{Markup, html};
 
-use super::charger_health::{HealthReport, ProblemKind, assess_chargers, render_charger_table};
+use super::charger_health::{ProblemKind, assess_chargers, render_charger_table};
 use crate::format::{format_age, format_count, format_kwh, format_number};
 use crate::forms::render_select;
 use crate::layout::Page;
@@ -26,7 +26,7 @@ pub fn matches_charger(pattern: &SearchPattern, charger: &ChargerRow) -> bool {
 pub fn render_chargers(view: &View) -> anyhow::Result<Page> {
     let (pattern, problem_name) =
         (SearchPattern::new(&view.fields.find_text("filter").unwrap_or_default()), view.fields.find_text("problem"));
-    let HealthReport { mut chargers, busy_notice } = assess_chargers(view, view.query(ListChargers)?)?;
+    let mut chargers = assess_chargers(view, view.query(ListChargers)?);
     let problem = ProblemKind::ALL.into_iter().find(|&(_, name, _)| Some(name) == problem_name.as_deref());
     chargers.retain(|charger| {
         matches_charger(&pattern, &charger.row) && problem.is_none_or(|(kind, ..)| charger.has_problem(kind))
@@ -34,7 +34,6 @@ pub fn render_chargers(view: &View) -> anyhow::Result<Page> {
     let page = Paged::select(&chargers, view.fields.get_page_index()?);
     let options = [("", "All")].into_iter().chain(ProblemKind::ALL.map(|(_, name, label)| (name, label)));
     let body = html! {
-        (busy_notice)
         section {
             (render_filter(view, "Name or valley", render_select(view, "problem", "Show", options)))
             p.note {
@@ -53,9 +52,8 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
     let (charger, parameters) = (&details.row, [("charger", details.row.name.as_str())]);
     let payouts = if view.office.currency.is_some() { view.query(ListPayouts { period: None })?.1 } else { Vec::new() };
     let drivers = Paged::select(&details.affected_drivers, view.fields.get_page_index()?);
-    let health = assess_chargers(view, vec![charger.clone()])?;
+    let health = assess_chargers(view, vec![charger.clone()]);
     let body = html! {
-        (health.busy_notice)
         @if let Some(payout) = payouts.iter().find(|payout| payout.charger == charger.name) {
             .tiles {
                 (render_tile(
@@ -68,8 +66,8 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         }
         section {
             (render_facts! {
-                "State" => health.chargers[0].render_state(),
-                "Software" => health.chargers[0].software_version.as_deref().unwrap_or_default(),
+                "State" => health[0].render_state(),
+                "Software" => health[0].software_version.as_deref().unwrap_or_default(),
                 "Valley" => charger.valley,
                 "Address" => details.address.as_deref().unwrap_or_default(),
                 "Host" => details.payee.as_deref().unwrap_or("not imported yet"),

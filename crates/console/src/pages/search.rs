@@ -59,9 +59,9 @@ pub fn render_search(view: &View) -> anyhow::Result<Page> {
         @if let Some(receipt) = receipt { section #receipt { (render_receipt(view, &receipt)?) } }
         @if !members.rows.is_empty() { section #members { h2 { "Members" } (render_member_table(&members.rows)) } }
         @if !chargers.rows.is_empty() {
-            @let health = assess_chargers(view, chargers.rows.into_iter().cloned().collect())?;
+            @let health = assess_chargers(view, chargers.rows.into_iter().cloned().collect());
             section #chargers {
-                h2 { "Chargers" } (health.busy_notice) (render_charger_table(view, &health.chargers, ""))
+                h2 { "Chargers" } (render_charger_table(view, &health, ""))
             }
         }
         @if !transactions.rows.is_empty() {

@@ -8,7 +8,7 @@ use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{Backlog, DAY_S, Reconciliation, Standing};
 use maud::html;
 
-use super::charger_health::{ChargerHealth, HealthReport, ProblemKind, assess_chargers, render_charger_table};
+use super::charger_health::{ChargerHealth, ProblemKind, assess_chargers, render_charger_table};
 use crate::format::{format_age, format_count, format_duration, format_kwh, format_message, format_number};
 use crate::layout::Page;
 use crate::operations::bank_files::IMPORT_BANK_FILE;
@@ -175,16 +175,14 @@ impl TaskList<'_> {
 
 pub fn render_today(view: &View) -> anyhow::Result<Page> {
     let (backlog, books) = (view.query(GetBacklog)?, view.query(Reconcile { period: None })?);
-    let HealthReport { mut chargers, busy_notice } = assess_chargers(view, view.query(ListChargers)?)?;
+    let mut chargers = assess_chargers(view, view.query(ListChargers)?);
     let mut list = TaskList { view, tasks: Vec::new() };
     list.add_setup_tasks(&backlog)?;
     list.add_book_tasks(&books, &backlog);
     list.add_bank_tasks(&backlog)?;
     list.add_member_tasks(&backlog);
     list.add_charger_tasks(&chargers)?;
-    if busy_notice.0.is_empty() {
-        list.add_validator_tasks()?;
-    }
+    list.add_validator_tasks()?;
     list.tasks.sort_by_key(|task| std::cmp::Reverse(task.severity));
     let service_count = chargers.iter().filter(|charger| charger.row.standing == Standing::Good).count();
     chargers.retain(ChargerHealth::needs_attention);
@@ -192,8 +190,7 @@ pub fn render_today(view: &View) -> anyhow::Result<Page> {
     let body = html! {
         section #tasks {
             h2 { "Needs a person" }
-            (busy_notice)
-            @if list.tasks.is_empty() && busy_notice.0.is_empty() { p.success { "Nothing is waiting." } }
+            @if list.tasks.is_empty() { p.success { "Nothing is waiting." } }
             ul.tasks {
                 @for Task { severity, url, text } in list.tasks {
                     @let label = match severity {
