@@ -20,6 +20,17 @@ pub struct AllowanceReport {
     pub chargers: Vec<(String, AllowanceBalance)>,
 }
 
+impl AllowanceReport {
+    /// Changes the report as signing the cap and limit of `terms` would.
+    fn apply_terms(&mut self, name: String, terms: AllowanceBalance) {
+        let previous = self.chargers.extract_if(.., |(_, balance)| balance.charger == terms.charger).next();
+        let AllowanceBalance { exposure_wh, outstanding_wh, lost_wh, .. } = previous.unwrap_or_default().1;
+        self.signed_bound_wh += u64::from(terms.cap_wh.saturating_sub(exposure_wh));
+        let exposure_wh = exposure_wh.max(terms.cap_wh);
+        self.chargers.push((name, AllowanceBalance { exposure_wh, outstanding_wh, lost_wh, ..terms }));
+    }
+}
+
 #[derive(Deserialize, Serialize)]
 pub struct ListAllowances;
 
@@ -53,16 +64,25 @@ pub struct SignAllowances {
 
 impl Command for SignAllowances {
     type Output = AllowanceReport;
+    const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<AllowanceReport> {
         context.books.require_all_records()?;
         // This fails on an incomplete ledger, so it comes before anything is signed.
-        ListAllowances.run(context)?;
+        let mut report = ListAllowances.run(context)?;
         let caps_wh = match self.chargers.as_slice() {
             [] => context.books.office.assign_equal_caps(self.cap_wh),
             names => assign_cap(context, names, self.cap_wh)?,
         };
         let driver_limit_wh = self.driver_limit_wh.unwrap_or(DEFAULT_DRIVER_LIMIT_WH);
+        if context.is_dry_run {
+            let roster = context.books.office.get_node().get_replica().get_directory();
+            for (charger, cap_wh) in caps_wh {
+                let terms = AllowanceBalance { charger, cap_wh, driver_limit_wh, ..AllowanceBalance::default() };
+                report.apply_terms(roster.format_charger(charger), terms);
+            }
+            return Ok(AllowanceReport { budget_wh: None, ..report });
+        }
         if let Some(reserve_percent) = self.reserve_percent {
             context.books.office.set_reserve_percent(reserve_percent, context.time)?;
         }

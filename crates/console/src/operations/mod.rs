@@ -54,6 +54,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &payments::RETURN_TRANSACTION,
     &payments::REVERSE_PAYMENT,
     &policies::CLOSE_PLANS,
+    &policies::PLAN_ALLOWANCES,
     &policies::PUBLISH_PLAN,
     &policies::REVOKE_ALLOWANCES,
     &policies::SIGN_ALLOWANCES,

@@ -1,6 +1,7 @@
 //! Rescue allowances and validator plans.
 
 use cowbridge_office_service::allowance::{AllowanceReport, RevokeAllowances, SignAllowances};
+use cowbridge_office_service::allowance_plan::PlanAllowances;
 use cowbridge_office_service::validators::{ClosePlans, ListValidators, PublishPlan};
 use cowbridge_treasury::Role;
 use maud::{Markup, html};
@@ -19,6 +20,14 @@ fn render_chargers_input(view: &View) -> Markup {
 fn parse_charger_names(view: &View) -> Vec<String> {
     let names = view.fields.find_text("chargers");
     names.iter().flat_map(|names| names.split(',')).map(|name| name.trim().to_owned()).collect()
+}
+
+fn render_limit_input(view: &View) -> Markup {
+    html! { (Input::new(view, "member_limit", "Limit per member, in kWh").with_decimal_keyboard().make_optional()) }
+}
+
+fn parse_limit(view: &View) -> anyhow::Result<Option<u32>> {
+    view.fields.find_text("member_limit").map(|_| view.fields.parse_fixed_point("member_limit", 3)).transpose()
 }
 
 fn describe_allowances(report: &AllowanceReport) -> Outcome {
@@ -41,15 +50,13 @@ pub const SIGN_ALLOWANCES: Operation = Operation {
     render_form: |view| {
         Ok(html! {
             (Input::new(view, "cap", "Cap per charger, in kWh").with_decimal_keyboard())
-            (Input::new(view, "member_limit", "Limit per member, in kWh").with_decimal_keyboard().make_optional())
+            (render_limit_input(view))
             (render_chargers_input(view))
         })
     },
     run: |view| {
-        let (fields, chargers) = (&view.fields, parse_charger_names(view));
-        let driver_limit_wh =
-            fields.find_text("member_limit").map(|_| fields.parse_fixed_point("member_limit", 3)).transpose()?;
-        let cap_wh = fields.parse_fixed_point("cap", 3)?;
+        let (driver_limit_wh, chargers) = (parse_limit(view)?, parse_charger_names(view));
+        let cap_wh = view.fields.parse_fixed_point("cap", 3)?;
         Ok(describe_allowances(&view.submit(SignAllowances {
             cap_wh,
             driver_limit_wh,
@@ -58,6 +65,37 @@ pub const SIGN_ALLOWANCES: Operation = Operation {
         })?))
     },
 };
+
+pub const PLAN_ALLOWANCES: Operation = Operation {
+    path: "/allowances/plan",
+    parent_path: "/allowances",
+    title: "Plan from traffic",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(html! {
+            p { "This sizes each charger's cap from four weeks of sessions, within one total." }
+            (Input::new(view, "days", "Largest possible loss, in days of sales").with_decimal_keyboard())
+            (render_limit_input(view))
+        })
+    },
+    run: plan_allowances,
+};
+
+fn plan_allowances(view: &View) -> anyhow::Result<Outcome> {
+    let day_count = f64::from(view.fields.parse_fixed_point::<u32>("days", 2)?) / 100.0;
+    let plan = view.submit(PlanAllowances { day_count, driver_limit_wh: parse_limit(view)?, history: None })?;
+    let facts = render_facts! {
+        "Chargers" => plan.charger_count,
+        "Caps" => format!("{} to {}", format_kwh(plan.min_cap_wh), format_kwh(plan.max_cap_wh)),
+        "Limit per member" => format_kwh(plan.driver_limit_wh),
+        "Largest possible loss" => format_kwh(plan.max_loss_wh as i64),
+        "At today's price" => plan.max_loss.unwrap_or_default(),
+        "Demand served, estimated" => format!("{:.1}%", 100.0 * plan.served_share_with),
+        "The same without allowances" => format!("{:.1}%", 100.0 * plan.served_share_without),
+    };
+    Ok(Outcome::new("/allowances", facts))
+}
 
 pub const REVOKE_ALLOWANCES: Operation = Operation {
     path: "/allowances/revoke",

@@ -7,7 +7,7 @@ use maud::html;
 
 use crate::format::{format_count, format_kwh};
 use crate::layout::Page;
-use crate::operations::policies::{CLOSE_PLANS, PUBLISH_PLAN, REVOKE_ALLOWANCES, SIGN_ALLOWANCES};
+use crate::operations::policies::{CLOSE_PLANS, PLAN_ALLOWANCES, PUBLISH_PLAN, REVOKE_ALLOWANCES, SIGN_ALLOWANCES};
 use crate::view::View;
 use crate::widgets::{
     Severity, render_badge, render_cells, render_charger_link, render_pager, render_table, render_tile,
@@ -34,7 +34,9 @@ pub fn render_allowances(view: &View) -> anyhow::Result<Page> {
             (render_pager(view, page.has_more)?)
         }
     };
-    let actions = html! { (SIGN_ALLOWANCES.render_button(view, &[])) (REVOKE_ALLOWANCES.render_button(view, &[])) };
+    let actions = html! {
+        @for operation in [PLAN_ALLOWANCES, SIGN_ALLOWANCES, REVOKE_ALLOWANCES] { (operation.render_button(view, &[])) }
+    };
     Ok(Page::new("Rescue allowances", body).with_actions(actions))
 }
 
