@@ -88,6 +88,15 @@ def test_enrols_a_charger_and_moves_to_a_new_machine_as_documented(cooperative: 
     assert cooperative.plug_in("phone", "C0", "--kwh=51")["receipt"]["paid_wh"] == 51_000
 
 
+@pytest.mark.parametrize("zone", ["EST5", "CET-1"])
+def test_prices_a_payment_by_its_local_date(cooperative: Cooperative, monkeypatch, zone: str) -> None:
+    monkeypatch.setenv("TZ", zone)
+    prices = ["--currency=CHF", "--price-minor-per-kwh=50", "--payout-minor-per-kwh=30"]
+    cooperative.run_office("set-price", *prices, "--effective=2020-04-01")
+    cooperative.import_payments("reference,member_id,amount,date\nA,M1,10,2020-03-31\nB,M1,10,2020-04-01\n")
+    assert [row["amount_wh"] for row in cooperative.run_office("statement", "M1")["payments"]] == [25_000, 20_000]
+
+
 def test_first_price_values_earlier_top_ups_and_sessions(cooperative: Cooperative) -> None:
     shutil.rmtree(cooperative.directory / "office/treasury")
     cooperative.run_office("restore", "--empty-treasury")

@@ -2,6 +2,8 @@
 
 use cowbridge_office::normalize_identifier;
 use cowbridge_protocol::{DriverId, MAX_AMOUNT_WH, RecordNumber};
+use jiff::Timestamp;
+use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
@@ -96,6 +98,12 @@ pub struct NewPayment {
     pub text: Option<String>,
 }
 
+/// A date without a time of day is read as midnight UTC, but a tariff takes effect at local midnight.
+fn localize_date(time: i64) -> i64 {
+    let convert = || Offset::UTC.to_datetime(Timestamp::from_second(time)?).to_zoned(TimeZone::system());
+    convert().ok().filter(|_| time % DAY_S == 0).map_or(time, |zoned| zoned.timestamp().as_second())
+}
+
 /// Returns what identifies a payment, and what its grant holds a hash of. Banks print references in groups.
 pub(crate) fn compute_match_key(reference: &str) -> String {
     normalize_identifier(&String::from_iter(reference.split_whitespace()))
@@ -138,7 +146,8 @@ impl Treasury {
         if owner.is_closed {
             return Err(TreasuryError::AccountClosed(new.member_id.clone()));
         }
-        let price = i64::from(self.get_tariff_at(booking_time.unwrap_or(time).min(time))?.price_minor_per_kwh);
+        let price =
+            i64::from(self.get_tariff_at(booking_time.map_or(time, localize_date).min(time))?.price_minor_per_kwh);
         if !(1..=MAX_AMOUNT_WH.into()).contains(&(amount_minor.saturating_mul(1_000) / price)) {
             return Err(TreasuryError::AmountOutOfRange { amount_minor });
         }
