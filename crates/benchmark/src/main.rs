@@ -3,6 +3,7 @@
 
 mod app_fixture;
 mod contact;
+mod guests;
 mod origin;
 mod recovery;
 mod roofline;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use cowbridge_node::{JOURNAL_FILE, JOURNAL_SNAPSHOT_RATIO, SNAPSHOT_FILE};
+use cowbridge_node::{DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, JOURNAL_FILE, JOURNAL_SNAPSHOT_RATIO, SNAPSHOT_FILE};
 use cowbridge_runtime::{ChargerConfig, get_unix_time};
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
@@ -40,6 +41,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PART_COUNT: u32 = 5;
 /// The news of this long fills a window.
 const FULL_WINDOW_S: i64 = 9 * HOUR_S;
+const FULL_WINDOW_SESSION_COUNT: usize = 45_000;
 const FULL_CONTACT_COUNT: usize = 5;
 const CONCURRENT_PHONE_COUNT: usize = 8;
 /// Phones arrive within this time of each other, so that payments coincide with the other phones' syncs.
@@ -60,6 +62,9 @@ struct Arguments {
     /// Make the charger a validator.
     #[arg(long)]
     voter: bool,
+    /// Give a quarter of the sessions to drivers outside their habits, so that new accounts never stop.
+    #[arg(long)]
+    roaming: bool,
     /// Rounds of eight concurrent phones against the service.
     #[arg(long, default_value_t = 25)]
     latency_rounds: u32,
@@ -108,6 +113,9 @@ fn main() -> Result<()> {
     if arguments.recovery {
         world.add_transfers();
     }
+    if arguments.roaming {
+        world.admit_guests();
+    }
     let phone_disks = (0..VISITOR_COUNT).map(|visitor| world.create_phone_disk(visitor)).collect();
     let config_path = world.install_charger(arguments.app_fixture.as_deref().unwrap_or(directory.path()))?;
     let mut benchmark = Benchmark { arguments, config_path, costs, world, phone_disks };
@@ -142,6 +150,14 @@ impl Benchmark {
             let inspection = worker.inspect_charger()?;
             self.world.note_delivery(&inspection.held_lengths, inspection.record_count);
         }
+        let inspection = worker.inspect_charger()?;
+        println!(
+            "history: logs={} accounts={} resident={} peak_memory_mb={:.0}",
+            inspection.held_lengths.len(),
+            inspection.account_count,
+            inspection.resident_account_count,
+            worker.process.read_peak_memory_mb()?,
+        );
         Ok(())
     }
 
@@ -225,7 +241,10 @@ impl Benchmark {
         let disk = FileDisk::open_read_only(&ChargerConfig::read(&self.config_path)?.data_directory)?;
         loop {
             let (journal_bytes, snapshot_bytes) = (disk.get_size(JOURNAL_FILE)?, disk.get_size(SNAPSHOT_FILE)?);
-            if journal_bytes + 2 * u64::from(DEFAULT_WINDOW_BYTES) >= JOURNAL_SNAPSHOT_RATIO * snapshot_bytes {
+            let resident_count = worker.inspect_charger()?.resident_account_count;
+            if resident_count + FULL_WINDOW_SESSION_COUNT > DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT
+                || journal_bytes + 2 * u64::from(DEFAULT_WINDOW_BYTES) >= JOURNAL_SNAPSHOT_RATIO * snapshot_bytes
+            {
                 println!("files: journal_mb={} snapshot_mb={}", journal_bytes / 1_000_000, snapshot_bytes / 1_000_000);
                 return Ok(());
             }

@@ -1,7 +1,6 @@
 //! Who validates which logs in the synthetic cooperative.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::Founding;
@@ -12,10 +11,18 @@ const VALLEY_COUNT: u32 = 40;
 pub const LOGS_PER_VALLEY: u32 = LOG_COUNT / VALLEY_COUNT;
 /// The planner gives a cooperative of this size about 530 signers.
 const SIGNERS_PER_VALLEY: u32 = 13;
+/// No signer is replaced.
+pub const MAX_REPLACEMENT_COUNT: u32 = (LOGS_PER_VALLEY - SIGNERS_PER_VALLEY - 1) * VALLEY_COUNT;
 const MEMBER_COUNT: u32 = 59;
 const THRESHOLD: u32 = 38;
 /// The valleys form a ring, and a set draws its members from this many neighbours.
 const VALLEYS_PER_SET: u32 = 10;
+
+/// Returns the founding charger at whose site `log` stands. Replacements go round the valleys, from their last chargers.
+pub fn find_site(log: ChargerId) -> ChargerId {
+    let Some(index) = log.checked_sub(LOG_COUNT) else { return log };
+    (index % VALLEY_COUNT + 1) * LOGS_PER_VALLEY - 1 - index / VALLEY_COUNT
+}
 
 /// One quorum set per valley.
 pub struct Validators(Vec<QuorumSet>);
@@ -36,7 +43,10 @@ impl Validators {
     }
 
     pub fn describe_charger(charger: ChargerId) -> ChargerInfo {
-        ChargerInfo { valley: format!("V{}", charger / LOGS_PER_VALLEY), ..Founding::describe_charger(charger) }
+        ChargerInfo {
+            valley: format!("V{}", find_site(charger) / LOGS_PER_VALLEY),
+            ..Founding::describe_charger(charger)
+        }
     }
 
     pub fn list_signers(&self) -> BTreeSet<ChargerId> {
@@ -44,9 +54,16 @@ impl Validators {
     }
 
     /// Returns the sets that name `signer`, each with the logs of its valley.
-    pub fn list_valleys(&self, signer: ChargerId) -> impl Iterator<Item = (&QuorumSet, Range<ChargerId>)> {
-        let valleys = (0..VALLEY_COUNT).map(|valley| valley * LOGS_PER_VALLEY..(valley + 1) * LOGS_PER_VALLEY);
-        self.0.iter().zip(valleys).filter(move |(set, _)| set.validators.contains(&signer))
+    pub fn list_valleys(
+        &self,
+        signer: ChargerId,
+        log_count: u32,
+    ) -> impl Iterator<Item = (&QuorumSet, impl Iterator<Item = ChargerId>)> {
+        let list_logs = move |valley| {
+            let replacements = (LOG_COUNT + valley..log_count).step_by(VALLEY_COUNT as usize);
+            (valley * LOGS_PER_VALLEY..(valley + 1) * LOGS_PER_VALLEY).chain(replacements)
+        };
+        self.0.iter().zip((0..VALLEY_COUNT).map(list_logs)).filter(move |(set, _)| set.validators.contains(&signer))
     }
 
     /// Returns the tables of a charger's configuration.

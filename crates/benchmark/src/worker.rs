@@ -41,6 +41,8 @@ pub struct Response {
 pub struct Inspection {
     pub held_lengths: Vec<u32>,
     pub final_entry_count: u64,
+    pub account_count: u32,
+    pub resident_account_count: usize,
     pub record_count: u32,
     pub written_bytes: u64,
     pub learned_bytes: u64,
@@ -127,6 +129,8 @@ fn inspect_node(node: &Node) -> Result<Inspection> {
     Ok(Inspection {
         held_lengths: (0..replica.count_logs()).map(|log| replica.get_held_length(log)).collect(),
         final_entry_count: status.final_entry_count,
+        account_count: (0..).map_while(|log| replica.get_checked_state(log)).map(|state| state.count_accounts()).sum(),
+        resident_account_count: replica.count_resident_accounts(),
         record_count: status.record_count,
         written_bytes: status.statistics.written_bytes,
         learned_bytes: status.statistics.sum_learned_bytes(),

@@ -22,8 +22,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use crate::guests::{YEAR_S, build_allowance};
 use crate::origin::{DAY_S, DRIVER_COUNT, Origin, add_transfer, compute_total_wh, count_grants};
-use crate::validators::{LOG_COUNT, LOGS_PER_VALLEY, Validators};
+use crate::validators::{LOG_COUNT, LOGS_PER_VALLEY, MAX_REPLACEMENT_COUNT, Validators, find_site};
 
 pub const HOUR_S: i64 = 3_600;
 pub const MEASURED_CHARGER: ChargerId = 0;
@@ -34,6 +35,8 @@ const ACCOUNTS_PER_DRIVER: f64 = 9.0;
 /// Signers fall into this many classes, each half an hour further from the origins than the one before.
 const LAG_CLASS_COUNT: i64 = 43;
 const STATEMENT_INTERVAL_S: i64 = 2 * HOUR_S;
+/// 5% of the chargers a year.
+const REPLACEMENT_INTERVAL_S: i64 = 20 * YEAR_S / LOG_COUNT as i64;
 const MESSAGE_BYTES: usize = 32 * 1_024;
 
 type Claims = Vec<Option<Claim>>;
@@ -62,11 +65,24 @@ impl World {
         let mut draw_weight = || ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0).exp();
         let weights = Vec::from_iter((1..LOG_COUNT).map(|_| draw_weight()));
         let (weight_sum, mut account_end) = (weights.iter().sum::<f64>(), 0);
-        let origins = Vec::from_iter((1..).zip(&weights).map(|(log, weight)| {
+        let sites = Vec::from_iter(weights.iter().map(|weight| {
             let (share, account_start) = (weight / weight_sum, account_end);
             account_end += (share * ACCOUNTS_PER_DRIVER * f64::from(DRIVER_COUNT)).ceil() as u32;
             let drivers = (account_start..account_end).map(|index| index % DRIVER_COUNT);
-            Origin::new(log, share * DAILY_SESSION_COUNT, drivers, history_s)
+            (share * DAILY_SESSION_COUNT, drivers)
+        }));
+        let log_count = LOG_COUNT + ((history_s / REPLACEMENT_INTERVAL_S) as u32).min(MAX_REPLACEMENT_COUNT);
+        let get_start_s = |log: ChargerId| i64::from((log + 1).saturating_sub(LOG_COUNT)) * REPLACEMENT_INTERVAL_S;
+        let origins = Vec::from_iter((1..log_count).map(|log| {
+            let (daily_sessions, drivers) = sites[find_site(log) as usize - 1].clone();
+            let replacement = (LOG_COUNT..log_count).find(|&other| find_site(other) == log);
+            Origin::new(
+                log,
+                daily_sessions,
+                drivers,
+                get_start_s(log)..replacement.map_or(i64::MAX, get_start_s),
+                history_s,
+            )
         }));
         let create_member = |driver| {
             let open_account = || Opening {
@@ -81,7 +97,7 @@ impl World {
         for (driver, opening) in origins.par_iter().flat_map_iter(Origin::list_openings).collect::<Vec<_>>() {
             openings.0[driver as usize].openings.push(opening);
         }
-        let chargers = (0..LOG_COUNT).map(Validators::describe_charger).collect();
+        let chargers = (0..log_count).map(Validators::describe_charger).collect();
         let (genesis, office_identity) = create_genesis(derive_key("office", 0), start_time, chargers, &openings);
         let cache = Arc::<SharedCache>::default();
         let directory = Directory::new(genesis.roster.clone()).with_cache(cache.clone());
@@ -94,7 +110,7 @@ impl World {
             origins,
             history_s,
             elapsed_s: 0,
-            past_claims: BTreeMap::from([(0, vec![None; LOG_COUNT as usize])]),
+            past_claims: BTreeMap::from([(0, vec![None; log_count as usize])]),
             own_claim: None,
             delivered_grant_count: 0,
         }
@@ -103,8 +119,13 @@ impl World {
     /// Makes each log in the first half of the roster wait for a transfer from the second half, as most real logs wait
     /// for some later one. Call it before the time advances.
     pub fn add_transfers(&mut self) {
-        let (destinations, sources) = self.origins.split_at_mut(LOG_COUNT as usize / 2);
+        let (destinations, sources) = self.origins[..LOG_COUNT as usize - 1].split_at_mut(LOG_COUNT as usize / 2);
         sources.iter_mut().zip(destinations).for_each(|(source, destination)| add_transfer(source, destination));
+    }
+
+    /// Gives a quarter of the sessions to drivers outside their habits. Call it after [`Self::add_transfers`].
+    pub fn admit_guests(&mut self) {
+        self.origins.iter_mut().for_each(Origin::admit_guests);
     }
 
     pub fn get_founding(&self) -> &Founding {
@@ -175,7 +196,12 @@ impl World {
         let openings = &self.founding.network.openings.0[driver as usize].openings;
         let totals_wh = openings.iter().map(|opening| (opening.charger, compute_total_wh(number))).collect();
         let grant = PrivateRecord::Grant(Grant { driver, kind: GrantKind::TopUp { reference: [0; 8] }, totals_wh });
-        RecordContent::new_private(number.into(), &grant, &office.network, &office.ledger_key)
+        RecordContent::new_private(
+            number.into(),
+            &build_allowance(number).unwrap_or(grant),
+            &office.network,
+            &office.ledger_key,
+        )
     }
 
     /// Returns the runs of the grants that the measured charger lacks in the chain that begins at `first_number`.
@@ -212,7 +238,7 @@ impl World {
             is_stopped: false,
             is_single: false,
         };
-        let valleys = self.validators.list_valleys(signer);
+        let valleys = self.validators.list_valleys(signer, voted.len() as u32);
         let sections =
             valleys.map(|(quorum_set, logs)| SectionDraft { quorum_set, logs: logs.map(describe_log).collect() });
         let draft = StatementDraft { signer, counter, sections: sections.collect(), ..StatementDraft::default() };

@@ -208,24 +208,45 @@ impl Segment {
     /// of the new entry's block. Both plaintexts have at most [`MAX_ENTRY_BYTES`].
     pub fn append_entry(
         directory: &Directory,
-        (secret_key, ledger_key): (&SecretKey, &LedgerKey),
+        keys: (&SecretKey, &LedgerKey),
         log: ChargerId,
         tip: Option<&Segment>,
         plaintexts: [&[u8]; 2],
     ) -> Self {
-        let start = tip.map_or(0, Self::get_end);
+        Self::append_entries(directory, keys, log, tip, &[plaintexts])
+    }
+
+    /// Like [`Self::append_entry`], for several entries of one block under one signature.
+    pub fn append_entries(
+        directory: &Directory,
+        (secret_key, ledger_key): (&SecretKey, &LedgerKey),
+        log: ChargerId,
+        tip: Option<&Segment>,
+        entries: &[[impl AsRef<[u8]>; 2]],
+    ) -> Self {
+        let (start, entry_count) = (tip.map_or(0, Self::get_end), entries.len() as u32);
+        assert!(
+            (1..=BLOCK_LENGTH - start % BLOCK_LENGTH).contains(&entry_count),
+            "entry_count={entry_count} does not fit the block of start={start}"
+        );
         let start_hash = tip.map_or_else(|| directory.compute_initial_hash(log), |tip| tip.get_head().value.hash);
-        let [operations, authorizations] = [Stream::Operations, Stream::Authorizations].map(|stream| {
-            seal_item(stream, plaintexts[stream as usize], |bytes| {
-                ledger_key.apply_keystream(stream, log, start, &start_hash, bytes)
-            })
-        });
+        let (mut hash, mut operations, mut authorizations) = (start_hash, Vec::new(), Vec::new());
+        for (sequence, plaintexts) in (start..).zip(entries) {
+            let [operations_item, authorizations_item] = [Stream::Operations, Stream::Authorizations].map(|stream| {
+                seal_item(stream, plaintexts[stream as usize].as_ref(), |bytes| {
+                    ledger_key.apply_keystream(stream, log, sequence, &hash, bytes)
+                })
+            });
+            hash = hash_entry(&hash, &operations_item);
+            operations.extend(operations_item);
+            authorizations.extend(authorizations_item);
+        }
         let same_block = tip.filter(|_| !start.is_multiple_of(BLOCK_LENGTH));
         let streams = Streams {
             log,
             start,
             authorized_start: start,
-            end: start + 1,
+            end: start + entry_count,
             start_hash,
             start_authorization_hash: same_block.map_or([0; 16], |tip| tip.get_head().value.authorization_hash),
             operations: &operations,
