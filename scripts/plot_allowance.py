@@ -2,11 +2,8 @@
 """Simulates a scenario at several sizes of the rescue allowance, and plots the trade-off as an SVG file."""
 
 import argparse
-import csv
 import json
 import math
-import random
-import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -18,23 +15,12 @@ LEFT, RIGHT, TOP, BOTTOM = 50, 300, 80, 250
 COLORS = ["#1f6fb2", "#d1600f", "#2e8540"]
 
 
-def clone_wallets(scenario: Path, share: float) -> None:
-    """Adds a clone_wallet fault from time 0 for `share` of the drivers. `scenario` must have no faults."""
-    with (scenario / "topups.csv").open(newline="") as topups:
-        drivers = sorted({row["driver_id"] for row in csv.DictReader(topups)})
-    cloned = random.Random(1).sample(drivers, round(share * len(drivers)))
-    with (scenario / "faults.csv").open("w", newline="") as faults:
-        writer = csv.writer(faults)
-        writer.writerow(["time", "kind", "target", "until", "argument"])
-        writer.writerows([0, "clone_wallet", driver, "", ""] for driver in cloned)
-
-
-def run_simulation(executable: str, scenario: Path, allowance_kwh: int, sim_options: list[str]) -> Report:
+def run_simulation(executable: str, scenario: Path, day_count: float, sim_options: list[str]) -> Report:
     """Fails if the run breaks a promise."""
-    command = [executable, "sim", str(scenario), "--json", "--output-directory", str(scenario.parent / "run")]
-    report: Report = json.loads(
-        subprocess.check_output([*command, "--allowance-wh", str(1_000 * allowance_kwh), *sim_options])
-    )
+    with tempfile.TemporaryDirectory() as directory:
+        command = [executable, "sim", str(scenario), "--json", "--output-directory", directory, *sim_options]
+        allowance = ["--allowance-days", str(day_count)] if day_count else []
+        report: Report = json.loads(subprocess.check_output(command + allowance))
     return report
 
 
@@ -47,9 +33,9 @@ def choose_ticks(low: float, high: float) -> list[float]:
     return [step * index for index in range(first, max(math.ceil(high / step), first + 1) + 1)]
 
 
-def render_panel(title: str, sizes_kwh: list[int], series: dict[str, list[float]]) -> str:
+def render_panel(title: str, day_counts: list[float], series: dict[str, list[float]]) -> str:
     values = [value for points in series.values() for value in points]
-    x_ticks, y_ticks = choose_ticks(0, max(sizes_kwh)), choose_ticks(min(values), max(values))
+    x_ticks, y_ticks = choose_ticks(0, max(day_counts)), choose_ticks(min(values), max(values))
 
     def scale_x(value: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * value / x_ticks[-1], 1)
@@ -59,14 +45,14 @@ def render_panel(title: str, sizes_kwh: list[int], series: dict[str, list[float]
 
     parts = [
         f'<text x="{LEFT}" y="20" font-weight="bold" font-size="13">{title}</text>',
-        f'<text x="{(LEFT + RIGHT) / 2}" y="{BOTTOM + 36}" text-anchor="middle">cap per charger, kWh</text>',
+        f'<text x="{(LEFT + RIGHT) / 2}" y="{BOTTOM + 36}" text-anchor="middle">allowance, days of sales</text>',
     ]
     for tick in y_ticks:
         parts.append(f'<path d="M{LEFT} {scale_y(tick)}H{RIGHT}" stroke="#ddd"/>')
         parts.append(f'<text x="{LEFT - 6}" y="{scale_y(tick)}" dy="4" text-anchor="end">{tick:g}</text>')
     parts += [f'<text x="{scale_x(tick)}" y="{BOTTOM + 18}" text-anchor="middle">{tick:g}</text>' for tick in x_ticks]
     for index, (label, points) in enumerate(series.items()):
-        coordinates = [(scale_x(size), scale_y(point)) for size, point in zip(sizes_kwh, points, strict=True)]
+        coordinates = [(scale_x(size), scale_y(point)) for size, point in zip(day_counts, points, strict=True)]
         polyline = " ".join(f"{x},{y}" for x, y in coordinates)
         parts.append(f'<polyline points="{polyline}" fill="none" stroke="{COLORS[index]}" stroke-width="2"/>')
         parts += [f'<circle cx="{x}" cy="{y}" r="3" fill="{COLORS[index]}"/>' for x, y in coordinates]
@@ -84,31 +70,27 @@ def collect_panels(reports: list[Report]) -> dict[str, dict[str, list[float]]]:
         "Served share, %": {"honest drivers": shares},
         "Time to finality, hours": {name: [row[name] for row in hours] for name in ("p50", "p99")},
         "Loss, MWh": {
-            "worst case: the signed caps": list_megawatt_hours("signed_bound_wh"),
-            "measured: unpaid at the end": list_megawatt_hours("outstanding_wh"),
+            "bound: the highest caps signed": list_megawatt_hours("signed_bound_wh"),
+            "measured: debts beyond all credit": list_megawatt_hours("uncovered_wh"),
         },
     }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `cowbridge sim`.")
-    parser.add_argument("scenario", type=Path, help="scenario directory; its faults are ignored")
+    parser.add_argument("scenario", type=Path, help="scenario directory")
     parser.add_argument("output", type=Path, help="the SVG file to write")
-    parser.add_argument("--sizes-kwh", type=int, nargs="+", default=[0, 50, 100, 250, 500])
-    parser.add_argument("--cloned-share", type=float, default=0.01, help="share of the wallets that are cloned")
+    parser.add_argument("--days", dest="day_counts", type=float, nargs="+", default=[0, 0.25, 0.5, 1, 2, 3])
     parser.add_argument("--executable", default="cowbridge")
     arguments, sim_options = parser.parse_known_args()
     reports = []
-    with tempfile.TemporaryDirectory() as directory:
-        scenario = Path(shutil.copytree(arguments.scenario, Path(directory, "scenario")))
-        clone_wallets(scenario, arguments.cloned_share)
-        for size_kwh in arguments.sizes_kwh:
-            reports.append(run_simulation(arguments.executable, scenario, size_kwh, sim_options))
-            panels = collect_panels(reports[-1:]).values()
-            figures = {label: round(points[0], 3) for series in panels for label, points in series.items()}
-            print(json.dumps({"size_kwh": size_kwh, **figures, "allowances": reports[-1]["allowances"]}), flush=True)
+    for day_count in arguments.day_counts:
+        reports.append(run_simulation(arguments.executable, arguments.scenario, day_count, sim_options))
+        panels = collect_panels(reports[-1:]).values()
+        figures = {label: round(points[0], 3) for series in panels for label, points in series.items()}
+        print(json.dumps({"days": day_count, **figures, "allowances": reports[-1]["allowances"]}), flush=True)
     groups = [
-        f'<g transform="translate({index * PANEL_WIDTH})">\n{render_panel(title, arguments.sizes_kwh, series)}\n</g>'
+        f'<g transform="translate({index * PANEL_WIDTH})">\n{render_panel(title, arguments.day_counts, series)}\n</g>'
         for index, (title, series) in enumerate(collect_panels(reports).items())
     ]
     size = f'width="{len(groups) * PANEL_WIDTH}" height="{PANEL_HEIGHT}"'

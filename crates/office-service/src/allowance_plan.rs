@@ -18,14 +18,16 @@ use crate::{Command, Context};
 const TRAFFIC_DAY_COUNT: i64 = 28;
 const MAX_DAY_COUNT: f64 = 365.0;
 /// Assumed before the first top-up.
-const DEFAULT_TOP_UP_WH: u32 = 150_000;
+const DEFAULT_TOP_UP_WH: u32 = 200_000;
 
 /// Signs a total and the first caps. A dry run returns the same report.
-#[derive(Deserialize, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct PlanAllowances {
     /// The largest possible loss, in days of the cooperative's mean sales.
     pub day_count: f64,
     pub driver_limit_wh: Option<u32>,
+    /// The typical top-up, for the estimates. The default is the mean of the recent ones.
+    pub top_up_wh: Option<u32>,
     /// A CSV file of past sessions, in place of the office's own. Only the shell may name one.
     pub history: Option<PathBuf>,
 }
@@ -47,6 +49,7 @@ pub struct AllowancePlanReport {
     pub max_loss: Option<String>,
     /// The size of a top-up that the estimates assume.
     pub top_up_wh: u32,
+    /// Estimates, accurate to a few hundredths.
     pub served_share_without: f64,
     pub served_share_with: f64,
 }
@@ -110,7 +113,7 @@ impl Command for PlanAllowances {
             ),
         };
         let region = Region::new(books.office.get_node().get_replica().get_directory().clone());
-        let top_up_wh = books.treasury.find_mean_top_up_wh()?.unwrap_or(DEFAULT_TOP_UP_WH);
+        let top_up_wh = self.top_up_wh.or(books.treasury.find_mean_top_up_wh()?).unwrap_or(DEFAULT_TOP_UP_WH);
         let estimate =
             |caps_wh| estimate_served_share(region.get_atlas(), &sessions, top_up_wh, caps_wh, driver_limit_wh);
         let [served_share_without, served_share_with] = [&BTreeMap::new(), &plan.caps_wh].map(estimate);

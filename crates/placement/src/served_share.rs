@@ -10,6 +10,8 @@ use crate::{Atlas, Forecast, Holding, PastSession};
 const MAX_SAMPLE_SESSION_COUNT: usize = 300_000;
 /// From a top-up until a creditor has deposited its part.
 const REPAYMENT_DELAY_S: i64 = 86_400;
+/// Chargers also refuse on stale news, which the estimate leaves out.
+const MAX_SERVED_SHARE: f64 = 0.99;
 
 #[derive(Default)]
 struct Driver {
@@ -102,5 +104,5 @@ pub fn estimate_served_share(
         }
         driver.forecast.record_visit(time, charger, energy_wh);
     }
-    1.0 - unserved_wh as f64 / demand_wh.max(1) as f64
+    (1.0 - unserved_wh as f64 / demand_wh.max(1) as f64).min(MAX_SERVED_SHARE)
 }

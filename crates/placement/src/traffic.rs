@@ -34,9 +34,9 @@ impl Traffic {
         Self { day_count, daily_sales_wh: sales_wh.into_iter().map(|sales_wh| sales_wh / day_count).collect() }
     }
 
-    /// Returns what all chargers sell in `day_count` average days.
+    /// Returns what all chargers sell in `day_count` average days, to the nearest kWh.
     pub fn compute_sales_wh(&self, day_count: f64) -> u64 {
-        (self.daily_sales_wh.iter().sum::<f64>() * day_count).round() as u64
+        ((self.daily_sales_wh.iter().sum::<f64>() * day_count / 1e3).round() * 1e3) as u64
     }
 }
 

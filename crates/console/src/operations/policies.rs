@@ -84,7 +84,7 @@ pub const PLAN_ALLOWANCES: Operation = Operation {
 
 fn plan_allowances(view: &View) -> anyhow::Result<Outcome> {
     let day_count = f64::from(view.fields.parse_fixed_point::<u32>("days", 2)?) / 100.0;
-    let plan = view.submit(PlanAllowances { day_count, driver_limit_wh: parse_limit(view)?, history: None })?;
+    let plan = view.submit(PlanAllowances { day_count, driver_limit_wh: parse_limit(view)?, ..Default::default() })?;
     let facts = render_facts! {
         "Chargers" => plan.charger_count,
         "Caps" => format!("{} to {}", format_kwh(plan.min_cap_wh), format_kwh(plan.max_cap_wh)),

@@ -8,7 +8,7 @@ use crate::cooperative::Cooperative;
 const DAY_S: i64 = 86_400;
 
 fn build_request(day_count: f64) -> PlanAllowances {
-    PlanAllowances { day_count, driver_limit_wh: None, history: None }
+    PlanAllowances { day_count, ..PlanAllowances::default() }
 }
 
 /// Returns a cooperative that sells 20 kWh a day at charger 0, with a plan for three days.

@@ -16,6 +16,9 @@ pub struct Arguments {
     /// The most that one driver may owe [default: 150]
     #[arg(long = "driver-limit-kwh", value_name = "KWH", value_parser = parse_kwh)]
     driver_limit_wh: Option<u32>,
+    /// The typical top-up, for the expected served share [default: the mean of the recent ones, or else 200]
+    #[arg(long = "top-up-kwh", value_name = "KWH", value_parser = parse_kwh)]
+    top_up_wh: Option<u32>,
     /// Past sessions with the columns time, driver_id, charger_id and delivered_wh [default: the ledger's last 28 days]
     #[arg(long, value_name = "FILE", value_parser = parse_absolute_path)]
     history: Option<PathBuf>,
@@ -25,9 +28,9 @@ pub struct Arguments {
 }
 
 pub fn run_command(client: &Client, arguments: Arguments) -> anyhow::Result<Output> {
-    let Arguments { day_count, driver_limit_wh, history, sign } = arguments;
+    let Arguments { day_count, driver_limit_wh, top_up_wh, history, sign } = arguments;
     let (is_dry_run, uses_ledger) = (client.is_dry_run || !sign, history.is_none());
-    let report = client.send_request(PlanAllowances { day_count, driver_limit_wh, history }, is_dry_run)?;
+    let report = client.send_request(PlanAllowances { day_count, driver_limit_wh, top_up_wh, history }, is_dry_run)?;
     let [daily_sales, max_loss, earlier] =
         [report.daily_sales_wh, report.max_loss_wh, report.earlier_exposure_wh].map(format_kwh);
     let [min_cap, max_cap, driver_limit, top_up] =
@@ -48,7 +51,7 @@ pub fn run_command(client: &Client, arguments: Arguments) -> anyhow::Result<Outp
         lines.push(format!("  That includes {earlier} of earlier caps, which chargers can still cite."));
     }
     lines.push(format!(
-        "Expected served share, with top-ups of {top_up}: {with:.1}% with this plan, {without:.1}% without an allowance"
+        "Expected served share, with top-ups of {top_up}: about {with:.0}% with this plan, {without:.0}% without an allowance"
     ));
     if uses_ledger {
         lines.push("  The ledger holds no refusals, so both are too high if drivers have been refused.".into());
