@@ -1,6 +1,8 @@
 /** What `scripts/try-app` runs: a cooperative with one member, and couriers that carry its updates around. */
 
 import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cooperative } from "./cooperative";
@@ -23,10 +25,11 @@ async function runSandbox(cooperative: Cooperative): Promise<void> {
   await cooperative.start();
   await cooperative.addMember(MEMBER_ID, "Example Member");
   await cooperative.addPayment(MEMBER_ID, PAYMENT_AMOUNT);
+  const password = await readFile(join(cooperative.directory, "office/console-password"), "utf8");
   console.log(`An office, four chargers with simulated stations, and two couriers are running in ${cooperative.directory}.
 
 App:     ${await cooperative.inviteMember(MEMBER_ID)}
-${/^Console: .*/m.exec(cooperative.officeOutput)![0]}
+${/^Console: \S+/m.exec(cooperative.officeOutput)![0]} (login treasurer, password ${password.trim()})
 
 Open the app in Chrome or Chromium, and join. CHF ${PAYMENT_AMOUNT} is waiting for you.
 There is no Wi-Fi to join: tap a charger, then "Charge here", and use connector 1 or 2.

@@ -37,7 +37,7 @@ export const relayProgress = signal<{ state: "running" | "complete" | "interrupt
 export const runningReceipts = computed(() =>
   receipts.value.filter(
     ({ deliveredWh, status, time }) =>
-      deliveredWh === null && status === "pending" && Date.now() / 1000 - time < MAX_SESSION_DURATION_S,
+      deliveredWh === null && status !== "disputed" && Date.now() / 1000 - time < MAX_SESSION_DURATION_S,
   ),
 );
 

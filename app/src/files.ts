@@ -1,10 +1,13 @@
 /** Files that the driver saves and opens: backups and receipts. */
 
+import { AppError } from "./errors";
 import { formatCost, formatExactEnergy, formatTime } from "./format";
 import { requestPersistence, syncInBackground } from "./office";
 import { type BookedReceipt, getCharger, profile, refreshState, updateProfile, worker } from "./state";
 
 export const STATUS_LABELS = { pending: "Being confirmed", final: "Confirmed", disputed: "Disputed" } as const;
+/** A backup of a full-size cooperative has about 0.15 MB. */
+const MAX_BACKUP_BYTES = 20_000_000;
 /** Safari reads the object URL only after the driver has confirmed the download. */
 const DOWNLOAD_TIMEOUT_MS = 120_000;
 
@@ -21,6 +24,7 @@ export async function saveBackup(): Promise<void> {
 }
 
 export async function restoreBackup(file: File): Promise<void> {
+  if (file.size > MAX_BACKUP_BYTES) throw new AppError("InvalidBackup");
   await worker.restoreWallet(new Uint8Array(await file.arrayBuffer()));
   // The backup holds what the wallet has learned about the driver's chargers.
   await worker.updateProfile({ backupTime: file.lastModified / 1000, usualChargers: [], isRevoked: false });

@@ -49,6 +49,17 @@ test("a new member pays without the office, stops early, and carries the payment
   await expect(driver.page.getByLabel("Balance")).toContainText(`CHF ${(closing.credit_minor / 100).toFixed(2)}`);
 });
 
+test("a session can be stopped after its payment is final", async ({ driver }) => {
+  await driver.joinWithCredit();
+  await driver.startSession(40);
+  const receiptUrl = driver.page.url();
+  for (let round = 0; round < 3; round++) for (const name of CHARGER_NAMES) await driver.carryUpdates(name);
+  await driver.page.goto(receiptUrl);
+  await expect(driver.getReceiptField("Status")).toHaveText("Confirmed");
+  await driver.tapControl("Stop charging");
+  await driver.expectText("Returned to your credit");
+});
+
 test("the app collects the replacement of credit at a retired charger", async ({ cooperative, driver }) => {
   await driver.joinWithCredit([HOME_CHARGER, "Quarry"]);
   await cooperative.stopCharger("Quarry");

@@ -22,7 +22,7 @@ export function drawMap(container: HTMLElement): () => void {
   );
   const funded = sites.filter((site) => site.amountWh > 0);
   const positions = (funded.length > 0 ? funded : sites).map((site) => site.position);
-  map.fitBounds(leaflet.latLngBounds(positions), { padding: [80, 70], maxZoom: 13 });
+  map.fitBounds(leaflet.latLngBounds(positions), { padding: [80, 70], maxZoom: 12 });
   leaflet.control.scale({ imperial: false }).addTo(map);
   const labelled = new Set(available.slice(0, MAX_LABEL_COUNT).map((credit) => credit.charger));
   for (const { id, name, position, amountWh } of sites.sort((left, right) => left.amountWh - right.amountWh)) {

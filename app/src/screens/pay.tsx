@@ -7,7 +7,7 @@ import { useEffect } from "preact/hooks";
 import { queryCharger, visitCharger } from "../charging";
 import { useAction } from "../components/action";
 import { AmountField, parseAmountWh } from "../components/amount";
-import { Notice, Screen, Spinner } from "../components/layout";
+import { Label, Notice, Screen, Spinner } from "../components/layout";
 import { UnconfirmedPayments } from "../components/notices";
 import { AppError } from "../errors";
 import { formatEnergy } from "../format";
@@ -45,7 +45,7 @@ function PaymentForm({ charger }: { charger: Charger }): VNode {
       <form onSubmit={pay.start}>
         <AmountField label="Charge up to" kwh={kwh} />
         <label class="card row">
-          Connector number, as on the label
+          <Label title="Connector number" detail="As on the label" />
           <input
             type="number"
             inputMode="numeric"
