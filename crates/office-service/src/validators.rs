@@ -84,6 +84,12 @@ impl Command for PublishPlan {
         ensure!(is_shared, "a published plan must give every charger the same quorum sets");
         let summary =
             PlanSummary::new(&plan, &traffic, FULL_FAST_MARGIN).context("cannot prove quorum intersection")?;
+        // Chargers that are picked blindly may never be visited, and no plan can replace validators that are blocked.
+        ensure!(
+            self.slices.is_some() || summary.expected_finality.is_some(),
+            "planning needs a week of past plug-ins, and visit_count={} span less; pass --history or --slices",
+            visits.len()
+        );
         let get_set = |valley| plan.valley_sets.get(valley).map_or(&plan.default_sets[0], AsRef::as_ref);
         let sets = BTreeMap::from_iter(traffic.valley_names.iter().map(|valley| (valley.as_str(), get_set(valley))));
         if let Some(&id) = sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_in_good_standing(id)) {

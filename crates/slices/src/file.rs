@@ -35,7 +35,8 @@ pub enum SlicesFileError {
     UnknownReference { path: PathBuf, name: String },
 }
 
-type JsonValleySets = BTreeMap<String, JsonQuorumSet>;
+#[derive(Deserialize, Serialize)]
+struct JsonValleySets(#[serde(with = "serde_with::rust::maps_duplicate_key_is_error")] BTreeMap<String, JsonQuorumSet>);
 
 /// Crawlers add many other keys, which are ignored.
 #[derive(Deserialize, Serialize)]
@@ -108,7 +109,7 @@ impl SlicesFile {
         self.nodes.iter().for_each(|node| _ = names.intern(&node.public_key));
         let valley_sets = self.nodes.iter().flat_map(|node| &node.valley_quorum_sets).chain(&self.shared_sets);
         let default_sets = self.nodes.iter().flat_map(|node| &node.quorum_set);
-        default_sets.chain(valley_sets.flat_map(BTreeMap::values)).for_each(|set| set.intern_names(names));
+        default_sets.chain(valley_sets.flat_map(|sets| sets.0.values())).for_each(|set| set.intern_names(names));
     }
 
     /// Returns the sets of the chargers `names`. One without a default set gets `missing_set`, or else is an error. The
@@ -172,7 +173,7 @@ impl SlicesFile {
                 Err(SlicesFileError::InvalidValleySet { path: self.path.clone(), valley: valley.clone(), source })
             }
         };
-        sets.iter().map(resolve_valley).collect()
+        sets.0.iter().map(resolve_valley).collect()
     }
 }
 
@@ -250,12 +251,14 @@ pub fn write_slices(path: &Path, chargers: &[Charger], plan: &QuorumPlan) -> Res
 /// Writes `sets` as a `plan.json`, with one valley per line.
 pub fn write_valley_sets(path: &Path, chargers: &[Charger], sets: &ValleySets) -> Result<(), SlicesFileError> {
     let format_line = |(valley, set)| format!("{}:{}", format_json(&valley), format_json(&set));
-    let lines = Vec::from_iter(name_valley_sets(sets, chargers).into_iter().map(format_line));
+    let lines = Vec::from_iter(name_valley_sets(sets, chargers).0.into_iter().map(format_line));
     write_text(path, format!("{{\n{}\n}}\n", lines.join(",\n")))
 }
 
 fn name_valley_sets(sets: &ValleySets, chargers: &[Charger]) -> JsonValleySets {
-    sets.iter().map(|(valley, set)| (valley.clone(), JsonQuorumSet::from_indexed(set, chargers))).collect()
+    JsonValleySets(
+        sets.iter().map(|(valley, set)| (valley.clone(), JsonQuorumSet::from_indexed(set, chargers))).collect(),
+    )
 }
 
 fn format_json(value: &impl Serialize) -> String {

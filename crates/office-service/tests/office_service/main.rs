@@ -5,4 +5,5 @@ mod delivery;
 mod imports;
 mod random_histories;
 mod recovery;
+mod validators;
 mod waiting_times;

@@ -174,3 +174,9 @@ fn regional_plan_has_the_target_tolerance_and_beats_one_backbone_on_other_traffi
         [&plan, &plan.default_sets.clone().into()].map(|plan| compute_median_hours(&future, plan));
     assert!(regional_hours < backbone_hours, "regional_hours={regional_hours} backbone_hours={backbone_hours}");
 }
+
+#[test]
+fn regional_plan_omits_excluded_chargers() {
+    let roster = TrafficHistory { excluded_chargers: [0, 5].into(), ..build_roster(&[3, 3]) };
+    assert_eq!(plan_regional(&roster, 1).default_sets[0], QuorumSet::new_flat(3, 1..5));
+}

@@ -1,9 +1,11 @@
 //! The swarm with validators per valley, owners who pick their own sets, and changes of plan.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_scenario::Scenario;
+use cowbridge_scenario::{DAY_S, Scenario};
 use cowbridge_slices::{QuorumPlan, TrafficHistory, ValleySets};
 use cowbridge_testbed::PlanChange;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -31,10 +33,21 @@ fn draw_valley_sets(scenario: &Scenario, rng: &mut ChaCha8Rng) -> ValleySets {
     valleys.map(|valley| (valley, draw_set(scenario, rng).into())).collect()
 }
 
-/// Half of the seeds start with one backbone. Three quarters change the plan, up to three times, while sales go on.
+/// Splits the chargers in two, and keeps each driver on one side during `times`.
+fn partition_chargers(scenario: &mut Scenario, times: Range<i64>, rng: &mut ChaCha8Rng) {
+    let sides: Vec<bool> = scenario.chargers.iter().map(|_| rng.random()).collect();
+    let mut driver_sides = BTreeMap::new();
+    scenario.contacts.retain(|contact| {
+        let side = sides[contact.charger as usize];
+        !times.contains(&contact.time) || *driver_sides.entry(contact.driver).or_insert(side) == side
+    });
+}
+
+/// Half of the seeds start with one backbone. Three quarters change the plan, up to three times, while sales go on, and
+/// half of those do so in a partition.
 fn draw_regional_replay(seed: u64) -> Replay {
     let (replay, rng) = (draw_replay(seed), &mut ChaCha8Rng::seed_from_u64(seed));
-    let scenario = &replay.scenario;
+    let (scenario, survivors) = (&replay.scenario, replay.scenario.list_surviving_honest_chargers());
     let mut plan = QuorumPlan::from(vec![draw_set(scenario, rng); scenario.chargers.len()]);
     if rng.random() {
         plan.valley_sets = draw_valley_sets(scenario, rng);
@@ -42,7 +55,7 @@ fn draw_regional_replay(seed: u64) -> Replay {
     // The office has the sets of charger 0.
     let owner_count = rng.random_range(0..=2);
     for owner in (1..scenario.chargers.len()).choose_multiple(rng, owner_count) {
-        let validators = vec![*scenario.list_surviving_honest_chargers().choose(rng).expect("charger 0 survives")];
+        let validators = vec![*survivors.choose(rng).expect("charger 0 survives")];
         let require =
             |set: &QuorumSet| QuorumSet { threshold: 2, validators: validators.clone(), inner_sets: vec![set.clone()] };
         plan.default_sets[owner] = require(&plan.default_sets[owner]);
@@ -55,7 +68,21 @@ fn draw_regional_replay(seed: u64) -> Replay {
         let (time, sets) = (rng.random_range(0..=last_sale_time), draw_valley_sets(scenario, rng));
         plan_changes.push(PlanChange { time, sets, is_regional: rng.random() });
     }
-    Replay { quorum_sets: plan, plan_changes, ..replay }
+    // An owner whose sets do not contain the office's follows no plan.
+    if plan_changes.is_empty() {
+        let owner = rng.random_range(1..scenario.chargers.len() as u32);
+        let require_survivors = QuorumSet::new_flat(survivors.len() as u32, survivors.iter().copied());
+        let valley = scenario.chargers.choose(rng).expect("the roster has chargers").valley.clone();
+        plan.owner_valley_sets
+            .entry(owner)
+            .or_insert_with(|| plan.valley_sets.clone())
+            .insert(valley, require_survivors.into());
+    }
+    let mut scenario = scenario.clone();
+    if let Some(change) = plan_changes.first().filter(|_| rng.random()) {
+        partition_chargers(&mut scenario, change.time - DAY_S / 2..last_sale_time.min(change.time + 3 * DAY_S), rng);
+    }
+    Replay { scenario, quorum_sets: plan, plan_changes, ..replay }
 }
 
 #[test]
