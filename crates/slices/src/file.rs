@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use cowbridge_fba::{NodeIndex, QuorumSet};
 use cowbridge_scenario::{Charger, Identifiers};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de};
 
 use crate::{NamedQuorumSet, QuorumPlan, ResolveError, ValleySets};
 
@@ -35,8 +35,32 @@ pub enum SlicesFileError {
     UnknownReference { path: PathBuf, name: String },
 }
 
-#[derive(Deserialize, Serialize)]
-struct JsonValleySets(#[serde(with = "serde_with::rust::maps_duplicate_key_is_error")] BTreeMap<String, JsonQuorumSet>);
+#[derive(Default, Serialize)]
+struct JsonValleySets(BTreeMap<String, JsonQuorumSet>);
+
+/// A plain map would silently keep the last set of a valley that appears twice.
+impl<'de> Deserialize<'de> for JsonValleySets {
+    fn deserialize<D: de::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> de::Visitor<'de> for JsonValleySets {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an object with a quorum set per valley")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((valley, set)) = map.next_entry::<String, _>()? {
+            if self.0.insert(valley.clone(), set).is_some() {
+                return Err(de::Error::custom(format!("valley {valley:?} appears twice")));
+            }
+        }
+        Ok(self)
+    }
+}
 
 /// Crawlers add many other keys, which are ignored.
 #[derive(Deserialize, Serialize)]

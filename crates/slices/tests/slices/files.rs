@@ -121,5 +121,5 @@ fn invalid_plan_files_name_the_valley() {
 fn repeated_valley_is_an_error() {
     let entry = r#""a":{"threshold":1,"validators":["A"]}"#;
     let error = read_slices_for_analysis(&[write_temporary_file(&format!("{{{entry},{entry}}}")).path()]).unwrap_err();
-    assert!(error.source().unwrap().to_string().contains("duplicate key"), "{error:?}");
+    assert!(error.source().unwrap().to_string().contains(r#""a" appears twice"#), "{error:?}");
 }
