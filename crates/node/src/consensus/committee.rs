@@ -6,11 +6,10 @@ use std::sync::Arc;
 use cowbridge_fba::{Federation, QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
 
-use super::lanes::{LANE_COUNT, Lanes, combine_lanes};
 use super::member::{Member, SingleClaim, UsefulRange};
 use super::validators::Validators;
 use crate::Replica;
-use crate::log::Log;
+use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes};
 
 pub(crate) struct Committee {
     valley: ValleyIndex,

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{ChargerId, Claim, Section, Side, Statement, ValleyIndex, Valleys};
 
-use super::lanes::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere};
 use crate::Replica;
+use crate::replica::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere};
 
 const MAX_PENDING_COUNT: usize = 6;
 /// For a peripheral member or a large statement, only the oldest and the newest stay.

@@ -1,11 +1,148 @@
 //! Federated voting, with one committee per origin valley.
 
+mod agreement;
 mod committee;
 mod committees;
-mod lanes;
+mod double_vote;
+mod fork;
+mod ingest;
+mod last_votes;
 mod member;
+mod plan_status;
+mod precheck;
+mod stall;
+mod statements;
 mod validators;
 
-pub(crate) use committee::Committee;
-pub(crate) use committees::Committees;
-pub(crate) use lanes::{LANE_COUNT, Lanes, combine_lanes};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use cowbridge_fba::{QuorumPolicy, Succession};
+use cowbridge_protocol::{ChargerId, Scope, Segment, Side};
+use cowbridge_storage::StorageError;
+use cowbridge_sync::{Salt, StatementCache, StatementPosition, WantedHead};
+
+pub(crate) use self::committee::Committee;
+use self::committees::Committees;
+use self::fork::Fork;
+pub use self::plan_status::PlanStatus;
+use self::stall::StallCheckpoint;
+use crate::evidence::EvidenceStore;
+use crate::store::Store;
+use crate::{Identity, Replica};
+
+/// How far a log may run ahead of what has been checked or settled. It bounds what a liar can make a node store behind
+/// an entry that stays pending.
+const MAX_UNCHECKED_ENTRY_COUNT: u32 = 4_096;
+
+pub(crate) struct Consensus {
+    committees: Committees,
+    forks: BTreeMap<ChargerId, Fork>,
+    stall_checkpoint: StallCheckpoint,
+    /// Per scope: what this node claims has changed since its last statement.
+    is_statement_stale: [bool; 2],
+}
+
+/// Borrows the parts that one input or one run of the voting rules can change.
+pub(crate) struct Round<'a> {
+    pub identity: &'a Identity,
+    pub replica: &'a mut Replica,
+    pub store: &'a mut Store,
+    pub evidence: &'a mut EvidenceStore,
+    pub consensus: &'a mut Consensus,
+}
+
+impl Consensus {
+    pub fn open(policy: QuorumPolicy, replica: &mut Replica) -> Result<Self, StorageError> {
+        let stall_checkpoint = StallCheckpoint::load(replica.get_data_disk())?;
+        let mut committees = Committees::new(policy, stall_checkpoint.is_stalled());
+        committees.update_roster(replica);
+        Ok(Self { committees, forks: BTreeMap::new(), stall_checkpoint, is_statement_stale: [true; 2] })
+    }
+
+    /// It must follow every change of the directory.
+    pub fn update_roster(&mut self, replica: &mut Replica) {
+        self.committees.update_roster(replica);
+    }
+
+    pub fn get_policy(&self) -> &QuorumPolicy {
+        self.committees.get_policy()
+    }
+
+    pub fn get_statements(&self) -> &StatementCache {
+        self.committees.get_statements()
+    }
+
+    pub fn list_committees(&self) -> &[Committee] {
+        self.committees.list_committees()
+    }
+
+    /// Returns `None` for a log whose enrolment has not arrived.
+    pub fn find_committee(&self, log: ChargerId, replica: &Replica) -> Option<&Committee> {
+        self.committees.find_committee(log, replica)
+    }
+
+    pub fn find_succession(&self, log: ChargerId, replica: &Replica) -> Option<&Succession> {
+        Some(self.find_committee(log, replica)?.get_succession())
+    }
+
+    /// Returns the held blocks of `log` that are not on the followed branch.
+    pub fn list_fork_segments(&self, log: ChargerId) -> &[Segment] {
+        self.forks.get(&log).map_or(&[], |fork| &fork.segments)
+    }
+
+    /// Lists the claimed heads that cannot be traced yet: accepted ones first, and otherwise rotated by `salt`.
+    pub fn list_wanted_heads(&self, salt: &Salt) -> impl Iterator<Item = WantedHead> {
+        let mut heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.wanted).copied());
+        let rotation = salt.select_index(heads.len());
+        heads.rotate_left(rotation);
+        heads.sort_by_key(|&(side, _): &(Reverse<Side>, _)| side);
+        heads.into_iter().map(|(_, head)| head)
+    }
+
+    pub fn request_statements(&mut self, replica: &Replica, time: i64) {
+        // Entries are worth more to a node that lags than hundreds of statements.
+        let defers_peripheral = self.stall_checkpoint.is_stalled() && replica.count_lag_entries() > 0;
+        self.committees.request_statements(replica, defers_peripheral, time);
+    }
+
+    pub fn summarize_statements(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+        self.committees.summarize_statements(time, salt)
+    }
+
+    /// Adopts the interest in a phone's summary.
+    pub fn merge_interest(&mut self, positions: &[StatementPosition], replica: &mut Replica, time: i64) {
+        self.committees.merge_interest(positions, replica, time);
+    }
+
+    /// Returns whether the node validates any valley by its own quorum sets.
+    pub fn is_validator(&self) -> bool {
+        self.committees.is_validator()
+    }
+
+    /// Returns whether some charger requests this node's statements of `scope`.
+    pub fn is_publishing(&self, scope: Scope, replica: &Replica, store: &Store) -> bool {
+        !store.is_halted()
+            && replica.get_own_log().is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
+    }
+
+    /// Returns whether the node takes no more entries of this log for now.
+    pub fn is_log_closed(&self, id: ChargerId, replica: &Replica, evidence: &EvidenceStore) -> bool {
+        let log = replica.get_log(id);
+        let needed_length = log.settled.max(log.ballot.get_backed());
+        if log.held >= needed_length.max(log.get_checked()) + MAX_UNCHECKED_ENTRY_COUNT {
+            return true;
+        }
+        // Of a convicted log only what some member has backed can still become final, or be under a digest.
+        log.ballot.is_stopped()
+            && evidence.is_convicted(id)
+            && Some(id) != replica.get_own_log()
+            && log.held >= needed_length
+            && self
+                .committees
+                .find_committee(id, replica)
+                .into_iter()
+                .flat_map(|committee| committee.list_latest())
+                .all(|statement| Side::BOTH.iter().all(|&side| statement.get_length(id, side) <= log.held))
+    }
+}

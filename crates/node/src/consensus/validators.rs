@@ -156,7 +156,8 @@ fn is_under_plan(log: ChargerId, plan: PlanId, replica: &Replica) -> bool {
 
 fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Replica) -> Vec<FollowedPlan> {
     let (valleys, plans) = (replica.get_directory().get_valleys(), replica.get_directory().get_plans());
-    let (name, own_valley) = (&valleys.get_valley(valley).name, replica.own_log.and_then(|id| valleys.find_valley(id)));
+    let (name, own_valley) =
+        (&valleys.get_valley(valley).name, replica.get_own_log().and_then(|id| valleys.find_valley(id)));
     let configured_rule = policy.get_rule(name);
     // The members of one set for several valleys are spread out, and what they vote on has to cross the valleys between.
     let follow = |plan, rule: QuorumRule, is_shared: bool| {
@@ -167,7 +168,7 @@ fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Rep
             plan,
             rule,
             is_open: true,
-            is_validator: replica.own_log.is_some_and(|id| nodes.contains(&id)),
+            is_validator: replica.get_own_log().is_some_and(|id| nodes.contains(&id)),
             is_nearby,
         }
     };
@@ -193,7 +194,7 @@ fn build_succession<'a>(
     follows_oversized_sets: bool,
 ) -> Succession {
     let build_plan = |followed: &FollowedPlan| {
-        let mut federation = followed.rule.build_federation(replica.own_log);
+        let mut federation = followed.rule.build_federation(replica.get_own_log());
         federation.follow_wide_sets(follows_oversized_sets);
         PlanFederation { plan: followed.plan, is_open: followed.is_open, federation }
     };

@@ -7,13 +7,13 @@ use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Evidence};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS};
 use cowbridge_sync::{LogPosition, Message, Piece, Salt, Sender, Summary, WantedHead, trace_branch};
 
+use super::Offer;
 use super::download_plan::{Inventory, LogOffer, ValleyOffer, plan_download, plan_requested_entries};
-use crate::Node;
 
-impl Node {
+impl Offer<'_> {
     /// `evidence` is what the phone still lacks of it.
-    pub(crate) fn send_download(
-        &mut self,
+    pub fn send_download(
+        &self,
         mut sender: Sender,
         phone: &mut Summary,
         mut evidence: Vec<(ChargerId, Arc<Evidence>)>,
@@ -22,14 +22,14 @@ impl Node {
     ) {
         let (policy, window_bytes) = (DownloadPolicy::select(phone), sender.get_window_bytes());
         if sender.count_remaining_bytes() < policy.untaken_entries_threshold.scale_bytes(window_bytes) {
-            sender.send_message(&Message::Segments(self.encode_untaken_entries()));
+            sender.send_message(&Message::Segments(self.gossip.encode_untaken_entries(self.replica)));
         }
         sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
         sender.limit_bytes(sender.allot_bytes(policy.accused_prefixes), |sender| {
             self.send_accused_prefixes(sender, phone, salt, time)
         });
         self.send_records(&mut sender, phone, salt, &policy);
-        let flight = self.committees.get_statements().plan_flight(&phone.statements, salt, window_bytes);
+        let flight = self.consensus.get_statements().plan_flight(&phone.statements, salt, window_bytes);
         let statement_count = sender.send_statements(flight.iter().map(|&(_, statement)| statement), policy.statements);
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);
         phone.wanted_heads.iter().for_each(|wanted| self.send_wanted_branch(&mut sender, wanted, floor_bytes));
@@ -60,7 +60,7 @@ impl Node {
     }
 
     fn take_inventory(&self, phone: &Summary, salt: &Salt) -> Inventory<'_> {
-        let (replica, valleys) = (&self.replica, self.replica.get_directory().get_valleys());
+        let (replica, valleys) = (self.replica, self.replica.get_directory().get_valleys());
         let floors = self.list_authorization_floors();
         // A phone that holds nothing of a log has no fingerprint to compare.
         let find_tip = |position: LogPosition| if position.end > position.start { position.end } else { u32::MAX };
@@ -70,9 +70,9 @@ impl Node {
                 .chain
                 .get_hash(find_tip(position))
                 .map(|hash| salt.compute_fingerprint(hash) == position.fingerprint);
-            let is_proved_fork = matches_tip == Some(false) && self.evidence.contains_key(&id);
+            let is_proved_fork = matches_tip == Some(false) && self.evidence.is_convicted(id);
             LogOffer {
-                end: self.find_useful_length(id),
+                end: self.evidence.find_useful_length(id, self.replica),
                 authorization_floor,
                 authorized_end: authorization_floor
                     .map_or(0, |floor| log.chain.find_authorized_end(floor.max(position.authorized_end))),
@@ -82,29 +82,30 @@ impl Node {
         };
         let ids =
             replica.prefetch_logs(0..replica.count_logs(), |id, _| ChainAccess::Hash(find_tip(phone.get_log(id))));
-        let own_valley = replica.own_log.and_then(|id| valleys.find_valley(id));
+        let own_valley = replica.get_own_log().and_then(|id| valleys.find_valley(id));
         let describe_valley = |committee: &crate::consensus::Committee| ValleyOffer {
             logs: &valleys.get_valley(committee.get_valley()).logs,
             is_own: Some(committee.get_valley()) == own_valley,
             is_nearby: committee.is_nearby(),
         };
-        let find_unique_start = |log: &crate::log::Log| log.get_settled().max(log.held.saturating_sub(BLOCK_LENGTH));
+        let find_unique_start =
+            |log: &crate::replica::Log| log.get_settled().max(log.held.saturating_sub(BLOCK_LENGTH));
         Inventory {
             logs: ids.map(describe_log).collect(),
-            own_suffix: replica.own_log.map(|id| (id, find_unique_start(replica.get_log(id)))),
-            valleys: self.committees.list_committees().iter().map(describe_valley).collect(),
-            snapshots: self.arrivals.list_snapshots().collect(),
+            own_suffix: replica.get_own_log().map(|id| (id, find_unique_start(replica.get_log(id)))),
+            valleys: self.consensus.list_committees().iter().map(describe_valley).collect(),
+            snapshots: self.gossip.arrivals.list_snapshots().collect(),
         }
     }
 
     /// Sends the records that arrived last, then those that a lagging charger needs.
     fn send_records(&self, sender: &mut Sender, phone: &Summary, salt: &Salt, policy: &DownloadPolicy) {
-        let (records, budget_bytes) = (&self.replica.records, sender.allot_bytes(policy.latest_records));
+        let budget_bytes = sender.allot_bytes(policy.latest_records);
         let latest = self.replica.list_latest_records(&phone.records);
         let (read_record, mut cached) = (|number| self.replica.read_record(number), phone.records.clone());
         sender.send_records(latest, read_record, &mut cached, budget_bytes);
         phone.remove_evicted_records(&mut cached);
-        let mut needed = Vec::from_iter(phone.needed_records.intersection(&records.held));
+        let mut needed = Vec::from_iter(phone.needed_records.intersection(self.replica.get_held_records()));
         let rotation = salt.select_index(needed.len());
         needed.rotate_left(rotation);
         let budget_bytes = sender.allot_bytes(policy.requested_records);
@@ -114,7 +115,7 @@ impl Node {
     fn send_wanted_branch(&self, sender: &mut Sender, wanted: &WantedHead, floor_bytes: usize) {
         let id = wanted.log;
         let is_known = |claim: &Claim| claim.length <= wanted.floor || self.replica.holds_claim(id, claim);
-        let candidates = self.forks.get(&id).map_or(&[][..], |fork| &fork.segments);
+        let candidates = self.consensus.list_fork_segments(id);
         let (segments, base) = trace_branch(candidates.iter(), wanted.claim, is_known);
         sender.send_branch(segments, floor_bytes);
         if base.length > wanted.floor && self.replica.holds_claim(id, &base) {
@@ -130,7 +131,7 @@ impl Node {
     }
 
     /// Sends about `max_bytes` of `piece`, from the archive and then from memory. Returns whether all of it went.
-    pub(crate) fn send_entries(&self, sender: &mut Sender, piece: &Piece, max_bytes: usize) -> bool {
+    pub(super) fn send_entries(&self, sender: &mut Sender, piece: &Piece, max_bytes: usize) -> bool {
         let (log, mut piece) = (self.replica.get_log(piece.log), piece.clone());
         let floor_bytes = sender.count_remaining_bytes().saturating_sub(max_bytes);
         while piece.entries.start < piece.entries.end.min(log.get_archived_length()) {

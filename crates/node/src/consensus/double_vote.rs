@@ -1,0 +1,88 @@
+//! Turns a member's backing of two branches into a proof.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_protocol::{Attestation, ChargerId, Claim, Evidence, Path, Proof, Side, Statement};
+
+use super::Round;
+use super::fork::{Branch, ForeignClaim, Fork, Trace, splice_branch};
+
+/// Keeps a proof within one message. The members that backed closer heads yield smaller proofs.
+const MAX_PATH_BYTES: usize = 32 * 1_024;
+
+type Witness<'a> = (&'a Arc<Statement>, &'a Branch);
+
+impl Round<'_> {
+    /// Compares each member's claims off the followed branch with each other and with what it backed on that branch.
+    pub(super) fn find_double_votes(
+        &mut self,
+        id: ChargerId,
+        fork: &mut Fork,
+        claims: &[ForeignClaim],
+        traces: &BTreeMap<Claim, Trace>,
+    ) {
+        let get_branch = |claim: &Claim| match traces.get(claim) {
+            Some(Trace::Complete(branch)) => Some(branch),
+            _ => None,
+        };
+        let mut proofs = Vec::new();
+        for ForeignClaim { statement, side, claim } in claims {
+            let Some(branch) = get_branch(claim) else { continue };
+            if let Some((old_claim, old_statement)) =
+                fork.witnesses.insert((statement.signer, *side), (*claim, statement.clone()))
+                && let Some(old_branch) = get_branch(&old_claim)
+            {
+                proofs.extend(self.build_conflict(id, *side, (&old_statement, old_branch), (statement, branch)));
+            }
+        }
+        for (&(member, side), (claim, statement)) in &fork.witnesses {
+            let Some(branch) = get_branch(claim) else { continue };
+            let (committee, valleys) = (
+                self.consensus.committees.find_committee(id, self.replica),
+                self.replica.get_directory().get_valleys(),
+            );
+            for witness in
+                committee.into_iter().flat_map(|committee| committee.list_witnesses(member, side, id, valleys))
+            {
+                let length = witness.get_length(id, side);
+                let followed = Branch { common_length: length, length, segments: Vec::new() };
+                proofs.extend(self.build_conflict(id, side, (witness, &followed), (statement, branch)));
+            }
+        }
+        for proof in proofs {
+            // A witness from before a branch switch no longer opens, so verifying also filters those out.
+            if let Ok(member) = proof.verify(self.replica.get_directory()) {
+                self.convict(member, Evidence::Proof(proof));
+            }
+        }
+    }
+
+    fn build_conflict(&self, id: ChargerId, side: Side, first: Witness, second: Witness) -> Option<Proof> {
+        let (shorter, longer) = if first.1.length <= second.1.length { (first, second) } else { (second, first) };
+        if self.evidence.is_convicted(shorter.0.signer) || shorter.1.count_common_entries(longer.1) == shorter.1.length
+        {
+            return None;
+        }
+        let (chain, _) = splice_branch(self.replica, id, longer.1);
+        // Blocks that are not final may be in the archive.
+        let read_segment = |sequence| self.replica.read_branch_segment(id, &chain, sequence);
+        let mut start = shorter.1.length;
+        let mut path = Path { start_hash: *read_segment(start - 1)?.get_hash(start)?, operations: Vec::new() };
+        while start < longer.1.length {
+            let segment = read_segment(start)?;
+            let end = segment.get_end().min(longer.1.length);
+            path.operations.extend(segment.get_operations(start, end));
+            (path.operations.len() <= MAX_PATH_BYTES).then_some(())?;
+            start = end;
+        }
+        let attest = |statement: &Statement| {
+            let opening = match statement.find_single(id) {
+                Some(_) => Vec::new(),
+                None => self.replica.collect_hashes(statement.find_section(id)?.0.list_digested(side))?,
+            };
+            Some(Box::new(Attestation::Statement { statement: statement.as_bytes().to_vec(), log: id, side, opening }))
+        };
+        Some(Proof::Conflict { shorter: attest(shorter.0)?, longer: attest(longer.0)?, path })
+    }
+}

@@ -1,0 +1,286 @@
+//! Branches other than the followed one.
+//!
+//! A forked log may be final elsewhere on a branch that this node never saw. So the node fetches, by hash, every head
+//! that a member of its possible quorums has backed, and switches to one that passes the accept rule. It keeps nothing
+//! that no member's latest statement leads to, so a liar's supply of branches costs it nothing.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+
+use cowbridge_fba::Terms;
+use cowbridge_ledger::{Chain, LogState};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Hash, Segment, Side, Statement, ValleyIndex};
+use cowbridge_sync::{WantedHead, trace_branch};
+
+use super::Round;
+use crate::{AppliedEntry, Replica};
+
+/// A claim in a member's latest statement that is not on the followed branch, or not yet.
+pub(super) struct ForeignClaim {
+    pub statement: Arc<Statement>,
+    pub side: Side,
+    pub claim: Claim,
+}
+
+#[derive(Default)]
+pub(super) struct Fork {
+    /// Whole blocks that are not on the followed branch.
+    pub segments: Vec<Segment>,
+    /// Heads that cannot be traced back to the followed branch yet, with the side that claimed them.
+    pub wanted: BTreeSet<(std::cmp::Reverse<Side>, WantedHead)>,
+    /// Each member's last traced claim, in case it goes on to back another branch.
+    pub witnesses: BTreeMap<(ChargerId, Side), (Claim, Arc<Statement>)>,
+}
+
+/// A prefix of a log: the followed branch up to `common_length`, then `segments` up to `length`.
+#[derive(Clone)]
+pub(super) struct Branch {
+    pub common_length: u32,
+    pub length: u32,
+    /// Ascending. Empty if the prefix lies on the followed branch.
+    pub segments: Vec<Segment>,
+}
+
+pub(super) enum Trace {
+    Complete(Branch),
+    Incomplete(Claim),
+    /// It leaves the followed branch below the final length, so it can never be accepted here.
+    Dead,
+}
+
+impl Branch {
+    fn get_own_hash(&self, length: u32) -> Option<&Hash> {
+        self.segments.iter().find_map(|segment| segment.get_hash(length))
+    }
+
+    pub fn count_common_entries(&self, other: &Self) -> u32 {
+        let mut length = self.common_length.min(other.common_length);
+        if self.common_length == other.common_length {
+            let end = self.length.min(other.length);
+            let is_shared = |length| self.get_own_hash(length) == other.get_own_hash(length);
+            // Equal hashes at one length mean equal hashes at all shorter ones.
+            for step in (0..u32::BITS - 1).rev().map(|bit| 1 << bit) {
+                if step <= end - length && is_shared(length + step) {
+                    length += step;
+                }
+            }
+        }
+        length
+    }
+}
+
+impl Round<'_> {
+    /// See [`Node::receive_branches`](crate::Node::receive_branches).
+    pub fn receive_branches(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
+        let (segments, invalid_count) = self.verify_segments(bytes)?;
+        for segment in segments {
+            self.insert_segment(&segment);
+            let (id, head) = (segment.get_log(), segment.get_head());
+            if let Some(fork) = self.consensus.forks.get_mut(&id)
+                && segment.get_start().is_multiple_of(BLOCK_LENGTH)
+                && fork.segments.iter().all(|held| held.get_head() != head)
+            {
+                fork.segments.push(segment);
+                self.replica.mark_dirty(id);
+            }
+        }
+        Ok(invalid_count)
+    }
+
+    pub(super) fn resolve_forks(&mut self, valley: ValleyIndex) {
+        let mut foreign_claims = BTreeMap::<_, Vec<_>>::new();
+        for (single, statement) in
+            self.consensus.committees.list_committees()[usize::from(valley)].list_foreign_claims()
+        {
+            let claim = ForeignClaim { statement: statement.clone(), side: single.side, claim: single.claim };
+            foreign_claims.entry(single.log).or_default().push(claim);
+        }
+        let forked = self
+            .consensus
+            .forks
+            .keys()
+            .filter(|&&id| self.replica.get_directory().get_valleys().find_valley(id) == Some(valley));
+        for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).copied()) {
+            // A busy honest log is listed singly too, and is often merely ahead of the replica.
+            let log = self.replica.get_log(id);
+            let mut claims = foreign_claims.remove(&id).unwrap_or_default();
+            claims.retain(|foreign| log.ballot.is_stopped() || foreign.claim.length <= log.held);
+            let mut fork = self.consensus.forks.remove(&id).unwrap_or_default();
+            self.resolve_fork(id, &mut fork, claims);
+            if !(fork.segments.is_empty() && fork.wanted.is_empty()) {
+                self.consensus.forks.insert(id, fork);
+            }
+        }
+    }
+
+    fn resolve_fork(&mut self, id: ChargerId, fork: &mut Fork, claims: Vec<ForeignClaim>) {
+        let floor = self.replica.get_log(id).get_floor();
+        let (mut used_heads, mut traces) = (HashSet::new(), BTreeMap::new());
+        for claim in claims.iter().map(|foreign| foreign.claim).chain(fork.witnesses.values().map(|witness| witness.0))
+        {
+            traces.entry(claim).or_insert_with(|| trace_claim(self.replica, id, fork, claim, &mut used_heads));
+        }
+        fork.segments.retain(|segment| used_heads.contains(&segment.get_head().value.hash));
+        fork.wanted.clear();
+        let mut backed_branches = BTreeMap::new();
+        for ForeignClaim { statement, side, claim } in &claims {
+            match &traces[claim] {
+                Trace::Complete(branch) => _ = backed_branches.insert((statement.signer, *side), branch),
+                &Trace::Incomplete(claim) => {
+                    _ = fork.wanted.insert((std::cmp::Reverse(*side), WantedHead { log: id, claim, floor }))
+                }
+                Trace::Dead => {}
+            }
+        }
+        self.find_double_votes(id, fork, &claims, &traces);
+        for (&(member, side), branch) in &backed_branches {
+            self.consensus.committees.raise_backing(member, side, id, branch.common_length, self.replica);
+        }
+        for trace in traces.values() {
+            if let Trace::Complete(branch) = trace
+                && self.try_branch(id, fork, branch, &backed_branches)
+            {
+                return self.replica.mark_dirty(id);
+            }
+        }
+    }
+
+    /// Follows `branch` if it extends the followed one, is the one in the guard, or passes the accept rule.
+    fn try_branch(
+        &mut self,
+        id: ChargerId,
+        fork: &mut Fork,
+        branch: &Branch,
+        backed: &BTreeMap<(ChargerId, Side), &Branch>,
+    ) -> bool {
+        let log = self.replica.get_log(id);
+        let (held, common_length) = (log.held, branch.common_length);
+        if common_length == branch.length {
+            return false;
+        }
+        // The two signed heads convict the origin, unless the branch merely extends the followed one.
+        branch.segments.iter().for_each(|segment| self.insert_segment(segment));
+        if common_length == held {
+            return self.replica.get_held_length(id) > held;
+        }
+        let log = self.replica.get_log(id);
+        let acceptable_length = if let Some(expected) = log.unrecovered_accept {
+            let hash =
+                branch.get_own_hash(log.ballot.get_accepted()).filter(|_| common_length < log.ballot.get_accepted());
+            if hash.is_none_or(|hash| self.identity.compute_fingerprint(hash) != expected) {
+                return false;
+            }
+            None
+        } else {
+            let Some(committee) = self.consensus.committees.find_committee(id, self.replica) else { return false };
+            let get_length = |member: ChargerId, side: Side| {
+                let followed = match (Some(member) == self.replica.get_own_log(), side) {
+                    (true, Side::Voted) => log.get_voted(),
+                    (true, Side::Accepted) => log.get_accepted(),
+                    (false, _) => {
+                        committee.get_backed_length(member, side, id, self.replica.get_directory().get_valleys())
+                    }
+                };
+                let foreign = backed.get(&(member, side)).map_or(0, |other| other.count_common_entries(branch));
+                [followed.min(common_length).max(foreign)]
+            };
+            let [length] = committee.get_succession().find_acceptable_lengths(
+                &[self.get_common_terms(id, branch)],
+                |member| get_length(member, Side::Voted),
+                |member| get_length(member, Side::Accepted),
+            );
+            if !log.ballot.can_switch_branch(common_length, length) {
+                return false;
+            }
+            Some(length)
+        };
+        self.switch_branch(id, fork, branch, acceptable_length)
+    }
+
+    /// Returns the terms of the checked entries that `branch` shares with the followed one.
+    fn get_common_terms(&self, id: ChargerId, branch: &Branch) -> Terms<'_> {
+        let terms = self.replica.get_terms(id);
+        let switch_count = terms.switches.partition_point(|switch| switch.length <= branch.common_length);
+        Terms { switches: &terms.switches[..switch_count], ..terms }
+    }
+
+    /// Replays the log along `branch`. With an `acceptable_length`, the switch happens only if entries beyond the fork
+    /// are valid, and accepts them; without one, the ballot already names this branch.
+    fn switch_branch(
+        &mut self,
+        id: ChargerId,
+        fork: &mut Fork,
+        branch: &Branch,
+        acceptable_length: Option<u32>,
+    ) -> bool {
+        let (chain, dropped) = splice_branch(self.replica, id, branch);
+        let (mut state, mut notices) = (LogState::new(id), Vec::new());
+        if let Some(length) = acceptable_length {
+            let visit = |entry: AppliedEntry| self.replica.collect_notices(&entry, &mut notices);
+            // An entry that is pending or invalid only shortens what is accepted.
+            let switch_count = self.get_common_terms(id, branch).switches.len();
+            _ = self.replica.advance_to_new_switch(&mut state, &chain, (length, length), switch_count, visit);
+            if state.get_length() <= branch.common_length {
+                return false;
+            }
+        }
+        tracing::warn!(
+            log = self.replica.get_directory().format_charger(id),
+            fork = branch.common_length,
+            "switching branch"
+        );
+        let log = self.replica.get_log_mut(id);
+        match (acceptable_length, log.unrecovered_vote) {
+            (Some(_), None) => log.ballot.switch_branch(branch.common_length, state.get_length()),
+            // The lost vote names no held branch, and may be for this one, so it is not cut back.
+            (Some(_), Some(_)) => {
+                log.ballot.stop_voting();
+                log.ballot.accept(state.get_length());
+            }
+            (None, _) => {}
+        }
+        log.archived.truncate(chain.get_run_start() / BLOCK_LENGTH);
+        (log.held, log.chain, log.state, log.notices, log.obstacle) = (chain.get_end(), chain, state, notices, None);
+        fork.segments.extend(dropped);
+        self.consensus.committees.truncate_backing(id, branch.common_length, self.replica);
+        self.store.require_snapshot();
+        self.mark_claim_changed(id);
+        true
+    }
+}
+
+/// Traces `claim` back to the followed branch. Adds the heads of the segments on the way to `used_heads`.
+pub(super) fn trace_claim(
+    replica: &Replica,
+    id: ChargerId,
+    fork: &Fork,
+    claim: Claim,
+    used_heads: &mut HashSet<Hash>,
+) -> Trace {
+    let floor = replica.get_log(id).get_floor();
+    let is_known = |claim: &Claim| claim.length <= floor || replica.holds_claim(id, claim);
+    let (segments, base) = trace_branch(fork.segments.iter(), claim, is_known);
+    used_heads.extend(segments.iter().map(|segment| segment.get_head().value.hash));
+    if !replica.holds_claim(id, &base) {
+        return if base.length <= floor { Trace::Dead } else { Trace::Incomplete(base) };
+    }
+    let mut branch = Branch {
+        common_length: base.length,
+        length: claim.length,
+        segments: segments.into_iter().rev().cloned().collect(),
+    };
+    while branch.common_length < branch.length
+        && branch.get_own_hash(branch.common_length + 1).copied() == replica.get_hash(id, branch.common_length + 1)
+    {
+        branch.common_length += 1;
+    }
+    if branch.common_length < floor.min(branch.length) { Trace::Dead } else { Trace::Complete(branch) }
+}
+
+/// Returns the in-memory part of the followed branch with its end replaced by `branch`, and the segments replaced.
+pub(super) fn splice_branch(replica: &Replica, id: ChargerId, branch: &Branch) -> (Chain, Vec<Segment>) {
+    let mut chain = replica.get_log(id).chain.clone();
+    let dropped = branch.segments.first().map_or_else(Vec::new, |first| chain.drain_after(first.get_start()).collect());
+    branch.segments.iter().for_each(|segment| chain.insert(segment.clone()));
+    (chain, dropped)
+}

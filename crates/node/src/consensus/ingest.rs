@@ -1,0 +1,106 @@
+//! Takes in what a phone or a technician brings. Nothing here is trusted until it has been verified.
+
+use cowbridge_protocol::{
+    Accusation, ChargerId, DecodeError, Evidence, Proof, Segment, SegmentReader, Statement, VerifyError,
+};
+use cowbridge_sync::Insertion;
+
+use super::Round;
+
+impl Round<'_> {
+    pub fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
+        let statement = Statement::verify(self.replica.get_directory(), bytes)?;
+        if Some(statement.signer) == self.replica.get_own_log()
+            && statement.counter > self.store.get_statement_counter()
+        {
+            self.evidence.halt_signing("a statement", self.store);
+        }
+        match self.consensus.committees.insert_statement(&statement, self.replica, time) {
+            Insertion::Ignored => {}
+            Insertion::Conflict(proof) => self.convict(statement.signer, Evidence::Proof(proof)),
+            Insertion::New => self.store.count_learned_statement(statement.estimate_coded_bytes()),
+        }
+        Ok(())
+    }
+
+    /// See [`Node::receive_segments`](crate::Node::receive_segments).
+    pub fn receive_segments(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
+        let (segments, invalid_count) = self.verify_segments(bytes)?;
+        self.update_settled_lengths();
+        for segment in &segments {
+            self.insert_segment(segment);
+            // The blocks of a convicted log may lie on any branch.
+            if !self.evidence.is_convicted(segment.get_log()) {
+                self.replica.keep_out_of_order_block(segment);
+            }
+            self.attach_blocks(segment.get_log());
+        }
+        Ok(invalid_count)
+    }
+
+    pub(super) fn verify_segments(&self, bytes: &[u8]) -> Result<(Vec<Segment>, usize), DecodeError> {
+        SegmentReader::new(self.replica.get_directory()).read_verified(bytes, |log, length| {
+            self.replica
+                .get_hash(log, length)
+                .or_else(|| self.replica.get_out_of_order_blocks().get_end_hash(log, length))
+        })
+    }
+
+    /// See [`Node::receive_accusation`](crate::Node::receive_accusation).
+    pub fn receive_accusation(&mut self, accusation: &Accusation, replay_count: &mut u32) -> Result<(), VerifyError> {
+        match accusation {
+            Accusation::FalseReceipt { nonce, sealed_receipt } => {
+                let receipt = Accusation::unseal_receipt(nonce, sealed_receipt, &self.identity.ledger_key)?;
+                self.evidence.receive_receipt(&receipt, self.replica, self.store)
+            }
+            Accusation::InvalidEntry { sequence, segment } => {
+                let segment = SegmentReader::new(self.replica.get_directory()).read_single(segment)?;
+                self.insert_segment(&segment);
+                let id = segment.get_log();
+                if !self.evidence.is_convicted(id)
+                    && self.replica.find_violation(&segment, *sequence, replay_count).is_some()
+                {
+                    self.convict(id, Evidence::Accusation(Accusation::from_invalid_entry(&segment, *sequence)));
+                }
+                Ok(())
+            }
+        }
+    }
+
+    pub(super) fn convict(&mut self, charger: ChargerId, evidence: Evidence) {
+        self.evidence.convict(charger, evidence, self.replica, self.store);
+    }
+
+    /// Inserts the out-of-order blocks of a log that its tip has reached. One that conflicts with the tip yields a proof.
+    pub fn attach_blocks(&mut self, id: ChargerId) {
+        while let Some(block) = self.replica.take_reached_block(id) {
+            self.insert_segment(&block);
+        }
+    }
+
+    /// Looks for a fork, and appends the segment if it continues the followed branch.
+    pub(super) fn insert_segment(&mut self, segment: &Segment) {
+        let id = segment.get_log();
+        #[cfg(feature = "tamper")]
+        if self.evidence.is_colluding() && Some(id) == self.replica.get_own_log() {
+            return;
+        }
+        if Some(id) == self.replica.get_own_log() && segment.get_end() > self.store.get_own_length() {
+            self.evidence.halt_signing("an entry", self.store);
+        }
+        if !self.replica.continues_chain(segment) {
+            let held = self.replica.get_held_length(id);
+            // The block in which the segment starts, or the tip, holds the first length that both can name.
+            let neighbor = self.replica.read_segment(id, segment.get_start().min(held.saturating_sub(1)));
+            if let Some(proof) = neighbor.and_then(|neighbor| Proof::from_segments(&neighbor, segment)) {
+                self.convict(id, Evidence::Proof(proof));
+            } else {
+                self.replica.restore_authorizations(segment);
+            }
+            return;
+        }
+        if !self.consensus.is_log_closed(id, self.replica, self.evidence) {
+            self.store.append_segment(segment, self.replica);
+        }
+    }
+}

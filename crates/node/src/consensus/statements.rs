@@ -1,0 +1,123 @@
+//! The node's own statements.
+
+use cowbridge_protocol::{
+    ChargerId, Claim, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Side, Statement, StatementDraft,
+};
+
+use super::{Committee, Round};
+use crate::store::StatementPermit;
+
+/// A log with this many entries voted but not accepted is listed singly, so that a flood or an unusually busy charger
+/// does not delay the other logs of its section.
+const SINGLE_VOTE_LEAD: u32 = 512;
+
+impl Round<'_> {
+    /// Returns the last vote on a stopped log, if only the guard still knows it.
+    fn find_lost_vote(&self, id: ChargerId) -> Option<Claim> {
+        let log = self.replica.get_log(id);
+        let is_lost = log.ballot.is_stopped() && log.unrecovered_accept.is_none() && log.unrecovered_vote.is_some();
+        let hash = is_lost.then(|| self.store.find_vote_hash(id))??;
+        Some(Claim { length: log.ballot.get_voted(), hash })
+    }
+
+    /// Returns the length that the node's statement claims on one side of log `id`.
+    fn get_claimed_length(&self, id: ChargerId, side: Side) -> u32 {
+        let log = self.replica.get_log(id);
+        [log.get_voted(), log.get_accepted()][side as usize]
+    }
+
+    fn describe_log(&self, id: ChargerId) -> LogClaims {
+        let (log, lost_vote) = (self.replica.get_log(id), self.find_lost_vote(id));
+        // Nobody needs the hash of a retired log that is final throughout. A fork of it would be convicted.
+        let is_concluded = || {
+            self.replica.get_directory().is_retired(id)
+                && !self.evidence.is_convicted(id)
+                && log.ballot.get_backed() == log.get_finalized()
+        };
+        LogClaims {
+            log: id,
+            claims: [lost_vote, None],
+            // "Stopped" tells the office that the vote in this statement is the last one, so it needs that vote.
+            is_stopped: log.ballot.is_stopped() && (log.can_claim_vote() || lost_vote.is_some()),
+            is_single: (log.ballot.is_stopped() && !is_concluded())
+                || log.get_voted() > log.get_accepted() + SINGLE_VOTE_LEAD,
+        }
+    }
+
+    /// Returns `None` if the archive has lost a hash, which would make a last vote look shorter than it was.
+    fn collect_claims(&self, ids: &[ChargerId]) -> Option<Vec<LogClaims>> {
+        let mut logs = Vec::from_iter(ids.iter().map(|&id| self.describe_log(id)));
+        logs.sort_by_key(|claims| claims.log);
+        for logs in logs.chunks_mut(MAX_SECTION_LOG_COUNT) {
+            for side in Side::BOTH {
+                let lengths = logs.iter_mut().map(|claims| (self.get_claimed_length(claims.log, side), claims));
+                let claimed = Vec::from_iter(lengths.filter(|(length, _)| *length > 0));
+                let hashes =
+                    self.replica.collect_hashes(claimed.iter().map(|(length, claims)| (claims.log, *length)))?;
+                for ((length, claims), hash) in claimed.into_iter().zip(hashes) {
+                    claims.claims[side as usize] = Some(Claim { length, hash });
+                }
+            }
+        }
+        Some(logs)
+    }
+
+    /// Returns whether the node's statements cover log `id`. A former validator omits the logs that have left it, unless
+    /// some owner trusts it beyond the plans.
+    pub(super) fn is_claimed(&self, committee: &Committee, id: ChargerId) -> bool {
+        !committee.get_validators().has_handed_over(id, self.replica) || self.is_publishing(Scope::Secondary)
+    }
+
+    /// Returns the node's position on the valleys of `scope`.
+    pub fn draft_statement(&self, scope: Scope, counter: u32) -> Option<StatementDraft<'_>> {
+        let committees = self
+            .consensus
+            .committees
+            .list_committees()
+            .iter()
+            .filter(|committee| self.consensus.committees.find_own_scope(committee) == scope);
+        let sections = committees.map(|committee| {
+            let mut ids = self.replica.get_directory().get_valleys().get_valley(committee.get_valley()).logs.clone();
+            ids.retain(|&id| self.is_claimed(committee, id));
+            Some(SectionDraft {
+                quorum_set: committee.get_validators().get_configured_set(),
+                logs: self.collect_claims(&ids)?,
+            })
+        });
+        let sections = sections.collect::<Option<_>>()?;
+        Some(StatementDraft {
+            signer: self.replica.get_own_log()?,
+            scope,
+            counter,
+            sections,
+            ..StatementDraft::default()
+        })
+    }
+
+    pub(super) fn is_publishing(&self, scope: Scope) -> bool {
+        self.consensus.is_publishing(scope, self.replica, self.store)
+    }
+
+    /// Lists the scopes that are requested, and whose last statement is stale or evicted.
+    pub fn list_due_scopes(&self) -> Vec<Scope> {
+        let is_cached = |scope| {
+            self.replica
+                .get_own_log()
+                .is_some_and(|id| self.consensus.committees.get_statements().get_statement(id, scope).is_some())
+        };
+        let is_due = |&scope: &Scope| {
+            self.is_publishing(scope) && (self.consensus.is_statement_stale[scope as usize] || !is_cached(scope))
+        };
+        Scope::BOTH.into_iter().filter(is_due).collect()
+    }
+
+    /// Signs and caches a statement, unless the archive is damaged.
+    pub fn publish_statement(&mut self, permit: StatementPermit, time: i64) {
+        let scope = permit.get_scope();
+        if let Some(draft) = self.draft_statement(scope, permit.into_counter()).filter(|_| !self.replica.has_damage()) {
+            let statement = Statement::sign(self.replica.get_directory(), &self.identity.secret_key, &draft);
+            self.consensus.committees.insert_statement(&statement, self.replica, time);
+            self.consensus.is_statement_stale[scope as usize] = false;
+        }
+    }
+}

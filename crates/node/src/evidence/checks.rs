@@ -1,0 +1,73 @@
+//! Checks receipts and accusations against the replica.
+
+use cowbridge_ledger::{LogState, Rejection, Violation};
+use cowbridge_protocol::{ChargerId, Claim, Receipt, ReceiptTerms, Segment};
+use cowbridge_sync::ReceiptStatus;
+
+use crate::Replica;
+
+impl Replica {
+    /// See [`Node::get_receipt_status`](crate::Node::get_receipt_status).
+    pub(crate) fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {
+        let terms = &receipt.terms;
+        if terms.sequence >= self.get_held_length(terms.charger) || receipt.verify(self.get_directory()).is_err() {
+            return ReceiptStatus::Pending;
+        }
+        match self.compare_receipt(terms, self.get_checked_state(terms.charger)) {
+            Some(false) => ReceiptStatus::Disputed,
+            Some(true) if terms.sequence < self.get_final_length(terms.charger) => ReceiptStatus::Final,
+            _ => ReceiptStatus::Pending,
+        }
+    }
+
+    /// See [`Node::is_receipt_false`](crate::Node::is_receipt_false).
+    pub(crate) fn is_receipt_false(&self, terms: &ReceiptTerms) -> bool {
+        let Some(log) = self.list_logs().get(terms.charger as usize).filter(|log| terms.sequence < log.held) else {
+            return false;
+        };
+        let replayed = (log.get_checked() <= terms.sequence)
+            .then(|| self.replay_prefix(log.state.clone(), terms.sequence + 1))
+            .flatten();
+        self.compare_receipt(terms, Some(replayed.as_ref().unwrap_or(&log.state))) == Some(false)
+    }
+
+    /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if `state` has not
+    /// applied that entry.
+    fn compare_receipt(&self, terms: &ReceiptTerms, state: Option<&LogState>) -> Option<bool> {
+        if self.get_hash(terms.charger, terms.sequence.checked_add(1)?)? != terms.entry_hash {
+            return Some(false);
+        }
+        let state = state.filter(|state| terms.sequence < state.get_length())?;
+        let entry = self.read_entry(terms.charger, terms.sequence)?;
+        Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
+    }
+
+    /// See [`Node::find_violation`](crate::Node::find_violation).
+    pub(crate) fn find_violation(&self, segment: &Segment, sequence: u32, replay_count: &mut u32) -> Option<Violation> {
+        let id: ChargerId = segment.get_log();
+        let is_held = sequence < segment.get_end()
+            && self.holds_claim(id, &Claim { length: sequence, hash: *segment.get_hash(sequence)? });
+        let log = self.list_logs().get(id as usize).filter(|_| is_held)?;
+        let state = match log.get_checked() <= sequence {
+            true => log.state.clone(),
+            false => {
+                *replay_count = replay_count.checked_sub(1)?;
+                LogState::new(id)
+            }
+        };
+        let mut state = self.replay_prefix(state, sequence)?;
+        let trusted_length = segment.get_authorized_start().min(sequence + 1);
+        match self.apply_segment(&mut state, segment, (trusted_length, sequence + 1), &mut |_| {}) {
+            Err(Rejection::Invalid(violation)) => Some(violation),
+            _ => None,
+        }
+    }
+
+    /// Returns the partial state of the followed branch at `length`. It needs the held operations after `state`, but
+    /// neither their authorizations nor what they cite, all of which can arrive days after an accusation.
+    fn replay_prefix(&self, state: LogState, length: u32) -> Option<LogState> {
+        let (chain, mut state) = (&self.get_log(state.get_log()).chain, state.into_partial());
+        self.advance_state(&mut state, chain, (length, length), |_| {}).ok()?;
+        (state.get_length() == length).then_some(state)
+    }
+}

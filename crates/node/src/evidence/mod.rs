@@ -1,0 +1,167 @@
+//! Convictions, and the evidence that may lead to one.
+
+mod checks;
+#[cfg(feature = "tamper")]
+mod collusion;
+mod unmatched_receipts;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_ledger::Rejection;
+use cowbridge_protocol::{
+    Accusation, Attestation, ChargerId, Claim, Evidence, Proof, Receipt, ReceiptTerms, VerifyError,
+};
+use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+
+use self::unmatched_receipts::UnmatchedReceipts;
+use crate::Replica;
+use crate::store::{Convictions, Store};
+
+/// Outlasts a road closure. Without an end, phones would fetch every prefix again after each eviction.
+const PREFIX_RELAY_DURATION_S: u64 = 30 * 86_400;
+const ACCUSATION_TIMES_FILE: &str = "accusation-times";
+const ACCUSATION_TIMES_VERSION: u16 = 2;
+
+#[derive(Default)]
+pub(crate) struct EvidenceStore {
+    convictions: Convictions,
+    /// Per accused charger, the first commit at which this node held the accusation.
+    accusation_times: BTreeMap<ChargerId, i64>,
+    unmatched_receipts: UnmatchedReceipts,
+    #[cfg(feature = "tamper")]
+    collusion: collusion::Collusion,
+}
+
+impl EvidenceStore {
+    pub fn open(convictions: Convictions, data_disk: &dyn Disk) -> Result<Self, StorageError> {
+        Ok(Self { convictions, accusation_times: load_accusation_times(data_disk)?, ..Self::default() })
+    }
+
+    pub fn get_convictions(&self) -> &Convictions {
+        &self.convictions
+    }
+
+    pub fn is_convicted(&self, charger: ChargerId) -> bool {
+        self.convictions.contains_key(&charger)
+    }
+
+    pub fn drop_matched_receipts(&mut self, replica: &Replica) {
+        self.unmatched_receipts.remove_held(replica);
+    }
+
+    /// Halts the node, which has met a signature of its own that it did not make.
+    pub fn halt_signing(&self, cause: &str, store: &mut Store) {
+        #[cfg(feature = "tamper")]
+        if self.is_colluding() {
+            return;
+        }
+        store.halt_signing(cause);
+    }
+
+    /// See [`Node::receive_receipt`](crate::Node::receive_receipt).
+    pub fn receive_receipt(
+        &mut self,
+        receipt: &Receipt,
+        replica: &mut Replica,
+        store: &mut Store,
+    ) -> Result<(), VerifyError> {
+        let ReceiptTerms { charger, sequence, entry_hash, .. } = receipt.terms;
+        if self.is_convicted(charger) {
+            return Ok(());
+        }
+        if sequence >= replica.get_held_length(charger) {
+            let proof = self.unmatched_receipts.insert(receipt, replica.get_directory())?;
+            proof.into_iter().for_each(|proof| self.convict(charger, Evidence::Proof(proof), replica, store));
+            return Ok(());
+        }
+        receipt.verify(replica.get_directory())?;
+        if !replica.is_receipt_false(&receipt.terms) {
+            return Ok(());
+        }
+        let length = sequence + 1;
+        let evidence = match replica.holds_claim(charger, &Claim { length, hash: entry_hash }) {
+            true => Some(Evidence::Accusation(Accusation::seal_receipt(receipt, replica.get_ledger_key()))),
+            false => replica.read_segment(charger, sequence).and_then(|segment| {
+                Proof::against_segment(Attestation::Receipt(receipt.get_commitment()), length, &segment)
+                    .map(Evidence::Proof)
+            }),
+        };
+        evidence.into_iter().for_each(|evidence| self.convict(charger, evidence, replica, store));
+        Ok(())
+    }
+
+    pub fn receive_proof(
+        &mut self,
+        accused: ChargerId,
+        proof: &Proof,
+        replica: &mut Replica,
+        store: &mut Store,
+    ) -> Result<(), VerifyError> {
+        if !self.is_convicted(accused) {
+            self.convict(proof.verify(replica.get_directory())?, Evidence::Proof(proof.clone()), replica, store);
+        }
+        Ok(())
+    }
+
+    /// Records checked evidence, and stops voting for the charger's log for good.
+    pub fn convict(&mut self, charger: ChargerId, evidence: Evidence, replica: &mut Replica, store: &mut Store) {
+        #[cfg(feature = "tamper")]
+        if self.collusion.suppress_evidence(charger, &evidence) {
+            return;
+        }
+        if self.is_convicted(charger) {
+            return;
+        }
+        tracing::warn!(charger = replica.get_directory().format_charger(charger), "convicted of misbehaviour");
+        let evidence = Arc::new(evidence);
+        store.append_evidence(charger, evidence.clone());
+        self.convictions.insert(charger, evidence);
+        replica.drop_out_of_order_blocks(charger);
+        replica.mark_dirty(charger);
+        if Some(charger) == replica.get_own_log() {
+            self.halt_signing("conflicting or invalid data", store);
+        }
+    }
+
+    /// Returns the held length of a log, up to the invalid entry that convicts it. The entries after that one can never
+    /// become final, and other chargers need those before it to confirm the accusation.
+    pub fn find_useful_length(&self, id: ChargerId, replica: &Replica) -> u32 {
+        let log = replica.get_log(id);
+        let is_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && self.is_convicted(id);
+        if is_invalid { log.held.min(log.get_settled().max(log.get_checked() + 1)) } else { log.held }
+    }
+
+    /// See [`Node::is_in_good_standing`](crate::Node::is_in_good_standing).
+    pub fn is_in_good_standing(&self, charger: ChargerId, replica: &Replica) -> bool {
+        let is_stopped = replica.list_logs().get(charger as usize).is_some_and(|log| log.ballot.is_stopped());
+        !is_stopped && !self.is_convicted(charger) && !replica.get_directory().is_retired(charger)
+    }
+
+    /// Notes the time of each new accusation, durably.
+    pub fn save_accusation_times(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
+        let old_count = self.accusation_times.len();
+        let accusations =
+            self.convictions.iter().filter(|(_, evidence)| matches!(***evidence, Evidence::Accusation(_)));
+        accusations.for_each(|(&id, _)| _ = self.accusation_times.entry(id).or_insert(time));
+        if self.accusation_times.len() == old_count {
+            return Ok(());
+        }
+        save_value(disk, ACCUSATION_TIMES_FILE, ACCUSATION_TIMES_VERSION, &self.accusation_times)
+    }
+
+    pub fn is_recently_accused(&self, id: ChargerId, time: i64) -> bool {
+        self.convictions.get(&id).is_some_and(|evidence| matches!(**evidence, Evidence::Accusation(_)))
+            && self
+                .accusation_times
+                .get(&id)
+                .is_none_or(|&first_time| time.abs_diff(first_time) < PREFIX_RELAY_DURATION_S)
+    }
+}
+
+fn load_accusation_times(disk: &dyn Disk) -> Result<BTreeMap<ChargerId, i64>, StorageError> {
+    match load_value(disk, ACCUSATION_TIMES_FILE, ACCUSATION_TIMES_VERSION) {
+        Err(StorageError::Corrupt { .. }) => Ok(BTreeMap::new()),
+        result => result.map(Option::unwrap_or_default),
+    }
+}

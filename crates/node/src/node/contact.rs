@@ -1,0 +1,221 @@
+//! The answering end of a contact.
+
+use std::sync::Arc;
+
+use cowbridge_protocol::{Accusation, ChargerId, Evidence};
+use cowbridge_sync::policy::LIMITS;
+use cowbridge_sync::{
+    ContactError, Greeting, Hello, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender, Summary,
+    check_invalid_signature_count, tolerate_unknown_charger,
+};
+
+use super::{Durable, Node, Outbox};
+
+const MAX_ACCUSATION_COUNT: usize = 64;
+
+/// What the owner of the node has to handle.
+pub enum Event {
+    /// A message of the sale. The office refuses these.
+    Sale(Message),
+    /// The phone has delivered its news. Entries appended now still leave with it.
+    NewsReceived,
+    /// The phone's news is durable. The next poll sends the download.
+    Committed,
+}
+
+enum Phase {
+    Handshake,
+    Sale,
+    Upload(Box<Summary>),
+    Commit(Box<Summary>),
+    Download(Box<Summary>),
+    Done,
+}
+
+pub struct Contact {
+    link: Link,
+    phase: Phase,
+    salt: Salt,
+    /// The evidence that the phone lacks, and that has not been sent yet.
+    unsent_evidence: Vec<(ChargerId, Arc<Evidence>)>,
+    /// The chargers that were convicted here or accused by the phone when the gossip began.
+    known_convictions: Vec<ChargerId>,
+    /// Checked after the entries that come with them.
+    accusations: Vec<Accusation>,
+    /// Each receipt can cost a replay of its log, so the limit is per contact.
+    receipt_count: usize,
+    invalid_signature_count: usize,
+}
+
+impl Contact {
+    pub fn new(node: &mut Node, window_bytes: u32, time: i64) -> Result<Self, ContactError> {
+        node.require_storage().map_err(crate::NodeError::from)?;
+        node.gossip.count_contact();
+        Ok(Self {
+            link: Link::respond_with(
+                Greeting::new(node.replica.get_directory(), time),
+                &node.identity.network,
+                window_bytes,
+            )?,
+            phase: Phase::Handshake,
+            salt: Salt(node.identity.secret_key.derive("contact salt", &(time, node.gossip.get_contact_count()))),
+            unsent_evidence: Vec::new(),
+            known_convictions: Vec::new(),
+            accusations: Vec::new(),
+            receipt_count: 0,
+            invalid_signature_count: 0,
+        })
+    }
+
+    /// Takes bytes from the phone, in any fragmentation.
+    pub fn push_input(&mut self, bytes: &[u8]) -> Result<(), ContactError> {
+        self.link.push(bytes)
+    }
+
+    pub fn get_outbox(&mut self) -> Outbox<'_> {
+        Outbox(&mut self.link)
+    }
+
+    /// Returns the bytes for the phone.
+    pub fn take_output(&mut self, _: Durable) -> Vec<u8> {
+        self.link.take_output()
+    }
+
+    #[cfg(feature = "tamper")]
+    pub fn get_link(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    /// Returns whether the sale, if there was one, is over.
+    pub fn is_gossiping(&self) -> bool {
+        !matches!(self.phase, Phase::Handshake | Phase::Sale)
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.phase, Phase::Done)
+    }
+
+    /// Handles the messages pushed into the link, until one needs the caller or none is left.
+    ///
+    /// After an error, and when the link closes early, call [`Node::commit`] to keep what was complete.
+    pub fn poll_event(&mut self, node: &mut Node, time: i64) -> Result<Option<Event>, ContactError> {
+        node.require_storage().map_err(crate::NodeError::from)?;
+        match (&mut self.phase, self.link.get_handshake_hash()) {
+            (Phase::Handshake, Some(&handshake_hash)) => {
+                let identity = &node.identity;
+                let binding =
+                    identity.secret_key.sign(&identity.network, LinkBinding { handshake_hash, peer: identity.peer });
+                let enrolment = identity.enrolment.clone();
+                self.link.send(&Message::Hello(Hello {
+                    peer: identity.peer,
+                    enrolment,
+                    signature: binding.signature,
+                    salt: self.salt,
+                }))?;
+                self.phase = Phase::Sale;
+            }
+            (Phase::Commit(_), _) => {
+                node.commit_if_due(time)?;
+                // After the commit, which may finalize a transfer that an overdraft depends on.
+                if node.check_accusations(&self.accusations) {
+                    node.commit(time)?;
+                }
+                if let Phase::Commit(summary) = std::mem::replace(&mut self.phase, Phase::Done) {
+                    self.phase = Phase::Download(summary);
+                }
+                return Ok(Some(Event::Committed));
+            }
+            (Phase::Download(summary), _) => {
+                let new_evidence = node.get_evidence().iter().filter(|(id, _)| !self.known_convictions.contains(id));
+                self.unsent_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
+                // Room for `End`.
+                let sender = Sender::new(&mut self.link, 4);
+                node.get_offer().send_download(
+                    sender,
+                    summary,
+                    std::mem::take(&mut self.unsent_evidence),
+                    &self.salt,
+                    time,
+                );
+                self.link.send(&Message::End)?;
+                self.phase = Phase::Done;
+            }
+            _ => {}
+        }
+        while let Some(message) = self.link.receive()? {
+            if let Some(event) = self.handle_message(node, message, time)? {
+                return Ok(Some(event));
+            }
+            check_invalid_signature_count(self.invalid_signature_count)?;
+        }
+        Ok(None)
+    }
+
+    fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
+        match (&self.phase, message) {
+            (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
+                self.invalid_signature_count += node.receive_records(records, time)?;
+            }
+            (Phase::Sale, message) if message.is_sale_request() => return Ok(Some(Event::Sale(message))),
+            (Phase::Sale, Message::Begin { mut accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
+                accused.sort_unstable();
+                self.unsent_evidence = node.get_offer().list_missing_evidence(&accused, &self.salt, time);
+                let statuses = receipts.iter().map(|receipt| node.get_receipt_status(receipt)).collect();
+                self.link.send(&Message::ReceiptStatuses(statuses))?;
+                let budget_bytes = LIMITS.evidence.scale_bytes(self.link.get_window_bytes());
+                Sender::new(&mut self.link, 0).send_evidence(&mut self.unsent_evidence, budget_bytes);
+                let summary = node.summarize(&self.salt, time);
+                self.known_convictions =
+                    summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
+                self.link.send(&Message::Summary(summary.encode(None)))?;
+                self.phase = Phase::Upload(summary.into());
+            }
+            (Phase::Upload(_), Message::Evidence(accused, evidence)) => match &*evidence {
+                Evidence::Proof(proof) => tolerate_unknown_charger(node.receive_proof(accused, proof))?,
+                Evidence::Accusation(accusation) if self.accusations.len() < MAX_ACCUSATION_COUNT => {
+                    self.accusations.push(accusation.clone());
+                }
+                Evidence::Accusation(_) => {}
+            },
+            (Phase::Upload(_), Message::Receipts(receipts))
+                if self.receipt_count + receipts.len() <= MAX_RECEIPT_QUERY_COUNT =>
+            {
+                self.receipt_count += receipts.len();
+                receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
+            }
+            (Phase::Upload(_), Message::Statement(bytes)) => {
+                tolerate_unknown_charger(node.receive_statement(&bytes, time))?
+            }
+            (Phase::Upload(_), Message::Segments(bytes)) => {
+                self.invalid_signature_count += node.receive_segments(&bytes)?
+            }
+            (Phase::Upload(_), Message::Branches(bytes)) => {
+                self.invalid_signature_count += node.receive_branches(&bytes)?
+            }
+            (Phase::Upload(own_summary), Message::Summary(wire)) => {
+                let summary =
+                    Summary::decode(*wire, Some(own_summary))?.retain_known_signers(node.replica.get_directory());
+                node.consensus.merge_interest(&summary.statements, &mut node.replica, time);
+                node.gossip.note_taken_entries(&summary, &node.replica);
+                self.phase = Phase::Commit(summary.into());
+                return Ok(Some(Event::NewsReceived));
+            }
+            _ => return Err(ContactError::Protocol("a message is out of order or oversized")),
+        }
+        Ok(None)
+    }
+}
+
+impl Node {
+    /// Returns whether one of them convicted a charger.
+    fn check_accusations(&mut self, accusations: &[Accusation]) -> bool {
+        let (conviction_count, mut replay_count) = (self.evidence.get_convictions().len(), 1);
+        for accusation in accusations {
+            // The phone could not check it, so a false one is the fault of the charger that gave it to the phone.
+            if let Err(error) = self.receive_accusation(accusation, &mut replay_count) {
+                tracing::debug!(%error, "ignoring an accusation");
+            }
+        }
+        self.evidence.get_convictions().len() > conviction_count
+    }
+}

@@ -1,0 +1,234 @@
+//! The methods of [`Node`] that only forward to its parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cowbridge_fba::{QuorumPolicy, Succession};
+use cowbridge_ledger::{LogState, Violation};
+use cowbridge_protocol::{
+    AccountRows, Accusation, ChargerId, Claim, DecodeError, DriverId, EntryId, Evidence, Proof, Receipt, ReceiptTerms,
+    Record, RecordRun, Segment, VerifyError,
+};
+use cowbridge_sync::{ReceiptStatus, StatementCache};
+
+use crate::{
+    AppliedEntry, Identity, Node, NodeError, Notice, PlanStatus, Replica, ScrubCursor, Statistics, Unavailable,
+};
+
+impl Node {
+    /// Returns the driver's rows for `logs`, and for both ends of each of their transfers that is in transit.
+    /// `known_transfers` are checked too: a store that was written by format version 1 has no notices of them.
+    pub fn describe_accounts(
+        &self,
+        driver: DriverId,
+        logs: BTreeSet<ChargerId>,
+        known_transfers: &[EntryId],
+    ) -> AccountRows {
+        self.replica.describe_accounts(driver, logs, known_transfers)
+    }
+
+    /// Reads the next few archived blocks or records. The next commit drops the damaged ones, so that phones bring them
+    /// again. Returns whether the pass goes on.
+    pub fn scrub_archive(&self, cursor: &mut ScrubCursor) -> bool {
+        self.replica.scrub_archive(cursor)
+    }
+
+    /// Returns the encoded own entries that no phone has taken yet, at most the last few blocks.
+    pub fn encode_untaken_entries(&self) -> Vec<u8> {
+        self.gossip.encode_untaken_entries(&self.replica)
+    }
+
+    /// A receipt without a valid signature stays pending. Any other answer would tell a phone whether it has guessed the
+    /// driver and the amount of an entry.
+    pub fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {
+        self.replica.get_receipt_status(receipt)
+    }
+
+    /// Returns whether the held entries contradict `terms`, be they checked or not.
+    pub fn is_receipt_false(&self, terms: &ReceiptTerms) -> bool {
+        self.replica.is_receipt_false(terms)
+    }
+
+    /// Returns the rule that the entry at `sequence` of `segment` breaks, if the replica holds its prefix.
+    pub fn find_violation(&self, segment: &Segment, sequence: u32, replay_count: &mut u32) -> Option<Violation> {
+        self.replica.find_violation(segment, sequence, replay_count)
+    }
+
+    /// Returns whether `charger` is neither convicted nor retired. The guard remembers either after the data directory
+    /// has lost the evidence or the record: a vote stops only for those reasons, or on a fork.
+    pub fn is_in_good_standing(&self, charger: ChargerId) -> bool {
+        self.evidence.is_in_good_standing(charger, &self.replica)
+    }
+
+    /// Returns the members whose latest statement says that they will never again vote for `log`, each with its voted
+    /// and its accepted prefix.
+    pub fn list_last_claims(&self, log: ChargerId) -> impl Iterator<Item = (ChargerId, [Option<Claim>; 2])> {
+        self.consensus.list_last_claims(log, &self.replica)
+    }
+
+    /// Visits the entries under `claim` that can still become final, starting from `final_state`, the state after the
+    /// final prefix. Authorizations are not checked, because the blocking rule accepts without them.
+    ///
+    /// Returns false if some of those entries, or something that they cite, has not arrived yet.
+    pub fn replay_claim(&self, final_state: &LogState, claim: Claim, visit: impl FnMut(AppliedEntry)) -> bool {
+        self.consensus.replay_claim(final_state, claim, visit, &self.replica)
+    }
+
+    pub fn list_plan_statuses(&self) -> impl Iterator<Item = PlanStatus> {
+        self.consensus
+            .list_committees()
+            .iter()
+            .map(|committee| PlanStatus::new(committee, &self.replica, &self.evidence))
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn get_policy(&self) -> &QuorumPolicy {
+        self.consensus.get_policy()
+    }
+
+    /// Returns the quorum rules for `log`, if it is enrolled.
+    pub fn find_succession(&self, log: ChargerId) -> Option<&Succession> {
+        self.consensus.find_succession(log, &self.replica)
+    }
+
+    /// Returns the other chargers whose statements can matter here, for any log.
+    pub fn collect_members(&self) -> BTreeSet<ChargerId> {
+        self.consensus
+            .list_committees()
+            .iter()
+            .flat_map(|committee| committee.list_members())
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    pub fn get_statements(&self) -> &StatementCache {
+        self.consensus.get_statements()
+    }
+
+    /// Returns the checked evidence against each convicted charger.
+    pub fn get_evidence(&self) -> &BTreeMap<ChargerId, Arc<Evidence>> {
+        self.evidence.get_convictions()
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        Statistics { contact_count: self.gossip.get_contact_count(), ..self.store.get_statistics(&self.replica) }
+    }
+
+    /// Fails for good once a write has failed. What is in memory may then be ahead of the disk, so it must not be used.
+    pub fn require_storage(&self) -> Result<(), Unavailable> {
+        self.store.require_storage()
+    }
+
+    /// Takes a record with its signature.
+    pub fn receive_record(&mut self, record: Arc<Record>, time: i64) -> Result<(), VerifyError> {
+        if !self.replica.get_held_records().contains(&record.value.number) {
+            self.keep_record(self.replica.get_directory().verify_record(Arc::unwrap_or_clone(record))?, time);
+        }
+        Ok(())
+    }
+
+    /// Takes the valid `runs`. Returns the number of invalid ones.
+    pub fn receive_records(&mut self, mut runs: Vec<RecordRun>, time: i64) -> Result<usize, DecodeError> {
+        let replica = &self.replica;
+        runs.retain(|run| replica.get_held_records().gaps(&run.list_numbers()).next().is_some());
+        let (records, invalid_count) =
+            replica.get_directory().verify_record_runs(runs, |number| replica.read_record(number))?;
+        records.into_iter().for_each(|record| self.keep_record(record, time));
+        Ok(invalid_count)
+    }
+
+    fn keep_record(&mut self, record: Arc<Record>, time: i64) {
+        if self.replica.receive_record(&record, time) {
+            if !record.value.is_sealed {
+                self.consensus.update_roster(&mut self.replica);
+            }
+            self.store.append_record(record);
+        }
+    }
+
+    /// Convicts the signer of a receipt that names another branch, misstates its entry, or conflicts with another
+    /// receipt.
+    pub fn receive_receipt(&mut self, receipt: &Receipt) -> Result<(), VerifyError> {
+        self.evidence.receive_receipt(receipt, &mut self.replica, &mut self.store)
+    }
+
+    /// Convicts the accused if the replica confirms `accusation`. If it lacks the entries to tell, nothing happens:
+    /// phones offer an accusation until the summary lists the conviction.
+    ///
+    /// Checking an entry that has already been applied replays its whole log, so it happens only while `replay_count`
+    /// is positive, and lowers it.
+    pub fn receive_accusation(&mut self, accusation: &Accusation, replay_count: &mut u32) -> Result<(), VerifyError> {
+        self.begin_round().receive_accusation(accusation, replay_count)
+    }
+
+    pub fn receive_proof(&mut self, accused: ChargerId, proof: &Proof) -> Result<(), VerifyError> {
+        self.evidence.receive_proof(accused, proof, &mut self.replica, &mut self.store)
+    }
+
+    pub fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
+        self.begin_round().receive_statement(bytes, time)
+    }
+
+    /// Takes a list of segments. Returns the number of invalid signatures in it.
+    pub fn receive_segments(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
+        self.begin_round().receive_segments(bytes)
+    }
+
+    /// Takes segments that answer wanted heads. Returns the number of invalid signatures.
+    pub fn receive_branches(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
+        self.begin_round().receive_branches(bytes)
+    }
+
+    /// Affects only memory and speed.
+    pub fn set_max_resident_account_count(&mut self, count: usize) {
+        self.replica.set_max_resident_account_count(count);
+    }
+
+    /// Reads the whole archive, and drops what is damaged at once. Like [`Node::open`], it writes nothing.
+    pub fn scrub_whole_archive(&mut self) {
+        let mut cursor = ScrubCursor::default();
+        while self.scrub_archive(&mut cursor) {}
+        let mut round = self.begin_round();
+        round.repair_damage();
+        round.settle();
+    }
+
+    /// Drops the notices for which `is_needed` is false.
+    pub fn retain_notices(&mut self, is_needed: impl FnMut(&LogState, ChargerId, &Notice) -> bool) {
+        self.replica.retain_notices(is_needed);
+    }
+
+    /// Calls [`Self::persist_own_log`] if about `min_bytes` or more wait for the journal.
+    pub fn persist_if_buffered(&mut self, min_bytes: usize) -> Result<(), NodeError> {
+        if self.store.count_buffered_bytes() >= min_bytes { self.persist_own_log() } else { Ok(()) }
+    }
+
+    /// From now on a commit only schedules a compaction, and the caller runs it with [`Self::run_compaction_step`].
+    pub fn defer_compaction(&mut self) {
+        self.store.defer_compaction();
+    }
+
+    /// Writes about `max_bytes` of the scheduled compaction, if there is one. Returns whether more steps remain.
+    pub fn run_compaction_step(&mut self, max_bytes: usize, time: i64) -> Result<bool, NodeError> {
+        self.store.run_compaction_step(&mut self.replica, self.evidence.get_convictions(), max_bytes, time)
+    }
+
+    /// Verifies the digests in the statements of some committees from index `next_committee` on, and advances it. Returns
+    /// whether more committees remain.
+    pub fn verify_received_statements(&mut self, next_committee: &mut usize) -> bool {
+        self.begin_round().verify_received_statements(next_committee)
+    }
+
+    /// Checks the entries that have arrived in some logs from `next_log` on, and advances it. Returns whether more logs
+    /// remain.
+    pub fn check_received_entries(&mut self, next_log: &mut ChargerId) -> bool {
+        self.begin_round().check_received_entries(next_log)
+    }
+}

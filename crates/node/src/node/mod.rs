@@ -1,0 +1,126 @@
+//! [`Node`]: owns the five parts, and orders the steps that span several of them.
+
+mod contact;
+mod facade;
+mod outbox;
+mod own_log;
+mod reporting;
+mod status;
+#[cfg(feature = "tamper")]
+mod tamper;
+
+use cowbridge_fba::QuorumPolicy;
+use cowbridge_protocol::Statement;
+use cowbridge_storage::Disk;
+use cowbridge_sync::{Peer, Salt, Summary};
+
+pub use self::contact::{Contact, Event};
+pub use self::outbox::{Durable, Outbox};
+use self::reporting::Reporting;
+pub use self::status::{LogStatus, MemberStatus, NodeStatus};
+use crate::consensus::{Consensus, Round};
+use crate::evidence::EvidenceStore;
+use crate::gossip::{Gossip, Offer};
+use crate::store::Store;
+use crate::{Identity, Network, NodeError, Replica, load_identity};
+
+pub struct Disks {
+    /// May be lost, damaged or rolled back.
+    pub data: Box<dyn Disk>,
+    pub secure: Box<dyn Disk>,
+}
+
+pub struct Node {
+    identity: Identity,
+    replica: Replica,
+    store: Store,
+    evidence: EvidenceStore,
+    consensus: Consensus,
+    gossip: Gossip,
+    reporting: Reporting,
+}
+
+impl Node {
+    /// Starts a node from whatever its data directory holds. Where that is behind the guard, the node recovers log by
+    /// log from phones. It writes nothing before the first commit, so read-only disks do for inspection.
+    pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
+        let (identity, policy) = (load_identity(&*disks.secure)?, policy.into());
+        if identity.network != *network.directory.get_network() {
+            return Err(NodeError::ForeignNetwork("secure directory"));
+        }
+        for rule in policy.list_rules() {
+            Statement::check_quorum_set(&rule.quorum_set).map_err(NodeError::QuorumSet)?;
+        }
+        let own_log = match identity.peer {
+            Peer::Charger(charger) => Some(charger),
+            Peer::Office => None,
+        };
+        let mut store = Store::open(identity.network, disks.secure)?;
+        let mut replica = Replica::new(network, identity.ledger_key.clone(), own_log, disks.data);
+        replica.extend_logs(replica.get_directory().count_logs().max(store.count_guarded_logs()));
+        if let Some(enrolment) = &identity.enrolment {
+            replica.apply_public_record(enrolment);
+        }
+        let mut evidence = EvidenceStore::open(store.load_data(&mut replica)?, replica.get_data_disk())?;
+        let mut consensus = Consensus::open(policy, &mut replica)?;
+        store.restore_ballots(&mut replica);
+        Round {
+            identity: &identity,
+            replica: &mut replica,
+            store: &mut store,
+            evidence: &mut evidence,
+            consensus: &mut consensus,
+        }
+        .settle();
+        replica.mark_all_dirty();
+        let (gossip, reporting) = (Gossip::new(&replica), Reporting::default());
+        Ok(Self { identity, replica, store, evidence, consensus, gossip, reporting })
+    }
+
+    /// Draws all conclusions from what has been received, makes them durable, and signs a statement if they changed.
+    pub fn commit(&mut self, time: i64) -> Result<(), NodeError> {
+        self.store.begin_commit(time)?;
+        let mut round = self.begin_round();
+        round.repair_damage();
+        round.settle();
+        let scopes = round.list_due_scopes();
+        self.evidence.drop_matched_receipts(&self.replica);
+        self.gossip.record_arrivals(&self.replica, time);
+        let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
+        self.begin_round().update_stall_checkpoint(time)?;
+        self.store
+            .write_durably(|_| Ok(self.evidence.save_accusation_times(self.replica.get_data_disk_mut(), time)?))?;
+        self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
+        permits.into_iter().for_each(|permit| self.begin_round().publish_statement(permit, time));
+        Ok(())
+    }
+
+    /// Commits, or makes only the journal and the own log durable if the last commit is recent.
+    fn commit_if_due(&mut self, time: i64) -> Result<(), NodeError> {
+        if self.store.is_commit_due(self.replica.count_logs(), time) {
+            return self.commit(time);
+        }
+        self.gossip.record_arrivals(&self.replica, time);
+        self.persist_own_log()
+    }
+
+    fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
+        self.consensus.request_statements(&self.replica, time);
+        // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
+        for run in self.replica.get_out_of_order_blocks().list_runs() {
+            self.begin_round().attach_blocks(run.log);
+        }
+        let summary = self.get_offer().summarize_replica(salt);
+        Summary { statements: self.consensus.summarize_statements(time, salt), ..summary }
+    }
+
+    fn begin_round(&mut self) -> Round<'_> {
+        let Self { identity, replica, store, evidence, consensus, .. } = self;
+        Round { identity, replica, store, evidence, consensus }
+    }
+
+    fn get_offer(&self) -> Offer<'_> {
+        let Self { replica, evidence, consensus, gossip, .. } = self;
+        Offer { replica, evidence, consensus, gossip }
+    }
+}

@@ -1,0 +1,80 @@
+//! Appending to a charger's own log.
+
+use cowbridge_ledger::{Authorizations, LogState};
+use cowbridge_protocol::{ChargerId, Claim, Entry, MAX_ENTRY_BYTES, Operation, Segment};
+
+use crate::{Node, NodeError, Unavailable};
+
+impl Node {
+    /// Returns the state of the own log, if it is complete and the node may extend it.
+    pub fn get_own_state(&self) -> Result<&LogState, Unavailable> {
+        self.require_storage()?;
+        let id = self.replica.get_own_log().ok_or(Unavailable::NoLog)?;
+        if self.store.is_halted() {
+            return Err(Unavailable::Halted);
+        }
+        let state = &self.replica.get_log(id).state;
+        let is_complete = self.store.get_own_trusted_length(id, &self.replica) == Some(state.get_length());
+        if is_complete { Ok(state) } else { Err(Unavailable::Recovering) }
+    }
+
+    /// Validates, signs and appends an entry, and returns the prefix that ends with it.
+    ///
+    /// The entry becomes durable before any contact's next bytes leave: see [`Self::make_durable`].
+    pub fn append_entry(
+        &mut self,
+        operations: Vec<Operation>,
+        authorizations: &[u8],
+        time: i64,
+    ) -> Result<Claim, NodeError> {
+        let state = self.get_own_state()?;
+        let id = state.get_log();
+        let minute = self.replica.get_directory().get_roster().count_minutes(self.correct_entry_time(time));
+        let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
+        entry.abbreviate_accounts(state.count_accounts());
+        entry.abbreviate_records(state.get_selected_epoch());
+        self.attach_report(&mut entry, time);
+        let plaintext = self.replica.get_directory().encode_entry(&entry);
+        let byte_count = plaintext.len().max(authorizations.len());
+        if byte_count > MAX_ENTRY_BYTES {
+            return Err(NodeError::EntryTooLarge(byte_count));
+        }
+        // Check what others will decode, not what was meant.
+        let mut decoded = Entry::default();
+        self.replica
+            .get_directory()
+            .decode_entry(&mut decoded, &plaintext)
+            .map_err(cowbridge_ledger::Rejection::from)?;
+        let mut state = std::mem::replace(&mut self.replica.get_log_mut(id).state, LogState::new(id));
+        let (mut postings, mut notices) = (Vec::new(), std::mem::take(&mut self.replica.get_log_mut(id).notices));
+        let result = state.apply(&decoded, Authorizations::Verify(authorizations), &self.replica, &mut postings);
+        self.replica.collect_posting_notices(&state, &postings, &mut notices);
+        let log = self.replica.get_log_mut(id);
+        (log.state, log.notices) = (state, notices);
+        result?;
+        self.note_signed_report(&entry, time);
+        Ok(self.sign_entry(id, [&plaintext, authorizations]))
+    }
+
+    pub(super) fn sign_entry(&mut self, id: ChargerId, plaintexts: [&[u8]; 2]) -> Claim {
+        let keys = (&self.identity.secret_key, &self.identity.ledger_key);
+        let tip = self.replica.get_log(id).chain.get_tip();
+        let segment = Segment::append_entry(self.replica.get_directory(), keys, id, tip, plaintexts);
+        self.store.append_own_segment(&segment, &mut self.replica)
+    }
+
+    /// Makes appended entries and the guarded data durable.
+    pub fn persist_own_log(&mut self) -> Result<(), NodeError> {
+        self.store.persist_own_log(&mut self.replica)
+    }
+
+    /// Returns the small state that the charger or the office keeps in the rollback guard. It is written atomically
+    /// with the head of the own log.
+    pub fn get_guarded_data(&self) -> &[u8] {
+        self.store.get_guarded_data()
+    }
+
+    pub fn set_guarded_data(&mut self, data: Vec<u8>) {
+        self.store.set_guarded_data(data);
+    }
+}

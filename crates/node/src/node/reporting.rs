@@ -1,0 +1,75 @@
+//! Puts a charger's report into its own log whenever it has changed.
+
+use cowbridge_ledger::WRITE_BUDGET_CAPACITY;
+use cowbridge_protocol::{ChargerReport, Entry, LedgerFormat, MAX_ENTRY_BYTES, Operation};
+
+use crate::Node;
+
+/// Visitors and stations can change a report at will, so they may cause one per hour, and only from a budget that sales
+/// do not need. A restart, and so an upgrade, ends the interval.
+const MIN_REPORT_INTERVAL_S: u64 = 3_600;
+const MIN_BUDGET_FOR_CONDITION: u32 = WRITE_BUDGET_CAPACITY / 4 * 3;
+/// More than the rest of any entry costs.
+const MIN_BUDGET_FOR_VERSION: u32 = WRITE_BUDGET_CAPACITY / 32;
+const MAX_REPORT_BYTES: usize = 48;
+
+#[derive(Default)]
+pub(super) struct Reporting {
+    current: Option<ChargerReport>,
+    last_write_time: Option<i64>,
+}
+
+impl Node {
+    pub fn set_report(&mut self, report: ChargerReport) {
+        self.reporting.current = Some(report);
+    }
+
+    fn find_due_report(&self, time: i64) -> Option<ChargerReport> {
+        let (current, state) = (self.reporting.current?, self.get_own_state().ok()?);
+        let min_budget = match state.get_last_report().map(|dated| dated.report) {
+            Some(last) if last == current => return None,
+            Some(last) if last.software_version == current.software_version => MIN_BUDGET_FOR_CONDITION,
+            _ => MIN_BUDGET_FOR_VERSION,
+        };
+        let is_interval_over =
+            self.reporting.last_write_time.is_none_or(|last| time.abs_diff(last) >= MIN_REPORT_INTERVAL_S);
+        (is_interval_over && state.get_write_budget() >= min_budget).then_some(current)
+    }
+
+    /// Adds the report to an entry that is about to be signed, if it is due and fits.
+    pub(super) fn attach_report(&self, entry: &mut Entry, time: i64) {
+        let report = self.find_due_report(time).filter(|_| entry.encode().len() + MAX_REPORT_BYTES <= MAX_ENTRY_BYTES);
+        entry.operations.extend(report.map(Operation::Report));
+    }
+
+    pub(super) fn note_signed_report(&mut self, entry: &Entry, time: i64) {
+        if matches!(entry.operations.last(), Some(Operation::Report(report)) if !is_ordinary(report)) {
+            self.reporting.last_write_time = Some(time);
+        }
+    }
+
+    /// Writes a due report as an entry of its own. A log's first report waits for another entry if it tells the office
+    /// nothing that it has to act on.
+    pub fn write_due_report(&mut self, time: i64) {
+        let has_reported = self.get_own_state().is_ok_and(|state| state.get_last_report().is_some());
+        let is_trusted = self.replica.get_own_log().is_some_and(|log| self.is_in_good_standing(log));
+        if is_trusted
+            && self.find_due_report(time).is_some_and(|report| has_reported || !is_ordinary(&report))
+            && let Err(error) = self.append_entry(Vec::new(), &[], time)
+        {
+            tracing::error!(%error, "cannot write the charger's report");
+        }
+    }
+
+    /// Returns the time with which to date an entry. A clock that is before the founding is certainly wrong, so the
+    /// visitors' clocks replace it.
+    pub(super) fn correct_entry_time(&self, time: i64) -> i64 {
+        let report = self.reporting.current.filter(|_| time < self.replica.get_directory().get_roster().start_time);
+        time - 60 * report.map_or(0, |report| i64::from(report.clock_offset_minutes))
+    }
+}
+
+/// Returns whether `report` says only what the office assumes of a charger that has not reported.
+fn is_ordinary(report: &ChargerReport) -> bool {
+    (report.format, report.clock_offset_minutes, report.station_fault_count) == (LedgerFormat::BASE, 0, 0)
+}

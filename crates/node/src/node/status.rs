@@ -1,0 +1,124 @@
+//! What a technician or the treasurer needs to know about a node.
+
+use cowbridge_ledger::{Dependency, Rejection};
+use cowbridge_protocol::{ChargerId, Scope, Side};
+use serde::Serialize;
+
+use crate::{Node, Statistics, Unavailable};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LogStatus {
+    pub held: u32,
+    /// The held entries that are only on disk.
+    pub archived: u32,
+    pub voted: u32,
+    pub accepted: u32,
+    pub finalized: u32,
+    /// Entries that a blocking set has accepted and that this node lacks.
+    pub missing_count: u32,
+    pub is_stopped: bool,
+    pub is_recovering: bool,
+    /// The time of the last checked entry, by its origin's clock.
+    pub last_entry_time: Option<i64>,
+    /// Why the next entry is not applied.
+    pub obstacle: Option<String>,
+}
+
+/// A member of this node's possible quorums.
+#[derive(Clone, Debug, Serialize)]
+pub struct MemberStatus {
+    pub charger: ChargerId,
+    /// When its latest statement was signed, by its own clock.
+    pub statement_time: Option<i64>,
+    /// Entries that are held here and not final, and that the member is not known to have accepted.
+    pub unaccepted_entry_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    /// Why the own log cannot be extended.
+    pub unavailable: Option<Unavailable>,
+    /// Whether some charger's quorums can contain this one, so that it publishes statements.
+    pub is_voter: bool,
+    pub held_entry_count: u64,
+    pub final_entry_count: u64,
+    /// If this stays above 0, the node gets fewer windows than the news needs.
+    pub missing_entry_count: u32,
+    pub recovering_log_count: usize,
+    pub record_count: u32,
+    pub convicted: Vec<ChargerId>,
+    /// Those that hold up finality most come first.
+    pub members: Vec<MemberStatus>,
+    pub data_bytes: u64,
+    pub statistics: Statistics,
+}
+
+impl Node {
+    fn convert_minute(&self, minute: u32) -> i64 {
+        self.replica.get_directory().get_roster().start_time + 60 * i64::from(minute)
+    }
+
+    pub fn get_log_status(&self, id: ChargerId) -> Option<LogStatus> {
+        let log = self.replica.list_logs().get(id as usize)?;
+        Some(LogStatus {
+            held: log.held,
+            archived: log.get_archived_length(),
+            voted: log.get_voted(),
+            accepted: log.get_accepted(),
+            finalized: log.get_finalized(),
+            missing_count: log.count_missing_entries(),
+            is_stopped: log.ballot.is_stopped(),
+            is_recovering: log.is_recovering(),
+            last_entry_time: (log.get_checked() > 0).then(|| self.convert_minute(log.state.get_minute())),
+            obstacle: log.obstacle.as_ref().map(ToString::to_string),
+        })
+    }
+
+    /// Returns the number of logs in good standing whose next entry has an operation of a later release.
+    pub fn count_unreadable_logs(&self) -> usize {
+        let logs = (0..).zip(self.replica.list_logs()).filter(|&(id, _)| self.is_in_good_standing(id));
+        logs.filter(|(_, log)| log.obstacle == Some(Rejection::Pending(Dependency::Release))).count()
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let logs = self.replica.list_logs();
+        let (valleys, mut members) = (self.replica.get_directory().get_valleys(), std::collections::BTreeMap::new());
+        for committee in self.consensus.list_committees() {
+            for (charger, latest) in committee.list_members() {
+                let status = members.entry(charger).or_insert(MemberStatus {
+                    charger,
+                    statement_time: None,
+                    unaccepted_entry_count: 0,
+                });
+                status.statement_time =
+                    status.statement_time.max(latest.map(|statement| self.convert_minute(statement.counter)));
+                for &id in valleys
+                    .get_valley(committee.get_valley())
+                    .logs
+                    .iter()
+                    .filter(|&&id| !logs[id as usize].ballot.is_stopped())
+                {
+                    let (log, accepted) =
+                        (&logs[id as usize], committee.get_backed_length(charger, Side::Accepted, id, valleys));
+                    status.unaccepted_entry_count +=
+                        u64::from(log.held.saturating_sub(log.get_finalized().max(accepted)));
+                }
+            }
+        }
+        let mut members = Vec::from_iter(members.into_values());
+        members.sort_by_key(|member| std::cmp::Reverse(member.unaccepted_entry_count));
+        NodeStatus {
+            unavailable: self.get_own_state().err(),
+            is_voter: self.consensus.is_publishing(Scope::Primary, &self.replica, &self.store),
+            held_entry_count: logs.iter().map(|log| u64::from(log.held)).sum(),
+            final_entry_count: logs.iter().map(|log| u64::from(log.get_finalized())).sum(),
+            missing_entry_count: self.replica.count_lag_entries(),
+            recovering_log_count: logs.iter().filter(|log| log.is_recovering()).count(),
+            record_count: self.replica.get_held_records().iter().map(|run| (run.end - run.start) as u32).sum(),
+            convicted: self.evidence.get_convictions().keys().copied().collect(),
+            members,
+            data_bytes: self.store.measure_data_bytes(&self.replica),
+            statistics: self.get_statistics(),
+        }
+    }
+}

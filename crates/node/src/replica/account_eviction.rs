@@ -1,0 +1,113 @@
+//! Bounds the accounts in memory, by moving the least recently used ones to pages in the archive.
+//!
+//! A snapshot follows each eviction. A restart therefore loads no more accounts than were resident, however many the
+//! journal names. The own log is exempt, so that a sale reads no page.
+
+use cowbridge_ledger::{LogState, PageReference};
+use cowbridge_protocol::ChargerId;
+use cowbridge_storage::StorageError;
+
+use super::archive::{Damage, Location};
+use crate::Replica;
+
+/// 28 MB. `journal/bounded-state.md` has the cost of other values.
+pub const DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT: usize = 500_000;
+/// Per write of an eviction that cannot wait for a compaction.
+const URGENT_BATCH_BYTES: usize = 1 << 20;
+
+pub(crate) struct AccountBudget {
+    max_resident_count: usize,
+    /// Accounts that have become resident since all were last counted.
+    uncounted_growth: usize,
+    /// The outcome of an eviction outside a compaction. The next commit takes it, and writes a snapshot or fails.
+    urgent_eviction: Option<Result<(), StorageError>>,
+}
+
+impl Default for AccountBudget {
+    fn default() -> Self {
+        Self { max_resident_count: DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, uncounted_growth: 0, urgent_eviction: None }
+    }
+}
+
+fn compute_digest(payload: &[u8]) -> [u8; 4] {
+    *blake3::hash(payload).as_bytes().first_chunk().expect("a hash is longer than a digest")
+}
+
+impl Replica {
+    /// See [`Node::set_max_resident_account_count`](crate::Node::set_max_resident_account_count).
+    pub(crate) fn set_max_resident_account_count(&mut self, count: usize) {
+        self.account_budget.max_resident_count = count;
+    }
+
+    /// Returns whether accounts have been evicted outside a compaction since the last call.
+    pub(crate) fn take_urgent_eviction(&mut self) -> Result<bool, StorageError> {
+        Ok(self.account_budget.urgent_eviction.take().transpose()?.is_some())
+    }
+
+    /// Counts the accounts of other chargers' logs that take this node's memory.
+    pub fn count_resident_accounts(&self) -> usize {
+        let foreign_logs = self.logs.iter().filter(|log| Some(log.state.get_log()) != self.own_log);
+        foreign_logs.map(|log| log.state.count_resident_accounts()).sum()
+    }
+
+    pub(crate) fn is_eviction_due(&self) -> bool {
+        self.count_resident_accounts() > self.account_budget.max_resident_count
+    }
+
+    /// Evicts at once if the limit is exceeded by a quarter. A node that catches up applies years of entries between
+    /// two commits.
+    pub(crate) fn limit_account_growth(&mut self, growth: usize) {
+        let AccountBudget { max_resident_count, uncounted_growth, urgent_eviction } = &mut self.account_budget;
+        *uncounted_growth += growth;
+        if *uncounted_growth <= *max_resident_count / 16 || matches!(urgent_eviction, Some(Err(_))) {
+            return;
+        }
+        let urgent_count = max_resident_count.saturating_add(*max_resident_count / 4);
+        *uncounted_growth = 0;
+        let mut next_log = (self.count_resident_accounts() > urgent_count).then_some(0);
+        while let Some(first_log) = next_log.take() {
+            let outcome = self.evict_accounts(first_log, URGENT_BATCH_BYTES).map(|log| next_log = log);
+            self.account_budget.urgent_eviction = Some(outcome);
+        }
+    }
+
+    /// Evicts half of the resident accounts of each log from `first_log` on, until `max_bytes` are reached. Returns the
+    /// log to continue with. An error changes no state.
+    pub(crate) fn evict_accounts(
+        &mut self,
+        first_log: ChargerId,
+        max_bytes: usize,
+    ) -> Result<Option<ChargerId>, StorageError> {
+        let (mut batch, mut states, own_log) = (self.archive.begin_batch()?, Vec::new(), self.own_log);
+        let mut ids = (first_log..self.count_logs()).filter(|&id| Some(id) != own_log);
+        while batch.count_bytes() < max_bytes
+            && let Some(id) = ids.next()
+        {
+            let state = &self.logs[id as usize].state;
+            if state.count_resident_accounts() > 0 {
+                states.push(state.evict_accounts(|payload| PageReference {
+                    location: batch.push_frame(payload).to_bytes(),
+                    digest: compute_digest(payload),
+                }));
+            }
+        }
+        self.archive.append_batch(batch)?;
+        for state in states {
+            let id = state.get_log() as usize;
+            self.logs[id].state = state;
+        }
+        Ok(ids.next())
+    }
+
+    pub(crate) fn read_evicted_accounts(&self, log: ChargerId, page: PageReference) -> Option<Vec<u8>> {
+        let check_digest = |payload: &[u8]| (compute_digest(payload) == page.digest).then(|| payload.to_vec());
+        self.archive.read_item(Some(Location::from_bytes(page.location)), Damage::Accounts(log), check_digest)
+    }
+
+    /// Repairs a damaged page: the state is computed again from the log's entries, with no help from phones.
+    pub(crate) fn discard_state(&mut self, id: ChargerId) {
+        let log = &mut self.logs[id as usize];
+        (log.state, log.notices, log.obstacle) = (LogState::new(id), Vec::new(), None);
+        self.mark_dirty(id);
+    }
+}

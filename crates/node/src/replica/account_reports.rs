@@ -1,0 +1,140 @@
+//! Reads one driver's accounts and sessions from the checked prefixes of the logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_ledger::{Account, Citations, Transfer};
+use cowbridge_protocol::{
+    AccountRow, AccountRows, ChargerId, DriverId, Entry, EntryId, IncomingTransfer, MAX_ENTRY_BYTES, Operation,
+    ReceiptTerms, Stream,
+};
+
+use crate::{NoticeKind, Replica};
+
+/// A payment in a log, with its close.
+#[derive(Clone, Copy, Debug)]
+pub struct PastSession {
+    pub terms: ReceiptTerms,
+    /// The payment's time by its charger's clock.
+    pub minute: u32,
+    /// `None` while the session is open.
+    pub returned_wh: Option<u32>,
+}
+
+impl Replica {
+    fn describe_account(&self, driver: DriverId, log: ChargerId) -> Option<AccountRow> {
+        let state = self.get_checked_state(log)?;
+        let index = state.find_account(driver);
+        let account = match index {
+            Some(index) => state.read_account(index, self).ok()?,
+            None => Account::open(driver, log, self.get_openings()),
+        };
+        Some(AccountRow {
+            log_length: state.get_length(),
+            escrow_wh: account.escrow_wh,
+            deposited_wh: account.deposited_wh,
+            debt_wh: state.get_advances().get_debt_wh(driver),
+            has_write_off: false,
+            recalled_wh: state.get_recalled(driver).map_or(0, |recalled| recalled.total_wh),
+            order_nonce: account.order_nonce,
+            payment_end: account.get_last_payment().map_or(0, |sequence| sequence + 1),
+            has_open_session: state.list_open_sessions().iter().any(|session| Some(session.account) == index),
+            incoming: Vec::new(),
+        })
+    }
+
+    /// Returns the logs in which the driver has an account or an opening balance. It scans the driver of every account.
+    pub fn list_logs_with_account(&self, driver: DriverId) -> impl Iterator<Item = ChargerId> {
+        (0..self.count_logs()).filter(move |&log| {
+            self.get_checked_state(log).is_some_and(|state| state.find_account(driver).is_some())
+                || self.get_openings().find_opening(driver, log).is_some()
+        })
+    }
+
+    /// Returns whether `destination` is enrolled and has yet to take in the transfer in the entry `source`.
+    pub(crate) fn is_in_transit(&self, source: EntryId, destination: ChargerId) -> bool {
+        let state = self.get_checked_state(destination);
+        state.is_some_and(|state| !state.has_passed_transfer(source.log, source.sequence))
+    }
+
+    /// Returns the driver's payments in `log` from sequence number `start` on, newest first. It reads the log backwards,
+    /// because a close names its payment only relative to the open sessions, and stops when `entry_budget` is used up.
+    pub fn list_sessions(
+        &self,
+        driver: DriverId,
+        EntryId { log, sequence: start }: EntryId,
+        entry_budget: &mut u32,
+    ) -> Option<Vec<PastSession>> {
+        let state = self.get_checked_state(log)?;
+        let start = start.max(state.get_length().saturating_sub(*entry_budget));
+        *entry_budget -= state.get_length().saturating_sub(start);
+        // Per session that is open before `end`: what its close has returned.
+        let mut returns_wh = vec![None; state.list_open_sessions().len()];
+        let (mut end, mut minute, mut sessions) = (state.get_length(), state.get_minute(), Vec::new());
+        let (mut entry, mut buffer) = (Entry::default(), [0; MAX_ENTRY_BYTES]);
+        while end > start {
+            let segment = self.read_segment(log, end - 1)?;
+            for sequence in (segment.get_start().max(start)..end).rev() {
+                let plaintext = segment.decrypt(self.get_ledger_key(), Stream::Operations, sequence, &mut buffer)?;
+                self.directory.decode_entry(&mut entry, plaintext).ok()?;
+                for operation in entry.operations.iter().rev() {
+                    if let Operation::Close { session_index, returned_wh, .. } = *operation {
+                        returns_wh.insert(session_index as usize, Some(returned_wh));
+                    } else if operation.is_payment() {
+                        let returned_wh = returns_wh.pop()?;
+                        let (payer, paid_wh, advanced_wh) = state.find_payment(&entry)?;
+                        if payer == driver {
+                            let (charger, entry_hash) = (log, *segment.get_hash(sequence + 1)?);
+                            let terms = ReceiptTerms { charger, sequence, entry_hash, driver, paid_wh, advanced_wh };
+                            sessions.push(PastSession { terms, minute, returned_wh });
+                        }
+                    }
+                }
+                minute = minute.wrapping_sub(entry.elapsed_minutes as u32);
+            }
+            end = segment.get_start();
+        }
+        Some(sessions)
+    }
+
+    /// See [`Node::describe_accounts`](crate::Node::describe_accounts).
+    pub(crate) fn describe_accounts(
+        &self,
+        driver: DriverId,
+        mut logs: BTreeSet<ChargerId>,
+        known_transfers: &[EntryId],
+    ) -> AccountRows {
+        let mut transfers = BTreeMap::new();
+        for (log, notice) in self.list_notices().filter(|(_, notice)| notice.driver == driver) {
+            let (destination, amount_wh) = match (&notice.kind, self.own_log) {
+                (&NoticeKind::IncomingTransfer { amount_wh }, Some(own_log)) => (own_log, amount_wh),
+                (&NoticeKind::ForeignTransfer { destination, amount_wh }, _) => (destination, amount_wh),
+                _ => continue,
+            };
+            transfers.insert(EntryId { log, sequence: notice.sequence }, Transfer { driver, destination, amount_wh });
+        }
+        for &source in known_transfers {
+            logs.insert(source.log);
+            if !transfers.contains_key(&source)
+                && let Some(state) = self.get_checked_state(source.log)
+                && source.sequence < state.get_length()
+                && let Some(entry) = self.read_entry(source.log, source.sequence)
+                && let Some(transfer) = state.find_transfer(&entry).filter(|transfer| transfer.driver == driver)
+            {
+                transfers.insert(source, transfer);
+            }
+        }
+        transfers.retain(|&source, transfer| self.is_in_transit(source, transfer.destination));
+        logs.extend(transfers.iter().flat_map(|(source, transfer)| [source.log, transfer.destination]));
+        let describe_log = |log| Some((log, self.describe_account(driver, log)?));
+        let mut rows = AccountRows::from_iter(logs.into_iter().filter_map(describe_log));
+        for (source, Transfer { destination, amount_wh, .. }) in transfers {
+            let is_final = source.sequence < self.get_final_length(source.log);
+            rows.entry(destination).or_default().incoming.push(IncomingTransfer { source, amount_wh, is_final });
+        }
+        for (log, amount_wh) in self.list_write_offs(driver) {
+            rows.entry(log)
+                .and_modify(|row| (row.debt_wh, row.has_write_off) = (row.debt_wh.saturating_sub(amount_wh), true));
+        }
+        rows
+    }
+}

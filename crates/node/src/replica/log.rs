@@ -1,0 +1,129 @@
+//! One log in a replica.
+
+use cowbridge_fba::Ballot;
+use cowbridge_ledger::{Chain, Dependency, LogState, Rejection};
+use cowbridge_protocol::{ChargerId, DriverId, SegmentWriter, Signed, TransferOrder};
+use serde::{Deserialize, Serialize};
+
+use super::archiving::ArchivedBlocks;
+
+/// A keyed hash of a log's hash. Nobody else can compute it, so nobody can search for a branch that matches it.
+pub(crate) type Fingerprint = [u8; 6];
+
+/// Something in a log that this node has to act on or to report.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Notice {
+    pub sequence: u32,
+    pub driver: DriverId,
+    pub kind: NoticeKind,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum NoticeKind {
+    IncomingTransfer {
+        amount_wh: u32,
+    },
+    TransferRequest(Box<Signed<TransferOrder>>),
+    /// A transfer to another charger, kept for its driver's account reports while it is in transit.
+    ForeignTransfer {
+        destination: ChargerId,
+        amount_wh: u32,
+    },
+}
+
+pub(crate) struct Log {
+    /// The followed branch, from the end of `archived` to the tip, without gaps. Empty only if the log is.
+    pub chain: Chain,
+    /// The end of `chain`, without the pointer chase.
+    pub held: u32,
+    pub archived: ArchivedBlocks,
+    /// The state after the checked prefix. An entry beyond the ballot is checked only with its authorizations, so this
+    /// length is always safe to vote for.
+    pub state: LogState,
+    /// Why the entry after the checked prefix is not applied.
+    pub obstacle: Option<Rejection>,
+    pub notices: Vec<Notice>,
+    /// As in the guard. After a restart it may be ahead of the data: use the `get_*` methods to read it.
+    pub ballot: Ballot,
+    /// Set until the data is known to hold the branch that the ballot accepted.
+    pub unrecovered_accept: Option<Fingerprint>,
+    /// Set until the data is known to hold the branch that the ballot voted for.
+    pub unrecovered_vote: Option<Fingerprint>,
+    /// The length that a blocking set claims to have accepted, on whatever branch.
+    pub settled: u32,
+}
+
+impl Log {
+    pub fn new(log: ChargerId) -> Self {
+        Self {
+            chain: Chain::default(),
+            held: 0,
+            archived: ArchivedBlocks::default(),
+            state: LogState::new(log),
+            obstacle: None,
+            notices: Vec::new(),
+            ballot: Ballot::default(),
+            unrecovered_accept: None,
+            unrecovered_vote: None,
+            settled: 0,
+        }
+    }
+
+    pub fn get_checked(&self) -> u32 {
+        self.state.get_length()
+    }
+
+    pub fn get_archived_length(&self) -> u32 {
+        self.archived.get_length()
+    }
+
+    pub fn get_accepted(&self) -> u32 {
+        if self.unrecovered_accept.is_some() { 0 } else { self.ballot.get_accepted() }
+    }
+
+    pub fn get_voted(&self) -> u32 {
+        if self.can_claim_vote() { self.ballot.get_voted() } else { 0 }
+    }
+
+    pub fn get_finalized(&self) -> u32 {
+        self.ballot.get_finalized().min(self.get_accepted()).min(self.get_checked())
+    }
+
+    pub fn can_claim_vote(&self) -> bool {
+        self.unrecovered_accept.is_none() && self.unrecovered_vote.is_none()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.get_finalized() < self.ballot.get_finalized() || self.unrecovered_accept.is_some()
+    }
+
+    /// Returns the length up to which entries need no authorizations, here or at any voter.
+    pub fn get_settled(&self) -> u32 {
+        self.settled.max(self.ballot.get_accepted())
+    }
+
+    /// Returns about the bytes that `entries` take without their authorizations, with a start hash.
+    pub fn measure_operations(&self, entries: &std::ops::Range<u32>) -> usize {
+        let in_memory =
+            self.chain.list_after(entries.start).iter().take_while(|segment| segment.get_start() < entries.end);
+        let measure = |segment| SegmentWriter::measure(segment, entries.start, u32::MAX, true);
+        self.archived.estimate_bytes(entries) + in_memory.map(measure).sum::<usize>()
+    }
+
+    pub fn count_missing_entries(&self) -> u32 {
+        self.get_settled().saturating_sub(self.held)
+    }
+
+    /// Counts the settled entries that are missing, or that wait for a missing record.
+    pub fn count_lagging_entries(&self) -> u32 {
+        match self.obstacle {
+            Some(Rejection::Pending(Dependency::Record(_))) => self.get_settled().saturating_sub(self.get_checked()),
+            _ => self.count_missing_entries(),
+        }
+    }
+
+    /// Returns the length below which no other branch can matter.
+    pub fn get_floor(&self) -> u32 {
+        self.get_finalized().max(self.archived.final_length)
+    }
+}

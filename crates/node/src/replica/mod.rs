@@ -1,0 +1,411 @@
+//! Every log and record that a node holds, in memory or in its archive.
+
+mod account_eviction;
+mod account_reports;
+mod allowances;
+mod archive;
+mod archive_index;
+mod archiving;
+mod lanes;
+mod log;
+mod out_of_order;
+mod priority;
+mod records;
+mod scrub;
+mod validation;
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cowbridge_fba::{PlanId, Terms};
+use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, PageReference, Transfer, prefetch_chains};
+use cowbridge_protocol::{
+    BLOCK_LENGTH, ChargerId, Claim, Directory, Entry, Hash, LedgerKey, MAX_ENTRY_BYTES, MAX_SECTION_LOG_COUNT,
+    Openings, PrivateRecord, PublicRecord, Record, RecordNumber, Segment, SegmentReader, Stream, ValleyIndex,
+    WireSegment,
+};
+use cowbridge_storage::Disk;
+
+use self::account_eviction::AccountBudget;
+pub use self::account_eviction::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT;
+pub use self::account_reports::PastSession;
+pub use self::archive::ARCHIVE_FILE;
+use self::archive::Archive;
+pub(crate) use self::archive::Damage;
+pub(crate) use self::archiving::{ArchiveUpdate, ArchivedBlocks, encode_chain};
+pub(crate) use self::lanes::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere};
+pub(crate) use self::log::{Fingerprint, Log};
+pub use self::log::{Notice, NoticeKind};
+use self::out_of_order::OutOfOrderBlocks;
+use self::records::Records;
+pub(crate) use self::records::{HORIZON_S, RecordIndex};
+pub use self::scrub::ScrubCursor;
+pub use self::validation::AppliedEntry;
+
+/// What the genesis file says. Cheap to clone.
+#[derive(Clone)]
+pub struct Network {
+    pub directory: Directory,
+    pub openings: Arc<Openings>,
+}
+
+pub struct Replica {
+    directory: Directory,
+    openings: Arc<Openings>,
+    ledger_key: LedgerKey,
+    own_log: Option<ChargerId>,
+    /// At least one per charger in the directory.
+    logs: Vec<Log>,
+    records: Records,
+    archive: Archive,
+    account_budget: AccountBudget,
+    out_of_order_blocks: OutOfOrderBlocks,
+    /// Per valley: something has changed since it was last tallied.
+    dirty_valleys: Vec<bool>,
+}
+
+impl Replica {
+    pub(crate) fn new(
+        network: Network,
+        ledger_key: LedgerKey,
+        own_log: Option<ChargerId>,
+        data_disk: Box<dyn Disk>,
+    ) -> Self {
+        Self {
+            directory: network.directory,
+            openings: network.openings,
+            ledger_key,
+            own_log,
+            logs: Vec::new(),
+            records: Records::default(),
+            archive: Archive::new(data_disk),
+            account_budget: AccountBudget::default(),
+            out_of_order_blocks: OutOfOrderBlocks::default(),
+            dirty_valleys: Vec::new(),
+        }
+    }
+
+    /// Returns `None` at the office.
+    pub(crate) fn get_own_log(&self) -> Option<ChargerId> {
+        self.own_log
+    }
+
+    pub(crate) fn get_data_disk(&self) -> &dyn Disk {
+        &*self.archive.disk
+    }
+
+    pub(crate) fn get_data_disk_mut(&mut self) -> &mut dyn Disk {
+        &mut *self.archive.disk
+    }
+
+    /// Returns whether a read of the archive has failed since [`Self::take_damage`].
+    pub(crate) fn has_damage(&self) -> bool {
+        !self.archive.damage.borrow().is_empty()
+    }
+
+    pub(crate) fn take_damage(&mut self) -> BTreeSet<Damage> {
+        self.archive.damage.take()
+    }
+
+    pub fn get_directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn get_ledger_key(&self) -> &LedgerKey {
+        &self.ledger_key
+    }
+
+    pub fn count_logs(&self) -> u32 {
+        self.logs.len() as u32
+    }
+
+    pub fn get_held_length(&self, log: ChargerId) -> u32 {
+        self.logs.get(log as usize).map_or(0, |log| log.held)
+    }
+
+    pub fn get_final_length(&self, log: ChargerId) -> u32 {
+        self.logs.get(log as usize).map_or(0, Log::get_finalized)
+    }
+
+    /// Returns the final prefix of `log`.
+    pub fn get_final_claim(&self, log: ChargerId) -> Option<Claim> {
+        self.get_claim(log, self.get_final_length(log))
+    }
+
+    /// Returns the state after the checked prefix of `log`, which may be longer than the final one.
+    pub fn get_checked_state(&self, log: ChargerId) -> Option<&LogState> {
+        self.logs.get(log as usize).map(|log| &log.state)
+    }
+
+    /// Returns what the checked prefixes of other logs ask of this node's charger, with the log of each.
+    pub fn list_notices(&self) -> impl Iterator<Item = (ChargerId, &Notice)> {
+        (0..).zip(&self.logs).flat_map(|(id, log)| log.notices.iter().map(move |notice| (id, notice)))
+    }
+
+    /// See [`Node::retain_notices`](crate::Node::retain_notices).
+    pub(crate) fn retain_notices(&mut self, mut is_needed: impl FnMut(&LogState, ChargerId, &Notice) -> bool) {
+        let Some(own_log) = self.own_log else { return };
+        for id in 0..self.logs.len() {
+            if !self.logs[id].notices.is_empty() {
+                let mut notices = std::mem::take(&mut self.logs[id].notices);
+                notices.retain(|notice| is_needed(&self.logs[own_log as usize].state, id as ChargerId, notice));
+                self.logs[id].notices = notices;
+            }
+        }
+    }
+
+    /// Returns the hash of the followed branch of `log` at `length`.
+    #[inline]
+    pub fn get_hash(&self, log: ChargerId, length: u32) -> Option<Hash> {
+        let held = self.logs.get(log as usize)?;
+        match length {
+            0 => Some(self.directory.compute_initial_hash(log)),
+            _ if length >= held.get_archived_length() && held.held > 0 => held.chain.get_hash(length).copied(),
+            _ => self.read_segment(log, length - 1)?.get_hash(length).copied(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_log(&self, id: ChargerId) -> &Log {
+        &self.logs[id as usize]
+    }
+
+    #[inline]
+    pub(crate) fn get_log_mut(&mut self, id: ChargerId) -> &mut Log {
+        &mut self.logs[id as usize]
+    }
+
+    pub(crate) fn list_logs(&self) -> &[Log] {
+        &self.logs
+    }
+
+    /// Counts the entries that this node lacks, or lacks a record for, although it, or a blocking set, has accepted them.
+    pub(crate) fn count_lag_entries(&self) -> u32 {
+        let lags = self.logs.iter().map(Log::count_lagging_entries);
+        lags.fold(0, u32::saturating_add)
+    }
+
+    /// Returns the hashes of up to [`MAX_SECTION_LOG_COUNT`] logs at nonzero lengths, if the replica holds them all.
+    #[inline]
+    pub(crate) fn collect_hashes(&self, claims: impl Iterator<Item = (ChargerId, u32)>) -> Option<Vec<Hash>> {
+        let mut held = Vec::with_capacity(MAX_SECTION_LOG_COUNT);
+        for (id, length) in claims {
+            held.push((id, self.logs.get(id as usize).filter(|log| length <= log.held)?, length));
+        }
+        // Each hash is three cache misses away. One pass per miss lets the processor overlap those of all logs.
+        let segments = Vec::from_iter(held.iter().map(|&(_, log, length)| log.chain.find_segment(length - 1)));
+        let in_memory =
+            Vec::from_iter(segments.into_iter().zip(&held).map(|(segment, claim)| segment?.get_hash(claim.2)));
+        let mut hashes = Vec::with_capacity(held.len());
+        for (hash, (id, _, length)) in in_memory.into_iter().zip(held) {
+            hashes.push(hash.copied().or_else(|| self.get_hash(id, length))?);
+        }
+        Some(hashes)
+    }
+
+    pub(crate) fn count_batches(&self, valley: ValleyIndex) -> usize {
+        self.directory.get_valleys().get_valley(valley).logs.len().div_ceil(LANE_COUNT)
+    }
+
+    #[inline]
+    pub(crate) fn collect_lanes(&self, valley: ValleyIndex, batch: usize, get_length: impl Fn(&Log) -> u32) -> Lanes {
+        let (ids, mut lanes) =
+            (&self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..], Lanes::default());
+        lanes.iter_mut().zip(ids).for_each(|(lane, &id)| *lane = get_length(self.get_log(id)));
+        lanes
+    }
+
+    /// Returns the terms of the checked prefix of `log`.
+    pub fn get_terms(&self, log: ChargerId) -> Terms<'_> {
+        Terms {
+            first_plan: self.directory.get_plans().get_first_plan(log),
+            switches: self.get_log(log).state.list_plan_switches(),
+        }
+    }
+
+    /// Returns the plan that decides the entry after the final prefix of `log`.
+    pub fn get_final_plan(&self, log: ChargerId) -> PlanId {
+        self.get_terms(log).find_term(self.get_final_length(log)).0
+    }
+
+    pub(crate) fn collect_terms(&self, valley: ValleyIndex, batch: usize) -> [Terms<'_>; LANE_COUNT] {
+        let ids = &self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..];
+        std::array::from_fn(|lane| ids.get(lane).map_or_else(Terms::default, |&id| self.get_terms(id)))
+    }
+
+    pub(crate) fn raise_claimed_accepted(&mut self, valley: ValleyIndex, batch: usize, lengths: Lanes) {
+        for (&id, length) in
+            self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..].iter().zip(lengths)
+        {
+            self.logs[id as usize].settled = length.max(self.logs[id as usize].settled);
+        }
+    }
+
+    pub(crate) fn get_claim(&self, log: ChargerId, length: u32) -> Option<Claim> {
+        Some(Claim { length, hash: self.get_hash(log, length)? })
+    }
+
+    pub(crate) fn holds_claim(&self, log: ChargerId, claim: &Claim) -> bool {
+        self.get_hash(log, claim.length) == Some(claim.hash)
+    }
+
+    /// Returns the segment of the followed branch that holds the entry at `sequence`.
+    pub fn read_segment(&self, log: ChargerId, sequence: u32) -> Option<Cow<'_, Segment>> {
+        self.read_branch_segment(log, &self.logs.get(log as usize)?.chain, sequence)
+    }
+
+    /// Like [`Self::read_segment`], for a branch that has the archived blocks before the start of `chain`.
+    #[inline]
+    pub(crate) fn read_branch_segment<'a>(
+        &self,
+        log: ChargerId,
+        chain: &'a Chain,
+        sequence: u32,
+    ) -> Option<Cow<'a, Segment>> {
+        if sequence >= chain.get_run_start() {
+            return chain.find_segment(sequence).map(Cow::Borrowed);
+        }
+        let build_segment = |bytes: &[u8], _: WireSegment| {
+            SegmentReader::new(&self.directory).read_stored(bytes, |_, _| None).ok()?.pop()
+        };
+        self.read_archived_block(log, sequence / BLOCK_LENGTH, build_segment).map(Cow::Owned)
+    }
+
+    /// Passes an archived block to `read`, encoded and decoded but not hashed. `None` from `read` counts as damage.
+    pub(crate) fn read_archived_block<T>(
+        &self,
+        log: ChargerId,
+        block_index: u32,
+        read: impl FnOnce(&[u8], WireSegment) -> Option<T>,
+    ) -> Option<T> {
+        let location = self.logs[log as usize].archived.index.find_location(&self.archive, block_index);
+        self.archive.read_item(location, Damage::Log(log), |bytes| {
+            let wire = WireSegment::decode_stripped(bytes).ok()?;
+            let start = block_index * BLOCK_LENGTH;
+            ((wire.log, wire.start, wire.end) == (log, start, start + BLOCK_LENGTH)).then(|| read(bytes, wire))?
+        })
+    }
+
+    /// Returns the segments of the followed branch that hold the entries `start..end`.
+    pub fn read_segments(&self, log: ChargerId, start: u32, end: u32) -> impl Iterator<Item = Cow<'_, Segment>> {
+        let end = end.min(self.get_held_length(log));
+        let blocks = if start < end { start / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH) } else { 0..0 };
+        blocks.map_while(move |block| self.read_segment(log, block * BLOCK_LENGTH))
+    }
+
+    /// Decrypts and decodes the operations of one entry.
+    pub fn read_entry(&self, log: ChargerId, sequence: u32) -> Option<Entry> {
+        let (mut entry, mut buffer) = (Entry::default(), [0; MAX_ENTRY_BYTES]);
+        let segment = self.read_segment(log, sequence)?;
+        self.directory
+            .decode_entry(&mut entry, segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer)?)
+            .ok()?;
+        Some(entry)
+    }
+
+    /// Returns `ids` unchanged, and prefetches the part of each followed branch that `describe_access` names.
+    pub(crate) fn prefetch_logs(
+        &self,
+        ids: impl Iterator<Item = ChargerId> + Clone,
+        describe_access: impl Fn(ChargerId, &Log) -> ChainAccess,
+    ) -> impl Iterator<Item = ChargerId> {
+        prefetch_chains(ids, move |id| (&self.logs[id as usize].chain, describe_access(id, &self.logs[id as usize])))
+    }
+
+    pub(crate) fn mark_dirty(&mut self, log: ChargerId) {
+        self.directory.get_valleys().find_valley(log).into_iter().for_each(|valley| self.mark_valley_dirty(valley));
+    }
+
+    pub(crate) fn mark_valley_dirty(&mut self, valley: ValleyIndex) {
+        self.dirty_valleys[usize::from(valley)] = true;
+    }
+
+    pub(crate) fn mark_all_dirty(&mut self) {
+        self.dirty_valleys.fill(true);
+    }
+
+    pub(crate) fn is_dirty(&self, valley: ValleyIndex) -> bool {
+        self.dirty_valleys[usize::from(valley)]
+    }
+
+    /// Returns the dirty valleys, and marks them as clean.
+    pub(crate) fn take_dirty_valleys(&mut self) -> Vec<ValleyIndex> {
+        let valleys = self.directory.get_valleys().list_valleys().zip(&mut self.dirty_valleys);
+        valleys.filter_map(|((valley, _), is_dirty)| std::mem::take(is_dirty).then_some(valley)).collect()
+    }
+
+    pub(crate) fn extend_logs(&mut self, log_count: usize) {
+        self.logs.extend((self.logs.len()..log_count).map(|log| Log::new(log as ChargerId)));
+        self.dirty_valleys.resize(self.directory.get_valleys().list_valleys().len(), true);
+    }
+
+    pub(crate) fn apply_public_record(&mut self, record: &Arc<Record>) {
+        match self.directory.apply_record(record) {
+            Some(PublicRecord::EnrolCharger { charger, .. } | PublicRecord::EnrolChargerUnderPlan { charger, .. })
+                if self.directory.get_charger(charger).is_some() =>
+            {
+                self.extend_logs(self.directory.count_logs());
+                self.mark_dirty(charger);
+            }
+            Some(PublicRecord::RetireCharger { charger }) if charger < self.count_logs() => self.mark_dirty(charger),
+            _ => {}
+        }
+    }
+
+    /// Adds the authorizations in `segment` to entries that came without them. They are not journaled: phones can bring
+    /// them again.
+    pub(crate) fn restore_authorizations(&mut self, segment: &Segment) {
+        let log = &mut self.logs[segment.get_log() as usize];
+        let lacks_them = |held: &Segment| {
+            segment.get_authorized_start() < held.get_authorized_start().min(segment.get_end())
+                && segment.get_end() <= held.get_end()
+        };
+        if log.chain.find_segment(segment.get_start()).is_some_and(lacks_them) {
+            log.chain.insert(segment.clone());
+            self.mark_dirty(segment.get_log());
+        }
+    }
+
+    /// Returns whether `segment` agrees with the tip of the followed branch and goes beyond it.
+    pub(crate) fn continues_chain(&self, segment: &Segment) -> bool {
+        let (log, held) = (segment.get_log(), self.get_held_length(segment.get_log()));
+        segment.get_end() > held && segment.get_hash(held).is_some_and(|hash| Some(*hash) == self.get_hash(log, held))
+    }
+
+    /// Appends to the followed branch a segment that continues it.
+    pub(crate) fn extend_chain(&mut self, segment: Segment) {
+        let id = segment.get_log();
+        let log = &mut self.logs[id as usize];
+        log.chain.insert(segment);
+        log.held = log.chain.get_end();
+        self.mark_dirty(id);
+    }
+}
+
+impl Citations for Replica {
+    fn get_network(&self) -> &Hash {
+        self.directory.get_network()
+    }
+
+    fn get_openings(&self) -> &Openings {
+        &self.openings
+    }
+
+    fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
+        self.read_private_record(number)
+    }
+
+    fn is_plan_for(&self, log: ChargerId, record: RecordNumber) -> bool {
+        self.directory.list_later_plans(log).any(|plan| plan == record)
+    }
+
+    fn read_account_page(&self, log: ChargerId, page: PageReference) -> Option<Vec<u8>> {
+        self.read_evicted_accounts(log, page)
+    }
+
+    fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {
+        let log = self.logs.get(source as usize).filter(|log| sequence < log.get_finalized())?;
+        log.state.find_transfer(&self.read_entry(source, sequence)?)
+    }
+}

@@ -1,0 +1,191 @@
+//! The office records that a node holds: a set with holes.
+//!
+//! A record without its signature is followed by held records up to a signed one, so the node can pass it on. Damage to
+//! the archive breaks this only until phones have filled the hole. Meanwhile the records before the hole stay usable
+//! here, and go only to peers that can verify them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use cowbridge_protocol::codec::decode;
+use cowbridge_protocol::{DriverId, Epoch, Grant, PrivateRecord, RECORD_CHAIN_LENGTH, Record, RecordNumber};
+use cowbridge_sync::RecordSet;
+use serde::{Deserialize, Serialize};
+
+use super::allowances::AllowanceIndex;
+use super::archive::Damage;
+use super::archive_index::ArchiveIndex;
+use crate::Replica;
+
+/// Older arrivals go to a phone only if it asks for them.
+pub(crate) const HORIZON_S: i64 = 96 * 3_600;
+/// Five times the usual arrivals within the horizon. A node that catches up receives a year's records within it.
+const MAX_ARRIVAL_COUNT: usize = 50_000;
+
+/// The part of [`Records`] that a snapshot stores.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct RecordIndex {
+    pub archived: ArchiveIndex,
+    /// Each driver's latest key record.
+    pub keys: BTreeMap<DriverId, RecordNumber>,
+    /// Each driver's grant with the greatest total at this node's charger.
+    pub grants: BTreeMap<DriverId, RecordNumber>,
+    pub allowances: AllowanceIndex,
+}
+
+/// Records by number, with one array per hash chain. A download looks up thousands of consecutive numbers, which a hash
+/// table would scatter over as many cache lines.
+#[derive(Default)]
+pub(crate) struct RecordMap(BTreeMap<u64, Box<[Option<Arc<Record>>; RECORD_CHAIN_LENGTH as usize]>>);
+
+impl RecordMap {
+    pub fn get(&self, number: RecordNumber) -> Option<&Arc<Record>> {
+        self.0.get(&(number / RECORD_CHAIN_LENGTH))?[(number % RECORD_CHAIN_LENGTH) as usize].as_ref()
+    }
+
+    fn insert(&mut self, record: Arc<Record>) {
+        let number = record.value.number;
+        let chain = self.0.entry(number / RECORD_CHAIN_LENGTH).or_insert_with(|| Box::new([const { None }; _]));
+        chain[(number % RECORD_CHAIN_LENGTH) as usize] = Some(record);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Records {
+    pub held: RecordSet,
+    pub index: RecordIndex,
+    pub unarchived: BTreeSet<RecordNumber>,
+    /// The records in `unarchived` and in `arrivals`.
+    pub in_memory: RecordMap,
+    /// Recent arrivals with their times, oldest first.
+    pub arrivals: VecDeque<(i64, RecordNumber)>,
+    /// The records that the journal held at the start, until the next snapshot.
+    replayed: RecordSet,
+}
+
+impl Records {
+    /// Keeps only the recent arrivals in memory. All records must be archived.
+    pub fn evict_old_arrivals(&mut self, time: i64) {
+        self.arrivals.retain(|&(arrival_time, _)| time.abs_diff(arrival_time) <= HORIZON_S as u64);
+        self.arrivals.drain(..self.arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT));
+        self.replayed.clear();
+        let previous = std::mem::take(&mut self.in_memory);
+        let recent = self.arrivals.iter().filter_map(|&(_, number)| previous.get(number));
+        recent.for_each(|record| self.in_memory.insert(record.clone()));
+    }
+
+    /// Drops the archived copy. One that is still in memory is archived again with the next snapshot.
+    pub fn forget(&mut self, number: RecordNumber) {
+        if self.in_memory.get(number).is_some() {
+            self.unarchived.insert(number);
+        } else {
+            self.held.remove(number..number + 1);
+        }
+    }
+}
+
+impl Replica {
+    pub fn get_held_records(&self) -> &RecordSet {
+        &self.records.held
+    }
+
+    /// Returns the records to offer a phone that has `phone_records`, the most urgent first. A restart forgets the order
+    /// of arrival, so the journal's records follow. The office offers all of its own: one may never have left it.
+    pub(crate) fn list_latest_records(&self, phone_records: &RecordSet) -> impl Iterator<Item = RecordNumber> {
+        let earlier = if self.own_log.is_some() { &self.records.replayed } else { &self.records.held };
+        let lacking = Vec::from_iter(earlier.iter().flat_map(|run| phone_records.gaps(run)));
+        self.records.arrivals.iter().map(|&(_, number)| number).rev().chain(lacking.into_iter().flatten().rev())
+    }
+
+    /// Adds a verified record that has just arrived. Returns whether it is new.
+    pub(crate) fn receive_record(&mut self, record: &Arc<Record>, time: i64) -> bool {
+        let is_new = self.insert_record(record);
+        self.records.arrivals.extend(is_new.then_some((time, record.value.number)));
+        is_new
+    }
+
+    pub(crate) fn get_record_index(&self) -> &RecordIndex {
+        &self.records.index
+    }
+
+    /// Adds the archived records of a snapshot.
+    pub(crate) fn restore_records(&mut self, index: RecordIndex, held_runs: Vec<std::ops::Range<RecordNumber>>) {
+        self.records.index = index;
+        self.records.held.extend(held_runs);
+    }
+
+    /// See [`Records::forget`].
+    pub(crate) fn forget_record(&mut self, number: RecordNumber) {
+        self.records.forget(number);
+    }
+
+    /// Adds a record from the journal.
+    pub(crate) fn replay_record(&mut self, record: &Arc<Record>) {
+        self.insert_record(record);
+        self.records.replayed.insert(record.value.number..record.value.number + 1);
+    }
+
+    pub fn read_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
+        self.records.in_memory.get(number).cloned().or_else(|| self.read_archived_record(number))
+    }
+
+    pub(crate) fn read_archived_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
+        if !self.records.held.contains(&number) || self.records.unarchived.contains(&number) {
+            return None;
+        }
+        let location = self.records.index.archived.find_location(&self.archive, number);
+        let decode = |bytes: &[u8]| decode::<Arc<Record>>(bytes).ok().filter(|record| record.value.number == number);
+        self.archive.read_item(location, Damage::Record(number), decode)
+    }
+
+    pub fn read_private_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
+        let read = |record: &Record| record.value.read_private(self.directory.get_network(), &self.ledger_key);
+        self.records.in_memory.get(number).map_or_else(|| read(&*self.read_record(number)?), |record| read(record))
+    }
+
+    pub fn find_key_record(&self, driver: DriverId) -> Option<RecordNumber> {
+        self.records.index.keys.get(&driver).copied()
+    }
+
+    /// Returns the driver's grant with the greatest total at this node's charger.
+    pub fn find_grant_record(&self, driver: DriverId) -> Option<RecordNumber> {
+        self.records.index.grants.get(&driver).copied()
+    }
+
+    /// Adds a verified record. Returns whether it is new.
+    fn insert_record(&mut self, record: &Arc<Record>) -> bool {
+        let number = record.value.number;
+        if self.records.held.contains(&number) {
+            return false;
+        }
+        self.records.held.insert(number..number + 1);
+        self.records.unarchived.insert(number);
+        self.records.in_memory.insert(record.clone());
+        self.apply_public_record(record);
+        let private_record = self.read_private_record(number);
+        let index = &mut self.records.index;
+        index.allowances.insert_record(number, private_record.as_ref(), self.own_log);
+        match private_record {
+            Some(PrivateRecord::DriverKey { driver, .. }) => {
+                index.keys.entry(driver).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
+            }
+            Some(PrivateRecord::Grant(grant)) => _ = self.index_grant(number, &grant),
+            _ => {}
+        }
+        true
+    }
+
+    /// Totals rise with the number within an epoch, but not across epochs.
+    fn index_grant(&mut self, number: RecordNumber, grant: &Grant) -> Option<()> {
+        let own_log = self.own_log?;
+        let total_wh = grant.find_total(own_log)?;
+        let is_greatest = self.find_grant_record(grant.driver).is_none_or(|indexed| {
+            let is_same_epoch = Epoch::from_record(indexed) == Epoch::from_record(number);
+            match (!is_same_epoch).then(|| self.read_private_record(indexed)) {
+                Some(Some(PrivateRecord::Grant(indexed))) => indexed.find_total(own_log) < Some(total_wh),
+                _ => indexed < number,
+            }
+        });
+        is_greatest.then(|| _ = self.records.index.grants.insert(grant.driver, number))
+    }
+}

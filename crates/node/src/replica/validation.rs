@@ -1,0 +1,175 @@
+//! Runs the ledger's validity rules over stored entries.
+
+use std::borrow::Cow;
+
+use cowbridge_ledger::{Authorizations, Chain, Dependency, LogState, Posting, PostingKind, Rejection};
+use cowbridge_protocol::{ChargerId, Entry, EntryId, Hash, MAX_ENTRY_BYTES, Segment, Stream};
+
+use super::log::{Notice, NoticeKind};
+use crate::Replica;
+
+/// An entry that has just been applied.
+pub struct AppliedEntry<'a> {
+    pub sequence: u32,
+    pub hash: &'a Hash,
+    pub postings: &'a [Posting],
+    /// The log's state after the entry.
+    pub state: &'a LogState,
+}
+
+impl Replica {
+    /// Applies the entries of a branch to `state`, up to `end` or the first one that cannot be applied.
+    ///
+    /// Entries below `trusted_length` need no authorizations. A later one without them ends the run without an error.
+    pub(crate) fn advance_state(
+        &self,
+        state: &mut LogState,
+        chain: &Chain,
+        lengths: (u32, u32),
+        visit: impl FnMut(AppliedEntry),
+    ) -> Result<(), Rejection> {
+        self.advance_to_new_switch(state, chain, lengths, usize::MAX, visit)
+    }
+
+    /// Like [`Self::advance_state`], but also stops once the state has more than `known_switch_count` switch entries. A
+    /// tally that did not know of a switch entry says nothing about the entries after it.
+    pub(crate) fn advance_to_new_switch(
+        &self,
+        state: &mut LogState,
+        chain: &Chain,
+        (trusted_length, end): (u32, u32),
+        known_switch_count: usize,
+        mut visit: impl FnMut(AppliedEntry),
+    ) -> Result<(), Rejection> {
+        while state.get_length() < end && state.list_plan_switches().len() <= known_switch_count {
+            let length = state.get_length();
+            let in_memory = chain.select_segment(length, trusted_length).map(Cow::Borrowed);
+            let Some(segment) = in_memory.or_else(|| self.read_branch_segment(state.get_log(), chain, length)) else {
+                break;
+            };
+            self.apply_segment(state, &segment, (trusted_length, end), &mut visit)?;
+            if state.get_length() == length {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::advance_state`], within one segment that holds the state's next entry. It stops after a switch
+    /// entry.
+    pub(crate) fn apply_segment(
+        &self,
+        state: &mut LogState,
+        segment: &Segment,
+        (trusted_length, end): (u32, u32),
+        visit: &mut impl FnMut(AppliedEntry),
+    ) -> Result<(), Rejection> {
+        let (mut entry, mut postings, mut buffer) = (Entry::default(), Vec::new(), [0; MAX_ENTRY_BYTES]);
+        let switch_count = state.list_plan_switches().len();
+        for sequence in state.get_length()..end.min(segment.get_end()) {
+            if (trusted_length..segment.get_authorized_start()).contains(&sequence)
+                || state.list_plan_switches().len() > switch_count
+            {
+                break;
+            }
+            let operations = segment.decrypt(&self.ledger_key, Stream::Operations, sequence, &mut buffer);
+            self.directory.decode_entry(&mut entry, operations.expect("the segment holds this sequence number"))?;
+            let is_known = segment.is_known_authorized(sequence);
+            let authorizations = (sequence >= trusted_length || Some(state.get_log()) == self.own_log)
+                .then(|| segment.decrypt(&self.ledger_key, Stream::Authorizations, sequence, &mut buffer))
+                .flatten()
+                .map_or(Authorizations::Absent, if is_known { Authorizations::Known } else { Authorizations::Verify });
+            postings.clear();
+            state.apply(&entry, authorizations, self, &mut postings)?;
+            if matches!(authorizations, Authorizations::Verify(_)) {
+                segment.mark_authorized(sequence);
+            }
+            state.share_accounts(&self.directory);
+            let hash = segment.get_hash(sequence + 1).expect("the segment holds this sequence number");
+            visit(AppliedEntry { sequence, hash, postings: &postings, state });
+        }
+        Ok(())
+    }
+
+    /// Replays the final entries of a log that `state` has not applied yet. Start with `LogState::new(log)` to read the
+    /// whole log. Returns whether it reached the final length; if not, the archive is damaged.
+    pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
+        let Some(log) = self.logs.get(state.get_log() as usize) else { return true };
+        let length = log.get_finalized();
+        self.advance_state(state, &log.chain, (length, length), visit).is_ok() && state.get_length() >= length
+    }
+
+    pub(crate) fn wake_blocked_logs(&mut self) {
+        for id in 0..self.count_logs() {
+            let is_unblocked = match self.logs[id as usize].obstacle {
+                Some(Rejection::Pending(Dependency::Record(number))) => self.records.held.contains(&number),
+                Some(Rejection::Pending(Dependency::Transfer { log, sequence })) => {
+                    sequence < self.get_final_length(log)
+                }
+                _ => false,
+            };
+            if is_unblocked {
+                self.mark_dirty(id);
+            }
+        }
+    }
+
+    /// Extends the checked prefix of `log`, at most through the next switch entry. Returns whether it grew.
+    pub(crate) fn check_entries(&mut self, id: ChargerId, trusted_length: u32) -> bool {
+        let log = &mut self.logs[id as usize];
+        let checked = log.get_checked();
+        let is_known_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && trusted_length <= checked;
+        let lacks_authorizations = || trusted_length <= checked && log.chain.find_authorized_end(checked) == checked;
+        if checked >= log.held || is_known_invalid || lacks_authorizations() {
+            return false;
+        }
+        // No entry cites its own log, so nothing reads the placeholder.
+        let mut state = std::mem::replace(&mut log.state, LogState::new(id));
+        let (mut notices, resident_count) = (std::mem::take(&mut log.notices), state.count_resident_accounts());
+        let log = &self.logs[id as usize];
+        let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
+        let switch_count = state.list_plan_switches().len();
+        let obstacle =
+            self.advance_to_new_switch(&mut state, &log.chain, (trusted_length, log.held), switch_count, visit).err();
+        if state.list_plan_switches().len() > switch_count {
+            self.mark_dirty(id);
+        }
+        let log = &mut self.logs[id as usize];
+        (log.state, log.notices, log.obstacle) = (state, notices, obstacle);
+        let (has_grown, account_growth) =
+            (log.get_checked() > checked, log.state.count_resident_accounts().saturating_sub(resident_count));
+        self.limit_account_growth(account_growth);
+        has_grown
+    }
+
+    pub(crate) fn collect_notices(&self, entry: &AppliedEntry, notices: &mut Vec<Notice>) {
+        self.collect_posting_notices(entry.state, entry.postings, notices);
+    }
+
+    /// `state` is the one after the entry with `postings`.
+    pub(crate) fn collect_posting_notices(&self, state: &LogState, postings: &[Posting], notices: &mut Vec<Notice>) {
+        for Posting { driver, kind } in postings {
+            let kind = match kind {
+                &PostingKind::TransferOut { destination, amount_wh } if Some(destination) == self.own_log => {
+                    NoticeKind::IncomingTransfer { amount_wh }
+                }
+                &PostingKind::TransferOut { destination, amount_wh } => {
+                    notices.retain(|&Notice { sequence, ref kind, .. }| match *kind {
+                        NoticeKind::ForeignTransfer { destination, .. } => {
+                            self.is_in_transit(EntryId { log: state.get_log(), sequence }, destination)
+                        }
+                        _ => true,
+                    });
+                    NoticeKind::ForeignTransfer { destination, amount_wh }
+                }
+                PostingKind::TransferRequest(order) | PostingKind::ExpiringRequest(Some(order))
+                    if Some(order.value.source) == self.own_log =>
+                {
+                    NoticeKind::TransferRequest(order.clone())
+                }
+                _ => continue,
+            };
+            notices.push(Notice { sequence: state.get_length() - 1, driver: *driver, kind });
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The part of the rollback guard that covers the own log.
+
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Segment, SegmentReader, SegmentWriter};
+
+use super::Store;
+use super::guard_files::{BlockGuard, GuardFile};
+use crate::{NodeError, Replica};
+
+/// The guard keeps the entries that are not yet final, up to this size. Older ones have had hundreds of contacts to
+/// leave.
+pub(super) const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
+
+impl Store {
+    pub fn get_own_length(&self) -> u32 {
+        self.own_guard.head.map_or(0, |head| head.length)
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.own_guard.is_halted
+    }
+
+    pub fn is_own_guard_dirty(&self) -> bool {
+        self.is_own_guard_dirty
+    }
+
+    pub fn get_guarded_data(&self) -> &[u8] {
+        &self.own_guard.data
+    }
+
+    pub fn set_guarded_data(&mut self, data: Vec<u8>) {
+        self.is_own_guard_dirty |= data != self.own_guard.data;
+        self.own_guard.data = data;
+    }
+
+    /// Appends a segment that ends with a newly signed entry, and returns its head.
+    pub fn append_own_segment(&mut self, segment: &Segment, replica: &mut Replica) -> Claim {
+        self.append_segment(segment, replica);
+        let head = Claim { length: segment.get_end(), hash: segment.get_head().value.hash };
+        if (head.length - 1).is_multiple_of(BLOCK_LENGTH) {
+            self.guard_blocks(segment.get_log(), replica);
+        }
+        self.own_guard.tail = SegmentWriter::encode_all([segment]);
+        (self.own_guard.head, self.is_own_guard_dirty) = (Some(head), true);
+        head
+    }
+
+    /// Returns the length of the own log in the guard, once the replica is known to hold exactly those entries.
+    pub fn get_own_trusted_length(&self, id: ChargerId, replica: &Replica) -> Option<u32> {
+        self.own_guard.head.map_or(Some(0), |head| replica.holds_claim(id, &head).then_some(head.length))
+    }
+
+    /// Moves the blocks before the one that has just begun into the block guard.
+    fn guard_blocks(&mut self, id: ChargerId, replica: &Replica) {
+        let log = replica.get_log(id);
+        let Some((_, blocks)) = log.chain.list_after(log.get_finalized()).split_last() else { return };
+        let mut byte_count = 0;
+        let is_within_limit = |block: &&Segment| {
+            let is_within_limit = byte_count <= MAX_GUARDED_BLOCK_BYTES;
+            byte_count += SegmentWriter::measure(block, 0, 0, true);
+            is_within_limit
+        };
+        let count = blocks.iter().rev().take_while(is_within_limit).count();
+        self.block_guard = BlockGuard(SegmentWriter::encode_all(&blocks[blocks.len() - count..]));
+        self.is_block_guard_dirty = true;
+    }
+
+    pub(super) fn write_own_guard(&mut self) -> Result<(), NodeError> {
+        if std::mem::take(&mut self.is_block_guard_dirty) {
+            self.block_guard.save(&mut *self.secure_disk)?;
+        }
+        if std::mem::take(&mut self.is_own_guard_dirty) { self.own_guard.save(&mut *self.secure_disk) } else { Ok(()) }
+    }
+
+    /// Appends the guard's tail once phones have brought the entries before it. Returns false if they have brought
+    /// another history.
+    pub fn restore_tail(&mut self, id: ChargerId, replica: &mut Replica) -> bool {
+        let Some(head) = self.own_guard.head.filter(|_| self.get_own_trusted_length(id, replica).is_none()) else {
+            return true;
+        };
+        let read =
+            |bytes| SegmentReader::new(replica.get_directory()).read_stored(bytes, |_, _| None).unwrap_or_default();
+        let tail_block = (head.length - 1) / BLOCK_LENGTH;
+        let blocks = read(&self.block_guard.0).into_iter().filter(|block| block.get_block_index() < tail_block);
+        for segment in blocks.chain(read(&self.own_guard.tail)) {
+            if replica.continues_chain(&segment) {
+                self.append_segment(&segment, replica);
+            }
+        }
+        replica.get_hash(id, head.length).is_none_or(|hash| hash == head.hash)
+    }
+
+    /// Stops signing for good: some other machine holds this key, and one more signature could conflict with its own.
+    pub fn halt_signing(&mut self, cause: &str) {
+        if !self.own_guard.is_halted {
+            tracing::error!(cause, "found this charger's signature beyond or against its guard; it signs nothing more");
+            (self.own_guard.is_halted, self.is_own_guard_dirty) = (true, true);
+        }
+    }
+}
