@@ -87,7 +87,7 @@ impl ChargerContact {
                     is_connector_available,
                     time,
                 )?,
-                Event::NewsReceived => {
+                Event::UpdatesReceived => {
                     self.is_commit_next = true;
                     return Ok(Progress::Uploaded);
                 }

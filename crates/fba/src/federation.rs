@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::{NodeIndex, QuorumSet};
 
-/// A declared set that names more nodes than this outside the own set is *wide*.
+/// A declared set that names more nodes than this outside the own set is *oversized*.
 const MAX_OUTSIDE_NODE_COUNT: usize = 64;
 
 /// One node's quorum set, and the quorum sets that it has learned from the statements of others. A node has one
@@ -22,12 +22,12 @@ pub struct Federation {
     fast_set: Option<QuorumSet>,
     /// Sorted by node. Equal sets are the same allocation, `own_set` included.
     declared_sets: Vec<(NodeIndex, Arc<QuorumSet>)>,
-    /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included. Peripheral ones are left out
-    /// unless `follows_wide_sets` is set.
+    /// Sorted. The nodes that a minimal quorum of `own_node` can contain, itself included. Non-core ones are left out
+    /// unless `follows_oversized_sets` is set.
     members: Vec<NodeIndex>,
-    /// See [`Federation::is_peripheral`].
-    peripheral_members: BTreeSet<NodeIndex>,
-    follows_wide_sets: bool,
+    /// See [`Federation::is_non_core`].
+    non_core_members: BTreeSet<NodeIndex>,
+    follows_oversized_sets: bool,
     /// Each distinct quorum set of `members`, with the indexes into `members` of the nodes that declared it.
     distinct_sets: Vec<(Arc<QuorumSet>, Vec<usize>)>,
 }
@@ -42,8 +42,8 @@ impl Federation {
             fast_set: None,
             declared_sets,
             members: Vec::new(),
-            peripheral_members: BTreeSet::new(),
-            follows_wide_sets: true,
+            non_core_members: BTreeSet::new(),
+            follows_oversized_sets: true,
             distinct_sets: Vec::new(),
         };
         federation.rebuild_members();
@@ -78,23 +78,24 @@ impl Federation {
         self.members.binary_search(&node).is_ok()
     }
 
-    /// Sets whether peripheral nodes are members, as they are at first. Returns whether that is a change.
+    /// Sets whether non-core nodes are members, as they are at first. Returns whether that is a change.
     ///
-    /// One liar can name a thousand nodes. Leaving them out is safe, because it only hides quorums. A caller that does so
+    /// One Byzantine node can name a thousand nodes. Leaving them out is safe, because it only hides quorums. A caller that does so
     /// must follow them again when [`Self::find_provisional_lengths`] shows that the other quorums have fallen silent.
-    pub fn follow_wide_sets(&mut self, follows_wide_sets: bool) -> bool {
-        let is_change = std::mem::replace(&mut self.follows_wide_sets, follows_wide_sets) != follows_wide_sets;
+    pub fn follow_oversized_sets(&mut self, follows_oversized_sets: bool) -> bool {
+        let is_change =
+            std::mem::replace(&mut self.follows_oversized_sets, follows_oversized_sets) != follows_oversized_sets;
         self.rebuild_members();
         is_change
     }
 
-    /// Returns whether `node` is reachable only through a wide set, while the other members, the *core*, contain a quorum.
-    pub fn is_peripheral(&self, node: NodeIndex) -> bool {
-        self.peripheral_members.contains(&node)
+    /// Returns whether `node` is reachable only through an oversized set, while the other members, the *core*, contain a quorum.
+    pub fn is_non_core(&self, node: NodeIndex) -> bool {
+        self.non_core_members.contains(&node)
     }
 
-    pub fn has_peripheral_members(&self) -> bool {
-        !self.peripheral_members.is_empty()
+    pub fn has_non_core_members(&self) -> bool {
+        !self.non_core_members.is_empty()
     }
 
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
@@ -181,11 +182,11 @@ impl Federation {
         self.own_node.map_or(satisfied, |node| combine_lanes(satisfied, get_lengths(node), u32::min))
     }
 
-    /// Like [`Self::find_quorum_lengths`], but assumes that every wide set is satisfied. No quorum reaches more, whatever
-    /// the peripheral members have backed.
+    /// Like [`Self::find_quorum_lengths`], but assumes that every oversized set is satisfied. No quorum reaches more, whatever
+    /// the non-core members have backed.
     pub fn find_provisional_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         let own_nodes = self.own_set.collect_nodes();
-        self.find_fixed_point(get_lengths, |set| !is_wide(set, &own_nodes))
+        self.find_fixed_point(get_lengths, |set| !is_oversized(set, &own_nodes))
     }
 
     fn find_fixed_point<const N: usize>(
@@ -261,13 +262,13 @@ impl Federation {
 
     fn rebuild_members(&mut self) {
         let (members, own_nodes) = (self.collect_members(|_| true), self.own_set.collect_nodes());
-        let core = self.collect_members(|set| !is_wide(set, &own_nodes));
-        self.peripheral_members = &members - &core;
-        if !self.peripheral_members.is_empty() && !self.may_contain_quorum(core) {
-            self.peripheral_members.clear();
+        let core = self.collect_members(|set| !is_oversized(set, &own_nodes));
+        self.non_core_members = &members - &core;
+        if !self.non_core_members.is_empty() && !self.may_contain_quorum(core) {
+            self.non_core_members.clear();
         }
         self.members =
-            members.into_iter().filter(|&node| self.follows_wide_sets || !self.is_peripheral(node)).collect();
+            members.into_iter().filter(|&node| self.follows_oversized_sets || !self.is_non_core(node)).collect();
         let mut distinct_sets: BTreeMap<&Arc<QuorumSet>, Vec<usize>> = BTreeMap::new();
         for (index, &node) in self.members.iter().enumerate() {
             if let Some(quorum_set) = self.get_declared_set(node) {
@@ -278,7 +279,7 @@ impl Federation {
     }
 }
 
-fn is_wide(set: &QuorumSet, own_nodes: &BTreeSet<NodeIndex>) -> bool {
+fn is_oversized(set: &QuorumSet, own_nodes: &BTreeSet<NodeIndex>) -> bool {
     set.collect_nodes().difference(own_nodes).count() > MAX_OUTSIDE_NODE_COUNT
 }
 

@@ -3,7 +3,7 @@
 //! A set with threshold `t` of `n` members is split by `2t - n` faulty members, so it tolerates `f = 2t - n - 1`. Its
 //! fast set has threshold `t + min(fast_margin, f)` at every level.
 //!
-//! - Safety does not depend on `fast_margin`. A fast quorum is a quorum, so unless the liars split the backbone, no
+//! - Safety does not depend on `fast_margin`. A fast quorum is a quorum, so unless the Byzantine nodes split the backbone, no
 //!   honest node accepts a conflicting entry, and every quorum contains an honest voter for the final one.
 //! - Convergence does. With at most `fast_margin` faulty members, or any tolerated ones if it is `f` or more, the honest
 //!   voters of a fast quorum are a quorum, whose durable votes make every intact node finalize. With more, on a log that
@@ -53,7 +53,7 @@ pub fn check_one_exchange(quorum_sets: &[QuorumSet]) -> Result<&QuorumSet, OneEx
 }
 
 /// Returns whether `set` requires `backbone_set` and names no backbone node elsewhere. A stricter demand on backbone
-/// nodes could keep two nodes intertwined under more liars than the fast set allows for.
+/// nodes could keep two nodes intertwined under more Byzantine nodes than the fast set allows for.
 fn is_local_extension(set: &QuorumSet, backbone_set: &QuorumSet) -> bool {
     let mut local_set = set.clone();
     local_set.inner_sets.retain(|inner| inner != backbone_set);

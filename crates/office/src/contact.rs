@@ -22,7 +22,7 @@ impl OfficeContact {
         while let Some(event) = self.0.poll_event(&mut office.node, time)? {
             match event {
                 Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
-                Event::NewsReceived => _ = office.catch_up_registry(),
+                Event::UpdatesReceived => _ = office.catch_up_registry(),
                 Event::Committed => {}
             }
         }

@@ -30,8 +30,8 @@ impl Phone {
     /// Returns the transfers that are advisable both with and without the word of any single charger.
     pub(crate) fn propose_transfers(&self, stop: Stop) -> Vec<Transfer> {
         // Where news is slow, surplus would spend longer in transit than it could gain by moving. Plans still move it.
-        let is_news_fast = self.wallet.estimate_transfer_duration_s(stop.time) <= 2 * TRANSFER_DURATION_S;
-        let moves_surplus = stop.is_purchase && is_news_fast;
+        let is_gossip_fast = self.wallet.estimate_transfer_duration_s(stop.time) <= 2 * TRANSFER_DURATION_S;
+        let moves_surplus = stop.is_purchase && is_gossip_fast;
         if !moves_surplus && self.wallet.plans.is_empty() {
             return Vec::new();
         }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Segment, SegmentWriter};
-use cowbridge_sync::{StatementCache, WantedHead};
+use cowbridge_sync::{RequestedHead, StatementCache};
 
 use crate::evidence_cache::EvidenceCache;
 use crate::record_cache::RecordCache;
@@ -28,7 +28,7 @@ pub(crate) struct Relay {
     /// Blocks that some charger has asked for by hash, oldest first.
     pub branches: VecDeque<Segment>,
     /// Newest first.
-    pub wanted_heads: Vec<WantedHead>,
+    pub requested_heads: Vec<RequestedHead>,
     pub records: RecordCache,
     pub statements: StatementCache,
     pub evidence: EvidenceCache,
@@ -58,7 +58,7 @@ impl Relay {
         &mut self.chains[log as usize]
     }
 
-    /// Returns the segments from which a wanted branch of `log` can be traced.
+    /// Returns the segments from which a requested branch of `log` can be traced.
     pub fn list_branch_candidates(&self, log: ChargerId) -> impl Iterator<Item = &Segment> + Clone {
         self.branches.iter().filter(move |segment| segment.get_log() == log).chain(self.get_chain(log).list_segments())
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use cowbridge_protocol::{Record, SegmentReader, SegmentWriter};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{StorageError, load_value, save_value};
-use cowbridge_sync::{Salt, StatementPosition, WantedHead};
+use cowbridge_sync::{RequestedHead, Salt, StatementPosition};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -32,7 +32,7 @@ struct RelayRegister {
     time: i64,
     public_records: Vec<Arc<Record>>,
     branches: ByteBuf,
-    wanted_heads: Vec<WantedHead>,
+    requested_heads: Vec<RequestedHead>,
     interest: Vec<StatementPosition>,
     evidence: EvidenceCache,
     visits: Visits,
@@ -59,7 +59,7 @@ impl Phone {
             time,
             public_records: self.region.directory.list_public_records().cloned().collect(),
             branches: SegmentWriter::encode_all(&relay.branches).into(),
-            wanted_heads: relay.wanted_heads.clone(),
+            requested_heads: relay.requested_heads.clone(),
             interest: relay.statements.summarize(time, &Salt::default()),
             evidence: relay.evidence.clone(),
             visits: relay.visits.clone(),
@@ -113,7 +113,7 @@ impl Phone {
         let (reader, relay) = (SegmentReader::new(&self.region.directory), &mut self.relay);
         relay.branches = reader.read_stored(&register.branches, |_, _| None).unwrap_or_default().into();
         relay.statements.merge_interest(&register.interest, register.time);
-        (relay.wanted_heads, relay.store.save_time) = (register.wanted_heads, register.time);
+        (relay.requested_heads, relay.store.save_time) = (register.requested_heads, register.time);
         (relay.evidence, relay.visits) = (register.evidence, register.visits);
     }
 

@@ -3,8 +3,8 @@
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, RecordNumber, Valleys};
 use cowbridge_sync::policy::{LIMITS, Share, UploadPolicy};
 use cowbridge_sync::{
-    ContactError, Link, LogPosition, MAX_WANTED_HEAD_COUNT, Message, Need, Piece, RecordSet, Salt, Sender, Summary,
-    WantedHead, trace_branch,
+    ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordSet, RequestedHead, Salt,
+    Sender, Summary, trace_branch,
 };
 
 use crate::relay::Relay;
@@ -40,7 +40,7 @@ impl Relay {
     ) -> Result<(), ContactError> {
         let (Recipient { charger, summary, salt }, window_bytes) = (recipient, link.get_window_bytes());
         self.statements.merge_interest(&summary.statements, time);
-        self.merge_wanted_heads(&summary.wanted_heads, salt);
+        self.merge_requested_heads(&summary.requested_heads, salt);
         let own_summary =
             Message::Summary(self.summarize(directory, recipient, window_bytes, time).encode(Some(summary)));
         let policy = UploadPolicy::select(summary, window_bytes, self.needs_prefix(summary, time));
@@ -61,7 +61,7 @@ impl Relay {
         flight.sort_by_key(|&(lead_minutes, _)| lead_minutes < policy.min_statement_lead_minutes);
         let urgent = flight.iter().take_while(|&&(lead_minutes, _)| lead_minutes >= policy.min_statement_lead_minutes);
         let statement_count = sender.send_statements(urgent.map(|&(_, statement)| statement), policy.statements);
-        self.send_wanted_branches(&mut sender, &summary.wanted_heads, policy.branches);
+        self.send_requested_branches(&mut sender, &summary.requested_heads, policy.branches);
         let pieces =
             plan_upload(&self.chains, directory.get_valleys(), recipient, &accused, sender.count_remaining_bytes());
         let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
@@ -79,7 +79,7 @@ impl Relay {
                 sender.send_piece(self.get_chain(piece.log), &piece, usize::MAX);
             }
         }
-        self.send_wanted_branches(&mut sender, &summary.wanted_heads, Share::ALL);
+        self.send_requested_branches(&mut sender, &summary.requested_heads, Share::ALL);
         sender.send_statements(flight[statement_count..].iter().map(|&(_, statement)| statement), Share::ALL);
         sender.finish();
         let sent_counts = lengths.iter().zip(&summary.logs).map(|(length, position)| length - position.end);
@@ -129,26 +129,29 @@ impl Relay {
         })
     }
 
-    fn send_wanted_branches(&self, sender: &mut Sender, wanted_heads: &[WantedHead], share: Share) {
+    fn send_requested_branches(&self, sender: &mut Sender, requested_heads: &[RequestedHead], share: Share) {
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(share);
-        for wanted in wanted_heads {
-            sender.send_branch(self.trace_wanted_head(wanted).0, floor_bytes);
+        for requested in requested_heads {
+            sender.send_branch(self.trace_requested_head(requested).0, floor_bytes);
         }
     }
 
-    fn merge_wanted_heads(&mut self, wanted_heads: &[WantedHead], salt: &Salt) {
-        self.wanted_heads
+    fn merge_requested_heads(&mut self, requested_heads: &[RequestedHead], salt: &Salt) {
+        self.requested_heads
             .retain(|old| !salt.compute_fingerprint(&old.claim.hash).is_multiple_of(HEAD_REQUEST_CONTACT_COUNT));
-        self.wanted_heads.retain(|old| wanted_heads.iter().all(|new| new.claim != old.claim));
-        self.wanted_heads.splice(0..0, wanted_heads.iter().copied());
-        self.wanted_heads.truncate(MAX_WANTED_HEAD_COUNT);
+        self.requested_heads.retain(|old| requested_heads.iter().all(|new| new.claim != old.claim));
+        self.requested_heads.splice(0..0, requested_heads.iter().copied());
+        self.requested_heads.truncate(MAX_REQUESTED_HEAD_COUNT);
     }
 
-    /// Returns the segments that this phone holds of a wanted branch, and the head from which the rest is missing.
-    fn trace_wanted_head(&self, wanted: &WantedHead) -> (Vec<&cowbridge_protocol::Segment>, Option<WantedHead>) {
-        let is_known = |claim: &Claim| claim.length <= wanted.floor;
-        let (segments, claim) = trace_branch(self.list_branch_candidates(wanted.log), wanted.claim, is_known);
-        (segments, (!is_known(&claim)).then_some(WantedHead { claim, ..*wanted }))
+    /// Returns the segments that this phone holds of a requested branch, and the head from which the rest is missing.
+    fn trace_requested_head(
+        &self,
+        requested: &RequestedHead,
+    ) -> (Vec<&cowbridge_protocol::Segment>, Option<RequestedHead>) {
+        let is_known = |claim: &Claim| claim.length <= requested.floor;
+        let (segments, claim) = trace_branch(self.list_branch_candidates(requested.log), requested.claim, is_known);
+        (segments, (!is_known(&claim)).then_some(RequestedHead { claim, ..*requested }))
     }
 
     fn summarize(
@@ -170,11 +173,12 @@ impl Relay {
             LogPosition { start, end, fingerprint, authorized_end, ..LogPosition::default() }
         };
         let logs = (0..).zip(&summary.logs).map(describe_log).collect();
-        let missing_heads = Vec::from_iter(self.wanted_heads.iter().map(|wanted| self.trace_wanted_head(wanted).1));
+        let missing_heads =
+            Vec::from_iter(self.requested_heads.iter().map(|requested| self.trace_requested_head(requested).1));
         let mut is_missing = missing_heads.iter().map(Option::is_some);
-        self.wanted_heads.retain(|_| is_missing.next().unwrap_or(false));
-        let is_wanted_here_too =
-            |wanted: &WantedHead| summary.wanted_heads.iter().any(|other| other.claim == wanted.claim);
+        self.requested_heads.retain(|_| is_missing.next().unwrap_or(false));
+        let is_requested_here_too =
+            |requested: &RequestedHead| summary.requested_heads.iter().any(|other| other.claim == requested.claim);
         let lagging = self.visits.select_lagging(charger, salt);
         let served = Vec::from_iter(
             lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
@@ -183,7 +187,11 @@ impl Relay {
         Summary {
             logs,
             records: self.records.list_known_numbers(),
-            wanted_heads: missing_heads.into_iter().flatten().filter(|wanted| !is_wanted_here_too(wanted)).collect(),
+            requested_heads: missing_heads
+                .into_iter()
+                .flatten()
+                .filter(|requested| !is_requested_here_too(requested))
+                .collect(),
             partition: self.partition,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
             needs,

@@ -32,7 +32,7 @@ mod wire_version;
 pub use account::{
     AccountQuery, AccountReport, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, ReissuedReceipts, ReportedClose,
 };
-pub use branch::{MAX_WANTED_HEAD_COUNT, WantedHead, trace_branch};
+pub use branch::{MAX_REQUESTED_HEAD_COUNT, RequestedHead, trace_branch};
 pub use evidence::{EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link};
 pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};

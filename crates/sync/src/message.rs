@@ -74,7 +74,7 @@ pub enum Message {
     Records(Vec<RecordRun>),
     /// Segments of the branch that the sender follows.
     Segments(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Segments that answer a [`WantedHead`](crate::WantedHead).
+    /// Segments that answer a [`RequestedHead`](crate::RequestedHead).
     Branches(#[serde(with = "serde_bytes")] Vec<u8>),
     End,
     /// In place of `Payment`, where a channel would probably be used only once.

@@ -9,7 +9,7 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::positions::{LogPosition, decode_logs, decode_statements, encode_logs, encode_statements};
-use crate::{MAX_WANTED_HEAD_COUNT, StatementPosition, WantedHead};
+use crate::{MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition};
 
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 
@@ -65,7 +65,7 @@ pub struct Summary {
     pub logs: Vec<LogPosition>,
     pub records: RecordSet,
     pub statements: Vec<StatementPosition>,
-    pub wanted_heads: Vec<WantedHead>,
+    pub requested_heads: Vec<RequestedHead>,
     /// From a charger: those against which it has evidence.
     pub convicted: Vec<ChargerId>,
     /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old entries.
@@ -95,7 +95,7 @@ pub struct WireSummary {
     pub records: Vec<(u64, u64)>,
     #[serde(with = "serde_bytes")]
     pub statements: Vec<u8>,
-    pub wanted_heads: Vec<WantedHead>,
+    pub requested_heads: Vec<RequestedHead>,
     pub convicted: Vec<ChargerId>,
     pub lag_entry_count: u32,
     pub priority_logs: Vec<ChargerId>,
@@ -159,7 +159,7 @@ impl Summary {
             logs: encode_logs(&self.logs, reference),
             records: encode_runs(&self.records),
             statements: encode_statements(&self.statements),
-            wanted_heads: self.wanted_heads.clone(),
+            requested_heads: self.requested_heads.clone(),
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
             priority_logs: self.priority_logs.clone(),
@@ -174,7 +174,7 @@ impl Summary {
 
     pub fn decode(wire: WireSummary, reference: Option<&Summary>) -> Result<Self, DecodeError> {
         for (field, count, maximum) in [
-            ("wanted_head_count", wire.wanted_heads.len(), MAX_WANTED_HEAD_COUNT),
+            ("requested_head_count", wire.requested_heads.len(), MAX_REQUESTED_HEAD_COUNT),
             ("convicted_count", wire.convicted.len(), MAX_CHARGER_COUNT),
             ("priority_log_count", wire.priority_logs.len(), MAX_PRIORITY_LOG_COUNT),
             ("out_of_order_run_count", wire.out_of_order_blocks.len(), MAX_OUT_OF_ORDER_BLOCK_COUNT),
@@ -186,7 +186,7 @@ impl Summary {
             logs: decode_logs(&wire.logs, reference)?,
             records: decode_runs(&wire.records)?,
             statements: decode_statements(&wire.statements)?,
-            wanted_heads: wire.wanted_heads,
+            requested_heads: wire.requested_heads,
             convicted: wire.convicted,
             lag_entry_count: wire.lag_entry_count,
             priority_logs: wire.priority_logs,

@@ -12,13 +12,13 @@ use crate::two_exchanges::get_forked_heads;
 const ZERO_MARGIN_RULE: Rule = Rule::OneExchange { fast_margin: 0 };
 
 #[test]
-fn liar_beyond_the_margin_breaks_no_safety_invariant() {
+fn byzantine_node_beyond_the_margin_breaks_no_safety_invariant() {
     let system = create_backbone_system(ZERO_MARGIN_RULE, get_forked_heads()).with_office(QuorumSet::new_flat(3, 0..4));
     check_safety_exhaustively(system, &[FINALITY, EARLY_FINALITY, SWITCH_THEN_FINALITY]);
 }
 
 #[test]
-fn liar_beyond_the_margin_breaks_convergence_with_or_without_a_fork() {
+fn byzantine_node_beyond_the_margin_breaks_convergence_with_or_without_a_fork() {
     for heads in ["a b", "a"] {
         find_counterexample(create_backbone_system(ZERO_MARGIN_RULE, heads), CONVERGENCE);
     }
@@ -31,20 +31,20 @@ fn checker_rejects_an_office_whose_quorums_need_not_overlap_the_voters() {
 }
 
 /// Runs the default plan, 30 of 47 with a margin of 9. Just enough honest members for a fast quorum vote for `a`, and
-/// the others for `b`. The liars show their votes for `a` to node 0 alone. Returns the honest members' final heads.
-fn run_default_backbone(liar_count: usize) -> Vec<Head> {
+/// the others for `b`. The Byzantine nodes show their votes for `a` to node 0 alone. Returns the honest members' final heads.
+fn run_default_backbone(byzantine_node_count: usize) -> Vec<Head> {
     let (backbone_set, fast_margin, fast_threshold) = (QuorumSet::new_flat(30, 0..47), 9, 39);
     let [a, b] = Head::parse_list("a b")[..] else { unreachable!("the list has two heads") };
-    let mut nodes = vec![Node::new(); 47 - liar_count];
+    let mut nodes = vec![Node::new(); 47 - byzantine_node_count];
     for (index, node) in nodes.iter_mut().enumerate() {
-        node.receive_entries(if index + liar_count < fast_threshold { a } else { b });
+        node.receive_entries(if index + byzantine_node_count < fast_threshold { a } else { b });
     }
-    let deliver_statements = |nodes: &mut [Node], index: usize, liar_statement: Statement| {
+    let deliver_statements = |nodes: &mut [Node], index: usize, byzantine_node_statement: Statement| {
         let mut federation = Federation::new(Some(index as NodeIndex), backbone_set.clone());
         federation.enable_one_exchange(fast_margin);
         (0..47).for_each(|member| _ = federation.declare_quorum_set(member, &backbone_set));
         let mut view = Vec::from_iter(nodes.iter().map(Node::get_statement));
-        view.resize(47, liar_statement);
+        view.resize(47, byzantine_node_statement);
         nodes[index].receive_statements(Rule::OneExchange { fast_margin }, index as NodeIndex, &federation, &view);
     };
     deliver_statements(&mut nodes, 0, Statement { voted: a, ..Statement::EMPTY });
@@ -59,15 +59,15 @@ fn run_default_backbone(liar_count: usize) -> Vec<Head> {
 }
 
 #[test]
-fn default_backbone_converges_with_nine_liars() {
+fn default_backbone_converges_with_nine_byzantine_nodes() {
     let final_heads = run_default_backbone(9);
     assert_eq!(final_heads, vec![final_heads[0]; 38]);
 }
 
 #[test]
-fn default_backbone_leaves_an_entry_final_at_one_member_with_ten_to_twelve_liars() {
-    for liar_count in 10..=12 {
-        assert_eq!(run_default_backbone(liar_count)[1..], vec![Head::EMPTY; 46 - liar_count]);
+fn default_backbone_leaves_an_entry_final_at_one_member_with_ten_to_twelve_byzantine_nodes() {
+    for byzantine_node_count in 10..=12 {
+        assert_eq!(run_default_backbone(byzantine_node_count)[1..], vec![Head::EMPTY; 46 - byzantine_node_count]);
     }
 }
 

@@ -87,16 +87,18 @@ fn federation_matches_enumeration_after_every_declaration() {
 }
 
 #[test]
-fn fast_quorum_without_tolerated_liars_satisfies_the_original_set() {
+fn fast_quorum_without_tolerated_byzantine_nodes_satisfies_the_original_set() {
     for (seed, fast_margin) in (0..200).flat_map(|seed| [(seed, 1), (seed, FULL_FAST_MARGIN)]) {
         let set = generate_backbone_set(&mut ChaCha8Rng::seed_from_u64(seed), 8);
         let fast_set = set.derive_fast_set(fast_margin).unwrap();
-        for liars in (0..256).filter(|liars: &NodeSet| liars.count_ones() <= fast_margin) {
-            let is_split = (0..256).any(|side| is_satisfied(&set, side | liars) && is_satisfied(&set, !side | liars));
+        for byzantine_nodes in (0..256).filter(|byzantine_nodes: &NodeSet| byzantine_nodes.count_ones() <= fast_margin)
+        {
+            let is_split = (0..256)
+                .any(|side| is_satisfied(&set, side | byzantine_nodes) && is_satisfied(&set, !side | byzantine_nodes));
             let mut fast_quorums = (0..256).filter(|&nodes| is_satisfied(&fast_set, nodes));
             assert!(
-                is_split || fast_quorums.all(|nodes| is_satisfied(&set, nodes & !liars)),
-                "seed={seed} fast_margin={fast_margin} liars={liars:#b}"
+                is_split || fast_quorums.all(|nodes| is_satisfied(&set, nodes & !byzantine_nodes)),
+                "seed={seed} fast_margin={fast_margin} byzantine_nodes={byzantine_nodes:#b}"
             );
         }
     }

@@ -1,4 +1,4 @@
-//! Seeded random runs of systems too large to enumerate: 4 to 8 nodes, up to 2 liars, logs of up to 3 entries.
+//! Seeded random runs of systems too large to enumerate: 4 to 8 nodes, up to 2 Byzantine nodes, logs of up to 3 entries.
 
 use cowbridge_fba::{FULL_FAST_MARGIN, NodeIndex, QuorumSet, check_one_exchange};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -9,7 +9,7 @@ use crate::generators::{generate_backbone_set, generate_quorum_set};
 use crate::is_large_run;
 use crate::model::{
     AGREEMENT, Action, CONVERGENCE, Condition, EARLY_FINALITY, FINALITY, INVARIANTS, Node, Rule, SINGLE_VOTE,
-    SWITCH_THEN_FINALITY, Statement, System, is_split_by_liars,
+    SWITCH_THEN_FINALITY, Statement, System, is_split_by_byzantine_nodes,
 };
 use crate::one_exchange::{FULL_MARGIN_RULE, require_both};
 
@@ -56,28 +56,29 @@ fn generate_wide_backbone_sets(_: &mut ChaCha8Rng, node_count: NodeIndex) -> Vec
 struct Run {
     system: System,
     states: Vec<Vec<Node>>,
-    /// The backbone has more liars than the fast margin covers, so convergence is not promised.
+    /// The backbone has more Byzantine nodes than the fast margin covers, so convergence is not promised.
     exceeds_margin: bool,
 }
 
-/// Returns the system of `seed` and every state of one run: random steps, then fair delivery with silent liars.
+/// Returns the system of `seed` and every state of one run: random steps, then fair delivery with silent Byzantine nodes.
 fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> Run {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let (node_count, liar_count) = (random.random_range(4..=8), random.random_range(0..=2));
-    let honest_count = node_count - liar_count;
+    let (node_count, byzantine_node_count) = (random.random_range(4..=8), random.random_range(0..=2));
+    let honest_count = node_count - byzantine_node_count;
     let sets = generate_sets(&mut random, node_count as NodeIndex);
-    let mut system = System::new(rule, &sets[..honest_count], liar_count, HEADS);
+    let mut system = System::new(rule, &sets[..honest_count], byzantine_node_count, HEADS);
     let mut exceeds_margin = false;
     if let Rule::OneExchange { fast_margin } = rule
         && let Ok(backbone_set) = check_one_exchange(&sets)
     {
-        system.office_set = Some(backbone_set.clone()).filter(|set| !is_split_by_liars(set, honest_count));
+        system.office_set = Some(backbone_set.clone()).filter(|set| !is_split_by_byzantine_nodes(set, honest_count));
         exceeds_margin = backbone_set.collect_nodes().range(honest_count as NodeIndex..).count() > fast_margin as usize
             && backbone_set.derive_fast_set(fast_margin) != backbone_set.derive_fast_set(FULL_FAST_MARGIN);
     } else if rule == FULL_MARGIN_RULE {
-        // Beside arbitrary sets, a node with a fast set is owed the guarantees while that set tolerates the liars.
+        // Beside arbitrary sets, a node with a fast set is owed the guarantees while that set tolerates the Byzantine nodes.
         let is_covered = |&node: &usize| {
-            sets[node].derive_fast_set(FULL_FAST_MARGIN).is_err() || !is_split_by_liars(&sets[node], honest_count)
+            sets[node].derive_fast_set(FULL_FAST_MARGIN).is_err()
+                || !is_split_by_byzantine_nodes(&sets[node], honest_count)
         };
         system.intertwined_pairs.retain(|(left, right)| is_covered(left) && is_covered(right));
         system.intact_sets.retain(|nodes| nodes.iter().all(is_covered));
@@ -166,7 +167,7 @@ fn one_exchange_holds_with_owners_who_pick_their_own_sets() {
     check_random_runs(FULL_MARGIN_RULE, generate_owner_sets);
 }
 
-/// 5 of 7 is the smallest backbone that tolerates more liars than a margin of 1.
+/// 5 of 7 is the smallest backbone that tolerates more Byzantine nodes than a margin of 1.
 #[test]
 fn one_exchange_is_safe_beyond_its_margin_and_converges_within_it() {
     check_random_runs(Rule::OneExchange { fast_margin: 0 }, generate_backbone_sets);

@@ -29,14 +29,14 @@ fn create_symmetric_system(rule: Rule) -> System {
 }
 
 #[test]
-fn three_of_four_agree_and_converge_despite_a_liar() {
+fn three_of_four_agree_and_converge_despite_a_byzantine_node() {
     let system = create_symmetric_system(Rule::TwoExchanges);
     assert_eq!(system.intact_sets, [[0, 1, 2]]);
     check_exhaustively(system, &[FINALITY, SWITCH_THEN_FINALITY]);
 }
 
 #[test]
-fn unequal_nested_slices_agree_and_converge_despite_a_liar() {
+fn unequal_nested_slices_agree_and_converge_despite_a_byzantine_node() {
     let nested = QuorumSet { threshold: 2, validators: vec![0], inner_sets: vec![QuorumSet::new_flat(1, [1, 3])] };
     let sets = [QuorumSet::new_flat(2, [1, 2, 3]), QuorumSet::new_flat(1, [0, 2]), nested];
     let system = System::new(Rule::TwoExchanges, &sets, 1, get_forked_heads());
@@ -45,7 +45,7 @@ fn unequal_nested_slices_agree_and_converge_despite_a_liar() {
 }
 
 #[test]
-fn intact_nodes_converge_beside_a_node_that_a_liar_blocks() {
+fn intact_nodes_converge_beside_a_node_that_a_byzantine_node_blocks() {
     let sets = [QuorumSet::new_flat(1, [1]), QuorumSet::new_flat(1, [0, 2]), QuorumSet::new_flat(2, [0, 3])];
     let system = System::new(Rule::TwoExchanges, &sets, 1, get_forked_heads());
     assert_eq!(system.intact_sets, [[0, 1]]);
@@ -53,7 +53,7 @@ fn intact_nodes_converge_beside_a_node_that_a_liar_blocks() {
 }
 
 #[test]
-fn intertwined_nodes_agree_although_a_liar_blocks_them_all() {
+fn intertwined_nodes_agree_although_a_byzantine_node_blocks_them_all() {
     let system = create_blocked_system(Rule::TwoExchanges);
     assert_eq!((system.intertwined_pairs.len(), system.intact_sets.len()), (3, 0));
     check_exhaustively(system, &[FINALITY, SWITCH_THEN_FINALITY]);
@@ -67,7 +67,7 @@ fn nodes_intertwined_through_another_slice_agree() {
 }
 
 #[test]
-fn intertwined_nodes_agree_despite_two_liars() {
+fn intertwined_nodes_agree_despite_two_byzantine_nodes() {
     let sets = vec![QuorumSet::new_flat(4, 0..5); 3];
     let system = System::new(Rule::TwoExchanges, &sets, 2, "a b");
     assert_eq!((system.intertwined_pairs.len(), system.intact_sets.len()), (3, 0));

@@ -14,7 +14,7 @@ use cowbridge_protocol::{
     Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter, Side, TopUpRequest,
 };
 use cowbridge_storage::MemoryDisk;
-use cowbridge_sync::{LogPosition, Message, Need, RecordSet, StatementPosition, Summary, WantedHead, pack_records};
+use cowbridge_sync::{LogPosition, Message, Need, RecordSet, RequestedHead, StatementPosition, Summary, pack_records};
 
 use super::values::{generate_bytes, generate_list, generate_number, generate_operation, generate_quorum_set};
 use crate::{Branch, Cooperative, Founding, UniformDraft, derive_key};
@@ -291,10 +291,10 @@ impl Adversary {
                 ..StatementPosition::default()
             })
         })?;
-        summary.wanted_heads = generate_list(input, 3, |input| {
+        summary.requested_heads = generate_list(input, 3, |input| {
             let (log, claim) = self.select_claim(input)?;
             let log = if input.int_in_range(0..=7)? == 7 { generate_number(input)? } else { log };
-            Ok(WantedHead { log, claim, floor: generate_number(input)? })
+            Ok(RequestedHead { log, claim, floor: generate_number(input)? })
         })?;
         summary.needs = generate_list(input, 3, |input| {
             Ok(Need {

@@ -8,13 +8,13 @@ use crate::replica::{Damage, LANE_COUNT, Log};
 
 impl Round<'_> {
     /// Applies the voting rules until nothing changes. The result is in memory only: see [`crate::Node::commit`].
-    pub fn settle(&mut self) {
+    pub fn run_voting_rules(&mut self) {
         if let Some(own_log) = self.replica.get_own_log()
             && !self.store.restore_tail(own_log, self.replica)
         {
             self.evidence.halt_signing("another history", self.store);
         }
-        self.update_settled_lengths();
+        self.update_claimed_accepted_lengths();
         self.replica.wake_blocked_logs();
         // A dependency that is present and does not match wakes its log once, so only new finality repeats the loop.
         loop {
@@ -56,8 +56,8 @@ impl Round<'_> {
         }
     }
 
-    /// Raises each log's settled length to what a blocking set claims, so that at least one honest member does.
-    pub(super) fn update_settled_lengths(&mut self) {
+    /// Raises each log's claimed accepted length to what a blocking set claims, so that at least one honest member does.
+    pub(super) fn update_claimed_accepted_lengths(&mut self) {
         self.consensus
             .committees
             .list_committees_mut()
@@ -165,7 +165,7 @@ impl Round<'_> {
             .max(own_length.unwrap_or(0));
         let has_grown = self.replica.check_entries(id, trusted_length);
         let log = self.replica.get_log_mut(id);
-        let (checked, is_invalid) = (log.get_checked(), matches!(log.obstacle, Some(Rejection::Invalid(_))));
+        let (checked, is_invalid) = (log.get_checked(), matches!(log.rejection, Some(Rejection::Invalid(_))));
         log.ballot.accept(acceptable_length.min(checked));
         log.unrecovered_vote.take_if(|_| log.ballot.get_voted() <= log.ballot.get_accepted());
         if checked > log.ballot.get_voted() && log.can_claim_vote() && self.replica.get_own_log().is_some() {

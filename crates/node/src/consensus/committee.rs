@@ -118,7 +118,7 @@ impl Committee {
             let old_member = old_indexes.get(id as usize).and_then(|&index| old_members.get_mut(usize::from(index)));
             has_new_member |= old_member.is_none();
             let mut member = old_member.map(|(_, member)| std::mem::take(member)).unwrap_or_default();
-            member.is_peripheral = self.get_federation().is_peripheral(id);
+            member.is_non_core = self.get_federation().is_non_core(id);
             self.member_indexes.resize(id as usize, u16::MAX);
             self.member_indexes.push(self.members.len() as u16);
             self.members.push((id, member));
@@ -266,7 +266,7 @@ impl Committee {
         if !std::mem::take(&mut self.has_unverified_statements) && !replica.is_dirty(self.valley) {
             return;
         }
-        let is_eager = is_voter || self.get_federation().has_peripheral_members();
+        let is_eager = is_voter || self.get_federation().has_non_core_members();
         let mut ranges = Side::BOTH.map(|_| Vec::new());
         for batch in 0..replica.count_batches(self.valley) {
             let ceilings = if is_eager { [[u32::MAX; LANE_COUNT]; 2] } else { self.find_finalizable_lengths(batch) };

@@ -167,15 +167,15 @@ impl Committees {
         }
     }
 
-    /// Requests the statements of every member. With `defers_peripheral`, peripheral ones get a low priority.
-    pub fn request_statements(&mut self, replica: &Replica, defers_peripheral: bool, time: i64) {
+    /// Requests the statements of every member. With `defers_peripheral`, non-core ones get a low priority.
+    pub fn request_statements(&mut self, replica: &Replica, defers_non_core: bool, time: i64) {
         let mut is_requested = vec![false; replica.count_logs() as usize];
         for committee in &self.committees {
             // A Byzantine node's quorum set can name chargers that do not exist.
             for (id, latest) in
                 committee.list_members().filter(|(id, _)| replica.get_directory().get_charger(*id).is_some())
             {
-                let is_weak = defers_peripheral && committee.get_federation().is_peripheral(id);
+                let is_weak = defers_non_core && committee.get_federation().is_non_core(id);
                 let request = if is_weak { StatementCache::note_weak_interest } else { StatementCache::note_interest };
                 if is_weak || !std::mem::replace(&mut is_requested[id as usize], true) {
                     request(&mut self.statements, id, Scope::Primary, time);

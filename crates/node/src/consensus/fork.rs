@@ -2,7 +2,7 @@
 //!
 //! A forked log may be final elsewhere on a branch that this node never saw. So the node fetches, by hash, every head
 //! that a member of its possible quorums has backed, and switches to one that passes the accept rule. It keeps nothing
-//! that no member's latest statement leads to, so a liar's supply of branches costs it nothing.
+//! that no member's latest statement leads to, so a Byzantine node's supply of branches costs it nothing.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cowbridge_fba::Terms;
 use cowbridge_ledger::{Chain, LogState};
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Hash, Segment, Side, Statement, ValleyIndex};
-use cowbridge_sync::{WantedHead, trace_branch};
+use cowbridge_sync::{RequestedHead, trace_branch};
 
 use super::Round;
 use crate::{AppliedEntry, Replica};
@@ -27,7 +27,7 @@ pub(super) struct Fork {
     /// Whole blocks that are not on the followed branch.
     pub segments: Vec<Segment>,
     /// Heads that cannot be traced back to the followed branch yet, with the side that claimed them.
-    pub wanted: BTreeSet<(std::cmp::Reverse<Side>, WantedHead)>,
+    pub requested: BTreeSet<(std::cmp::Reverse<Side>, RequestedHead)>,
     /// Each member's last traced claim, in case it goes on to back another branch.
     pub witnesses: BTreeMap<(ChargerId, Side), (Claim, Arc<Statement>)>,
 }
@@ -107,7 +107,7 @@ impl Round<'_> {
             claims.retain(|foreign| log.ballot.is_stopped() || foreign.claim.length <= log.held);
             let mut fork = self.consensus.forks.remove(&id).unwrap_or_default();
             self.resolve_fork(id, &mut fork, claims);
-            if !(fork.segments.is_empty() && fork.wanted.is_empty()) {
+            if !(fork.segments.is_empty() && fork.requested.is_empty()) {
                 self.consensus.forks.insert(id, fork);
             }
         }
@@ -121,13 +121,13 @@ impl Round<'_> {
             traces.entry(claim).or_insert_with(|| trace_claim(self.replica, id, fork, claim, &mut used_heads));
         }
         fork.segments.retain(|segment| used_heads.contains(&segment.get_head().value.hash));
-        fork.wanted.clear();
+        fork.requested.clear();
         let mut backed_branches = BTreeMap::new();
         for ForeignClaim { statement, side, claim } in &claims {
             match &traces[claim] {
                 Trace::Complete(branch) => _ = backed_branches.insert((statement.signer, *side), branch),
                 &Trace::Incomplete(claim) => {
-                    _ = fork.wanted.insert((std::cmp::Reverse(*side), WantedHead { log: id, claim, floor }))
+                    _ = fork.requested.insert((std::cmp::Reverse(*side), RequestedHead { log: id, claim, floor }))
                 }
                 Trace::Dead => {}
             }
@@ -240,7 +240,7 @@ impl Round<'_> {
             (None, _) => {}
         }
         log.archived.truncate(chain.get_run_start() / BLOCK_LENGTH);
-        (log.held, log.chain, log.state, log.notices, log.obstacle) = (chain.get_end(), chain, state, notices, None);
+        (log.held, log.chain, log.state, log.notices, log.rejection) = (chain.get_end(), chain, state, notices, None);
         fork.segments.extend(dropped);
         self.consensus.committees.truncate_backing(id, branch.common_length, self.replica);
         self.store.require_snapshot();

@@ -26,7 +26,7 @@ impl Round<'_> {
     /// See [`Node::receive_segments`](crate::Node::receive_segments).
     pub fn receive_segments(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
         let (segments, invalid_count) = self.verify_segments(bytes)?;
-        self.update_settled_lengths();
+        self.update_claimed_accepted_lengths();
         for segment in &segments {
             self.insert_segment(segment);
             // The blocks of a convicted log may lie on any branch.

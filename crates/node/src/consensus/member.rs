@@ -12,7 +12,7 @@ use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere};
 
 const MAX_PENDING_COUNT: usize = 6;
-/// For a peripheral member or a large statement, only the oldest and the newest stay.
+/// For a non-core member or a large statement, only the oldest and the newest stay.
 const REDUCED_PENDING_COUNT: usize = 2;
 /// Exceeds an honest statement on every log at full size.
 const LARGE_STATEMENT_BYTES: usize = 32 * 1_024;
@@ -66,9 +66,9 @@ pub(super) struct UsefulRange {
 
 #[derive(Default)]
 pub(super) struct Member {
-    /// See [`cowbridge_fba::Federation::is_peripheral`]. Such a member gets no witnesses for its digests, which could
+    /// See [`cowbridge_fba::Federation::is_non_core`]. Such a member gets no witnesses for its digests, which could
     /// each pin a statement.
-    pub is_peripheral: bool,
+    pub is_non_core: bool,
     /// With the sections that cover the valley.
     latest: Option<(Arc<Statement>, Range<u16>)>,
     /// Newest first.
@@ -105,7 +105,7 @@ impl Member {
         valleys: &Valleys,
         valley: ValleyIndex,
     ) {
-        let is_reduced = self.is_peripheral || statement.as_bytes().len() > LARGE_STATEMENT_BYTES;
+        let is_reduced = self.is_non_core || statement.as_bytes().len() > LARGE_STATEMENT_BYTES;
         while self.pending.len() >= if is_reduced { REDUCED_PENDING_COUNT } else { MAX_PENDING_COUNT } {
             // The oldest stays, because entries catch up with it first. Of the others, evict the one whose neighbours
             // are closest in time, so that verified lengths advance in even steps.
@@ -218,7 +218,7 @@ impl Member {
                     let Backing { verified, witness, .. } = &mut self.backings[log_index / LANE_COUNT][side as usize];
                     if length > verified[log_index % LANE_COUNT] {
                         (verified[log_index % LANE_COUNT], has_grown) = (length, true);
-                        if !self.is_peripheral
+                        if !self.is_non_core
                             && !witness.as_ref().is_some_and(|held| Arc::ptr_eq(held, &pending.statement))
                         {
                             *witness = Some(pending.statement.clone());

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use cowbridge_fba::{QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Scope, Segment, Side};
 use cowbridge_storage::StorageError;
-use cowbridge_sync::{Salt, StatementCache, StatementPosition, WantedHead};
+use cowbridge_sync::{RequestedHead, Salt, StatementCache, StatementPosition};
 
 pub(crate) use self::committee::Committee;
 use self::committees::Committees;
@@ -31,7 +31,7 @@ use crate::evidence::EvidenceStore;
 use crate::store::Store;
 use crate::{Identity, Replica};
 
-/// How far a log may run ahead of what has been checked or settled. It bounds what a liar can make a node store behind
+/// How far a log may run ahead of what has been checked or claimed as accepted. It bounds what a Byzantine node can make a node store behind
 /// an entry that stays pending.
 const MAX_UNCHECKED_ENTRY_COUNT: u32 = 4_096;
 
@@ -92,8 +92,8 @@ impl Consensus {
     }
 
     /// Lists the claimed heads that cannot be traced yet: accepted ones first, and otherwise rotated by `salt`.
-    pub fn list_wanted_heads(&self, salt: &Salt) -> impl Iterator<Item = WantedHead> {
-        let mut heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.wanted).copied());
+    pub fn list_requested_heads(&self, salt: &Salt) -> impl Iterator<Item = RequestedHead> {
+        let mut heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.requested).copied());
         let rotation = salt.select_index(heads.len());
         heads.rotate_left(rotation);
         heads.sort_by_key(|&(side, _): &(Reverse<Side>, _)| side);
@@ -102,8 +102,8 @@ impl Consensus {
 
     pub fn request_statements(&mut self, replica: &Replica, time: i64) {
         // Entries are worth more to a node that lags than hundreds of statements.
-        let defers_peripheral = self.stall_checkpoint.is_stalled() && replica.count_lag_entries() > 0;
-        self.committees.request_statements(replica, defers_peripheral, time);
+        let defers_non_core = self.stall_checkpoint.is_stalled() && replica.count_lag_entries() > 0;
+        self.committees.request_statements(replica, defers_non_core, time);
     }
 
     pub fn summarize_statements(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
@@ -129,7 +129,7 @@ impl Consensus {
     /// Returns whether the node takes no more entries of this log for now.
     pub fn is_log_closed(&self, id: ChargerId, replica: &Replica, evidence: &EvidenceStore) -> bool {
         let log = replica.get_log(id);
-        let needed_length = log.settled.max(log.ballot.get_backed());
+        let needed_length = log.claimed_accepted_length.max(log.ballot.get_backed());
         if log.held >= needed_length.max(log.get_checked()) + MAX_UNCHECKED_ENTRY_COUNT {
             return true;
         }

@@ -1,8 +1,8 @@
-//! Decides whether to follow wide quorum sets.
+//! Decides whether to follow oversized quorum sets.
 //!
-//! One liar's quorum set can name a thousand chargers, whose statements would fill windows and memory. So a node
-//! ignores such peripheral members until it has *stalled*: for days, its core members have backed entries that wait
-//! only for the slices of wide sets. It follows them until the core alone has caught up. Ignoring a member can only
+//! One Byzantine node's quorum set can name a thousand chargers, whose statements would fill windows and memory. So a node
+//! ignores such non-core members until it has *stalled*: for days, its core members have backed entries that wait
+//! only for the slices of oversized sets. It follows them until the core alone has caught up. Ignoring a member can only
 //! hide a quorum, so a wrong clock or a lost checkpoint costs time or bytes, and never safety.
 
 use cowbridge_protocol::{ChargerId, Side};
@@ -28,7 +28,7 @@ pub(super) struct StallCheckpoint {
     failed_check_count: u32,
 }
 
-/// A length that a quorum would have backed if every wide set were satisfied.
+/// A length that a quorum would have backed if every oversized set were satisfied.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 struct Target {
     log: ChargerId,
@@ -95,7 +95,7 @@ impl Round<'_> {
             .committees
             .list_committees()
             .iter()
-            .filter(|committee| committee.get_federation().has_peripheral_members())
+            .filter(|committee| committee.get_federation().has_non_core_members())
         {
             for (batch, logs) in valleys.get_valley(committee.get_valley()).logs.chunks(LANE_COUNT).enumerate() {
                 for side in Side::BOTH {
@@ -132,7 +132,7 @@ impl Round<'_> {
         })
     }
 
-    /// Returns a function that gives what a member has backed, or 0 for a peripheral one. An accept counts as a vote too.
+    /// Returns a function that gives what a member has backed, or 0 for a non-core one. An accept counts as a vote too.
     fn read_core_lengths(&self, committee: &Committee, batch: usize, side: Side) -> impl Fn(ChargerId) -> Lanes {
         let [voted, accepted, finalized] = [Log::get_voted, Log::get_accepted, Log::get_finalized]
             .map(|get_length| self.replica.collect_lanes(committee.get_valley(), batch, get_length));
@@ -144,7 +144,7 @@ impl Round<'_> {
                 std::array::from_fn(|lane| verified[lane].max(claimed[lane].min(passed_lengths[lane])))
             };
             match side {
-                _ if committee.get_federation().is_peripheral(id) => Lanes::default(),
+                _ if committee.get_federation().is_non_core(id) => Lanes::default(),
                 Side::Accepted => get_backed(side, accepted, finalized),
                 Side::Voted => combine_lanes(
                     &get_backed(side, voted, accepted),

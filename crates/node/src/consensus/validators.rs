@@ -96,7 +96,7 @@ impl Validators {
     pub(super) fn follow_oversized_sets(&mut self, follows_them: bool) -> bool {
         self.succession
             .list_federations_mut()
-            .for_each(|(_, federation)| _ = federation.follow_wide_sets(follows_them));
+            .for_each(|(_, federation)| _ = federation.follow_oversized_sets(follows_them));
         std::mem::replace(&mut self.follows_oversized_sets, follows_them) != follows_them
     }
 
@@ -195,7 +195,7 @@ fn build_succession<'a>(
 ) -> Succession {
     let build_plan = |followed: &FollowedPlan| {
         let mut federation = followed.rule.build_federation(replica.get_own_log());
-        federation.follow_wide_sets(follows_oversized_sets);
+        federation.follow_oversized_sets(follows_oversized_sets);
         PlanFederation { plan: followed.plan, is_open: followed.is_open, federation }
     };
     Succession::new(plans.map(build_plan).collect())

@@ -128,8 +128,8 @@ impl EvidenceStore {
     /// become final, and other chargers need those before it to confirm the accusation.
     pub fn find_useful_length(&self, id: ChargerId, replica: &Replica) -> u32 {
         let log = replica.get_log(id);
-        let is_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && self.is_convicted(id);
-        if is_invalid { log.held.min(log.get_settled().max(log.get_checked() + 1)) } else { log.held }
+        let is_invalid = matches!(log.rejection, Some(Rejection::Invalid(_))) && self.is_convicted(id);
+        if is_invalid { log.held.min(log.get_claimed_accepted().max(log.get_checked() + 1)) } else { log.held }
     }
 
     /// See [`Node::is_in_good_standing`](crate::Node::is_in_good_standing).

@@ -1,4 +1,4 @@
-//! Receipts for entries that the replica lacks. A liar can sign two receipts for one sequence number and release
+//! Receipts for entries that the replica lacks. A Byzantine node can sign two receipts for one sequence number and release
 //! neither entry; the receipts are then the only evidence of the fork.
 
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use cowbridge_protocol::{ChargerId, Directory, Proof, Receipt, ReceiptCommitment
 
 use crate::Replica;
 
-/// Per log, so that a liar's receipts displace only its own. The lowest sequence numbers stay.
+/// Per log, so that a Byzantine node's receipts displace only its own. The lowest sequence numbers stay.
 const MAX_RECEIPT_COUNT: usize = 64;
 
 /// Indexed by log and sequence number. In memory only: a phone repeats a receipt until its entry has arrived.

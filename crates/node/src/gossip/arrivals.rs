@@ -1,4 +1,4 @@
-//! When news reached this node. Phones take the latest arrivals first: whatever came here last has had the least time
+//! When updates reached this node. Phones take the latest arrivals first: whatever came here last has had the least time
 //! to reach the next charger.
 
 use std::collections::VecDeque;
@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use crate::Replica;
 use crate::replica::HORIZON_S;
 
-const QUIET_INTERVAL_S: i64 = 2 * 3_600;
+const LOW_TRAFFIC_INTERVAL_S: i64 = 2 * 3_600;
 const MIN_INTERVAL_S: i64 = 1_800;
 /// Snapshots of a given age are kept at most this fraction of that age apart.
 const INTERVAL_DIVISOR: i64 = 3;
@@ -51,8 +51,8 @@ impl Arrivals {
     }
 
     /// Returns whether so few phones come here that the node matters little as a relay.
-    pub fn is_quiet(&self) -> bool {
-        self.mean_interval_s > QUIET_INTERVAL_S
+    pub fn is_low_traffic(&self) -> bool {
+        self.mean_interval_s > LOW_TRAFFIC_INTERVAL_S
     }
 
     /// Returns held lengths of the past with their ages in seconds, newest first.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Evidence};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS};
-use cowbridge_sync::{LogPosition, Message, Piece, Salt, Sender, Summary, WantedHead, trace_branch};
+use cowbridge_sync::{LogPosition, Message, Piece, RequestedHead, Salt, Sender, Summary, trace_branch};
 
 use super::Offer;
 use super::download_plan::{Inventory, LogOffer, ValleyOffer, plan_download, plan_requested_entries};
@@ -32,7 +32,10 @@ impl Offer<'_> {
         let flight = self.consensus.get_statements().plan_flight(&phone.statements, salt, window_bytes);
         let statement_count = sender.send_statements(flight.iter().map(|&(_, statement)| statement), policy.statements);
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);
-        phone.wanted_heads.iter().for_each(|wanted| self.send_wanted_branch(&mut sender, wanted, floor_bytes));
+        phone
+            .requested_heads
+            .iter()
+            .for_each(|requested| self.send_requested_branch(&mut sender, requested, floor_bytes));
 
         let (inventory, budget_bytes) = (self.take_inventory(phone, salt), sender.allot_bytes(policy.latest_entries));
         let (pieces, mut sent_starts) =
@@ -89,7 +92,7 @@ impl Offer<'_> {
             is_nearby: committee.is_nearby(),
         };
         let find_unique_start =
-            |log: &crate::replica::Log| log.get_settled().max(log.held.saturating_sub(BLOCK_LENGTH));
+            |log: &crate::replica::Log| log.get_claimed_accepted().max(log.held.saturating_sub(BLOCK_LENGTH));
         Inventory {
             logs: ids.map(describe_log).collect(),
             own_suffix: replica.get_own_log().map(|id| (id, find_unique_start(replica.get_log(id)))),
@@ -112,14 +115,14 @@ impl Offer<'_> {
         sender.send_records(needed.into_iter().flatten(), read_record, &mut cached, budget_bytes);
     }
 
-    fn send_wanted_branch(&self, sender: &mut Sender, wanted: &WantedHead, floor_bytes: usize) {
-        let id = wanted.log;
-        let is_known = |claim: &Claim| claim.length <= wanted.floor || self.replica.holds_claim(id, claim);
+    fn send_requested_branch(&self, sender: &mut Sender, requested: &RequestedHead, floor_bytes: usize) {
+        let id = requested.log;
+        let is_known = |claim: &Claim| claim.length <= requested.floor || self.replica.holds_claim(id, claim);
         let candidates = self.consensus.list_fork_segments(id);
-        let (segments, base) = trace_branch(candidates.iter(), wanted.claim, is_known);
+        let (segments, base) = trace_branch(candidates.iter(), requested.claim, is_known);
         sender.send_branch(segments, floor_bytes);
-        if base.length > wanted.floor && self.replica.holds_claim(id, &base) {
-            for block in (wanted.floor / BLOCK_LENGTH..base.length.div_ceil(BLOCK_LENGTH)).rev() {
+        if base.length > requested.floor && self.replica.holds_claim(id, &base) {
+            for block in (requested.floor / BLOCK_LENGTH..base.length.div_ceil(BLOCK_LENGTH)).rev() {
                 if sender.count_remaining_bytes() <= floor_bytes {
                     break;
                 }

@@ -1,6 +1,6 @@
 //! What the node tells a phone that it holds and lacks.
 
-use cowbridge_sync::{LogPosition, MAX_WANTED_HEAD_COUNT, Salt, Summary};
+use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary};
 
 use super::Offer;
 use crate::replica::Log;
@@ -22,7 +22,7 @@ impl Offer<'_> {
             if Some(id) == replica.get_own_log() || old_length.is_some_and(|&length| length > log.get_finalized()) {
                 return Some(log.get_finalized());
             }
-            self.consensus.find_committee(id, replica)?.is_nearby().then(|| log.get_settled())
+            self.consensus.find_committee(id, replica)?.is_nearby().then(|| log.get_claimed_accepted())
         };
         (0..).zip(replica.list_logs()).map(find_floor).collect()
     }
@@ -41,7 +41,7 @@ impl Offer<'_> {
             fingerprint: log.chain.get_hash(log.held).map_or(0, |hash| salt.compute_fingerprint(hash)),
             is_closed: self.consensus.is_log_closed(id, self.replica, self.evidence),
             requests_authorizations: floor.is_some(),
-            claimed_length: floor.unwrap_or(log.get_settled()),
+            claimed_length: floor.unwrap_or(log.get_claimed_accepted()),
             authorized_end: floor
                 .map_or(0, |floor| log.chain.find_authorized_end(floor.max(log.get_archived_length()))),
         };
@@ -49,13 +49,13 @@ impl Offer<'_> {
         Summary {
             logs: (0..).zip(self.replica.list_logs()).zip(self.list_authorization_floors()).map(describe_log).collect(),
             records: self.replica.get_held_records().clone(),
-            wanted_heads: self.consensus.list_wanted_heads(salt).take(MAX_WANTED_HEAD_COUNT).collect(),
+            requested_heads: self.consensus.list_requested_heads(salt).take(MAX_REQUESTED_HEAD_COUNT).collect(),
             convicted: self.evidence.get_convictions().keys().copied().collect(),
             lag_entry_count,
             priority_logs: if lag_entry_count > 0 { self.replica.list_priority_logs() } else { Vec::new() },
             out_of_order_blocks: self.replica.get_out_of_order_blocks().list_runs(),
             // Not `is_voter`: any phone can claim an interest in this node.
-            is_low_traffic: self.gossip.arrivals.is_quiet() && !self.consensus.is_validator(),
+            is_low_traffic: self.gossip.arrivals.is_low_traffic() && !self.consensus.is_validator(),
             ..Summary::default()
         }
     }

@@ -17,9 +17,9 @@ const MAX_ACCUSATION_COUNT: usize = 64;
 pub enum Event {
     /// A message of the sale. The office refuses these.
     Sale(Message),
-    /// The phone has delivered its news. Entries appended now still leave with it.
-    NewsReceived,
-    /// The phone's news is durable. The next poll sends the download.
+    /// The phone has delivered its updates. Entries appended now still leave with it.
+    UpdatesReceived,
+    /// The phone's updates are durable. The next poll sends the download.
     Committed,
 }
 
@@ -198,7 +198,7 @@ impl Contact {
                 node.consensus.merge_interest(&summary.statements, &mut node.replica, time);
                 node.gossip.note_taken_entries(&summary, &node.replica);
                 self.phase = Phase::Commit(summary.into());
-                return Ok(Some(Event::NewsReceived));
+                return Ok(Some(Event::UpdatesReceived));
             }
             _ => return Err(ContactError::Protocol("a message is out of order or oversized")),
         }

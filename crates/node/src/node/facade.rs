@@ -181,7 +181,7 @@ impl Node {
         self.begin_round().receive_segments(bytes)
     }
 
-    /// Takes segments that answer wanted heads. Returns the number of invalid signatures.
+    /// Takes segments that answer requested heads. Returns the number of invalid signatures.
     pub fn receive_branches(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
         self.begin_round().receive_branches(bytes)
     }
@@ -197,7 +197,7 @@ impl Node {
         while self.scrub_archive(&mut cursor) {}
         let mut round = self.begin_round();
         round.repair_damage();
-        round.settle();
+        round.run_voting_rules();
     }
 
     /// Drops the notices for which `is_needed` is false.

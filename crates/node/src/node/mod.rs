@@ -71,7 +71,7 @@ impl Node {
             evidence: &mut evidence,
             consensus: &mut consensus,
         }
-        .settle();
+        .run_voting_rules();
         replica.mark_all_dirty();
         let (gossip, reporting) = (Gossip::new(&replica), Reporting::default());
         Ok(Self { identity, replica, store, evidence, consensus, gossip, reporting })
@@ -82,7 +82,7 @@ impl Node {
         self.store.begin_commit(time)?;
         let mut round = self.begin_round();
         round.repair_damage();
-        round.settle();
+        round.run_voting_rules();
         let scopes = round.list_due_scopes();
         self.evidence.drop_matched_receipts(&self.replica);
         self.gossip.record_arrivals(&self.replica, time);

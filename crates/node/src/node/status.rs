@@ -21,7 +21,7 @@ pub struct LogStatus {
     /// The time of the last checked entry, by its origin's clock.
     pub last_entry_time: Option<i64>,
     /// Why the next entry is not applied.
-    pub obstacle: Option<String>,
+    pub rejection: Option<String>,
 }
 
 /// A member of this node's possible quorums.
@@ -42,7 +42,7 @@ pub struct NodeStatus {
     pub is_voter: bool,
     pub held_entry_count: u64,
     pub final_entry_count: u64,
-    /// If this stays above 0, the node gets fewer windows than the news needs.
+    /// If this stays above 0, the node gets fewer windows than the updates need.
     pub missing_entry_count: u32,
     pub recovering_log_count: usize,
     pub record_count: u32,
@@ -70,14 +70,14 @@ impl Node {
             is_stopped: log.ballot.is_stopped(),
             is_recovering: log.is_recovering(),
             last_entry_time: (log.get_checked() > 0).then(|| self.convert_minute(log.state.get_minute())),
-            obstacle: log.obstacle.as_ref().map(ToString::to_string),
+            rejection: log.rejection.as_ref().map(ToString::to_string),
         })
     }
 
     /// Returns the number of logs in good standing whose next entry has an operation of a later release.
     pub fn count_unreadable_logs(&self) -> usize {
         let logs = (0..).zip(self.replica.list_logs()).filter(|&(id, _)| self.is_in_good_standing(id));
-        logs.filter(|(_, log)| log.obstacle == Some(Rejection::Pending(Dependency::Release))).count()
+        logs.filter(|(_, log)| log.rejection == Some(Rejection::Pending(Dependency::Release))).count()
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -107,7 +107,7 @@ impl Replica {
     /// Repairs a damaged page: the state is computed again from the log's entries, with no help from phones.
     pub(crate) fn discard_state(&mut self, id: ChargerId) {
         let log = &mut self.logs[id as usize];
-        (log.state, log.notices, log.obstacle) = (LogState::new(id), Vec::new(), None);
+        (log.state, log.notices, log.rejection) = (LogState::new(id), Vec::new(), None);
         self.mark_dirty(id);
     }
 }

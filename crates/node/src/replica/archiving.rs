@@ -1,6 +1,6 @@
 //! Moves old blocks and records from memory to the archive.
 //!
-//! A node that catches up on a long history can verify no statement before it holds all of it. So settled blocks move
+//! A node that catches up on a long history can verify no statement before it holds all of it. So claimed blocks move
 //! too, although they are not final and may lie on the losing branch of a fork.
 
 use cowbridge_protocol::codec::encode;
@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::archive_index::ArchiveIndex;
 use crate::Replica;
 
-/// Statements name lengths close to the settled one, so the hashes of this many entries before it stay in memory.
-const SETTLED_MEMORY_ENTRY_COUNT: u32 = 256;
+/// Statements name lengths close to the claimed accepted one, so the hashes of this many entries before it stay in memory.
+const CLAIMED_MEMORY_ENTRY_COUNT: u32 = 256;
 
 /// The blocks at the start of one log.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -80,8 +80,11 @@ impl Replica {
             let log = &self.logs[id as usize];
             let segments = log.chain.list_segments();
             // The charger needs its own entries with their authorizations until they are final.
-            let settled = if Some(id) == self.own_log { 0 } else { log.get_settled() };
-            let end = settled.saturating_sub(SETTLED_MEMORY_ENTRY_COUNT).min(log.held).max(log.get_finalized());
+            let claimed_accepted_length = if Some(id) == self.own_log { 0 } else { log.get_claimed_accepted() };
+            let end = claimed_accepted_length
+                .saturating_sub(CLAIMED_MEMORY_ENTRY_COUNT)
+                .min(log.held)
+                .max(log.get_finalized());
             let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < end)];
             let Some(last) = blocks.last() else { continue };
             let mut archived = log.archived.clone();

@@ -41,7 +41,7 @@ pub(crate) struct Log {
     /// length is always safe to vote for.
     pub state: LogState,
     /// Why the entry after the checked prefix is not applied.
-    pub obstacle: Option<Rejection>,
+    pub rejection: Option<Rejection>,
     pub notices: Vec<Notice>,
     /// As in the guard. After a restart it may be ahead of the data: use the `get_*` methods to read it.
     pub ballot: Ballot,
@@ -50,7 +50,7 @@ pub(crate) struct Log {
     /// Set until the data is known to hold the branch that the ballot voted for.
     pub unrecovered_vote: Option<Fingerprint>,
     /// The length that a blocking set claims to have accepted, on whatever branch.
-    pub settled: u32,
+    pub claimed_accepted_length: u32,
 }
 
 impl Log {
@@ -60,12 +60,12 @@ impl Log {
             held: 0,
             archived: ArchivedBlocks::default(),
             state: LogState::new(log),
-            obstacle: None,
+            rejection: None,
             notices: Vec::new(),
             ballot: Ballot::default(),
             unrecovered_accept: None,
             unrecovered_vote: None,
-            settled: 0,
+            claimed_accepted_length: 0,
         }
     }
 
@@ -98,8 +98,8 @@ impl Log {
     }
 
     /// Returns the length up to which entries need no authorizations, here or at any voter.
-    pub fn get_settled(&self) -> u32 {
-        self.settled.max(self.ballot.get_accepted())
+    pub fn get_claimed_accepted(&self) -> u32 {
+        self.claimed_accepted_length.max(self.ballot.get_accepted())
     }
 
     /// Returns about the bytes that `entries` take without their authorizations, with a start hash.
@@ -111,13 +111,15 @@ impl Log {
     }
 
     pub fn count_missing_entries(&self) -> u32 {
-        self.get_settled().saturating_sub(self.held)
+        self.get_claimed_accepted().saturating_sub(self.held)
     }
 
-    /// Counts the settled entries that are missing, or that wait for a missing record.
+    /// Counts the claimed entries that are missing, or that wait for a missing record.
     pub fn count_lagging_entries(&self) -> u32 {
-        match self.obstacle {
-            Some(Rejection::Pending(Dependency::Record(_))) => self.get_settled().saturating_sub(self.get_checked()),
+        match self.rejection {
+            Some(Rejection::Pending(Dependency::Record(_))) => {
+                self.get_claimed_accepted().saturating_sub(self.get_checked())
+            }
             _ => self.count_missing_entries(),
         }
     }

@@ -238,7 +238,7 @@ impl Replica {
         for (&id, length) in
             self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..].iter().zip(lengths)
         {
-            self.logs[id as usize].settled = length.max(self.logs[id as usize].settled);
+            self.logs[id as usize].claimed_accepted_length = length.max(self.logs[id as usize].claimed_accepted_length);
         }
     }
 

@@ -10,7 +10,7 @@ use cowbridge_sync::{BlockRun, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LE
 
 use crate::Replica;
 
-/// Four times a typical block without authorizations. A liar could sign blocks of 33 kB.
+/// Four times a typical block without authorizations. A Byzantine node could sign blocks of 33 kB.
 const MAX_BLOCK_BYTES: usize = 2_048;
 
 /// Keyed by log and block index.
@@ -50,7 +50,7 @@ impl Replica {
     pub(crate) fn keep_out_of_order_block(&mut self, segment: &Segment) {
         let (id, log) = (segment.get_log(), &self.logs[segment.get_log() as usize]);
         let is_missing = log.held < segment.get_start()
-            && segment.get_end() <= log.get_settled().max(log.held).saturating_add(MAX_OUT_OF_ORDER_LEAD);
+            && segment.get_end() <= log.get_claimed_accepted().max(log.held).saturating_add(MAX_OUT_OF_ORDER_LEAD);
         let fits = || {
             self.out_of_order_blocks.0.len() < MAX_OUT_OF_ORDER_BLOCK_COUNT
                 && segment.measure_streams(0, 0) <= MAX_BLOCK_BYTES

@@ -1,4 +1,4 @@
-//! What a charger asks for first when its windows are too few for all the news.
+//! What a charger asks for first when its windows are too few for all the updates.
 
 use cowbridge_ledger::{Dependency, Rejection};
 use cowbridge_protocol::ChargerId;
@@ -11,7 +11,7 @@ impl Replica {
     /// their receipts, and those of the transfers that are on their way here. Finality comes by whole valleys.
     pub(crate) fn list_priority_logs(&self) -> Vec<ChargerId> {
         let Some(own_log) = self.own_log else { return Vec::new() };
-        let find_awaited_log = |id: ChargerId| match self.logs[id as usize].obstacle {
+        let find_awaited_log = |id: ChargerId| match self.logs[id as usize].rejection {
             Some(Rejection::Pending(Dependency::Transfer { log, .. })) if log < self.count_logs() => Some(log),
             _ => None,
         };

@@ -101,7 +101,7 @@ impl Replica {
 
     pub(crate) fn wake_blocked_logs(&mut self) {
         for id in 0..self.count_logs() {
-            let is_unblocked = match self.logs[id as usize].obstacle {
+            let is_unblocked = match self.logs[id as usize].rejection {
                 Some(Rejection::Pending(Dependency::Record(number))) => self.records.held.contains(&number),
                 Some(Rejection::Pending(Dependency::Transfer { log, sequence })) => {
                     sequence < self.get_final_length(log)
@@ -118,7 +118,7 @@ impl Replica {
     pub(crate) fn check_entries(&mut self, id: ChargerId, trusted_length: u32) -> bool {
         let log = &mut self.logs[id as usize];
         let checked = log.get_checked();
-        let is_known_invalid = matches!(log.obstacle, Some(Rejection::Invalid(_))) && trusted_length <= checked;
+        let is_known_invalid = matches!(log.rejection, Some(Rejection::Invalid(_))) && trusted_length <= checked;
         let lacks_authorizations = || trusted_length <= checked && log.chain.find_authorized_end(checked) == checked;
         if checked >= log.held || is_known_invalid || lacks_authorizations() {
             return false;
@@ -129,13 +129,13 @@ impl Replica {
         let log = &self.logs[id as usize];
         let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
         let switch_count = state.list_plan_switches().len();
-        let obstacle =
+        let rejection =
             self.advance_to_new_switch(&mut state, &log.chain, (trusted_length, log.held), switch_count, visit).err();
         if state.list_plan_switches().len() > switch_count {
             self.mark_dirty(id);
         }
         let log = &mut self.logs[id as usize];
-        (log.state, log.notices, log.obstacle) = (state, notices, obstacle);
+        (log.state, log.notices, log.rejection) = (state, notices, rejection);
         let (has_grown, account_growth) =
             (log.get_checked() > checked, log.state.count_resident_accounts().saturating_sub(resident_count));
         self.limit_account_growth(account_growth);

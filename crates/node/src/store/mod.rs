@@ -32,7 +32,7 @@ pub(crate) type Convictions = BTreeMap<ChargerId, Arc<Evidence>>;
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Statistics {
     pub contact_count: u64,
-    /// Wire bytes of the segments, records and statements that were news.
+    /// Wire bytes of the segments, records and statements that were new.
     pub learned_segment_bytes: u64,
     pub learned_record_bytes: u64,
     pub learned_statement_bytes: u64,

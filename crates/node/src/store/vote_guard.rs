@@ -49,7 +49,7 @@ impl Store {
         self.update_vote_guard(replica, identity);
         // Phones bring final entries stripped, and the node takes those only below the claimed accepted length.
         let log = replica.get_log_mut(id);
-        *log = Log { settled: log.settled, ..Log::new(id) };
+        *log = Log { claimed_accepted_length: log.claimed_accepted_length, ..Log::new(id) };
         begin_recovery(log, &self.vote_guard.ballots[id as usize]);
         replica.mark_dirty(id);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{ChargerId, Evidence, Record, SegmentReader, Statement};
 use cowbridge_storage::{StorageError, load_value};
-use cowbridge_sync::{RecordSet, StatementPosition, WantedHead};
+use cowbridge_sync::{RecordSet, RequestedHead, StatementPosition};
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 
@@ -21,7 +21,7 @@ struct StoredRelay {
     records: Vec<Arc<Record>>,
     segments: ByteBuf,
     branches: ByteBuf,
-    wanted_heads: Vec<WantedHead>,
+    requested_heads: Vec<RequestedHead>,
     interest: Vec<StoredPosition>,
     statements: Vec<ByteBuf>,
     evidence: BTreeMap<ChargerId, (Arc<Evidence>, i64)>,
@@ -61,12 +61,20 @@ impl From<StoredVisit> for Visit {
 impl Phone {
     pub(super) fn load_relay_version_1(&mut self) -> Result<(), StorageError> {
         let Some(stored) = load_value::<StoredRelay>(&*self.disk, RELAY_FILE, 1)? else { return Ok(()) };
-        let StoredRelay { time, public_records, branches, wanted_heads, .. } = stored;
+        let StoredRelay { time, public_records, branches, requested_heads, .. } = stored;
         let interest = stored.interest.into_iter().map(Into::into).collect();
         let (visits, mut evidence) =
             (Visits(stored.visits.into_iter().map(Into::into).collect()), EvidenceCache::default());
         stored.evidence.into_iter().for_each(|(accused, (item, time))| evidence.insert_evidence(accused, item, time));
-        self.apply_register(RelayRegister { time, public_records, branches, wanted_heads, interest, evidence, visits });
+        self.apply_register(RelayRegister {
+            time,
+            public_records,
+            branches,
+            requested_heads,
+            interest,
+            evidence,
+            visits,
+        });
         let (directory, relay) = (&self.region.directory, &mut self.relay);
         stored.records.into_iter().for_each(|record| relay.records.insert_record(record));
         for segment in SegmentReader::new(directory).read_stored(&stored.segments, |_, _| None).unwrap_or_default() {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use cowbridge_node::Node;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{Accusation, Attestation, ChargerId, Claim, Evidence, Proof, SegmentReader, SegmentWriter};
-use cowbridge_sync::{Link, MAX_WANTED_HEAD_COUNT, Message, Need, StatementPosition, Summary, WantedHead, WireSummary};
+use cowbridge_sync::{
+    Link, MAX_REQUESTED_HEAD_COUNT, Message, Need, RequestedHead, StatementPosition, Summary, WireSummary,
+};
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,8 +32,8 @@ fn want_signer(signer: ChargerId) -> StatementPosition {
     StatementPosition { signer, counter: 0, interest_age_hours: 0, ..StatementPosition::default() }
 }
 
-fn draw_wanted_head(log: ChargerId, rng: &mut impl Rng) -> WantedHead {
-    WantedHead { log, claim: Claim { length: draw_extreme(rng), hash: rng.random() }, floor: draw_extreme(rng) }
+fn draw_requested_head(log: ChargerId, rng: &mut impl Rng) -> RequestedHead {
+    RequestedHead { log, claim: Claim { length: draw_extreme(rng), hash: rng.random() }, floor: draw_extreme(rng) }
 }
 
 /// Spoils the turns of a charger or a phone. A peer never waits for more: every turn keeps its last message.
@@ -150,7 +152,7 @@ impl Garbler {
             2 => summary.rewrite_statements(|positions| {
                 positions.iter_mut().for_each(|position| position.counter = draw_extreme(rng))
             }),
-            3 => summary.wanted_heads = Vec::from_iter((0..16).map(|_| draw_wanted_head(draw_extreme(rng), rng))),
+            3 => summary.requested_heads = Vec::from_iter((0..16).map(|_| draw_requested_head(draw_extreme(rng), rng))),
             4 => summary.convicted = (0..64).collect(),
             5 => summary.rewrite_statements(|positions| positions.extend((8_000..8_064).map(want_signer))),
             _ => {
@@ -218,8 +220,8 @@ pub(super) fn flood_requests(node: &Node, messages: &mut [Message], rng: &mut im
     // The phone codes its own summary against these lengths, so the lengths that the node expects must stay.
     let mut summary = Summary::decode((**wire).clone(), None).expect("this node encoded it");
     summary.statements = (0..log_count).map(want_signer).collect();
-    summary.wanted_heads =
-        (0..MAX_WANTED_HEAD_COUNT).map(|_| draw_wanted_head(rng.random_range(0..log_count), rng)).collect();
+    summary.requested_heads =
+        (0..MAX_REQUESTED_HEAD_COUNT).map(|_| draw_requested_head(rng.random_range(0..log_count), rng)).collect();
     summary.lag_entry_count = u32::MAX;
     summary.records.clear();
     *wire = summary.encode(None);

@@ -1,8 +1,8 @@
-//! A network of honest nodes and liars that vote on one log of an equivocating origin.
+//! A network of honest nodes and Byzantine nodes that vote on one log of an equivocating origin.
 //!
 //! The state is the honest nodes' durable state only. At every step the adversary chooses a whole new view for one
-//! node: any claims that each honest peer has ever made, and any statement and quorum set for each liar. That covers
-//! delay, loss, reordering, retraction by liars, and the loss of all received statements with a data directory.
+//! node: any claims that each honest peer has ever made, and any statement and quorum set for each Byzantine node. That covers
+//! delay, loss, reordering, retraction by Byzantine nodes, and the loss of all received statements with a data directory.
 
 mod checker;
 mod head;
@@ -23,7 +23,7 @@ pub use properties::{
     AGREEMENT, CONVERGENCE, Condition, EARLY_FINALITY, FINALITY, INVARIANTS, REPLACEMENT, SINGLE_VOTE,
     SWITCH_THEN_FINALITY,
 };
-pub use trust::{NodeSet, contains_node, is_split_by_liars};
+pub use trust::{NodeSet, contains_node, is_split_by_byzantine_nodes};
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Action {
@@ -40,7 +40,7 @@ pub enum Action {
 /// Maps a node's index, state and view to its successors, each with the action that leads there.
 type DeliveryCache = FxHashMap<(usize, Node, Vec<Statement>), Vec<(Node, Action)>>;
 
-/// Honest nodes have the lowest indexes; the liars follow.
+/// Honest nodes have the lowest indexes; the Byzantine nodes follow.
 pub struct System {
     pub rule: Rule,
     /// The non-empty logs that the origin signs.
@@ -51,19 +51,19 @@ pub struct System {
     pub intact_sets: Vec<Vec<usize>>,
     /// The quorum set on whose last claims the office replaces credit, if the model has an office.
     pub office_set: Option<QuorumSet>,
-    /// Per honest node, one federation for each quorum set that the liars may declare to it.
+    /// Per honest node, one federation for each quorum set that the Byzantine nodes may declare to it.
     pub federations: Vec<Vec<Federation>>,
-    liar_count: usize,
-    liar_statements: Vec<Statement>,
+    byzantine_node_count: usize,
+    byzantine_node_statements: Vec<Statement>,
     delivery_cache: Mutex<DeliveryCache>,
     search: checker::Search,
 }
 
 impl System {
-    pub fn new(rule: Rule, honest_sets: &[QuorumSet], liar_count: usize, heads: &str) -> Self {
+    pub fn new(rule: Rule, honest_sets: &[QuorumSet], byzantine_node_count: usize, heads: &str) -> Self {
         let heads = Head::parse_list(heads);
         let claims = heads.iter().copied().chain([Head::EMPTY]);
-        let node_count = honest_sets.len() + liar_count;
+        let node_count = honest_sets.len() + byzantine_node_count;
         Self {
             rule,
             has_convictions: true,
@@ -73,10 +73,10 @@ impl System {
             federations: (0..honest_sets.len())
                 .map(|node| build_federations(rule, honest_sets, node, node_count))
                 .collect(),
-            liar_count,
+            byzantine_node_count,
             delivery_cache: Mutex::default(),
             search: checker::Search::default(),
-            liar_statements: combine_claims(claims.clone(), claims).collect(),
+            byzantine_node_statements: combine_claims(claims.clone(), claims).collect(),
             heads,
         }
     }
@@ -126,13 +126,13 @@ impl System {
         })
     }
 
-    /// Returns, per sender, the statements that node `receiver` may hold once all honest news has arrived.
+    /// Returns, per sender, the statements that node `receiver` may hold once all honest updates have arrived.
     pub fn list_latest_statements(&self, nodes: &[Node], receiver: usize) -> Vec<Vec<Statement>> {
         self.list_statements(nodes, receiver, |sender| vec![sender.get_statement()])
     }
 
     /// Returns whether `predicate` holds for the result of some delivery to node `index`: one of `statements` per
-    /// sender, under any quorum set of the liars.
+    /// sender, under any quorum set of the Byzantine nodes.
     pub fn search_deliveries(
         &self,
         index: usize,
@@ -161,7 +161,7 @@ impl System {
     ) -> Vec<Vec<Statement>> {
         let mut statements = nodes.iter().map(list_honest).collect_vec();
         statements[receiver] = vec![Statement::EMPTY];
-        statements.extend(std::iter::repeat_n(self.liar_statements.clone(), self.liar_count));
+        statements.extend(std::iter::repeat_n(self.byzantine_node_statements.clone(), self.byzantine_node_count));
         statements
     }
 }
@@ -177,7 +177,7 @@ fn combine_claims(
         .map(|(voted, accepted)| Statement { voted, accepted, ..Statement::EMPTY })
 }
 
-/// Liars declare the set that is easiest to satisfy (themselves), the hardest (everyone), or the receiver's own.
+/// Byzantine nodes declare the set that is easiest to satisfy (themselves), the hardest (everyone), or the receiver's own.
 fn build_federations(rule: Rule, honest_sets: &[QuorumSet], node: usize, node_count: usize) -> Vec<Federation> {
     let own_set = &honest_sets[node];
     let mut federation = Federation::new(Some(node as NodeIndex), own_set.clone());
@@ -188,13 +188,14 @@ fn build_federations(rule: Rule, honest_sets: &[QuorumSet], node: usize, node_co
         federation.declare_quorum_set(peer, quorum_set);
     }
     let node_count = node_count as NodeIndex;
-    let lies: [&dyn Fn(NodeIndex) -> QuorumSet; 3] =
-        [&|liar| QuorumSet::new_flat(1, [liar]), &|_| QuorumSet::new_flat(node_count, 0..node_count), &|_| {
-            own_set.clone()
-        }];
+    let lies: [&dyn Fn(NodeIndex) -> QuorumSet; 3] = [
+        &|byzantine_node| QuorumSet::new_flat(1, [byzantine_node]),
+        &|_| QuorumSet::new_flat(node_count, 0..node_count),
+        &|_| own_set.clone(),
+    ];
     let declare_lie = |create_set: &dyn Fn(NodeIndex) -> QuorumSet| {
-        for liar in honest_sets.len() as NodeIndex..node_count {
-            federation.declare_quorum_set(liar, &create_set(liar));
+        for byzantine_node in honest_sets.len() as NodeIndex..node_count {
+            federation.declare_quorum_set(byzantine_node, &create_set(byzantine_node));
         }
         federation.clone()
     };

@@ -33,8 +33,8 @@ pub fn find_intact_sets(honest_sets: &[QuorumSet]) -> Vec<Vec<usize>> {
         .collect()
 }
 
-/// Returns whether two sets of nodes that satisfy `shared_set` can have only liars in common.
-pub fn is_split_by_liars(shared_set: &QuorumSet, honest_count: usize) -> bool {
+/// Returns whether two sets of nodes that satisfy `shared_set` can have only Byzantine nodes in common.
+pub fn is_split_by_byzantine_nodes(shared_set: &QuorumSet, honest_count: usize) -> bool {
     let is_satisfied = |nodes: NodeSet| {
         shared_set.is_satisfied_by(&|node| node as usize >= honest_count || contains_node(nodes, node as usize))
     };

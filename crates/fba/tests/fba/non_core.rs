@@ -1,4 +1,4 @@
-//! Members that only a wide quorum set names.
+//! Members that only a oversized quorum set names.
 
 use cowbridge_fba::{Federation, QuorumSet};
 
@@ -14,28 +14,28 @@ fn create_federation(wide_count: u32) -> Federation {
 }
 
 #[test]
-fn nodes_behind_a_dispensable_wide_set_are_peripheral() {
+fn nodes_behind_a_dispensable_oversized_set_are_non_core() {
     let federation = create_federation(1);
-    let peripheral = federation.get_members().iter().copied().filter(|&node| federation.is_peripheral(node));
-    assert!(peripheral.eq(100..200));
+    let non_core = federation.get_members().iter().copied().filter(|&node| federation.is_non_core(node));
+    assert!(non_core.eq(100..200));
 }
 
 #[test]
-fn peripheral_members_complete_a_quorum_when_another_member_is_silent() {
+fn non_core_members_complete_a_quorum_when_another_member_is_silent() {
     assert_eq!(create_federation(1).find_quorum_lengths(|node| [if node == 1 { 0 } else { 7 }]), [7]);
 }
 
 #[test]
-fn no_member_is_peripheral_if_every_quorum_needs_a_wide_set() {
+fn no_member_is_non_core_if_every_quorum_needs_an_oversized_set() {
     let federation = create_federation(2);
     assert_eq!(federation.get_members().len(), 104);
-    assert!(!federation.get_members().iter().any(|&node| federation.is_peripheral(node)));
+    assert!(!federation.get_members().iter().any(|&node| federation.is_non_core(node)));
 }
 
 #[test]
-fn unfollowed_peripheral_members_hide_a_quorum_that_the_provisional_lengths_show() {
+fn unfollowed_non_core_members_hide_a_quorum_that_the_provisional_lengths_show() {
     let mut federation = create_federation(1);
-    assert!(federation.follow_wide_sets(false));
+    assert!(federation.follow_oversized_sets(false));
     assert_eq!(federation.get_members(), [0, 1, 2, 3]);
     let get_lengths =
         |node| [if node == 1 { 0 } else { 7 }, if node < 3 { 5 } else { 0 }, 9 * u32::from(node % 3 == 0)];
