@@ -24,9 +24,9 @@ fn contains_fields(actual: &Value, expected: &Value) -> bool {
     }
 }
 
-fn assert_release_opens(version: &str) {
-    let mut cooperative =
-        Cooperative::extract(&format!("{}/tests/releases/{version}.tar.gz", env!("CARGO_MANIFEST_DIR")));
+fn assert_release_opens(archive: &str) {
+    println!("archive={archive}");
+    let mut cooperative = Cooperative::extract(archive);
     let read_expected = |file| fs::read_to_string(cooperative.get_path(file)).unwrap();
     let expected_ledger = read_expected("expected-ledger.csv");
     for name in CHARGERS {
@@ -53,6 +53,11 @@ fn assert_release_opens(version: &str) {
 }
 
 #[test]
-fn stores_of_0_1_0_open_and_go_on() {
-    assert_release_opens("0.1.0");
+fn stores_of_every_release_open_and_go_on() {
+    let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases")).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path().display().to_string());
+    // The tests in `tests/upgrade` continue the unfinished ones.
+    let archives = Vec::from_iter(paths.filter(|path| !path.ends_with("-unfinished.tar.gz")));
+    assert!(!archives.is_empty());
+    archives.iter().for_each(|archive| assert_release_opens(archive));
 }
