@@ -26,6 +26,7 @@ class RecordedCooperative(Cooperative):
     def __init__(self, executable: str, directory: Path, archive: Path) -> None:
         self.executable, self.directory, self.processes, self.addresses = executable, directory, {}, {}
         subprocess.run(["tar", "-xzf", archive], cwd=directory, check=True)
+        self.release = archive.name.split("-")[0]
         self.state: Any = json.loads((directory / "state.json").read_text())
 
     def start_charger(self, name: str, has_station: bool = False) -> None:
@@ -67,6 +68,11 @@ def test_unfinished_business_completes_after_the_upgrade(upgraded: RecordedCoope
     stop_open_session(upgraded, delivered_wh=1_500)
     for _ in range(3):
         upgraded.spread_news()
+    if upgraded.release != "0.1.0":
+        # Only 0.1.0 left a repayment order. Any other debt is settled from the driver's next top-up.
+        upgraded.answer_request("debtor", "top-up", "--kwh=40", "--reference=settlement")
+        for _ in range(3):
+            upgraded.spread_news()
 
     assert upgraded.get_terms_wh("M1") == [50_000, 1_500, 48_500, 0, 0]
     ledger = upgraded.export_ledger("C0")
