@@ -52,3 +52,13 @@ there. The office narrows the window by closing only after the new validators ha
 
 A tally can reach beyond a switch entry that the node has not validated yet, because distant entries have no authorizations and are validated only
 once they are acceptable. So validation stops after each new switch entry, and the rules run again.
+
+## In the simulator
+
+The regional swarm draws a set per valley with as many faulty members as it tolerates, owners with further requirements, and up to three changes of plan.
+Two of its first 40 seeds failed in the same way: an owner also required a former validator, which had dropped the switched logs from its statement, and had no
+reason to sign again when the owner's request arrived. A request now makes the statement stale. Seeds 40 to 1,239 then passed. Partitions and owners with
+unrelated sets were added afterwards.
+
+Using the commands found two more faults. `publish` without a week of sessions replaced searched sets by blindly chosen ones, and now refuses. `close` on an empty
+ledger counted the handover as complete without a single statement.

@@ -85,9 +85,6 @@ pub enum PostingKind {
 }
 
 impl PostingKind {
-    /// The name of an entry without postings, which holds only a charger's report.
-    pub const REPORT_NAME: &str = "report";
-
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::OpenAccount { .. } => "open_account",

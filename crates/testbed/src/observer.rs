@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_ledger::{LogState, PostingKind};
+use cowbridge_ledger::LogState;
 use cowbridge_node::{Node, Replica};
 use cowbridge_protocol::{BLOCK_LENGTH, Hash};
 use cowbridge_sync::{RecordSet, pack_records};
@@ -112,7 +112,7 @@ pub fn read_ledger(
                 });
             };
             if entry.postings.is_empty() {
-                push_row(PostingKind::REPORT_NAME, None, 0);
+                push_row(entry.get_administrative_name(), None, 0);
             }
             let mut authorization_bytes = 0;
             for posting in entry.postings {

@@ -41,5 +41,6 @@ fn published_plan_replaces_a_validator_without_any_edit_at_a_charger() {
     let second_receipt = cooperative.pay("a", 5);
     cooperative.carry_news();
     cooperative.assert_final_payments(&[&first_receipt, &second_receipt]);
+    assert!(cooperative.export_ledger("f").contains(",switch_plan,"));
     cooperative.assert_failure("office validators publish", "needs a week of past plug-ins");
 }

@@ -50,7 +50,7 @@ fn backbone_moves_to_regional_sets_and_its_validators_drop_the_valley() {
     let mut cooperative = create_cooperative();
     cooperative.buy_energy(0, ORIGIN, 1_000).unwrap();
     publish_plan(&mut cooperative, &["valley-1"]);
-    assert_eq!(close_plans(&mut cooperative, false), 0);
+    assert_eq!(close_plans(&mut cooperative, true), 0);
     cooperative.converge();
     assert_eq!(close_plans(&mut cooperative, false), 1);
     cooperative.buy_energy(0, ORIGIN, 2_000).unwrap();
@@ -119,6 +119,9 @@ fn owners_pin_refuse_or_add_a_requirement() {
     let count_payments =
         |cooperative: &Cooperative| [0, 1, 2, ORIGIN].map(|id| list_final_amounts(cooperative, id, 4).len());
     assert_eq!(count_payments(&cooperative), [1, 1, 2, 1]);
+    gossip(&mut cooperative, &[&OLD, &NEW, &[ORIGIN]]);
+    assert_eq!(count_payments(&cooperative), [1, 1, 2, 2]);
+    cooperative.machines[0].replace_data_disk(MemoryDisk::new());
     gossip(&mut cooperative, &[&OLD, &NEW, &[ORIGIN]]);
     assert_eq!(count_payments(&cooperative), [1, 1, 2, 2]);
     let has_refused =

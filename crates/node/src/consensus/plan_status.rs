@@ -53,18 +53,20 @@ impl PlanStatus {
                 replica.get_terms(log).list_terms().find(|term| term.0 == plan).map_or(u32::MAX, |term| term.1.start),
             )
         };
-        let is_handed_over = valley.logs.chunks(LANE_COUNT).enumerate().all(|(batch, logs)| {
-            let get_accepted = |id| {
-                if Some(id) == replica.get_own_log() {
-                    final_lengths[batch]
-                } else {
-                    committee.get_claimed_lengths(id, Side::Accepted, batch)
-                }
-            };
-            logs.iter()
-                .zip(federation.find_quorum_lengths(get_accepted))
-                .all(|(&log, length)| length >= get_handover_length(log))
-        });
+        let has_heard_quorum = federation.find_quorum_lengths(|_| [1]) == [1];
+        let is_handed_over = has_heard_quorum
+            && valley.logs.chunks(LANE_COUNT).enumerate().all(|(batch, logs)| {
+                let get_accepted = |id| {
+                    if Some(id) == replica.get_own_log() {
+                        final_lengths[batch]
+                    } else {
+                        committee.get_claimed_lengths(id, Side::Accepted, batch)
+                    }
+                };
+                logs.iter()
+                    .zip(federation.find_quorum_lengths(get_accepted))
+                    .all(|(&log, length)| length >= get_handover_length(log))
+            });
         let has_earlier_open_plan = succession.list_plans().iter().any(|other| other.is_open && other.plan < plan);
         let get_counter = |id| committee.find_latest(id).map(|statement| statement.counter);
         let mut counters = Vec::from_iter(quorum_set.collect_nodes().into_iter().map(get_counter));

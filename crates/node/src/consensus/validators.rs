@@ -28,6 +28,8 @@ pub(crate) struct Validators {
     succession: Succession,
     follows_oversized_sets: bool,
     has_refused_plan: bool,
+    /// Whether some log has a switch entry to a refused plan that the followed validators have yet to finalize here.
+    awaits_last_entries: bool,
 }
 
 impl Validators {
@@ -39,7 +41,14 @@ impl Validators {
     ) -> Self {
         let followed_plans = list_followed_plans(valley, policy, replica);
         let succession = build_succession(followed_plans.iter(), replica, follows_oversized_sets);
-        Self { valley, followed_plans, succession, follows_oversized_sets, has_refused_plan: false }
+        Self {
+            valley,
+            followed_plans,
+            succession,
+            follows_oversized_sets,
+            has_refused_plan: false,
+            awaits_last_entries: false,
+        }
     }
 
     /// Takes in new records. [`Self::select_plans`] must follow.
@@ -61,6 +70,9 @@ impl Validators {
 
     /// Brings the succession up to date. Returns whether it was rebuilt, which discards all declared sets.
     pub(super) fn select_plans(&mut self, replica: &Replica) -> bool {
+        let last_plan = self.followed_plans[self.followed_plans.len() - 1].plan;
+        self.awaits_last_entries = self.has_refused_plan
+            && self.list_logs_under(last_plan, replica).any(|log| replica.get_terms(log).get_last_plan() > last_plan);
         let is_needed = |followed: &&FollowedPlan| {
             followed.is_open || self.list_logs_under(followed.plan, replica).next().is_some()
         };
@@ -143,6 +155,10 @@ impl Validators {
     /// Returns whether to request the secondary statements of `member`. A validator that a plan names needs no request:
     /// it covers the valley once it holds the record.
     pub(super) fn needs_secondary_scope(&self, member: ChargerId, omits_valley: bool, plans: &ValidatorPlans) -> bool {
+        // Otherwise one owner who refuses a plan would keep all former validators publishing on all valleys.
+        if self.has_refused_plan {
+            return self.awaits_last_entries;
+        }
         let PlanFederation { plan, federation, .. } = self.succession.get_newest();
         let Some(plan) = plans.find_plan(*plan) else { return omits_valley };
         let may_omit_logs = omits_valley || self.succession.list_plans().iter().any(|plan| !plan.is_open);

@@ -17,6 +17,14 @@ pub struct AppliedEntry<'a> {
     pub state: &'a LogState,
 }
 
+impl AppliedEntry<'_> {
+    /// Returns the name under which to list an entry without postings.
+    pub fn get_administrative_name(&self) -> &'static str {
+        let is_switch = self.state.list_plan_switches().last().is_some_and(|switch| switch.length == self.sequence + 1);
+        if is_switch { "switch_plan" } else { "report" }
+    }
+}
+
 impl Replica {
     /// Applies the entries of a branch to `state`, up to `end` or the first one that cannot be applied.
     ///

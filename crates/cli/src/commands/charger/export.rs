@@ -85,7 +85,7 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                     &name,
                     &entry.sequence,
                     &hash,
-                    &PostingKind::REPORT_NAME,
+                    &entry.get_administrative_name(),
                     &"",
                     &0,
                     &"",

@@ -1,0 +1,27 @@
+# The node as five parts
+
+**Problem.** `Node` had 24 fields, nearly all visible to the 25 files that added methods to it. Nothing showed which code could change the rollback guard, and only a
+comment said that a statement must follow its write.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Directories only, with `impl Node` in each | Rejected on paper: every field stays visible everywhere |
+| Parts that exchange events | Rejected on paper: a fork convicts, a conviction halts, and a branch switch forces a snapshot, all inside one fixed-point loop. Queues would reorder those steps |
+| Parts in layers, with short-lived structs of borrows | Chosen |
+
+The layers are `replica`, `store`, `evidence`, `consensus` and `gossip`, and each uses only earlier ones. `Round` borrows the first four mutably for one input or one run
+of the voting rules. `Offer` borrows immutably, so a download cannot change a conclusion. `Compactor` borrows what a snapshot holds.
+
+Three cycles had to be cut. The snapshot holds the convictions, so `store` takes them as a plain map. Taking in a segment depends on what members have claimed, so it
+belongs to `consensus`. Restoring the own log's tail can halt the node, so it reports that to its caller.
+
+`Store::save_ballots` is the only source of a `StatementPermit`, which signing a statement consumes. Two new assertions: a guarded ballot never retracts, and a journaled
+segment continues its log.
+
+**Not done.** A `Log`'s own fields are still visible in the whole crate, through `Replica::get_log_mut`.
+
+## Check
+
+CHECK
