@@ -1,6 +1,6 @@
 # The node as five parts
 
-**Problem.** `Node` had 24 fields, nearly all visible to the 25 files that added methods to it. Nothing showed which code could change the rollback guard, and only a
+**Problem.** `Node` had 26 fields, nearly all visible to the 27 files that added methods to it. Nothing showed which code could change the rollback guard, and only a
 comment said that a statement must follow its write.
 
 ## Options
@@ -21,7 +21,3 @@ belongs to `consensus`. Restoring the own log's tail can halt the node, so it re
 segment continues its log.
 
 **Not done.** A `Log`'s own fields are still visible in the whole crate, through `Replica::get_log_mut`.
-
-## Check
-
-CHECK

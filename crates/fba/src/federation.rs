@@ -55,8 +55,8 @@ impl Federation {
     ///
     /// [`FULL_FAST_MARGIN`](crate::FULL_FAST_MARGIN), the default of a [`QuorumRule`](crate::QuorumRule), keeps every
     /// guarantee under all faults that the own set tolerates, whatever sets other nodes choose. A smaller margin saves
-    /// up to 8 h more at p99. It is not the default, because more than `fast_margin` faulty members can then keep honest
-    /// ledgers different. Use one only where that many are implausible (`journal/one-exchange.md`).
+    /// up to 8 h more at p99. It is not the default, because more than `fast_margin` faulty members can then keep
+    /// honest ledgers different. Use one only where that many are implausible (`journal/one-exchange.md`).
     pub fn enable_one_exchange(&mut self, fast_margin: u32) {
         self.fast_set = self.own_set.derive_fast_set(fast_margin).ok();
     }
@@ -80,8 +80,9 @@ impl Federation {
 
     /// Sets whether non-core nodes are members, as they are at first. Returns whether that is a change.
     ///
-    /// One Byzantine node can name a thousand nodes. Leaving them out is safe, because it only hides quorums. A caller that does so
-    /// must follow them again when [`Self::find_provisional_lengths`] shows that the other quorums have fallen silent.
+    /// One Byzantine node can name a thousand nodes. Leaving them out is safe, because it only hides quorums. A caller
+    /// that does so must follow them again when [`Self::find_provisional_lengths`] shows that the other quorums have
+    /// fallen silent.
     pub fn follow_oversized_sets(&mut self, follows_oversized_sets: bool) -> bool {
         let is_change =
             std::mem::replace(&mut self.follows_oversized_sets, follows_oversized_sets) != follows_oversized_sets;
@@ -89,7 +90,8 @@ impl Federation {
         is_change
     }
 
-    /// Returns whether `node` is reachable only through an oversized set, while the other members, the *core*, contain a quorum.
+    /// Returns whether `node` is reachable only through an oversized set, while the other members, the *core*, contain
+    /// a quorum.
     pub fn is_non_core(&self, node: NodeIndex) -> bool {
         self.non_core_members.contains(&node)
     }
@@ -182,8 +184,8 @@ impl Federation {
         self.own_node.map_or(satisfied, |node| combine_lanes(satisfied, get_lengths(node), u32::min))
     }
 
-    /// Like [`Self::find_quorum_lengths`], but assumes that every oversized set is satisfied. No quorum reaches more, whatever
-    /// the non-core members have backed.
+    /// Like [`Self::find_quorum_lengths`], but assumes that every oversized set is satisfied. No quorum reaches more,
+    /// whatever the non-core members have backed.
     pub fn find_provisional_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         let own_nodes = self.own_set.collect_nodes();
         self.find_fixed_point(get_lengths, |set| !is_oversized(set, &own_nodes))
@@ -219,8 +221,8 @@ impl Federation {
 
     /// Returns the greatest lengths that a fast quorum backs, or 0 if one-exchange finality is not enabled.
     ///
-    /// Counts only nodes that declared `own_set`. This is the whole precondition of the fast path: the honest ones among
-    /// them are then a quorum by themselves, which no other node can block.
+    /// Counts only nodes that declared `own_set`. This is the whole precondition of the fast path: the honest ones
+    /// among them are then a quorum by themselves, which no other node can block.
     pub fn find_fast_lengths<const N: usize>(&self, get_backed: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         let Some(fast_set) = &self.fast_set else { return [0; N] };
         fast_set.find_satisfied_lengths(&|node| self.filter_by_own_set(node, &get_backed))

@@ -3,11 +3,12 @@
 //! A set with threshold `t` of `n` members is split by `2t - n` faulty members, so it tolerates `f = 2t - n - 1`. Its
 //! fast set has threshold `t + min(fast_margin, f)` at every level.
 //!
-//! - Safety does not depend on `fast_margin`. A fast quorum is a quorum, so unless the Byzantine nodes split the backbone, no
-//!   honest node accepts a conflicting entry, and every quorum contains an honest voter for the final one.
-//! - Convergence does. With at most `fast_margin` faulty members, or any tolerated ones if it is `f` or more, the honest
-//!   voters of a fast quorum are a quorum, whose durable votes make every intact node finalize. With more, on a log that
-//!   is forked or for which voting has stopped, an entry can stay final at some nodes and never become so at others.
+//! - Safety does not depend on `fast_margin`. A fast quorum is a quorum, so unless the Byzantine nodes split the
+//!   backbone, no honest node accepts a conflicting entry, and every quorum contains an honest voter for the final one.
+//! - Convergence does. With at most `fast_margin` faulty members, or any tolerated ones if it is `f` or more, the
+//!   honest voters of a fast quorum are a quorum, whose durable votes make every intact node finalize. With more, on a
+//!   log that is forked or for which voting has stopped, an entry can stay final at some nodes and never become so at
+//!   others.
 //!
 //! A node checks the precondition itself: it counts only members that declared its own set. The honest ones among them
 //! are then one of its quorums and accept nothing else, so every node that is intertwined with it agrees.

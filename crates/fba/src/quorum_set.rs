@@ -104,8 +104,8 @@ impl QuorumSet {
         get_lengths: &impl Fn(NodeIndex) -> [u32; N],
         get_rank: fn(&Self) -> usize,
     ) -> [u32; N] {
-        // The work is proportional to the rank. Complementing reverses the order, so a rank near the end, such as a fast
-        // quorum's 52nd of 55, becomes one near the start.
+        // The work is proportional to the rank. Complementing reverses the order, so a rank near the end, such as a
+        // fast quorum's 52nd of 55, becomes one near the start.
         let (forward_rank, reverse_rank) = (get_rank(self), self.count_members() + 1 - get_rank(self));
         let (rank, mask) = if forward_rank <= reverse_rank { (forward_rank, 0) } else { (reverse_rank, u32::MAX) };
         let mut greatest = vec![[0; N]; rank];

@@ -172,12 +172,12 @@ impl Succession {
         })
     }
 
-    /// Bounds what can still become final on a log that is under `current_plan`, from the last claims of nodes that have
-    /// stopped voting for it. `get_value` is 0 for a node that has not stopped, and `get_cited_plans` has the plans that
-    /// a node's claims switch to.
+    /// Bounds what can still become final on a log that is under `current_plan`, from the last claims of nodes that
+    /// have stopped voting for it. `get_value` is 0 for a node that has not stopped, and `get_cited_plans` has the
+    /// plans that a node's claims switch to.
     ///
-    /// Returns the greatest value that a quorum of `current_plan` reaches, where a node counts for no more than the result
-    /// for each later plan that it cites: handing a log over does not stop it.
+    /// Returns the greatest value that a quorum of `current_plan` reaches, where a node counts for no more than the
+    /// result for each later plan that it cites: handing a log over does not stop it.
     pub fn find_stopped_value(
         &self,
         current_plan: PlanId,

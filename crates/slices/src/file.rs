@@ -1,5 +1,5 @@
-//! `slices.json`: every charger's quorum sets, in the form that stellarbeat and `fbas_analyzer` use. `plan.json`: one set
-//! per valley, which all chargers share.
+//! `slices.json`: every charger's quorum sets, in the form that stellarbeat and `fbas_analyzer` use. `plan.json`: one
+//! set per valley, which all chargers share.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};

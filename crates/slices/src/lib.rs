@@ -1,6 +1,7 @@
 //! Quorum sets for a whole roster: their files, how to choose them, what they tolerate and how fast they can be.
 //!
-//! A [`QuorumPlan`] has all sets. For the logs of one valley it gives a *system*: a `Vec<QuorumSet>` indexed by charger.
+//! A [`QuorumPlan`] has all sets. For the logs of one valley it gives a *system*: a `Vec<QuorumSet>` indexed by
+//! charger.
 
 mod analysis;
 mod file;

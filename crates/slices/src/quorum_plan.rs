@@ -50,8 +50,8 @@ impl QuorumPlan {
             .collect()
     }
 
-    /// Returns each charger's set for the logs of `valley`, or its default set for `None`. This is one federated system,
-    /// as the analysis takes it.
+    /// Returns each charger's set for the logs of `valley`, or its default set for `None`. This is one federated
+    /// system, as the analysis takes it.
     pub fn list_sets(&self, valley: Option<&str>) -> Vec<QuorumSet> {
         let find_set = |charger| self.get_valley_sets(charger).get(valley?).map(Arc::as_ref);
         (0..).zip(&self.default_sets).map(|(charger, set)| find_set(charger).unwrap_or(set).clone()).collect()

@@ -69,7 +69,8 @@ impl TrafficHistory {
     }
 }
 
-/// The last whole days of a history twice in a row, starting at time 0, so that sessions late in the period complete too.
+/// The last whole days of a history twice in a row, starting at time 0, so that sessions late in the period complete
+/// too.
 pub(crate) struct PeriodicTraffic {
     pub period_s: i64,
     pub visits: Vec<PlugIn>,

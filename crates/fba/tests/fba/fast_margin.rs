@@ -31,7 +31,8 @@ fn checker_rejects_an_office_whose_quorums_need_not_overlap_the_voters() {
 }
 
 /// Runs the default plan, 30 of 47 with a margin of 9. Just enough honest members for a fast quorum vote for `a`, and
-/// the others for `b`. The Byzantine nodes show their votes for `a` to node 0 alone. Returns the honest members' final heads.
+/// the others for `b`. The Byzantine nodes show their votes for `a` to node 0 alone. Returns the honest members' final
+/// heads.
 fn run_default_backbone(byzantine_node_count: usize) -> Vec<Head> {
     let (backbone_set, fast_margin, fast_threshold) = (QuorumSet::new_flat(30, 0..47), 9, 39);
     let [a, b] = Head::parse_list("a b")[..] else { unreachable!("the list has two heads") };

@@ -1,4 +1,5 @@
-//! Seeded random runs of systems too large to enumerate: 4 to 8 nodes, up to 2 Byzantine nodes, logs of up to 3 entries.
+//! Seeded random runs of systems too large to enumerate: 4 to 8 nodes, up to 2 Byzantine nodes, logs of up to 3
+//! entries.
 
 use cowbridge_fba::{FULL_FAST_MARGIN, NodeIndex, QuorumSet, check_one_exchange};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -60,7 +61,8 @@ struct Run {
     exceeds_margin: bool,
 }
 
-/// Returns the system of `seed` and every state of one run: random steps, then fair delivery with silent Byzantine nodes.
+/// Returns the system of `seed` and every state of one run: random steps, then fair delivery with silent Byzantine
+/// nodes.
 fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> Run {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (node_count, byzantine_node_count) = (random.random_range(4..=8), random.random_range(0..=2));
@@ -75,7 +77,8 @@ fn generate_run(rule: Rule, generate_sets: SetGenerator, seed: u64) -> Run {
         exceeds_margin = backbone_set.collect_nodes().range(honest_count as NodeIndex..).count() > fast_margin as usize
             && backbone_set.derive_fast_set(fast_margin) != backbone_set.derive_fast_set(FULL_FAST_MARGIN);
     } else if rule == FULL_MARGIN_RULE {
-        // Beside arbitrary sets, a node with a fast set is owed the guarantees while that set tolerates the Byzantine nodes.
+        // Beside arbitrary sets, a node with a fast set is owed the guarantees while that set tolerates the Byzantine
+        // nodes.
         let is_covered = |&node: &usize| {
             sets[node].derive_fast_set(FULL_FAST_MARGIN).is_err()
                 || !is_split_by_byzantine_nodes(&sets[node], honest_count)

@@ -56,7 +56,8 @@ impl Round<'_> {
         }
     }
 
-    /// Raises each log's claimed accepted length to what a blocking set claims, so that at least one honest member does.
+    /// Raises each log's claimed accepted length to what a blocking set claims, so that at least one honest member
+    /// does.
     pub(super) fn update_claimed_accepted_lengths(&mut self) {
         self.consensus
             .committees
@@ -98,7 +99,8 @@ impl Round<'_> {
                 let get_accepted = |id| committee.get_backed_lengths(id, Side::Accepted, batch, &lengths[1]);
                 let get_voted = |id| committee.get_backed_lengths(id, Side::Voted, batch, &lengths[0]);
                 let acceptable = succession.find_acceptable_lengths(&terms, get_voted, get_accepted);
-                // What a closed plan has accepted travels without authorizations, and still needs the newest plan's votes.
+                // What a closed plan has accepted travels without authorizations, and still needs the newest plan's
+                // votes.
                 let has_closed_plan = succession.list_plans().iter().any(|plan| !plan.is_open);
                 let authorized =
                     if has_closed_plan { succession.find_blocking_lengths(&terms, get_accepted) } else { [0; _] };

@@ -144,8 +144,8 @@ impl Committee {
         self.list_members().filter_map(|(_, latest)| latest)
     }
 
-    /// Takes the `sections` of a statement, if its signer is a member and it is new. Returns whether the quorum set that
-    /// it declares has added a member.
+    /// Takes the `sections` of a statement, if its signer is a member and it is new. Returns whether the quorum set
+    /// that it declares has added a member.
     pub(super) fn add_statement(
         &mut self,
         statement: &Arc<Statement>,
@@ -231,7 +231,8 @@ impl Committee {
         self.reopen_statements(valleys);
     }
 
-    /// Raises each log's claimed accepted length to what a blocking set claims, so that at least one honest member does.
+    /// Raises each log's claimed accepted length to what a blocking set claims, so that at least one honest member
+    /// does.
     pub fn count_claims(&mut self, replica: &mut Replica) {
         if std::mem::take(&mut self.has_uncounted_claims) {
             for batch in 0..replica.count_batches(self.valley) {

@@ -1,7 +1,7 @@
 //! What one member of a committee has backed on the branches that this node follows.
 //!
-//! A section of a statement counts only once its digest has been recomputed from the replica. Statements travel ahead of
-//! their entries, so a few older ones are kept until a newer one can be verified.
+//! A section of a statement counts only once its digest has been recomputed from the replica. Statements travel ahead
+//! of their entries, so a few older ones are kept until a newer one can be verified.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -173,7 +173,8 @@ impl Member {
         latest.flat_map(|pending| pending.singles.iter().map(|&single| (single, &pending.statement)))
     }
 
-    /// Verifies digests of `side` until the backing covers `ranges`, which is indexed by batch. Returns whether it grew.
+    /// Verifies digests of `side` until the backing covers `ranges`, which is indexed by batch. Returns whether it
+    /// grew.
     pub fn verify_digests(
         &mut self,
         replica: &Replica,

@@ -31,8 +31,8 @@ use crate::evidence::EvidenceStore;
 use crate::store::Store;
 use crate::{Identity, Replica};
 
-/// How far a log may run ahead of what has been checked or claimed as accepted. It bounds what a Byzantine node can make a node store behind
-/// an entry that stays pending.
+/// How far a log may run ahead of what has been checked or claimed as accepted. It bounds what a Byzantine node can
+/// make a node store behind an entry that stays pending.
 const MAX_UNCHECKED_ENTRY_COUNT: u32 = 4_096;
 
 pub(crate) struct Consensus {

@@ -9,7 +9,8 @@ use super::Round;
 const ENTRIES_PER_STEP: u32 = 256;
 /// The new statements of a committee take up to 5,000 hashes.
 const COMMITTEES_PER_STEP: usize = 2;
-/// With fewer bytes of updates than this since the last commit, the next one is short, and a second pass would only cost time.
+/// With fewer bytes of updates than this since the last commit, the next one is short, and a second pass would only
+/// cost time.
 const MIN_UNCOMMITTED_BYTES: u64 = 64 * 1_024;
 
 impl Round<'_> {

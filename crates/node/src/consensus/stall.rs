@@ -1,9 +1,9 @@
 //! Decides whether to follow oversized quorum sets.
 //!
-//! One Byzantine node's quorum set can name a thousand chargers, whose statements would fill windows and memory. So a node
-//! ignores such non-core members until it has *stalled*: for days, its core members have backed entries that wait
-//! only for the slices of oversized sets. It follows them until the core alone has caught up. Ignoring a member can only
-//! hide a quorum, so a wrong clock or a lost checkpoint costs time or bytes, and never safety.
+//! One Byzantine node's quorum set can name a thousand chargers, whose statements would fill windows and memory. So a
+//! node ignores such non-core members until it has *stalled*: for days, its core members have backed entries that wait
+//! only for the slices of oversized sets. It follows them until the core alone has caught up. Ignoring a member can
+//! only hide a quorum, so a wrong clock or a lost checkpoint costs time or bytes, and never safety.
 
 use cowbridge_protocol::{ChargerId, Side};
 use cowbridge_storage::{Disk, StorageError, load_migrated, save_value};

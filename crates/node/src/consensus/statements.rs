@@ -62,8 +62,8 @@ impl Round<'_> {
         Some(logs)
     }
 
-    /// Returns whether the node's statements cover log `id`. A former validator omits the logs that have left it, unless
-    /// some owner trusts it beyond the plans.
+    /// Returns whether the node's statements cover log `id`. A former validator omits the logs that have left it,
+    /// unless some owner trusts it beyond the plans.
     pub(super) fn is_claimed(&self, committee: &Committee, id: ChargerId) -> bool {
         !committee.get_validators().has_handed_over(id, self.replica) || self.is_publishing(Scope::Secondary)
     }

@@ -1,7 +1,7 @@
 //! The validators of one valley's logs: the configured set, and each published plan that the owner follows.
 //!
-//! A statement always declares its signer's configured set. Each party derives from it the signer's set under a plan, by
-//! the substitution that the signer itself makes.
+//! A statement always declares its signer's configured set. Each party derives from it the signer's set under a plan,
+//! by the substitution that the signer itself makes.
 
 use std::collections::BTreeSet;
 
@@ -175,7 +175,8 @@ fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Rep
     let (name, own_valley) =
         (&valleys.get_valley(valley).name, replica.get_own_log().and_then(|id| valleys.find_valley(id)));
     let configured_rule = policy.get_rule(name);
-    // The members of one set for several valleys are spread out, and what they vote on has to cross the valleys between.
+    // The members of one set for several valleys are spread out, and what they vote on has to cross the valleys
+    // between.
     let follow = |plan, rule: QuorumRule, is_shared: bool| {
         let nodes = rule.quorum_set.collect_nodes();
         let is_nearby =

@@ -1,5 +1,5 @@
-//! Receipts for entries that the replica lacks. A Byzantine node can sign two receipts for one sequence number and release
-//! neither entry; the receipts are then the only evidence of the fork.
+//! Receipts for entries that the replica lacks. A Byzantine node can sign two receipts for one sequence number and
+//! release neither entry; the receipts are then the only evidence of the fork.
 
 use std::collections::BTreeMap;
 

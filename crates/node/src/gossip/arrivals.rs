@@ -1,5 +1,5 @@
-//! When updates reached this node. Phones take the latest arrivals first: whatever came here last has had the least time
-//! to reach the next charger.
+//! When updates reached this node. Phones take the latest arrivals first: whatever came here last has had the least
+//! time to reach the next charger.
 
 use std::collections::VecDeque;
 

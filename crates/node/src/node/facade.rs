@@ -38,8 +38,8 @@ impl Node {
         self.gossip.encode_untaken_entries(&self.replica)
     }
 
-    /// A receipt without a valid signature stays pending. Any other answer would tell a phone whether it has guessed the
-    /// driver and the amount of an entry.
+    /// A receipt without a valid signature stays pending. Any other answer would tell a phone whether it has guessed
+    /// the driver and the amount of an entry.
     pub fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {
         self.replica.get_receipt_status(receipt)
     }
@@ -220,8 +220,8 @@ impl Node {
         self.store.run_compaction_step(&mut self.replica, self.evidence.get_convictions(), max_bytes, time)
     }
 
-    /// Verifies the digests in the statements of some committees from index `next_committee` on, and advances it. Returns
-    /// whether more committees remain.
+    /// Verifies the digests in the statements of some committees from index `next_committee` on, and advances it.
+    /// Returns whether more committees remain.
     pub fn verify_received_statements(&mut self, next_committee: &mut usize) -> bool {
         self.begin_round().verify_received_statements(next_committee)
     }

@@ -1,5 +1,5 @@
-//! The only way from a node to a link. Nothing that the node has signed can leave before it is on disk, because the bytes
-//! of a contact are released only against a [`Durable`].
+//! The only way from a node to a link. Nothing that the node has signed can leave before it is on disk, because the
+//! bytes of a contact are released only against a [`Durable`].
 
 use std::marker::PhantomData;
 

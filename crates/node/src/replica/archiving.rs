@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::archive_index::ArchiveIndex;
 use crate::Replica;
 
-/// Statements name lengths close to the claimed accepted one, so the hashes of this many entries before it stay in memory.
+/// Statements name lengths close to the claimed accepted one, so the hashes of this many entries before it stay in
+/// memory.
 const CLAIMED_MEMORY_ENTRY_COUNT: u32 = 256;
 
 /// The blocks at the start of one log.

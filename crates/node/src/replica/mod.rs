@@ -180,7 +180,8 @@ impl Replica {
         &self.logs
     }
 
-    /// Counts the entries that this node lacks, or lacks a record for, although it, or a blocking set, has accepted them.
+    /// Counts the entries that this node lacks, or lacks a record for, although it, or a blocking set, has accepted
+    /// them.
     pub(crate) fn count_lag_entries(&self) -> u32 {
         let lags = self.logs.iter().map(Log::count_lagging_entries);
         lags.fold(0, u32::saturating_add)

@@ -7,8 +7,8 @@ use cowbridge_sync::MAX_PRIORITY_LOG_COUNT;
 use crate::Replica;
 
 impl Replica {
-    /// Lists one log of each valley that this charger's own drivers wait for, most urgent first: the own one, which holds
-    /// their receipts, and those of the transfers that are on their way here. Finality comes by whole valleys.
+    /// Lists one log of each valley that this charger's own drivers wait for, most urgent first: the own one, which
+    /// holds their receipts, and those of the transfers that are on their way here. Finality comes by whole valleys.
     pub(crate) fn list_priority_logs(&self) -> Vec<ChargerId> {
         let Some(own_log) = self.own_log else { return Vec::new() };
         let find_awaited_log = |id: ChargerId| match self.logs[id as usize].rejection {

@@ -89,8 +89,8 @@ impl Replica {
         &self.records.held
     }
 
-    /// Returns the records to offer a phone that has `phone_records`, the most urgent first. A restart forgets the order
-    /// of arrival, so the journal's records follow. The office offers all of its own: one may never have left it.
+    /// Returns the records to offer a phone that has `phone_records`, the most urgent first. A restart forgets the
+    /// order of arrival, so the journal's records follow. The office offers all of its own: one may never have left it.
     pub(crate) fn list_latest_records(&self, phone_records: &RecordSet) -> impl Iterator<Item = RecordNumber> {
         let earlier = if self.own_log.is_some() { &self.records.replayed } else { &self.records.held };
         let lacking = Vec::from_iter(earlier.iter().flat_map(|run| phone_records.gaps(run)));

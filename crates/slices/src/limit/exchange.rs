@@ -90,8 +90,8 @@ impl<'a> Network<'a> {
         self.speakers.chunks(LANE_COUNT).map(broadcast).collect()
     }
 
-    /// Returns when each charger has itself reached `previous`, and what it has heard satisfies `rule`. A lane of `rule`
-    /// is one listener.
+    /// Returns when each charger has itself reached `previous`, and what it has heard satisfies `rule`. A lane of
+    /// `rule` is one listener.
     fn apply_rule(&self, previous: &Phase, arrivals: &Arrivals, rule: Rule) -> Phase {
         let mut phase = previous.clone();
         for (federation, listeners) in &self.federations {

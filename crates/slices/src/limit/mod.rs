@@ -64,8 +64,8 @@ impl LimitSummary {
 impl Limit {
     /// Computes exchanges 0 (delivery only) to `exchange_count` for the sessions at `traffic.visits[sessions[..]]`.
     ///
-    /// `traffic` holds only contacts that carry updates. `sessions` is in ascending order. `plan` is validated. Summaries
-    /// cover `observers`. `fast_margin` affects only [`Stage::Finality`].
+    /// `traffic` holds only contacts that carry updates. `sessions` is in ascending order. `plan` is validated.
+    /// Summaries cover `observers`. `fast_margin` affects only [`Stage::Finality`].
     pub fn from_visits(
         traffic: &TrafficHistory,
         plan: &QuorumPlan,
@@ -117,8 +117,8 @@ impl Limit {
         &self.observers
     }
 
-    /// Returns the seconds from `session` until `observer` completes `stage`. Returns `None` if that never happens, or if
-    /// `session` is not one of `get_sessions`.
+    /// Returns the seconds from `session` until `observer` completes `stage`. Returns `None` if that never happens, or
+    /// if `session` is not one of `get_sessions`.
     pub fn get_delay_s(&self, stage: Stage, session: usize, observer: NodeIndex) -> Option<u32> {
         let index = self.sessions.binary_search(&session).ok()?;
         Some(get_stage_delay(&self.delays_s[index], stage, observer)).filter(|&delay| delay != INFINITE_DELAY)

@@ -127,11 +127,12 @@ impl<'a> LatencyModel<'a> {
         votes.map(u32::from).sum()
     }
 
-    /// Returns the fourth-power mean of the hours to finality, which weighs the tail as well as the median. `members` are
-    /// at most [`WIDTH`] candidates.
+    /// Returns the fourth-power mean of the hours to finality, which weighs the tail as well as the median. `members`
+    /// are at most [`WIDTH`] candidates.
     ///
     /// Faults need no sampling. If members are silent independently, a fast quorum ends with the vote of rank
-    /// `thresholds.fast + k`, where `k` has a negative binomial distribution. Past the last rank it takes two exchanges.
+    /// `thresholds.fast + k`, where `k` has a negative binomial distribution. Past the last rank it takes two
+    /// exchanges.
     pub fn estimate_hours(&self, sessions: &[Session], members: &[NodeIndex], thresholds: Thresholds) -> f64 {
         let columns: Vec<usize> = members.iter().map(|&member| self.columns[member as usize]).collect();
         let silent_count = (thresholds.quorum as f64 * SILENT_SHARE * FAULT_WEIGHT).round() as usize;

@@ -1,8 +1,9 @@
 //! A network of honest nodes and Byzantine nodes that vote on one log of an equivocating origin.
 //!
 //! The state is the honest nodes' durable state only. At every step the adversary chooses a whole new view for one
-//! node: any claims that each honest peer has ever made, and any statement and quorum set for each Byzantine node. That covers
-//! delay, loss, reordering, retraction by Byzantine nodes, and the loss of all received statements with a data directory.
+//! node: any claims that each honest peer has ever made, and any statement and quorum set for each Byzantine node. That
+//! covers delay, loss, reordering, retraction by Byzantine nodes, and the loss of all received statements with a data
+//! directory.
 
 mod checker;
 mod head;
@@ -177,7 +178,8 @@ fn combine_claims(
         .map(|(voted, accepted)| Statement { voted, accepted, ..Statement::EMPTY })
 }
 
-/// Byzantine nodes declare the set that is easiest to satisfy (themselves), the hardest (everyone), or the receiver's own.
+/// Byzantine nodes declare the set that is easiest to satisfy (themselves), the hardest (everyone), or the receiver's
+/// own.
 fn build_federations(rule: Rule, honest_sets: &[QuorumSet], node: usize, node_count: usize) -> Vec<Federation> {
     let own_set = &honest_sets[node];
     let mut federation = Federation::new(Some(node as NodeIndex), own_set.clone());

@@ -97,7 +97,8 @@ fn has_converged(intact_set: &[usize], nodes: &[Node]) -> bool {
             .any(|length| length <= first.ballot.get_finalized())
 }
 
-/// Returns whether the Byzantine nodes can keep node `index` unchanged although it has every honest node's latest statement.
+/// Returns whether the Byzantine nodes can keep node `index` unchanged although it has every honest node's latest
+/// statement.
 fn is_quiescent(system: &System, nodes: &[Node], index: usize) -> bool {
     let statements = system.list_latest_statements(nodes, index);
     system.search_deliveries(index, nodes[index], &statements, |successor, _| successor == nodes[index])
