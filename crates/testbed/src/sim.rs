@@ -216,15 +216,13 @@ impl Simulation<'_> {
                     None,
                     |radio| self.accomplice.lock().visit_charger(visit, (charger, time), network, radio),
                 );
-                self.observe_site(charger, &mut site, time);
-                Ok(())
+                self.observe_site(charger, &mut site, time)
             }
             EventKind::OfficeRound => {
                 let (mut site, preamble) =
                     (self.sites[0].lock(), Preamble::new(scenario, 0, time, OfficeClerk::WINDOW_BYTES));
                 site.host_contact(&preamble, None, |radio| self.clerk.lock().run_round(time, radio))?;
-                self.observe_site(0, &mut site, time);
-                Ok(())
+                self.observe_site(0, &mut site, time)
             }
         }
     }
@@ -250,8 +248,7 @@ impl Simulation<'_> {
         metrics.merge(&site.metrics);
         site.metrics = metrics;
         self.record_plug_in(index, row);
-        self.observe_site(contact.charger, &mut site, contact.time);
-        Ok(())
+        self.observe_site(contact.charger, &mut site, contact.time)
     }
 
     fn run_group(&self, group: &ContactGroup, seed: u64) -> anyhow::Result<()> {
@@ -279,8 +276,7 @@ impl Simulation<'_> {
             }
             site.metrics.add("contacts.interleaved", group.contacts.len() as u64);
             site.metrics.add("crashes.interleaved", group.is_fatal.into());
-            self.observe_site(first.charger, &mut site, first.time);
-            Ok(())
+            self.observe_site(first.charger, &mut site, first.time)
         })
     }
 
@@ -295,11 +291,12 @@ impl Simulation<'_> {
 
     /// A sample whose entry is final here was sold in an earlier event on which this one depends, so threads cannot
     /// change what is observed.
-    fn observe_site(&self, charger: u32, site: &mut Site, time: i64) {
+    fn observe_site(&self, charger: u32, site: &mut Site, time: i64) -> anyhow::Result<()> {
         if let Some(firmware) = site.firmware.as_ref().filter(|_| self.is_honest[charger as usize]) {
             let samples = self.samples.iter().filter_map(|(_, sample)| sample.get().copied());
             site.observer.observe((charger, firmware.get_node()), samples, time);
         }
+        site.check_storage()
     }
 
     fn collect_record(self) -> anyhow::Result<RunRecord> {

@@ -166,6 +166,13 @@ impl<'a> Site<'a> {
         result
     }
 
+    /// An injected fault also kills the process, so a failed write in a running one is a bug of the simulator.
+    pub fn check_storage(&self) -> anyhow::Result<()> {
+        let is_intact = self.firmware.as_ref().is_none_or(|firmware| firmware.get_node().require_storage().is_ok());
+        anyhow::ensure!(is_intact, "a write of charger={} failed without an injected fault", self.charger);
+        Ok(())
+    }
+
     /// Serves phones that arrive together, unless the charger is down.
     pub fn host_visitors(&mut self, visitors: Vec<Visitor>, interleaving: Interleaving) {
         let Some(firmware) = self.firmware.as_deref_mut().filter(|_| self.pause_count == 0) else { return };

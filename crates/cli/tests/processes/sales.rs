@@ -5,6 +5,8 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 
 use cowbridge_charger::MAX_OPENING_CONTACT_COUNT;
+use cowbridge_runtime::{FileFormat, GenesisFile};
+use cowbridge_sync::{ContactError, Link, WireVersions};
 use jiff::{Timestamp, ToSpan};
 use serde_json::json;
 
@@ -92,6 +94,18 @@ fn stalled_phones_do_not_block_a_payment() {
     assert_eq!(cooperative.pay("a", 10)["paid_wh"], 10_000);
     let log = cooperative.read_log("a");
     assert!(log.contains("evicting one") && !log.contains("exceeded timeout"), "{log}");
+}
+
+#[test]
+fn charger_tells_a_phone_of_another_wire_version_its_own() {
+    let cooperative = Cooperative::start();
+    let network = GenesisFile::read(&cooperative.get_path("a/genesis")).unwrap().genesis.roster.compute_network_id();
+    let mut link = Link::initiate_with(WireVersions { oldest: 0, newest: 0 }.into(), &network, 100_000).unwrap();
+    let mut stream = TcpStream::connect(&cooperative.processes["a"].address).unwrap();
+    stream.write_all(&link.take_output()).unwrap();
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).unwrap();
+    assert!(matches!(link.push(&reply), Err(ContactError::Version(_))));
 }
 
 #[test]
