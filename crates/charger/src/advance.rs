@@ -64,7 +64,7 @@ impl Charger {
         for (log, row) in self.node.describe_accounts(driver, logs, &[]) {
             reserve_wh += i64::from(row.recalled_wh);
             // A debt to a stopped log can never be repaid, and is no fault of the driver's.
-            if self.node.is_in_good_standing(log) {
+            if !row.is_stopped {
                 let position_wh = row.compute_net_wh(totals.get_total_wh(log)) + row.sum_incoming_wh();
                 // `escrow_wh` includes closes that are not in the log yet.
                 net_wh += if log == self.id && escrow_wh > 0 { position_wh.max(escrow_wh.into()) } else { position_wh };

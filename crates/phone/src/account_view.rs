@@ -110,13 +110,15 @@ impl AccountView {
                 if log == witness { Some((row.log_length, time)) } else { previous.and_then(|it| it.first_hand) };
             let first_hand = first_hand.filter(|&(_, report_time)| time.abs_diff(report_time) < PROPAGATION_TIMEOUT_S);
             let first_hand_length = first_hand.map_or(0, |(length, _)| length);
-            let is_shown =
-                !is_usable(log) || log == witness || row.log_length >= confirmed_length.max(first_hand_length);
+            let is_shown = !is_usable(log)
+                || row.is_stopped
+                || log == witness
+                || row.log_length >= confirmed_length.max(first_hand_length);
             if let Some(shown) = self.shown.get(&log).filter(|shown| has_same_content(shown, row))
                 && previous.is_some_and(|previous| previous.witness != witness)
             {
                 row.log_length = row.log_length.min(shown.log_length);
-                confirmed_logs.extend((row.log_length >= confirmed_length).then_some(log));
+                confirmed_logs.extend((row.is_stopped || row.log_length >= confirmed_length).then_some(log));
             }
             if log == witness && first_hand_length < confirmed_length {
                 // Two colluding chargers have overstated this log, or its own charger understates it.

@@ -49,13 +49,13 @@ impl Phone {
         self.wallet.compute_positions(basis, time, |charger| self.is_usable(charger))
     }
 
-    fn build_balance(&self, positions: Positions) -> Balance {
+    fn build_balance(positions: Positions) -> Balance {
         let mut balance = Balance::default();
         for (charger, position) in positions {
             let build_credit = |net_wh| (net_wh > 0).then(|| Credit { charger, amount_wh: clamp_amount(net_wh) });
             if charger == RESERVE {
                 balance.reserve_wh = clamp_amount(position.net_wh);
-            } else if self.is_usable(charger) {
+            } else if !position.is_stranded {
                 balance.available.extend(build_credit(position.net_wh));
                 balance.debts.extend(build_credit(-position.net_wh));
                 balance.in_transit.extend(position.incoming);
@@ -68,7 +68,7 @@ impl Phone {
     }
 
     pub fn get_balance(&self, time: i64) -> Balance {
-        self.build_balance(self.compute_positions(Basis::Shown, time))
+        Self::build_balance(self.compute_positions(Basis::Shown, time))
     }
 
     /// Returns the driver's credit less their debts, given the `offer` of `charger`. A debt counts only if it is the
@@ -81,7 +81,7 @@ impl Phone {
                 let in_transit_wh = (position.net_wh + position.sum_incoming_wh() - i64::from(offer.escrow_wh)).max(0);
                 (position.net_wh, position.incoming) = (i64::from(offer.escrow_wh) + in_transit_wh, Vec::new());
             }
-            self.build_balance(positions).get_total_wh()
+            Self::build_balance(positions).get_total_wh()
         };
         clamp_amount(compute_total_wh(Basis::Shown).max(compute_total_wh(Basis::Confirmed)))
     }

@@ -107,7 +107,9 @@ impl Phone {
     /// Returns whether new credit should go to the charger. A mere accusation is reason enough to place it elsewhere.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
         let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
-        row.is_none_or(|row| !row.has_write_off) && self.is_usable(charger) && !self.relay.evidence.is_accused(charger)
+        row.is_none_or(|row| !row.has_write_off && !row.is_stopped)
+            && self.is_usable(charger)
+            && !self.relay.evidence.is_accused(charger)
     }
 
     /// The forecast counts time from the roster's start.
@@ -149,7 +151,7 @@ impl Phone {
             let part_wh = borrowed_wh.min(clamp_amount(-position.net_wh)).min(rest_wh);
             if self.wallet.has_reserve {
                 position.net_wh += i64::from(borrowed_wh).min(-position.net_wh);
-            } else if part_wh > 0 && self.is_usable(charger) {
+            } else if part_wh > 0 && !position.is_stranded {
                 parts_wh.insert(charger, part_wh);
                 (position.net_wh, rest_wh) = (position.net_wh + i64::from(part_wh), rest_wh - part_wh);
             }

@@ -14,6 +14,7 @@ pub(crate) struct Position {
     /// What the charger would sell, or if negative what the driver owes it.
     pub net_wh: i64,
     pub incoming: Vec<Transit>,
+    pub is_stranded: bool,
 }
 
 pub(crate) type Positions = BTreeMap<ChargerId, Position>;
@@ -50,6 +51,7 @@ impl Wallet {
     /// A transfer of the wallet's own counts as arrived once it is due. The next report corrects that if need be.
     pub fn compute_positions(&self, basis: Basis, time: i64, is_usable: impl Fn(ChargerId) -> bool) -> Positions {
         let (rows, totals) = (self.accounts.get_rows(basis), self.grant_view.compute_totals(basis));
+        let is_usable = |charger| is_usable(charger) && rows.get(&charger).is_none_or(|row| !row.is_stopped);
         let is_reported = |entry: EntryId| entry.sequence < get_log_length(rows, entry.log);
         let mut positions = Positions::new();
         for &charger in rows.keys().chain(totals.totals_wh.keys()).chain(totals.cancelled_wh.keys()) {
@@ -101,6 +103,7 @@ impl Wallet {
         }
         // A payment from credit that the wallet had not heard of is no debt.
         for (charger, position) in &mut positions {
+            position.is_stranded = !is_usable(*charger);
             position.net_wh = position.net_wh.max(-max_debts_wh.get(charger).copied().unwrap_or(0));
         }
         positions

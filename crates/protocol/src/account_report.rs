@@ -43,6 +43,8 @@ pub struct AccountRow {
     /// One more than the sequence number of the last payment; 0 if there is none.
     pub payment_end: u32,
     pub has_open_session: bool,
+    /// The charger is convicted or retired. A phone cannot verify every kind of conviction.
+    pub is_stopped: bool,
     /// In ascending order of `source`.
     pub incoming: Vec<IncomingTransfer>,
 }

@@ -36,6 +36,7 @@ fn generate_row(input: &mut Unstructured) -> Result<AccountRow> {
         recalled_wh: generate_number(input)?,
         order_nonce: generate_number(input)?,
         payment_end: generate_number(input)?,
+        is_stopped: input.arbitrary()?,
         has_open_session: input.arbitrary()?,
         incoming: generate_list(input, 2, generate_transfer)?,
     })

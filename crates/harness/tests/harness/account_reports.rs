@@ -319,3 +319,25 @@ fn guessed_receipts_reveal_nothing() {
         );
     }
 }
+
+#[test]
+fn credit_is_stranded_and_then_replaced_after_a_conviction_that_phones_cannot_verify() {
+    let mut cooperative = Cooperative::default();
+    let terms = ReceiptTerms { paid_wh: 1, ..cooperative.buy_energy(1, 3, 7_000).unwrap().terms };
+    cooperative.converge();
+    let false_receipt = Receipt::sign(cooperative.founding.get_network(), &derive_key("charger", 3), terms);
+    cooperative.machines[0].charger.get_node_mut().receive_receipt(&false_receipt).unwrap();
+    cooperative.gossip_among(&[0, 1, 2]);
+    visit_charger(&mut cooperative, 0);
+    assert_eq!(
+        cooperative.phones[0].get_balance(cooperative.time).stranded,
+        [Credit { charger: 3, amount_wh: OPENING_WH }]
+    );
+    cooperative.send_courier_to_office();
+    cooperative.office.replace_stranded_credit(cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.send_courier(1);
+    visit_charger(&mut cooperative, 1);
+    let balance = cooperative.phones[0].get_balance(cooperative.time);
+    assert_eq!((balance.get_total_wh(), balance.stranded), (TOTAL_WH, Vec::new()));
+}

@@ -24,7 +24,9 @@ impl Node {
         logs: BTreeSet<ChargerId>,
         known_transfers: &[EntryId],
     ) -> AccountRows {
-        self.replica.describe_accounts(driver, logs, known_transfers)
+        let mut rows = self.replica.describe_accounts(driver, logs, known_transfers);
+        rows.iter_mut().for_each(|(&log, row)| row.is_stopped = !self.is_in_good_standing(log));
+        rows
     }
 
     /// Reads the next few archived blocks or records. The next commit drops the damaged ones, so that phones bring them

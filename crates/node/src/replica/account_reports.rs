@@ -34,6 +34,7 @@ impl Replica {
             deposited_wh: account.deposited_wh,
             debt_wh: state.get_advances().get_debt_wh(driver),
             has_write_off: false,
+            is_stopped: false,
             recalled_wh: state.get_recalled(driver).map_or(0, |recalled| recalled.total_wh),
             order_nonce: account.order_nonce,
             payment_end: account.get_last_payment().map_or(0, |sequence| sequence + 1),
