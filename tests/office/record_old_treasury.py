@@ -9,19 +9,20 @@ import sqlite3
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from cooperative import ANY_PORT, CHARGERS, SITES, Cooperative
 
 FIXTURE_PATH = Path(__file__).with_name("treasury-0.1.0.json")
 
 
-def export_closed_periods(cooperative):
+def export_closed_periods(cooperative: Cooperative) -> list[Any]:
     options = ["--period=1", "--period=2"]
     reports = [cooperative.run_office(command, option) for command in ["reconcile", "payouts"] for option in options]
     return reports + [cooperative.export_cdrs(option) for option in options]
 
 
-def run_history(cooperative):
+def run_history(cooperative: Cooperative) -> None:
     """It has a price change, a void, a top-up without a payment, an advance, corrections and a conviction."""
     cooperative.run_office("allowance", "sign", "--kwh=100")
     cooperative.run_office("import-chargers", cooperative.write_file("sites.csv", SITES.replace("C0", "C1")))

@@ -3,20 +3,21 @@
 import json
 import sqlite3
 from contextlib import closing
+from typing import Any
 
 from record_old_treasury import FIXTURE_PATH, export_closed_periods
 
 pytest_plugins = ["office_fixtures"]
 
 
-def select_fields(actual, expected):
+def select_fields(actual: Any, expected: Any) -> Any:
     """Drop the fields that a later release has added."""
     if isinstance(expected, list):
         return [select_fields(*pair) for pair in zip(actual, expected, strict=True)]
     return {key: actual[key] for key in expected}
 
 
-def test_keeps_closed_periods_and_values_the_open_one_at_purchase_prices(cooperative):
+def test_keeps_closed_periods_and_values_the_open_one_at_purchase_prices(cooperative: Cooperative) -> None:
     fixture, path = json.loads(FIXTURE_PATH.read_text()), cooperative.directory / "office/treasury/treasury.sqlite"
     path.unlink()
     with closing(sqlite3.connect(path)) as database:

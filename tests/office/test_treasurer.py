@@ -89,7 +89,9 @@ def test_enrols_a_charger_and_moves_to_a_new_machine_as_documented(cooperative: 
 
 
 @pytest.mark.parametrize("zone", ["EST5", "CET-1"])
-def test_prices_a_payment_by_its_local_date(cooperative: Cooperative, monkeypatch, zone: str) -> None:
+def test_prices_a_payment_by_its_local_date(
+    cooperative: Cooperative, monkeypatch: pytest.MonkeyPatch, zone: str
+) -> None:
     monkeypatch.setenv("TZ", zone)
     prices = ["--currency=CHF", "--price-minor-per-kwh=50", "--payout-minor-per-kwh=30"]
     cooperative.run_office("set-price", *prices, "--effective=2020-04-01")
