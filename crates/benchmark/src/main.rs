@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use cowbridge_node::{DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, JOURNAL_FILE, JOURNAL_SNAPSHOT_RATIO, SNAPSHOT_FILE};
+use cowbridge_node::{DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, JOURNAL_FILE, SNAPSHOT_FILE, compute_max_journal_bytes};
 use cowbridge_runtime::{ChargerConfig, get_unix_time};
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
@@ -243,7 +243,7 @@ impl Benchmark {
             let (journal_bytes, snapshot_bytes) = (disk.get_size(JOURNAL_FILE)?, disk.get_size(SNAPSHOT_FILE)?);
             let resident_count = worker.inspect_charger()?.resident_account_count;
             if resident_count + FULL_WINDOW_SESSION_COUNT > DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT
-                || journal_bytes + 2 * u64::from(DEFAULT_WINDOW_BYTES) >= JOURNAL_SNAPSHOT_RATIO * snapshot_bytes
+                || journal_bytes + 2 * u64::from(DEFAULT_WINDOW_BYTES) >= compute_max_journal_bytes(snapshot_bytes)
             {
                 println!("files: journal_mb={} snapshot_mb={}", journal_bytes / 1_000_000, snapshot_bytes / 1_000_000);
                 return Ok(());

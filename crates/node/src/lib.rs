@@ -29,6 +29,6 @@ pub use replica::{
     ScrubCursor,
 };
 pub use store::{
-    Identity, JOURNAL_FILE, JOURNAL_SNAPSHOT_RATIO, SNAPSHOT_FILE, Statistics, WRITE_ONLY_FILES, load_identity,
+    Identity, JOURNAL_FILE, SNAPSHOT_FILE, Statistics, WRITE_ONLY_FILES, compute_max_journal_bytes, load_identity,
     provision_identity,
 };

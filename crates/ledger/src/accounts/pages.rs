@@ -25,6 +25,7 @@ pub struct PageReference {
 /// An [`Account`] in a page. Most idle accounts have paid only with signatures, and so have no link.
 #[derive(Deserialize, Serialize)]
 struct PagedAccount {
+    /// Must be first: [`find_in_page`] compares it as a prefix.
     driver: DriverId,
     escrow_wh: u32,
     deposited_wh: u32,
@@ -99,8 +100,7 @@ impl PageTable {
             }
         }
         for chunk in evicted.chunks(MAX_PAGE_ACCOUNT_COUNT) {
-            let accounts = Vec::from_iter(chunk.iter().map(|&(_, account)| PagedAccount::from(account)));
-            let page_index = add_page(write_page(&encode(&accounts)));
+            let page_index = add_page(write_page(&encode_page(chunk.iter().map(|&(_, account)| account))));
             chunk.iter().for_each(|&(index, _)| page_indexes[index as usize] = page_index);
         }
         Self { drivers: BytePlanes::new(drivers), page_indexes: BytePlanes::new(&page_indexes), pages: pages.into() }
@@ -113,7 +113,27 @@ impl PageTable {
         read_page: impl FnOnce(PageReference) -> Option<Vec<u8>>,
     ) -> Option<Account> {
         let bytes = read_page(self.pages[self.page_indexes.get(index) as usize])?;
-        let (accounts, driver) = (decode::<Vec<PagedAccount>>(&bytes).ok()?, self.drivers.get(index));
-        accounts.into_iter().find(|account| account.driver == driver).map(Account::from)
+        find_in_page(&bytes, self.drivers.get(index))
+    }
+}
+
+/// Each account follows its length, so that a search decodes only the one that it finds.
+fn encode_page(accounts: impl Iterator<Item = Account>) -> Vec<u8> {
+    let mut page = Vec::new();
+    for bytes in accounts.map(|account| encode(&PagedAccount::from(account))) {
+        page.push(bytes.len().try_into().expect("an account takes at most 64 bytes"));
+        page.extend(bytes);
+    }
+    page
+}
+
+fn find_in_page(mut page: &[u8], driver: DriverId) -> Option<Account> {
+    let prefix = encode(&driver);
+    loop {
+        let length = usize::from(*page.split_off_first()?);
+        let bytes = page.split_off(..length)?;
+        if bytes.starts_with(&prefix) {
+            return decode::<PagedAccount>(bytes).ok().map(Account::from);
+        }
     }
 }

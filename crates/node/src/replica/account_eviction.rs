@@ -30,7 +30,7 @@ impl Default for AccountBudget {
 }
 
 fn compute_digest(payload: &[u8]) -> [u8; 4] {
-    *blake3::hash(payload).as_bytes().first_chunk().expect("a hash is longer than a digest")
+    crc32fast::hash(payload).to_le_bytes()
 }
 
 impl Replica {

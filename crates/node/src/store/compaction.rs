@@ -18,10 +18,15 @@ use super::{Convictions, Store};
 use crate::{NodeError, Replica};
 
 const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
-/// A snapshot is due when the journal is this many times the size of the last one.
-pub const JOURNAL_SNAPSHOT_RATIO: u64 = 2;
+/// The journal's records and many of its entries are also in memory, so it must not grow with the snapshot for years.
+const MAX_JOURNAL_BYTES: u64 = 28_000_000;
 /// Final blocks are archived this many times from one snapshot to the next.
 const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
+
+/// Returns the size of the journal at which the next snapshot is due.
+pub fn compute_max_journal_bytes(snapshot_bytes: u64) -> u64 {
+    (2 * snapshot_bytes).clamp(MIN_JOURNAL_BYTES, MAX_JOURNAL_BYTES)
+}
 
 /// The next step of a compaction.
 pub(super) enum Compaction {
@@ -95,7 +100,7 @@ impl Compactor<'_> {
             self.store.journal.compaction = Some(Compaction::EvictAccounts { first_log: 0 });
         }
         let journal = &mut self.store.journal;
-        let max_journal_bytes = (JOURNAL_SNAPSHOT_RATIO * journal.snapshot_bytes).max(MIN_JOURNAL_BYTES);
+        let max_journal_bytes = compute_max_journal_bytes(journal.snapshot_bytes);
         // Only a snapshot makes such a change durable, so the commit cannot return without one. It supersedes a
         // compaction in progress, whose frames may predate the change.
         let is_forced = std::mem::take(&mut journal.is_snapshot_due) || has_evicted;

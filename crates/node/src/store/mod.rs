@@ -13,7 +13,7 @@ use std::sync::Arc;
 use cowbridge_protocol::{ChargerId, Evidence, Hash};
 use cowbridge_storage::Disk;
 
-pub use self::compaction::JOURNAL_SNAPSHOT_RATIO;
+pub use self::compaction::compute_max_journal_bytes;
 use self::guard_files::{BlockGuard, GuardFile, OwnGuard, VoteGuard};
 pub use self::guard_files::{Identity, load_identity, provision_identity};
 use self::journal::Journal;
