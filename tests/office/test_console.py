@@ -4,7 +4,7 @@ import re
 import shutil
 
 from bank_files import format_details, format_entry, format_reference, format_statement
-from console_page import follow_links, log_in, search_console
+from console_page import confirm_preview, follow_links, log_in, search_console, submit_form
 from cooperative import Cooperative
 from playwright.sync_api import Page, expect
 
@@ -85,6 +85,8 @@ def test_shows_a_pending_session_and_the_credit_that_is_left(cooperative: Cooper
 
 def test_explains_a_proof_and_withholds_the_payout(cooperative: Cooperative, page: Page) -> None:
     shutil.copytree(cooperative.directory / "C0", cooperative.directory / "twin")
+    cooperative.run_office("correct-payout", "C0", "--amount-minor=100", "--reference=R1", "--reason=unpaid")
+    cooperative.run_office("close-period")
     console = cooperative.start_all()
     cooperative.fund_phone()
     shutil.copytree(cooperative.directory / "phone", cooperative.directory / "clone")
@@ -105,9 +107,12 @@ def test_explains_a_proof_and_withholds_the_payout(cooperative: Cooperative, pag
     page.get_by_role("link", name="Proofs").click()
     expect(page.locator("section")).to_contain_text("C0 in Upper convicted")
     expect(page.locator("section")).to_contain_text("a history that contradicts that receipt")
-    for text in ["Withheld payout 1.50 CHF", "Änna Beispiel (M1) 45.000 kWh"]:
+    for text in ["Withheld payout 2.50 CHF", "Änna Beispiel (M1) 45.000 kWh"]:
         expect(page.locator("section")).to_contain_text(text, use_inner_text=True)
     for text in [f"C0, entry {sequence}", f"9 kWh at C0, entry {sequence}", "C0, entry 99"]:
         search_console(page, text)
         expect(page.locator("h1")).to_contain_text(text)
         expect(page.locator("#receipt")).to_contain_text(re.compile("will never be billed|is not billed"))
+    follow_links(page, "C0", "Decide the withheld payout")
+    submit_form(page)
+    confirm_preview(page, "Added to this period's payout 1.00 CHF")

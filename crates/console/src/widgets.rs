@@ -52,8 +52,9 @@ pub fn render_fact(label: &str, value: Markup) -> Markup {
     html! { @if !value.0.is_empty() { dt { (label) } dd { (value) } } }
 }
 
+/// A long value wraps before its unit.
 pub fn render_tile(label: &str, value: &str, detail: &str) -> Markup {
-    html! { .tile { span { (label) } b { (value) } small { (detail) } } }
+    html! { .tile { span { (label) } b { (value.replace('\u{a0}', " ")) } small { (detail) } } }
 }
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]

@@ -101,9 +101,9 @@ impl Treasury {
 
     pub fn describe_charger(&self, row: ChargerRow) -> Result<ChargerDetails> {
         let sql = "SELECT charger, payee, nullif(concat_ws(', ', address, city), ''),
-                   (SELECT coalesce(sum(withheld_minor), 0) FROM payouts WHERE period IN all_periods AND charger = chargers.charger)
-                       - (SELECT coalesce(sum(amount_minor), 0) FROM payout_releases WHERE charger = chargers.charger),
-                   iif(standing = 'convicted', (SELECT coalesce(sum(withheld_minor), 0) FROM open_payouts WHERE name = ?1), 0)
+                   (SELECT coalesce(sum(amount_minor), 0) FROM withheld_payouts WHERE charger = chargers.charger),
+                   iif(standing = 'convicted',
+                       (SELECT coalesce(sum(withheld_minor), 0) FROM open_payouts WHERE name = ?1), 0)
                    FROM chargers LEFT JOIN sites USING (name) WHERE name = ?1";
         let (charger, payee, address, undecided_minor, open_withheld_minor): (u32, _, _, _, _) =
             self.find_row(sql, [&row.name])?.ok_or_else(|| TreasuryError::UnknownCharger(row.name.clone()))?;

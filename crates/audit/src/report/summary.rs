@@ -13,7 +13,7 @@ const GLOSSARY: [(&str, &str); 8] = [
     ("p50, p99", "Half of all cases are at or below p50, and 99 in 100 are at or below p99."),
     ("Pair", "One session, as seen from one charger."),
     ("Limit", "The shortest time that the cars' trips allow, if phones could carry unlimited data."),
-    ("Exchange", "One round in which the confirming chargers hear from each other. Finality takes two."),
+    ("Exchange", "One round in which the confirming chargers hear from each other. Finality takes one or two."),
     ("Contact, window", "One plug-in, and the most data that a phone can transfer during it."),
     ("Splitting set", "The fewest tampered chargers that could make honest ones disagree."),
     ("Blocking set", "The fewest failed chargers that could stop confirmation. Sales continue even then."),
@@ -52,7 +52,7 @@ pub fn render_introduction(report: &Report) -> Markup {
 
 pub fn render_findings(report: &Report) -> Markup {
     let count_checks = |status| report.verdicts.checks.iter().filter(|check| check.status == status).count();
-    let (hours, limit_hours) = (&report.time_to_finality.measured_hours, &report.time_to_finality.limit_hours);
+    let hours = &report.time_to_finality.measured_hours;
     let (served, proofs, tolerance) = (&report.served_share, &report.time_to_proof, &report.liars_tolerated);
     html! {
         dl #findings {
@@ -72,10 +72,6 @@ pub fn render_findings(report: &Report) -> Markup {
                         "In half of all cases, another charger had the sale as final within "
                         (format_duration(hours.p50))
                         @if hours.p99.is_finite() { ", and in 99 of 100 within " (format_duration(hours.p99)) } ". "
-                    }
-                    @if limit_hours.p50.is_finite() {
-                        "With unlimited data on each phone, half would take " (format_duration(limit_hours.p50))
-                        " or less. "
                     }
                     @if hours.infinite_count > 0 {
                         (format_share(Some(hours.infinite_count as f64 / hours.count as f64)))

@@ -75,7 +75,7 @@ impl ChargerHealth {
                 (ProblemKind::StationFault, fault_count.map(|count| format_count(count, "station fault"))),
                 (ProblemKind::Silent, silence.filter(|_| row.retirement_time.is_none())),
                 (ProblemKind::WrongClock, describe_clock(&row)),
-                (ProblemKind::Outdated, outdated.map(|version| format!("runs {version}"))),
+                (ProblemKind::Outdated, outdated.map(|version| format!("last seen with {version}"))),
             ],
         };
         Self {
@@ -107,13 +107,13 @@ impl ChargerHealth {
     }
 }
 
-/// Returns the most urgent first. Chargers without a problem keep their order.
+/// Returns the most urgent first. Among equals, shorter names come first, so that C2 precedes C10.
 pub fn assess_chargers(view: &View, rows: Vec<ChargerRow>) -> Vec<ChargerHealth> {
     let mut chargers =
         Vec::from_iter(rows.into_iter().map(|row| ChargerHealth::new(row, env!("CARGO_PKG_VERSION"), view.time)));
     chargers.sort_by_key(|charger| {
         let urgency = charger.problems.first().map(|&(kind, _)| (kind, charger.row.news_time.unwrap_or(view.time)));
-        (urgency.is_none(), urgency)
+        (urgency.is_none(), urgency, charger.row.name.len())
     });
     chargers
 }
@@ -152,7 +152,7 @@ mod tests {
         assert!(list_problems(7, "0.10.0", 0, 0).is_empty());
         assert_eq!(
             list_problems(10, "0.2.0", -730 * 1_440, 2),
-            ["2 station faults", "silent for 10 days", "clock 730 days behind", "runs 0.2.0"]
+            ["2 station faults", "silent for 10 days", "clock 730 days behind", "last seen with 0.2.0"]
         );
     }
 }
