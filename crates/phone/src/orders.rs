@@ -31,7 +31,8 @@ impl Phone {
     pub(crate) fn propose_transfers(&self, stop: Stop) -> Vec<Transfer> {
         // Where news is slow, surplus would spend longer in transit than it could gain by moving. Plans still move it.
         let is_gossip_fast = self.wallet.estimate_transfer_duration_s(stop.time) <= 2 * TRANSFER_DURATION_S;
-        let moves_surplus = stop.is_purchase && is_gossip_fast;
+        // An advance serves the same stop for a fraction of the bytes of a transfer.
+        let moves_surplus = stop.is_purchase && is_gossip_fast && self.wallet.allowances.is_empty();
         if !moves_surplus && self.wallet.plans.is_empty() {
             return Vec::new();
         }
