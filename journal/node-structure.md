@@ -21,3 +21,8 @@ belongs to `consensus`. Restoring the own log's tail can halt the node, so it re
 segment continues its log.
 
 **Not done.** A `Log`'s own fields are still visible in the whole crate, through `Replica::get_log_mut`.
+
+## Check
+
+`sim` on `medium` 1 and `small-faults` 1, before and after: `replicas.csv`, `ledger.csv` and `finality.csv` are identical, and so is `plug_ins.csv` without its wall times,
+which has the bytes of every contact. CPU time was not compared.
