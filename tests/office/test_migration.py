@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing
 from typing import Any
 
+from cooperative import Cooperative
 from record_old_treasury import FIXTURE_PATH, export_closed_periods
 
 pytest_plugins = ["office_fixtures"]
