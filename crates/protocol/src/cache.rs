@@ -4,7 +4,7 @@ use std::any::Any;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
-use dashmap::DashMap;
+use dashmap::{DashMap, DashSet};
 
 use crate::run_index::RunIndex;
 use crate::{ChargerId, Directory, Record, RecordNumber, Signature, Statement};
@@ -19,17 +19,20 @@ pub struct SharedCache {
     pub(crate) statements: Interner<Statement>,
     /// By number, and by whether the copy has its signature.
     pub(crate) records: Interner<Record, (RecordNumber, bool)>,
+    /// Hashes of verified receipts. A phone presents each one at every contact until it is final.
+    pub(crate) receipts: DashSet<crate::Hash>,
     /// By log and length. See [`Directory::share_base`].
     bases: Interner<dyn Any + Send + Sync, (ChargerId, u32)>,
 }
 
 impl SharedCache {
-    /// Frees the slots of values that no node holds any more.
+    /// Frees the slots of values that no node holds any more, and forgets the receipts.
     pub fn purge(&self) {
         self.runs.purge();
         self.statements.purge();
         self.records.purge();
         self.bases.purge();
+        self.receipts.clear();
     }
 }
 

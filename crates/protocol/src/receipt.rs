@@ -85,6 +85,12 @@ impl Receipt {
     }
 
     pub fn verify(&self, directory: &Directory) -> Result<(), VerifyError> {
-        directory.verify_charger_signature(self.terms.charger, &self.get_commitment())
+        let verify_signature = || directory.verify_charger_signature(self.terms.charger, &self.get_commitment());
+        let Some(cache) = &directory.cache else { return verify_signature() };
+        let hash = blake3::hash(&encode(&(directory.get_key(self.terms.charger)?, self))).into();
+        if cache.receipts.contains(&hash) {
+            return Ok(());
+        }
+        verify_signature().inspect(|()| _ = cache.receipts.insert(hash))
     }
 }
