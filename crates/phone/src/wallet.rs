@@ -10,8 +10,8 @@ use std::sync::Arc;
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
     AccountRows, AllowanceSlip, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId, Hash,
-    Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder, WalletUpdate,
-    count_steps,
+    LinkCheckpoint, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder,
+    WalletUpdate, count_steps,
 };
 use cowbridge_sync::{Message, Offer, Payment};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub(crate) struct Site {
     channel_number: u32,
     /// The furthest position whose link has left this wallet. It counts as spent from then on.
     revealed_position: u32,
+    #[serde(skip)]
+    checkpoint: LinkCheckpoint,
     pub unanswered_payment: Option<UnansweredPayment>,
     /// The latest grant that names this charger. An office that has lost it gets it back with the next request.
     pub latest_grant: Option<RecordNumber>,
@@ -242,7 +244,7 @@ impl Wallet {
             None => (offer.channel.map_or(0, |offered| offered.number).checked_add(1)?, step_count),
         };
         let channel = ChannelId { driver, charger, number };
-        let link = channel.compute_link(&self.key, position);
+        let link = site.checkpoint.compute_link(channel, &self.key, position);
         let sign_opening =
             || self.key.sign(&self.network, ChannelOpening { channel, root: channel.rewind_link(link, position, 0) });
         let opening = open_channel.is_none().then(sign_opening);

@@ -48,6 +48,30 @@ impl ChannelId {
     }
 }
 
+/// A link some way ahead of a channel's position, which spares later payments most of the chain. It is as secret as the
+/// wallet's key.
+#[derive(Clone, Copy, Default)]
+pub struct LinkCheckpoint {
+    /// 0 if there is none.
+    channel_number: u32,
+    position: u32,
+    link: ChannelLink,
+}
+
+impl LinkCheckpoint {
+    /// About ten sessions.
+    const INTERVAL: u32 = 512;
+
+    /// Like [`ChannelId::compute_link`]. All calls must be for one wallet key, driver and charger.
+    pub fn compute_link(&mut self, channel: ChannelId, wallet_key: &SecretKey, position: u32) -> ChannelLink {
+        if self.channel_number == 0 || self.channel_number != channel.number || self.position < position {
+            let position = CHANNEL_STEP_COUNT.min(position + Self::INTERVAL);
+            *self = Self { channel_number: channel.number, position, link: channel.compute_link(wallet_key, position) };
+        }
+        channel.rewind_link(self.link, self.position, position)
+    }
+}
+
 /// What a driver signs to open a channel.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct ChannelOpening {
@@ -68,4 +92,18 @@ pub struct SingleUsePayment {
 
 impl Signable for SingleUsePayment {
     const DOMAIN: &'static str = "cowbridge single-use payment v1";
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checkpoint_gives_the_links_of_the_whole_chain() {
+        let (key, mut checkpoint) = (SecretKey::from([1; 32]), LinkCheckpoint::default());
+        for (number, position) in [(0, 0), (1, 40), (1, 552), (1, 553), (1, 10), (2, 10), (2, CHANNEL_STEP_COUNT)] {
+            let channel = ChannelId { driver: 3, charger: 4, number };
+            assert_eq!(checkpoint.compute_link(channel, &key, position), channel.compute_link(&key, position));
+        }
+    }
 }

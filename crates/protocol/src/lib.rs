@@ -36,7 +36,9 @@ pub use account_report::{
     AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer, MAX_LISTED_GRANT_COUNT,
 };
 pub use cache::SharedCache;
-pub use channel::{CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, STEP_WH, SingleUsePayment, count_steps};
+pub use channel::{
+    CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, LinkCheckpoint, STEP_WH, SingleUsePayment, count_steps,
+};
 pub use codec::DecodeError;
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError};
