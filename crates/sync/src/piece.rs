@@ -27,6 +27,10 @@ impl Piece {
         Self { log, entries: length - 1..length, authorized_start: NO_AUTHORIZATIONS, has_start_hash: true }
     }
 
+    pub fn truncate_entries(self, max_count: u32) -> Self {
+        Self { entries: self.entries.start..self.entries.end.min(self.entries.start.saturating_add(max_count)), ..self }
+    }
+
     pub fn estimate_bytes(&self) -> usize {
         let Range { start, end } = self.entries;
         (start..end).len() * SIZES.operations_bytes

@@ -103,11 +103,13 @@ pub(super) fn plan_download(
         let offer = &inventory.logs[log as usize];
         let lengths = snapshots.get(depth).or(snapshots.last()).map_or(&[][..], |&(_, lengths)| lengths);
         let start = lengths.get(log as usize).copied().unwrap_or(0);
-        let start = if depth == snapshots.len() { start.min(offer.phone.end) } else { start };
-        let start = start.clamp(offer.end.saturating_sub(max_entry_count), offer.end);
+        let is_tip_within_reach = depth == snapshots.len() && offer.phone.end >= offer.end.saturating_sub(max_entry_count);
+        let start = if is_tip_within_reach { start.min(offer.phone.end) } else { start }.min(offer.end);
         match inventory.own_suffix {
+            // A limit would protect nobody from a charger that floods its own download.
             Some((own_log, unique_start)) if own_log == log => offer.plan_pieces(log, start.min(unique_start), true),
-            _ => offer.plan_pieces(log, start, false),
+            // The next charger can use only what continues its tip, so the oldest entries of a flood go first.
+            _ => offer.plan_pieces(log, start, false).map(|piece| piece.map(|piece| piece.truncate_entries(max_entry_count))),
         }
     };
     let estimate_bytes = |log, depth| plan_log(log, depth).iter().flatten().map(Piece::estimate_bytes).sum::<usize>();
