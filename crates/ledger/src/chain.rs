@@ -166,6 +166,9 @@ impl Chain {
                     self.segments.reserve_exact(1 + self.segments.len() / 4);
                 }
                 self.segments.insert(index, segment);
+                if !self.overtaken.is_empty() {
+                    self.retain_overtaken(|overtaken| overtaken.get_block_index() + 1 >= block_index);
+                }
             }
         }
         // Usually the last run has only grown at its end, which the last two segments show.

@@ -83,8 +83,10 @@ impl Relay {
         sender.send_statements(flight[statement_count..].iter().map(|&(_, statement)| statement), Share::ALL);
         sender.finish();
         let sent_counts = lengths.iter().zip(&summary.logs).map(|(length, position)| length - position.end);
-        let has_caught_up = sent_counts.fold(0, u32::saturating_add) >= summary.lag_entry_count.saturating_mul(4);
-        self.visits.record(charger, lengths, records, if has_caught_up { 0 } else { summary.lag_entry_count });
+        // Other visitors close a busy charger's small lag long before this phone returns.
+        let needs_help = (summary.is_low_traffic || summary.is_far_behind(window_bytes))
+            && sent_counts.fold(0, u32::saturating_add) < summary.lag_entry_count.saturating_mul(4);
+        self.visits.record(charger, lengths, records, if needs_help { summary.lag_entry_count } else { 0 });
         link.send(&own_summary)
     }
 

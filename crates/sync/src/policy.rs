@@ -59,8 +59,6 @@ pub struct DownloadPolicy {
     pub branches: Share,
     /// The entries that reached the charger last. Those that the phone requests for other chargers get the rest.
     pub latest_entries: Share,
-    /// The part of `latest_entries` in which the valleys that are validated nearby go first.
-    pub nearby_entries: Share,
     /// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this,
     /// a phone takes fewer valleys.
     pub min_depth_s: i64,
@@ -77,7 +75,6 @@ impl DownloadPolicy {
         statements: Share::new(1, 4),
         branches: Share::new(1, 4),
         latest_entries: Share::ALL,
-        nearby_entries: Share::new(1, 2),
         min_depth_s: 24 * 3_600,
         requested_log: Share::new(1, 3),
     };
@@ -128,7 +125,7 @@ impl UploadPolicy {
 
     /// `needs_prefix`: the download has to bring the entries before a newly accused one.
     pub fn select(charger: &Summary, window_bytes: usize, needs_prefix: bool) -> Self {
-        if charger.is_low_traffic && charger.lag_entry_count as usize > window_bytes / SIZES.operations_bytes {
+        if charger.is_low_traffic && charger.is_far_behind(window_bytes) {
             return Self::BANDWIDTH_LIMITED;
         }
         let policy = if charger.is_low_traffic { Self::LOW_TRAFFIC } else { Self::USUAL };

@@ -126,6 +126,11 @@ fn decode_runs(runs: &[(u64, u64)]) -> Result<RecordSet, DecodeError> {
 }
 
 impl Summary {
+    /// Returns whether the charger lags by more than one window could make up.
+    pub fn is_far_behind(&self, window_bytes: usize) -> bool {
+        self.lag_entry_count as usize > window_bytes / crate::policy::SIZES.operations_bytes
+    }
+
     /// A phone lists all records of the chains up to its last eviction, cached or not. A record that it lists and needs
     /// too lies in those chains, so no run may rely on the phone holding a record of that chain or an earlier one.
     pub fn remove_evicted_records(&self, records: &mut RecordSet) {

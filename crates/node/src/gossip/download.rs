@@ -48,7 +48,9 @@ impl Offer<'_> {
             for piece in cowbridge_ledger::prefetch_chains(pieces.iter(), |piece| {
                 (&self.replica.get_log(piece.log).chain, describe_access(piece))
             }) {
-                if self.send_entries(sender, piece, LIMITS.log.scale_bytes(window_bytes)) {
+                let is_own = inventory.own_suffix.is_some_and(|(own_log, _)| own_log == piece.log);
+                let max_bytes = if is_own { usize::MAX } else { LIMITS.log.scale_bytes(window_bytes) };
+                if self.send_entries(sender, piece, max_bytes) {
                     sent_starts[piece.log as usize] = piece.entries.start;
                 }
             }
@@ -89,10 +91,8 @@ impl Offer<'_> {
         let describe_valley = |committee: &crate::consensus::Committee| ValleyOffer {
             logs: &valleys.get_valley(committee.get_valley()).logs,
             is_own: Some(committee.get_valley()) == own_valley,
-            is_nearby: committee.is_nearby(),
         };
-        let find_unique_start =
-            |log: &crate::replica::Log| log.get_claimed_accepted().max(log.held.saturating_sub(BLOCK_LENGTH));
+        let find_unique_start = |log: &crate::replica::Log| log.get_claimed_accepted();
         Inventory {
             logs: ids.map(describe_log).collect(),
             own_suffix: replica.get_own_log().map(|id| (id, find_unique_start(replica.get_log(id)))),

@@ -26,8 +26,6 @@ pub(super) struct LogOffer {
 pub(super) struct ValleyOffer<'a> {
     pub logs: &'a [ChargerId],
     pub is_own: bool,
-    /// Its entries are on their way to its validators here.
-    pub is_nearby: bool,
 }
 
 pub(super) struct Inventory<'a> {
@@ -61,27 +59,14 @@ impl LogOffer {
     }
 }
 
-/// Returns the own log, then whole valleys: the own one, the nearby ones within their share, and the others. Both of the
-/// latter start at the phone's partition, so that a phone that cannot take everything keeps the same valleys free of
-/// gaps.
-fn order_logs(
-    inventory: &Inventory,
-    partition: u8,
-    mut nearby_bytes: usize,
-    estimate_bytes: impl Fn(ChargerId) -> usize,
-) -> Vec<ChargerId> {
+/// Returns the own log, then the own valley, and then the other valleys from the phone's partition on. A phone that
+/// cannot take everything thus keeps the same valleys free of gaps.
+fn order_logs(inventory: &Inventory, partition: u8) -> Vec<ChargerId> {
     let mut valleys = Vec::from_iter(&inventory.valleys);
     valleys.rotate_left(usize::from(partition) * inventory.valleys.len() / 256);
     valleys.sort_by_key(|valley| !valley.is_own);
-    let (first, others): (Vec<_>, Vec<_>) = valleys.into_iter().partition(|valley| {
-        let is_first = valley.is_nearby && nearby_bytes > 0;
-        if is_first {
-            nearby_bytes = nearby_bytes.saturating_sub(valley.logs.iter().map(|&log| estimate_bytes(log)).sum());
-        }
-        is_first
-    });
     let own_log = inventory.own_suffix.map(|(log, _)| log);
-    let logs = first.into_iter().chain(others).flat_map(|valley| valley.logs).copied();
+    let logs = valleys.into_iter().flat_map(|valley| valley.logs).copied();
     own_log.into_iter().chain(logs.filter(|&log| Some(log) != own_log)).collect()
 }
 
@@ -103,13 +88,16 @@ pub(super) fn plan_download(
         let offer = &inventory.logs[log as usize];
         let lengths = snapshots.get(depth).or(snapshots.last()).map_or(&[][..], |&(_, lengths)| lengths);
         let start = lengths.get(log as usize).copied().unwrap_or(0);
-        let is_tip_within_reach = depth == snapshots.len() && offer.phone.end >= offer.end.saturating_sub(max_entry_count);
+        let is_tip_within_reach =
+            depth == snapshots.len() && offer.phone.end >= offer.end.saturating_sub(max_entry_count);
         let start = if is_tip_within_reach { start.min(offer.phone.end) } else { start }.min(offer.end);
         match inventory.own_suffix {
             // A limit would protect nobody from a charger that floods its own download.
             Some((own_log, unique_start)) if own_log == log => offer.plan_pieces(log, start.min(unique_start), true),
             // The next charger can use only what continues its tip, so the oldest entries of a flood go first.
-            _ => offer.plan_pieces(log, start, false).map(|piece| piece.map(|piece| piece.truncate_entries(max_entry_count))),
+            _ => offer
+                .plan_pieces(log, start, false)
+                .map(|piece| piece.map(|piece| piece.truncate_entries(max_entry_count))),
         }
     };
     let estimate_bytes = |log, depth| plan_log(log, depth).iter().flatten().map(Piece::estimate_bytes).sum::<usize>();
@@ -120,9 +108,7 @@ pub(super) fn plan_download(
         true => snapshots.len(),
         false => min_depth + Vec::from_iter(min_depth + 1..snapshots.len()).partition_point(fits),
     };
-    let nearby_bytes = policy.nearby_entries.scale_bytes(budget_bytes);
-    let order = order_logs(inventory, partition, nearby_bytes, |log| estimate_bytes(log, depth));
-    order.into_iter().flat_map(|log| plan_log(log, depth)).flatten().collect()
+    order_logs(inventory, partition).into_iter().flat_map(|log| plan_log(log, depth)).flatten().collect()
 }
 
 /// Plans the entries that the phone requests for other chargers, but not from the `sent_starts` on, which are indexed by
