@@ -185,7 +185,9 @@ impl Relay {
         let served = Vec::from_iter(
             lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
         );
-        let needs = self.list_needs(&served, lagging, summary, order_logs(directory.get_valleys(), salt), window_bytes);
+        let order =
+            charger.into_iter().chain(order_logs(directory.get_valleys(), salt).filter(|&log| Some(log) != charger));
+        let needs = self.list_needs(&served, lagging, summary, order, window_bytes);
         Summary {
             logs,
             records: self.records.list_known_numbers(),

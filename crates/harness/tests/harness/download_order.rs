@@ -55,3 +55,23 @@ fn each_phone_takes_the_chargers_own_valley_and_together_they_take_all() {
     assert!(carried_logs.iter().all(|logs| logs.contains(&NEIGHBOR) && logs.len() < 11), "{carried_logs:?}");
     assert!((2..SOURCE).all(|log| carried_logs.iter().any(|logs| logs.contains(&log))), "{carried_logs:?}");
 }
+
+#[test]
+fn short_downloads_close_the_gap_before_the_entries_that_came_with_a_receipt() {
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    let node = cooperative.machines[SOURCE as usize].charger.get_node_mut();
+    for driver in 10..2_000 {
+        node.append_entry(vec![cowbridge_protocol::Operation::OpenAccount { driver }], &[], 0).unwrap();
+    }
+    for requested_wh in [1_000, 0, 0, 0, 0, 0, 0, 0] {
+        let plug_in = PlugIn { window_bytes: 4_000, ..cooperative.plan_plug_in(requested_wh) };
+        run_contact(
+            &mut cooperative.phones[0],
+            &mut cooperative.machines[SOURCE as usize].charger,
+            plug_in,
+            usize::MAX,
+        );
+    }
+    cooperative.plug_in(0, 0, 0, usize::MAX);
+    assert!(cooperative.machines[0].get_node().get_replica().get_held_length(SOURCE) > 1_990);
+}

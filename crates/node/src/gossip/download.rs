@@ -92,10 +92,15 @@ impl Offer<'_> {
             logs: &valleys.get_valley(committee.get_valley()).logs,
             is_own: Some(committee.get_valley()) == own_valley,
         };
-        let find_unique_start = |log: &crate::replica::Log| log.get_claimed_accepted();
+        // A receipt leaves a phone with the log's end. Its need tells where the gap before that starts.
+        let find_unique_start = |id| {
+            let (gap, claimed_length) =
+                (phone.needs.iter().find(|need| need.log == id), replica.get_log(id).get_claimed_accepted());
+            gap.map_or(claimed_length, |need| need.start.max(claimed_length))
+        };
         Inventory {
             logs: ids.map(describe_log).collect(),
-            own_suffix: replica.get_own_log().map(|id| (id, find_unique_start(replica.get_log(id)))),
+            own_suffix: replica.get_own_log().map(|id| (id, find_unique_start(id))),
             valleys: self.consensus.list_committees().iter().map(describe_valley).collect(),
             snapshots: self.gossip.arrivals.list_snapshots().collect(),
         }
