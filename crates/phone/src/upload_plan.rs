@@ -1,11 +1,9 @@
 //! Which entries a phone gives to a charger. Usually all that it lacks fit. The order matters to a charger that sees
 //! few phones, and those set the 99th percentile of the time to finality. These functions read only their arguments.
 
-use std::cmp::Reverse;
-
 use cowbridge_ledger::{Chain, ChainAccess, prefetch_chains};
 use cowbridge_protocol::{ChargerId, Segment, Valleys};
-use cowbridge_sync::{LogPosition, MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Summary};
+use cowbridge_sync::{MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Summary};
 
 /// The other end of a contact.
 #[derive(Clone, Copy)]
@@ -59,7 +57,8 @@ pub(crate) fn plan_upload(
         if summary.is_low_traffic {
             pieces = plan_all(true);
         }
-        let leads = compute_valley_leads(chains, valleys, &summary.logs, salt);
+        // From a random valley on, or all phones would bring the same ones into an area that has been cut off.
+        let first_valley = salt.select_index(valleys.list_valleys().len());
         pieces.sort_by_cached_key(|piece| {
             let valley = valleys.find_valley(piece.log);
             let rank = summary.priority_logs.iter().position(|&log| valleys.find_valley(log) == valley);
@@ -67,8 +66,7 @@ pub(crate) fn plan_upload(
             (
                 Some(piece.log) != charger,
                 rank.unwrap_or(usize::MAX),
-                Reverse(valley.map(|valley| leads[usize::from(valley)])),
-                valley,
+                valley.map(|valley| usize::from(valley).wrapping_sub(first_valley)),
             )
         });
     }
@@ -78,21 +76,6 @@ pub(crate) fn plan_upload(
             .sort_by_cached_key(|piece| if accused.contains(&piece.log) { piece.estimate_bytes() } else { usize::MAX });
     }
     pieces
-}
-
-/// Returns per valley how far the phone is ahead of the charger, as a share of its entries. Logs grow steadily, so that
-/// share is proportional to the lead in time. Without the noise from `salt`, all phones would bring the same valleys
-/// into an area that has been cut off.
-fn compute_valley_leads(chains: &[Chain], valleys: &Valleys, positions: &[LogPosition], salt: &Salt) -> Vec<u64> {
-    let compute_lead = |(index, logs): (usize, &[ChargerId])| {
-        let ends = logs
-            .iter()
-            .filter_map(|&log| Some((chains.get(log as usize)?.get_end(), positions.get(log as usize)?.end)));
-        let lead_count: u64 = ends.clone().map(|(own_end, end)| u64::from(own_end.saturating_sub(end))).sum();
-        let entry_count: u64 = ends.map(|(own_end, end)| u64::from(own_end.max(end))).sum();
-        (lead_count << 20) / (1 + entry_count) * (64 + u64::from(salt.0[index % 16].rotate_left(index as u32 / 16)))
-    };
-    valleys.list_valleys().map(|(_, valley)| &valley.logs[..]).enumerate().map(compute_lead).collect()
 }
 
 /// Plans the whole blocks beyond a gap after `lengths`, which the charger keeps until other phones close the gap.
