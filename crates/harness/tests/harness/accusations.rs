@@ -113,6 +113,9 @@ fn create_accused_log(signer: u32) -> Cooperative {
     cooperative
 }
 
+/// What any one log gets of a short download.
+const ORDINARY_SHARE_LENGTH: u32 = 128;
+
 fn run_short_contact(cooperative: &mut Cooperative, charger: usize) {
     let plug_in = PlugIn { window_bytes: SHORT_WINDOW_BYTES, ..cooperative.plan_plug_in(0) };
     let charger = &mut cooperative.machines[charger].charger;
@@ -134,12 +137,12 @@ fn prefix_travels_with_an_accusation_for_thirty_days() {
     let mut cooperative = create_accused_log(1);
     assert_eq!(carry_news(&mut cooperative, [0, 1]), (640, true));
     cooperative.time += 30 * 86_400;
-    assert_eq!(carry_news(&mut cooperative, [0, 2]), (0, false));
+    assert_eq!(carry_news(&mut cooperative, [0, 2]), (ORDINARY_SHARE_LENGTH, false));
 }
 
 #[test]
 fn false_accusation_causes_no_download_of_its_prefix() {
-    assert_eq!(carry_news(&mut create_accused_log(0), [0, 1]), (0, false));
+    assert_eq!(carry_news(&mut create_accused_log(0), [0, 1]), (ORDINARY_SHARE_LENGTH, false));
 }
 
 /// Appends `payment_count` payments that are all authorized, and then one by driver 0 with the link of `signer`.
