@@ -63,15 +63,13 @@ fn short_downloads_close_the_gap_before_the_entries_that_came_with_a_receipt() {
     for driver in 10..2_000 {
         node.append_entry(vec![cowbridge_protocol::Operation::OpenAccount { driver }], &[], 0).unwrap();
     }
-    for requested_wh in [1_000, 0, 0, 0, 0, 0, 0, 0] {
-        let plug_in = PlugIn { window_bytes: 4_000, ..cooperative.plan_plug_in(requested_wh) };
-        run_contact(
-            &mut cooperative.phones[0],
-            &mut cooperative.machines[SOURCE as usize].charger,
-            plug_in,
-            usize::MAX,
-        );
-    }
-    cooperative.plug_in(0, 0, 0, usize::MAX);
-    assert!(cooperative.machines[0].get_node().get_replica().get_held_length(SOURCE) > 1_990);
+    let plug_in = PlugIn { window_bytes: 6_000, ..cooperative.plan_plug_in(1_000) };
+    let mut phone = cooperative.phones.remove(0);
+    let exchange = run_contact(&mut phone, &mut cooperative.machines[SOURCE as usize].charger, plug_in, usize::MAX);
+    assert!(exchange.outcome.sale.unwrap().is_ok());
+    (0..5).for_each(|_| visit_charger(&mut cooperative, &mut phone, SOURCE, 6_000));
+    visit_charger(&mut cooperative, &mut phone, 0, DEFAULT_WINDOW_BYTES);
+    let get_length =
+        |charger: ChargerId| cooperative.machines[charger as usize].get_node().get_replica().get_held_length(SOURCE);
+    assert_eq!(get_length(0), get_length(SOURCE));
 }
