@@ -41,8 +41,12 @@ impl Relay {
         let (Recipient { charger, summary, salt }, window_bytes) = (recipient, link.get_window_bytes());
         self.statements.merge_interest(&summary.statements, time);
         self.merge_requested_heads(&summary.requested_heads, salt);
-        let own_summary =
-            Message::Summary(self.summarize(directory, recipient, window_bytes, time).encode(Some(summary)));
+        let mut own_summary = self.summarize(directory, recipient, window_bytes, time);
+        if summary.is_bandwidth_limited(window_bytes) {
+            // The upload will leave no bytes with which the charger could answer these.
+            (own_summary.needs, own_summary.statements, own_summary.requested_heads) = Default::default();
+        }
+        let own_summary = Message::Summary(own_summary.encode(Some(summary)));
         let policy = UploadPolicy::select(summary, window_bytes, self.needs_prefix(summary, time));
         let reserved_bytes =
             cowbridge_protocol::codec::encode(&own_summary).len() + policy.download_reserve.scale_bytes(window_bytes);
@@ -57,7 +61,9 @@ impl Relay {
         let missing = self.records.get_numbers().intersection(&lacking).flatten();
         let (mut records, budget_bytes) = (summary.records.clone(), sender.allot_bytes(policy.records));
         sender.send_records(missing, |number| self.records.get_record(number).cloned(), &mut records, budget_bytes);
-        let mut flight = self.statements.plan_flight(&summary.statements, salt, window_bytes);
+        let mut positions = summary.statements.clone();
+        positions.retain(|position| position.interest_age_hours == 0 || !summary.is_bandwidth_limited(window_bytes));
+        let mut flight = self.statements.plan_flight(&positions, salt, window_bytes);
         flight.sort_by_key(|&(lead_minutes, _)| lead_minutes < policy.min_statement_lead_minutes);
         let urgent = flight.iter().take_while(|&&(lead_minutes, _)| lead_minutes >= policy.min_statement_lead_minutes);
         let statement_count = sender.send_statements(urgent.map(|&(_, statement)| statement), policy.statements);

@@ -125,7 +125,7 @@ impl UploadPolicy {
 
     /// `needs_prefix`: the download has to bring the entries before a newly accused one.
     pub fn select(charger: &Summary, window_bytes: usize, needs_prefix: bool) -> Self {
-        if charger.is_low_traffic && charger.is_far_behind(window_bytes) {
+        if charger.is_bandwidth_limited(window_bytes) {
             return Self::BANDWIDTH_LIMITED;
         }
         let policy = if charger.is_low_traffic { Self::LOW_TRAFFIC } else { Self::USUAL };

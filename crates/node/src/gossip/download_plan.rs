@@ -93,7 +93,10 @@ pub(super) fn plan_download(
         let start = if is_tip_within_reach { start.min(offer.phone.end) } else { start }.min(offer.end);
         match inventory.own_suffix {
             // A limit would protect nobody from a charger that floods its own download.
-            Some((own_log, unique_start)) if own_log == log => offer.plan_pieces(log, start.min(unique_start), true),
+            Some((own_log, unique_start)) if own_log == log => {
+                let has_gap = offer.phone.start > start;
+                offer.plan_pieces(log, if has_gap { unique_start } else { start.min(unique_start) }, true)
+            }
             // The next charger can use only what continues its tip, so the oldest entries of a flood go first.
             _ => offer
                 .plan_pieces(log, start, false)
