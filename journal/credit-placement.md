@@ -1,5 +1,40 @@
 # Where a wallet places its credit
 
+## The third design: discounted counts
+
+**Problem.** The second design, below, served 73% of `roaming` and 65% of the recorded workplace sessions. Its ranked model and fitted population took 560 lines and mirrored the generator.
+With a home valley of 50 or 120 chargers and no traffic figures, it put all of a top-up at one charger.
+
+**Method.** The escrow-only replay described below, on seed 1 and the workplace, with transfers of 42 h (finality within a valley under regional quorums). The replay was a second model of the wallet, and has since been deleted: use `cowbridge sim`.
+On `roaming` 1 the two differed by 0.1 points, and on the workplace by 1.1. Each row adds to the one before it.
+
+| Served, % | `roaming` | `medium` | `uneven` | Workplace |
+| --- | --- | --- | --- | --- |
+| Second design, transfers of 72 h | 73.24 | 94.48 | 86.32 | 66.00 |
+| Transfers of 42 h, and the wallet knows it | 73.73 | 95.11 | 87.02 | 66.00 |
+| Discounted counts (Pitman-Yor) in place of the ranked model and the population | 73.37 | 94.64 | 86.50 | 66.63 |
+| Concentration, discount and horizon retuned | 73.66 | 94.82 | 86.54 | 66.53 |
+| **A whole valley can be abandoned** | **75.36** | 94.77 | 86.51 | 67.05 |
+| Poisson demand; no distance and no exponent in the prior; an exponential horizon for transfers | 75.47 | 94.76 | 86.58 | 67.74 |
+| Half the delay counted against a transfer; small retunings; parts dropped one at a time | 75.98 | 94.79 | 86.76 | 68.89 |
+| 16 Wh per byte in place of 8: **chosen** | 75.29 | 94.43 | 86.35 | 68.54 |
+
+The ranked model is worth 0.4 to 0.5 points on the generator that it mirrors, and costs 0.6 on recorded sessions.
+
+**The last row buys finality.** It halves the replay's fresh bytes on `roaming`, from 19.0 to 9.9 per session. In `sim` on `roaming-fraud` 2 with 60 chargers and 67 kB, finality fell from 56 / 85 h to 52 / 74 h (limit 48 / 67), and the served share from 81.8% to 81.4%.
+With 300 chargers, on `roaming` 2 / 3 / 4, the p99 fell from 1.05 / 1.12 / 1.19 times the limit to 1.03 / 1.06 / 1.06, and the served share from 76.0 / 74.8 / 76.0% to **75.4 / 74.1 / 75.3%**.
+The price was chosen after seeing the small workload and the first of those runs of seed 4. So seed 2 of that small workload was tuned on. Doubling the price of requests alone gave the same trade: 53 / 76 h and 81.3%.
+
+**The target of 77% on `roaming` is missed, and no setting reached it.** The best was 76.6%, for 53 fresh bytes per session; beyond that, more transfers serve less. Newcomers are served 54%, because a scenario does not say where they live.
+If they name the valley of their first stop, the replay gains 1.7 points on `roaming` and 14 on the workplace. A real wallet asks for that and more, but the simulator would have to read it from the trace's future, so it does not.
+
+**The single charger** came from judging every part of a grant against one marginal value. Among equal chargers each part then looks worthless, and all but one were dropped together. Dropped one at a time, 25 parts of 4 kWh remain of 100 kWh.
+
+**Failures.** Computing a charger's share from the visits before its absence took any early, rare charger for an abandoned habit, and cost 0.4 everywhere; that form is right only for valleys.
+No gain above 0.1: a horizon capped by the top-up's size, fewer chargers for a wallet that knows nothing, eight destinations, transfers from the first purchase on, a prior on neighbouring valleys, smoothed traffic figures. The last two were removed.
+
+## The second design
+
 **Problem.** A charger sells only against escrow held there, and the wallet must place credit before it knows the next stop.
 A simple split serves 92% of demand on `medium` and 83% on `uneven`. The targets are 94% and 86%, and 95% of stops planned five days ahead served in full.
 The first design, described at the end, missed `uneven` on every seed. The second could spend about 1.5 B more per final session.
@@ -9,7 +44,7 @@ It replays escrow only: no ledger and no faults. A transfer takes a random 72 h,
 Bytes are assumed too, fresh / final: 5 / 5 per grant part, 80 / 16 per direct transfer, 158 / 94 per request. A wallet sees its own driver's past and public figures derived from `history.csv`.
 The second design was tuned on seed 11 and on the recorded workplace traffic (Asensio et al., 2021), so neither is held out. No constant that affects generated traffic changed after seeds 2 to 5 were measured.
 
-## Chosen design
+## The second design's model
 
 1. A charger's prior weight is its valley's share of the driver's visits, divided by traffic and distance.
 2. A driver's habitual chargers follow Zipf's law. The wallet sums over all rankings, and averages the result with a Dirichlet model by their evidence.
@@ -17,7 +52,7 @@ The second design was tuned on seed 11 and on the recorded workplace traffic (As
 4. Demand at a charger until the next top-up is compound negative binomial. Credit goes where it is most likely to be sold.
 5. A grant part or a transfer is made only if its expected gain exceeds a price in Wh on its final bytes. Plans are funded first, at any price.
 
-## Results
+## The second design's results
 
 These are the replay's figures. For the first design, `cowbridge sim` was within 0.1 points of the replay.
 
