@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 /// takes to reach all chargers.
 pub(crate) const PROPAGATION_TIMEOUT_S: u64 = 4 * 86_400;
 
+/// The witness of a shown row that combines two chargers' reports. Either may be the next to report, so a repetition of
+/// that row confirms nothing.
+const MIXED_WITNESS: ChargerId = ChargerId::MAX;
+
 /// Selects whose word counts.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Basis {
@@ -22,7 +26,7 @@ pub(crate) enum Basis {
 
 #[derive(Clone, Copy, Deserialize, Serialize)]
 struct Provenance {
-    /// The charger that reported the shown row.
+    /// The charger that reported the shown row, or [`MIXED_WITNESS`].
     witness: ChargerId,
     /// The length of the log when its own charger last reported it, and the time.
     first_hand: Option<(u32, i64)>,
@@ -49,9 +53,14 @@ fn has_same_content(first: &AccountRow, second: &AccountRow) -> bool {
     normalize(first) == normalize(second)
 }
 
-/// Takes the `reported` rows for which `is_adopted` holds, and keeps each transfer in exactly one place.
-fn merge_rows(rows: &mut AccountRows, reported: &AccountRows, is_adopted: impl Fn(ChargerId, &AccountRow) -> bool) {
-    let empty_row = AccountRow::default();
+/// Takes the `reported` rows for which `is_adopted` holds, and keeps each transfer in exactly one row. Returns the logs
+/// whose row has gained a transfer from the row that was not chosen.
+fn merge_rows(
+    rows: &mut AccountRows,
+    reported: &AccountRows,
+    is_adopted: impl Fn(ChargerId, &AccountRow) -> bool,
+) -> Vec<ChargerId> {
+    let (empty_row, mut inherited) = (AccountRow::default(), Vec::new());
     let merge_row = |(&log, reported_row): (&ChargerId, &AccountRow)| {
         let held_row = rows.get(&log).unwrap_or(&empty_row);
         let (mut row, origin, other_row) = match is_adopted(log, reported_row) {
@@ -59,8 +68,14 @@ fn merge_rows(rows: &mut AccountRows, reported: &AccountRows, is_adopted: impl F
             false => (held_row.clone(), &*rows, reported_row),
         };
         // A row cannot have taken in a transfer that its origin has not seen.
-        let unseen = other_row.incoming.iter();
-        row.incoming.extend(unseen.filter(|it| it.source.sequence >= get_log_length(origin, it.source.log)));
+        for &transfer in &other_row.incoming {
+            if transfer.source.sequence >= get_log_length(origin, transfer.source.log)
+                && row.incoming.iter().all(|listed| listed.source != transfer.source)
+            {
+                row.incoming.push(transfer);
+                inherited.push((log, transfer));
+            }
+        }
         row.incoming.sort_by_key(|transfer| transfer.source);
         row.incoming.dedup_by_key(|transfer| transfer.source);
         (log, row)
@@ -71,6 +86,7 @@ fn merge_rows(rows: &mut AccountRows, reported: &AccountRows, is_adopted: impl F
     for row in rows.values_mut() {
         row.incoming.retain(|transfer| Some(&transfer.source.sequence) < lengths.get(&transfer.source.log));
     }
+    inherited.into_iter().filter(|(log, transfer)| rows[log].incoming.contains(transfer)).map(|(log, _)| log).collect()
 }
 
 impl AccountView {
@@ -114,11 +130,17 @@ impl AccountView {
                 || row.is_stopped
                 || log == witness
                 || row.log_length >= confirmed_length.max(first_hand_length);
-            if let Some(shown) = self.shown.get(&log).filter(|shown| has_same_content(shown, row))
-                && previous.is_some_and(|previous| previous.witness != witness)
-            {
+            let has_other_witness = previous.is_some_and(|it| ![witness, MIXED_WITNESS].contains(&it.witness));
+            let independent_row = self.shown.get(&log).filter(|_| has_other_witness);
+            if let Some(shown) = independent_row.filter(|shown| has_same_content(shown, row)) {
                 row.log_length = row.log_length.min(shown.log_length);
                 confirmed_logs.extend((row.is_stopped || row.log_length >= confirmed_length).then_some(log));
+            } else {
+                // `merge_rows` takes transfers from unconfirmed rows too, so each needs its own second witness.
+                let witnessed = independent_row.map_or(&[][..], |shown| &shown.incoming);
+                row.incoming.retain(|transfer| {
+                    witnessed.iter().any(|it| (it.source, it.amount_wh) == (transfer.source, transfer.amount_wh))
+                });
             }
             if log == witness && first_hand_length < confirmed_length {
                 // Two colluding chargers have overstated this log, or its own charger understates it.
@@ -129,7 +151,9 @@ impl AccountView {
                 self.provenances.insert(log, Provenance { witness, first_hand });
             }
         }
-        merge_rows(&mut self.shown, rows, |log, _| shown_logs.binary_search(&log).is_ok());
+        for log in merge_rows(&mut self.shown, rows, |log, _| shown_logs.binary_search(&log).is_ok()) {
+            self.provenances.entry(log).and_modify(|provenance| provenance.witness = MIXED_WITNESS);
+        }
         merge_rows(&mut self.confirmed, &confirmed_rows, |log, _| confirmed_logs.binary_search(&log).is_ok());
     }
 }

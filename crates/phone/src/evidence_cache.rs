@@ -56,11 +56,6 @@ impl EvidenceCache {
         }
     }
 
-    /// Returns whether the phone holds a proof or an accusation against `charger`.
-    pub fn is_accused(&self, charger: ChargerId) -> bool {
-        self.has_proof(charger) || self.accusations.iter().any(|held| held.accused == charger)
-    }
-
     pub fn has_proof(&self, charger: ChargerId) -> bool {
         self.proofs.contains_key(&charger)
     }

@@ -7,7 +7,7 @@ use cowbridge_sync::OrderResult;
 use crate::Phone;
 use crate::account_view::Basis;
 use crate::plans::{Plan, PlanOutlook};
-use crate::positions::list_holdings;
+use crate::positions::{clamp_amount, list_holdings};
 use crate::wallet::{OwnTransfer, REQUEST_DURATION_S, TRANSFER_DURATION_S, TransferState};
 
 /// Per contact.
@@ -91,6 +91,9 @@ impl Phone {
 
     /// A nonce is the current minute, or else exceeds the last one that the source is known to have executed. Another
     /// single charger's word on that does not count: it could use up the nonces of an honest source.
+    ///
+    /// A destination could decline or withhold orders, and later have all of them executed. So an order that is handed to
+    /// its destination reuses the nonce of an abandoned one, which makes the two mutually exclusive.
     fn sign_order(&mut self, stop: Stop, transfer: Transfer) -> Option<Signed<TransferOrder>> {
         let (Transfer { source, destination, amount_wh: limit_wh }, wallet) = (transfer, &mut self.wallet);
         let executed_nonce = match source == stop.charger {
@@ -99,18 +102,46 @@ impl Phone {
         };
         let site = wallet.sites.entry(source).or_default();
         let minute = self.region.directory.get_roster().count_minutes(stop.time);
-        site.order_nonce = minute.max(site.order_nonce.max(executed_nonce).checked_add(1)?);
+        let mut tracked_orders = wallet.transfers.iter().map(|transfer| transfer.order.value);
+        let is_abandoned = site.order_nonce > executed_nonce
+            && !tracked_orders.any(|order| (order.source, order.nonce) == (source, site.order_nonce));
+        if !(is_abandoned && destination == stop.charger) {
+            site.order_nonce = minute.max(site.order_nonce.max(executed_nonce).checked_add(1)?);
+        }
         let order = TransferOrder { driver: stop.driver, source, destination, limit_wh, nonce: site.order_nonce };
         Some(wallet.key.sign(&wallet.network, order))
     }
 
-    pub(crate) fn apply_order_result(&mut self, order: Signed<TransferOrder>, result: OrderResult, stop: Stop) {
+    /// Escrow that only the charger's offer shows is deducted from its transfers, until reports include them. Otherwise
+    /// it could invent credit at other chargers that no honest report corrects.
+    pub(crate) fn apply_order_results(
+        &mut self,
+        results: impl Iterator<Item = (Signed<TransferOrder>, OrderResult)>,
+        stop: Stop,
+    ) {
+        let results = Vec::from_iter(results);
+        self.wallet.transfers.retain(|transfer| results.iter().all(|(order, _)| *order != transfer.order));
+        let position = self.compute_positions(Basis::Confirmed, stop.time).remove(&stop.charger).unwrap_or_default();
+        let confirmed_wh = clamp_amount(position.net_wh + position.sum_incoming_wh());
+        let mut unconfirmed_wh = stop.escrow_wh.unwrap_or(0).saturating_sub(confirmed_wh);
+        for (order, mut result) in results {
+            if let OrderResult::Executed { amount_wh, .. } = &mut result
+                && order.value.source == stop.charger
+            {
+                let executed_wh = order.value.limit_wh.min(*amount_wh);
+                (*amount_wh, unconfirmed_wh) =
+                    (executed_wh.saturating_sub(unconfirmed_wh), unconfirmed_wh.saturating_sub(executed_wh));
+            }
+            self.apply_order_result(order, result, stop);
+        }
+    }
+
+    fn apply_order_result(&mut self, order: Signed<TransferOrder>, result: OrderResult, stop: Stop) {
         let (time, is_source) = (stop.time, order.value.source == stop.charger);
         let arrival_time = time + self.wallet.estimate_transfer_duration_s(time);
-        self.wallet.transfers.retain(|transfer| transfer.order != order);
         let (state, arrival_time) = match result {
             OrderResult::Executed { sequence, amount_wh } if is_source => {
-                (TransferState::Executed { sequence, amount_wh: amount_wh.min(order.value.limit_wh) }, arrival_time)
+                (TransferState::Executed { sequence, amount_wh }, arrival_time)
             }
             OrderResult::Forwarded => (TransferState::Travelling, arrival_time + REQUEST_DURATION_S),
             _ => return,

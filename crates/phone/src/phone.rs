@@ -104,12 +104,11 @@ impl Phone {
             && !is_convicted
     }
 
-    /// Returns whether new credit should go to the charger. A mere accusation is reason enough to place it elsewhere.
+    /// Returns whether new credit should go to the charger. An accusation does not count: the phone cannot verify
+    /// it, so one charger could accuse all others and receive every top-up.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
         let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
-        row.is_none_or(|row| !row.has_write_off && !row.is_stopped)
-            && self.is_usable(charger)
-            && !self.relay.evidence.is_accused(charger)
+        row.is_none_or(|row| !row.has_write_off && !row.is_stopped) && self.is_usable(charger)
     }
 
     /// The forecast counts time from the roster's start.

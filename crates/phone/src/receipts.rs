@@ -119,8 +119,13 @@ impl Phone {
             finished.extend(is_confirmed.then_some(close));
             !is_confirmed
         });
-        let excess_count = awaited_closes.len().saturating_sub(MAX_QUERIED_ENTRY_COUNT - 1);
-        finished.extend(awaited_closes.drain(..excess_count).filter_map(|awaited| awaited.get_close()));
+        // Evicts the oldest payment of the log that has the most, so that one charger's receipts displace only its own.
+        while awaited_closes.len() >= MAX_QUERIED_ENTRY_COUNT {
+            let count_payments = |log| awaited_closes.iter().filter(|awaited| awaited.payment.log == log).count();
+            let index =
+                (0..awaited_closes.len()).rev().max_by_key(|&index| count_payments(awaited_closes[index].payment.log));
+            finished.extend(index.and_then(|index| awaited_closes.remove(index).get_close()));
+        }
         if finished.is_empty() { Ok(()) } else { Ok(self.append_frames(CLOSES_FILE, &finished)?) }
     }
 

@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::Phone;
 use crate::account_view::{Basis, get_log_length};
 use crate::positions::clamp_amount;
-use crate::wallet::{TRANSFER_DURATION_S, TransferState};
+use crate::wallet::{TRANSFER_DURATION_S, TransferState, UNKNOWN_TIME};
 
 const DAY_S: i64 = 86_400;
 /// How long the last entries of an earlier phone may take to reach the chargers that this one visits.
 const RECOVERY_DURATION_S: i64 = 14 * DAY_S;
 /// Bounds the payments and transfers that a wallet keeps if no second charger ever confirms them.
-const CONFIRMATION_TIMEOUT_S: i64 = 60 * DAY_S;
+pub(crate) const CONFIRMATION_TIMEOUT_S: i64 = 60 * DAY_S;
 
 /// The state of a wallet that may have missed events: it was restored, migrated, or replaces a lost phone.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
@@ -90,12 +90,18 @@ impl Phone {
         if reissued.receipts.len() > MAX_REISSUED_RECEIPT_COUNT || grants.grants.len() > MAX_LISTED_GRANT_COUNT {
             return Err(ContactError::Protocol("the account report has too many receipts or grants"));
         }
-        if !reissued.receipts.is_empty() {
+        // Receipts for entries that do not exist never become final. An honest charger's are requested again later.
+        let watched = self.wallet.watched_receipts.iter().filter(|watched| watched.receipt.terms.charger == witness);
+        if !reissued.receipts.is_empty() && watched.count() >= MAX_REISSUED_RECEIPT_COUNT {
+            reissued.sequence_end = self.wallet.sites.get(&witness).map_or(0, |site| site.receipt_end);
+        } else if !reissued.receipts.is_empty() {
             for (receipt_time, receipt) in &mut reissued.receipts {
                 self.verify_receipt(receipt, (driver, witness))?;
                 *receipt_time = (*receipt_time).max(self.region.directory.get_roster().start_time).min(time);
             }
+            let watched_count = self.wallet.watched_receipts.len();
             self.store_receipts(reissued.receipts, true)?;
+            self.wallet.watched_receipts[watched_count..].iter_mut().for_each(|watched| watched.time = UNKNOWN_TIME);
         }
         self.apply_closes(witness, &closes)?;
         let is_enrolled = |charger: ChargerId| (charger as usize) < self.region.directory.count_logs();

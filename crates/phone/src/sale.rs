@@ -159,9 +159,7 @@ impl PhoneSale {
             }
             (Phase::OrderResults, Message::OrderResults(results)) => {
                 self.phase = Phase::Report;
-                for (order, result) in std::mem::take(&mut self.orders).into_iter().zip(results) {
-                    phone.apply_order_result(order, result, self.stop);
-                }
+                phone.apply_order_results(std::mem::take(&mut self.orders).into_iter().zip(results), self.stop);
             }
             (Phase::Report, Message::AccountReport(mut report)) => {
                 self.phase = Phase::Done;
@@ -237,7 +235,7 @@ impl PhoneSale {
     }
 
     fn count_payment(&self, phone: &mut Phone, terms: &ReceiptTerms, authorized_wh: u32) {
-        let (paid_wh, advanced_wh) = (terms.paid_wh, terms.advanced_wh.min(authorized_wh));
+        let [paid_wh, advanced_wh] = [terms.paid_wh, terms.advanced_wh].map(|amount_wh| amount_wh.min(authorized_wh));
         let site = phone.wallet.sites.entry(terms.charger).or_default();
         (site.unanswered_payment, site.borrowed_wh) = (None, site.borrowed_wh.saturating_add(advanced_wh));
         phone.wallet.payments.push(OwnPayment {
@@ -272,6 +270,8 @@ impl PhoneSale {
             self.orders = phone.prepare_orders(self.stop);
         }
         if !self.orders.is_empty() {
+            // The nonces are durable before the orders leave, so that an unanswered order's nonce can be reused.
+            phone.save_wallet()?;
             self.phase = Phase::OrderResults;
             link.send(&Message::Orders(self.orders.clone()))?;
         }

@@ -39,6 +39,8 @@ impl Visits {
         lag_entry_count: u32,
     ) {
         self.0.iter_mut().for_each(|visit| visit.weight -= visit.weight.div_ceil(16));
+        // One visit expires after about 50 contacts. A tampered charger can claim to lack the whole ledger.
+        self.0.retain(|visit| visit.weight > 0);
         let old_weight = self.0.extract_if(.., |visit| visit.charger == charger).next().map_or(0, |visit| visit.weight);
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);

@@ -21,7 +21,7 @@ use crate::grant_view::GrantView;
 use crate::plans::Plan;
 use crate::positions::clamp_amount;
 use crate::receipts::{AwaitedClose, UnansweredPayment};
-use crate::report::Recovery;
+use crate::report::{CONFIRMATION_TIMEOUT_S, Recovery};
 
 const HOUR_S: i64 = 3_600;
 /// Two quorum exchanges at their 99th percentile.
@@ -30,6 +30,9 @@ pub(crate) const TRANSFER_DURATION_S: i64 = 100 * HOUR_S;
 pub(crate) const REQUEST_DURATION_S: i64 = 36 * HOUR_S;
 /// The newest grants show a charger that has not heard of them that the driver can repay an advance.
 pub(crate) const RECENT_GRANT_COUNT: usize = 3;
+
+/// The time of a watched receipt that only its issuer has dated.
+pub(crate) const UNKNOWN_TIME: i64 = i64::MIN;
 
 /// The wallet's dealings with one charger.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -207,10 +210,12 @@ impl Wallet {
     }
 
     /// Estimates how long a transfer takes where this driver travels, from how long their own receipts stay pending.
-    /// Those are spread evenly over the time to finality, so it is twice their median age.
+    /// Those are spread evenly over the time to finality, so it is twice their median age. A receipt that is older than
+    /// [`CONFIRMATION_TIMEOUT_S`] is from a stalled log, and does not count.
     pub fn estimate_transfer_duration_s(&self, time: i64) -> i64 {
-        let pending =
-            Vec::from_iter(self.watched_receipts.iter().filter(|watched| !watched.is_final && !watched.is_disputed));
+        let pending = Vec::from_iter(self.watched_receipts.iter().filter(|watched| {
+            !watched.is_final && !watched.is_disputed && time.saturating_sub(watched.time) < CONFIRMATION_TIMEOUT_S
+        }));
         pending.get(pending.len() / 2).map_or(0, |median| 2 * (time - median.time)).max(TRANSFER_DURATION_S)
     }
 

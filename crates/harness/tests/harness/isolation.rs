@@ -7,7 +7,7 @@ use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedCharger, Scripted
 use cowbridge_ledger::Citations;
 use cowbridge_protocol::codec::Writer;
 use cowbridge_protocol::{Accusation, BLOCK_LENGTH, ChargerId, Evidence, Operation, SegmentReader, SegmentWriter};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Salt, Summary};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, LogPosition, Message, Salt, Summary};
 
 fn upload_segments(cooperative: &mut Cooperative, voter: ChargerId, bytes: Vec<u8>) {
     let charger = &mut cooperative.machines[voter as usize].charger;
@@ -159,4 +159,22 @@ fn fingerprint_depends_on_every_byte_of_a_hash() {
             "index={index}"
         );
     }
+}
+
+#[test]
+fn charger_that_claims_to_hold_nothing_does_not_direct_downloads_indefinitely() {
+    let mut cooperative = Cooperative::default();
+    let mut count_needs = |charger, end| {
+        let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
+        let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, charger, phone, plug_in).unwrap();
+        let summary = Summary { logs: vec![LogPosition { end, ..LogPosition::default() }; 4], ..Summary::default() };
+        let answer = charger.exchange(phone, &[Message::Summary(summary.encode(None))]).unwrap().pop();
+        // As after an eviction, the phone holds only the last block.
+        charger.exchange(phone, &sign_blocks(cooperative.founding)[8..]).unwrap();
+        let Some(Message::Summary(wire)) = answer else { panic!("{answer:?}") };
+        wire.needs.len()
+    };
+    count_needs(3, 0);
+    let need_counts = Vec::from_iter((0..64).map(|index| count_needs(index % 2, 9 * BLOCK_LENGTH)));
+    assert_eq!((need_counts[0], need_counts[63]), (1, 0));
 }

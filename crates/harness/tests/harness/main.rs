@@ -15,6 +15,7 @@ mod interrupted_sales;
 mod isolation;
 mod losing_branch;
 mod membership;
+mod misled_wallets;
 mod padding;
 mod plan_changes;
 mod privacy;

@@ -7,8 +7,9 @@ use cowbridge_harness::{Branch, Cooperative, Founding, Machine, ScriptedPhone, U
 use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
     Accusation, Claim, Evidence, PublicRecord, Record, RecordContent, Scope, SegmentReader, SegmentWriter,
+    StatementEncoder,
 };
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, LogPosition, Message, StatementPosition, Summary};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, LogPosition, Message, Salt, StatementCache, StatementPosition, Summary};
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(5));
 
@@ -118,4 +119,27 @@ fn final_retired_logs_cost_a_statement_little() {
     }
     let final_bytes = measure_statement(&mut machine, 5 * 365 * 86_400);
     assert!(final_bytes < initial_bytes + 300, "initial_bytes={initial_bytes}, final_bytes={final_bytes}");
+}
+
+#[test]
+fn statements_with_incompressible_lengths_take_a_bounded_share_of_a_window() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(1_800));
+    let (quorum_set, mut cache) = (&QuorumSet::new_flat(1, [0]), StatementCache::default());
+    let positions = Vec::from_iter((0..30).map(StatementPosition::request_signer));
+    cache.merge_interest(&positions, 0);
+    for signer in 0..30 {
+        // Signers 0 to 9 are tampered.
+        let generate_claims = |log: u32| {
+            let [accepted, lead] =
+                [0, 1].map(|side| u32::from_le_bytes(derive_key("log", log).derive("length", &(signer, side))) >> 2);
+            [accepted + lead, accepted].map(|length| Some(Claim { length, hash: [0; 32] }))
+        };
+        let claims = &Vec::from_iter((0..if signer < 10 { 1_800 } else { 1 }).map(generate_claims));
+        cache.insert(&FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, singles: &[] }));
+    }
+    let (window_bytes, mut encoder) = (DEFAULT_WINDOW_BYTES as usize, StatementEncoder::default());
+    let flight = cache.plan_flight(&positions, &Salt::default(), window_bytes);
+    let byte_count: usize =
+        flight.iter().map(|(_, statement)| encoder.encode_statement(statement).unwrap().len()).sum();
+    assert!(byte_count < window_bytes / 50, "byte_count={byte_count}");
 }

@@ -25,8 +25,7 @@ fn relay_cache_holds_ciphertext_and_no_plaintext() {
     cooperative.courier = cooperative.founding.create_phone(99, &disk);
     cooperative.send_courier(0);
     cooperative.courier.save_relay(cooperative.time).unwrap();
-    let files = ["relay", "relay-records", "relay-statements", "relay-segments-0"];
-    let carried = files.map(|file| disk.read(file).unwrap()).concat();
+    let carried = Vec::from_iter(disk.list_files().iter().flat_map(|file| disk.read(file).unwrap()));
     let carried = HashSet::<&[u8]>::from_iter(carried.windows(WINDOW_BYTES));
     let is_carried = |bytes: &[u8]| bytes.windows(WINDOW_BYTES).any(|window| carried.contains(window));
 

@@ -177,8 +177,8 @@ impl Statement {
             extensions,
             salt,
             signature,
-            // A flight codes the eight bytes of a log's lengths in about one.
-            estimated_bytes: bytes.len() - 7 * logs.len(),
+            estimated_bytes: bytes.len()
+                - sections.iter().map(|section| usize::from(section.saved_bytes)).sum::<usize>(),
             bytes: bytes.into(),
             v1_bytes: None,
             preamble_length,

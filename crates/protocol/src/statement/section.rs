@@ -10,6 +10,8 @@ use crate::crypto::truncate_hash;
 use crate::{ChargerId, Claim, DecodeError, Hash, Side, Single, Statement};
 
 const MAX_LENGTH: u32 = i32::MAX as u32;
+/// Covers an accepted length of 65,535 and a vote that leads it by 255.
+const MAX_USUAL_LENGTH_BITS: u32 = 24;
 
 pub(super) type Digest = [u8; 16];
 
@@ -46,6 +48,8 @@ pub(super) struct SectionLayout {
     masks: Masks,
     /// Indexed by side. `None` if it would cover no claim.
     digests: [Option<Digest>; 2],
+    /// The estimated number of bytes by which a flight compresses the lengths.
+    pub saved_bytes: u16,
 }
 
 fn slice<'a, T>(items: &'a [T], range: &Range<u32>) -> &'a [T] {
@@ -60,6 +64,16 @@ fn select_length(side: Side, accepted: u32, backed: u32) -> u32 {
         Side::Voted if backed > accepted => backed,
         Side::Voted => 0,
     }
+}
+
+/// A flight codes usual lengths in about one byte per log. Wider ones may be random padding, so they count in full.
+fn estimate_length_bytes(accepted: &[u32], backed: &[u32]) -> usize {
+    let unions = accepted
+        .iter()
+        .zip(backed)
+        .fold([1, 1], |[lengths, leads], (accepted, backed)| [lengths | accepted, leads | (backed - accepted)]);
+    let bit_count: u32 = unions.iter().map(|union| union.ilog2() + 1).sum();
+    accepted.len() * if bit_count <= MAX_USUAL_LENGTH_BITS { 1 } else { bit_count.div_ceil(8) as usize }
 }
 
 pub(super) fn compute_digest(salt: &[u8; 16], section_index: usize, side: Side, hashes: &[Hash]) -> Digest {
@@ -106,6 +120,7 @@ impl SectionLayout {
             }
             singles.push(Single { log: logs[first_log + index].into(), claims });
         }
+        let saved_bytes = (size_of_val(words) - estimate_length_bytes(accepted, backed)) as u16;
         let (_, has_digests) = masks.count_commitments(accepted, backed);
         let [voted, accepted] = has_digests.map(|has_digest| has_digest.then(|| reader.read_array()).transpose());
         Ok(Self {
@@ -115,6 +130,7 @@ impl SectionLayout {
             singles: first_single as u32..singles.len() as u32,
             masks,
             digests: [voted?, accepted?],
+            saved_bytes,
         })
     }
 }
