@@ -282,6 +282,10 @@ impl Meter {
     /// A candidate series with `required_count` readings becomes the active one.
     fn apply_sample(&mut self, value_wh: u64, required_count: u8, now: u64) -> Option<Flag> {
         let mut active = self.active?;
+        if self.is_register_in_kwh(value_wh, now) {
+            (self.active, self.candidate) = (Some(Series { reading_count: 0, ..active }), None);
+            return Some(Flag::ReadingImplausible);
+        }
         let fall_wh = active.latest.register_wh.saturating_sub(value_wh);
         let step_limit_wh = self.rating.compute_limit_wh(2 * self.rating.sample_timeout_s);
         let candidate = self.candidate.take().filter(|candidate| self.is_continued_by(candidate, value_wh, now));
@@ -339,9 +343,19 @@ impl Meter {
         let origin = self.origin?;
         let energy_wh = value_wh.checked_sub(origin.start_wh)?;
         let is_plausible = (1..origin.ceiling_wh).contains(&value_wh)
+            && !self.is_register_in_kwh(value_wh, now)
             && self.is_reachable(&origin.latest, value_wh, now)
             && energy_wh <= self.compute_total_limit_wh(now);
         is_plausible.then_some(energy_wh)
+    }
+
+    /// Returns whether `value_wh` can be the lifetime register in kWh. Such a value is small enough to pass for a count
+    /// from zero, which in turn crosses this range within a few Wh.
+    fn is_register_in_kwh(&self, value_wh: u64, now: u64) -> bool {
+        let registers_wh = self.origin.iter().flat_map(|origin| [origin.start_wh, origin.ceiling_wh]);
+        registers_wh.filter(|register_wh| (1_000 * RESOLUTION_WH..u64::MAX).contains(register_wh)).any(|register_wh| {
+            (register_wh / 1_000..=(register_wh + self.compute_total_limit_wh(now)).div_ceil(1_000)).contains(&value_wh)
+        })
     }
 
     fn compute_total_limit_wh(&self, now: u64) -> u64 {

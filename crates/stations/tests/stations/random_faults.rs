@@ -166,6 +166,13 @@ fn no_driver_pays_for_more_than_was_delivered_and_delivery_is_bounded() {
 }
 
 #[test]
+fn lifetime_register_in_kwh_does_not_continue_a_count_from_zero() {
+    let violations =
+        Vec::from_iter([77_436, 203_873, 263_980, 361_824, 464_344, 545_977].into_iter().filter_map(find_violation));
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
 fn correct_meter_is_billed_exactly_and_delivers_the_payment() {
     for seed in 0..SEED_COUNT / 10 {
         let mut station = FaultyStation::new(seed, 0.0);
