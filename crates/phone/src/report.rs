@@ -63,8 +63,9 @@ impl Phone {
         let incoming = wallet.accounts.get_rows(Basis::Shown).iter().filter(|(_, row)| !row.incoming.is_empty());
         let transfers = incoming.clone().flat_map(|(_, row)| &row.incoming).map(|transfer| transfer.source);
         let payments = wallet.awaited_closes.iter().rev().map(|awaited| awaited.payment);
+        let transfer_logs = incoming.map(|(&log, _)| log).chain(transfers.clone().map(|source| source.log));
         AccountQuery {
-            logs: self.list_active_chargers(time).into_iter().chain(incoming.map(|(&log, _)| log)).collect(),
+            logs: self.list_active_chargers(time).into_iter().chain(transfer_logs).collect(),
             searches_all_logs: wallet.recovery.is_some(),
             record_start: wallet.grant_view.get_record_end(),
             transfers: transfers.take(MAX_QUERIED_ENTRY_COUNT).collect(),

@@ -1,7 +1,9 @@
 //! Nothing that tampered charger 3 tells a wallet moves credit to it, or affects the wallet's dealings with others. Each
 //! driver starts with 50 kWh at each of 4 chargers.
 
-use cowbridge_harness::{Cooperative, OPENING_WH, ScriptedCharger, derive_key};
+use std::sync::LazyLock;
+
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedCharger, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_phone::{Phone, PlanOutlook};
 use cowbridge_protocol::{
@@ -168,5 +170,25 @@ fn transfer_of_invented_escrow_adds_no_credit_at_its_destination() {
     visit_tampered_charger(&mut cooperative, 0, &[Message::Offer(offer), Message::OrderResults(vec![result])]);
     cooperative.phones[0].cancel_plan(1).unwrap();
     cooperative.plug_in(0, 0, 0, usize::MAX);
+    assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 4 * i64::from(OPENING_WH));
+}
+
+#[test]
+fn one_honest_report_removes_more_false_transfers_than_a_query_lists() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(5));
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    // The wallet stops asking about log 4 once two chargers have confirmed that its account there is empty.
+    cooperative.buy_energy(0, 4, OPENING_WH).unwrap();
+    [4, 0, 1].into_iter().for_each(|charger| _ = cooperative.plug_in(0, charger, 0, usize::MAX));
+    let mut rows = cooperative.machines[1].get_node().describe_accounts(0, (0..5).collect(), &[]);
+    for (destination, log) in [(0, 2), (1, 4)] {
+        let build_transfer =
+            |sequence| IncomingTransfer { source: EntryId { log, sequence }, amount_wh: 1_000, is_final: true };
+        rows.get_mut(&destination).unwrap().incoming = (100..164).map(build_transfer).collect();
+        rows.get_mut(&log).unwrap().log_length = 200;
+    }
+    send_report(&mut cooperative, AccountReport { rows, ..AccountReport::default() });
+    cooperative.time += 5 * DAY_S;
+    cooperative.plug_in(0, 1, 0, usize::MAX);
     assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 4 * i64::from(OPENING_WH));
 }
