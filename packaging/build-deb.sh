@@ -52,13 +52,11 @@ install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/cowbridge-charger.
 install -D -m 644 -t "$root/usr/share/cowbridge/access-point" packaging/access-point/*
 install -D -m 644 -t "$root/usr/share/doc/cowbridge" docs/*.md
 install -m 644 LICENSE "$root/usr/share/doc/cowbridge/copyright"
-# dpkg-shlibdeps requires a debian/control in its working directory, and reads nothing from it.
-touch "$staging_directory/debian/control"
-libraries=$(cd "$staging_directory" &&
-    CC=$gnu_target-gcc dpkg-architecture --host-arch "$architecture" --command dpkg-shlibdeps -O "$root/usr/bin/cowbridge")
+# dpkg-shlibdeps would need the other architecture's own library packages.
+glibc_version=$($gnu_target-objdump -T "$root/usr/bin/cowbridge" | grep -oP 'GLIBC_\K[0-9.]+' | sort -V | tail -n 1)
 build_package cowbridge <<END
 Architecture: $architecture
-Depends: passwd, ${libraries#shlibs:Depends=}
+Depends: passwd, libc6 (>= $glibc_version), libgcc-s1
 Suggests: hostapd
 Description: Payments and records for EV chargers without internet
  The charger service, and the commands for the office and for drivers.
