@@ -53,6 +53,8 @@ The differences come from comparing the cache with a copy that shares its data, 
 
 Loading 28 MB takes 0.66 s of CPU time in WebAssembly, and 84 MB of memory; opening the wallet takes 16 ms. A sale needs none of the bulk, so it loads in the background, in steps of at most 40 ms, and pauses during a sale. At first a contact waited for the rest after its sale, and ended 31 to 35 s after the tap. The app now hangs up after the receipt, finishes loading (3 to 6 s at a quarter of the speed), and starts a second contact with its own 30 s.
 
+A payment still waited for the loading step that was running at the tap: 160 to 220 ms in two traces. With regional quorum sets in the fixture, six receipts took 726 to 1,473 ms, one of them over the target. Pausing the load while the payment form is open, and reusing the `Intl` formatters, brought that to 594 to 698 ms. The two changes were not timed apart.
+
 ## Slowing the browser
 
 DevTools' CPU throttling is a setting of the page, and the wallet runs in a worker. The benchmark instead suspends every browser process for three quarters of the time, which also slows WebRTC and IndexedDB.
@@ -66,6 +68,10 @@ Two apparent stalls in early runs were the benchmark's error: it reported a shor
 - A challenge from the office replaces a timestamp, because phones' clocks can be years off.
 - The office learns the ledger only from phones, over TCP, which no browser can open. With only apps on the road its books would have stayed empty, so the member API also carries contacts.
 - With 1,800 chargers and 40,000 members, `invite-all` took 1.05 s. Over 100 wallets without sessions, joining took 5.8 ms at the median and reading the account 3.1 ms (development build).
+
+## Packages
+
+`dpkg-shlibdeps` finds no libraries of another architecture, so the script reads the glibc version from the binary. The arm64 package was built with Rust 1.94 and two feature gates, because no newer standard library for that target was at hand. Its binary printed its version under `qemu-aarch64`. `hostapd` parsed its configuration and then found no radio. The armhf build, the office's systemd unit and the `systemd-networkd` file have not run.
 
 ## A wrong guess
 

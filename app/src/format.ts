@@ -1,11 +1,18 @@
 /** Amounts, dates and distances as the driver reads them, in the phone's locale. */
 
+import { computed } from "@preact/signals";
 import { type BookedReceipt, profile } from "./state";
 import type { Charger } from "./types";
 
 const EARTH_RADIUS_KM = 6371;
 const energyFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 1 });
 const exactEnergyFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 3 });
+const dayFormat = new Intl.DateTimeFormat(undefined, { weekday: "short", day: "numeric", month: "short" });
+const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+const moneyFormat = computed(() => {
+  const { currency, decimalPlaces } = profile.value.account!;
+  return new Intl.NumberFormat(undefined, { style: "currency", currency, minimumFractionDigits: decimalPlaces });
+});
 
 export function formatEnergy(amountWh: number): string {
   return `${energyFormat.format(amountWh / 1000)}\u00a0kWh`;
@@ -19,9 +26,7 @@ export function formatExactEnergy(amountWh: number): string {
 export function formatMoney(amountMinor: number): string {
   const account = profile.value.account;
   if (!account) return "";
-  const { currency, decimalPlaces } = account;
-  const options = { style: "currency", currency, minimumFractionDigits: decimalPlaces } as const;
-  return (Math.round(amountMinor) / 10 ** decimalPlaces).toLocaleString(undefined, options);
+  return moneyFormat.value.format(Math.round(amountMinor) / 10 ** account.decimalPlaces);
 }
 
 /** Formats what `amountWh` of the driver's credit was bought for. */
@@ -37,11 +42,11 @@ export function formatCost({ amountMinor, deliveredWh, paidWh }: BookedReceipt):
 }
 
 export function formatDay(time: number): string {
-  return new Date(time * 1000).toLocaleDateString(undefined, { weekday: "short", day: "numeric", month: "short" });
+  return dayFormat.format(time * 1000);
 }
 
 export function formatTime(time: number): string {
-  return new Date(time * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+  return timeFormat.format(time * 1000);
 }
 
 /** Formats the great-circle distance, or returns an empty string if a position is unknown. */

@@ -71,6 +71,7 @@ test.describe(() => {
       }, connector);
       await driver.page.waitForFunction(() => window.isFrozen);
       const wasShown = await driver.getReceiptField("Paid for").isVisible();
+      if (wasShown) await driver.checkScreen("carrying-updates");
       const session = await context.newCDPSession(driver.page);
       // The command never returns, because the renderer is gone.
       await Promise.race([driver.page.waitForEvent("crash"), session.send("Page.crash").catch(() => undefined)]);
@@ -153,6 +154,7 @@ test("the app pays and carries updates when only its relay cache does not fit", 
   await driver.expectText("Updates exchanged. Thank you!");
   await driver.tapControl("Home");
   await driver.expectText("Your phone is nearly full");
+  await driver.checkScreen("home-nearly-full");
   await driver.restartApp();
   await driver.expectBalance("170 kWh");
 });

@@ -12,7 +12,7 @@ import { UnconfirmedPayments } from "../components/notices";
 import { AppError } from "../errors";
 import { formatEnergy } from "../format";
 import { replaceRoute, route } from "../router";
-import { findCharger, formatReceiptKey, getCharger, receipts, sumCredit, wallet } from "../state";
+import { findCharger, formatReceiptKey, getCharger, receipts, sumCredit, wallet, worker } from "../state";
 import type { Charger, Outcome } from "../types";
 import { RefusalScreen } from "./refusal";
 import { ConnectionSteps } from "./scan";
@@ -25,6 +25,10 @@ function PaymentForm({ charger }: { charger: Charger }): VNode {
   const kwh = useSignal(String(Math.min(suggestedWh, availableWh || suggestedWh) / 1000));
   const connector = useSignal(route.value.parameters.get("connector") ?? "");
   const refusedOutcome = useSignal<Outcome | undefined>(undefined);
+  useEffect(() => {
+    void worker.setPaymentImminent(!refusedOutcome.value);
+    return () => void worker.setPaymentImminent(false);
+  }, [refusedOutcome.value]);
   const amountWh = parseAmountWh(kwh.value);
   const pay = useAction(async () => {
     const purchase = { amountWh, connector: Number(connector.value) };

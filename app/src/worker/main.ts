@@ -10,6 +10,7 @@ const SALE_POLL_INTERVAL_MS = 200;
 
 let current: DurableWallet | undefined;
 let queue: Promise<unknown> = Promise.resolve();
+let isPaymentImminent = false;
 let isSaleDone = false;
 /** Until the page has shown the result of the sale, and continues or ends the contact. */
 let isSaleRunning = false;
@@ -56,9 +57,13 @@ const api = {
   /** Loads the relay cache in steps, between which other calls run. It pauses during a sale. */
   async loadCache(): Promise<void> {
     do {
-      while (isSaleRunning) await new Promise((resolve) => setTimeout(resolve, SALE_POLL_INTERVAL_MS));
+      while (isSaleRunning || isPaymentImminent)
+        await new Promise((resolve) => setTimeout(resolve, SALE_POLL_INTERVAL_MS));
     } while (await runTransaction((state) => state.loadCachePartition()));
   },
+
+  /** Also pauses `loadCache`, because a payment would have to wait for the step that is running. */
+  setPaymentImminent: (isImminent: boolean): void => void (isPaymentImminent = isImminent),
 
   createWallet: (roster: Bytes): Promise<void> =>
     runTransaction((state) => void (state.wallet ??= Wallet.create(state.files, roster))),
