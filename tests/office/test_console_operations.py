@@ -103,4 +103,4 @@ def test_manages_chargers(cooperative: Cooperative, page: Page) -> None:
 
     follow_links(page, "Validators", "Plan new validators")
     submit_form(page)
-    confirm_preview(page, "Valleys with new validators")
+    page.get_by_role("alert").filter(has_text="Planning needs a week of past plug-ins").wait_for()
