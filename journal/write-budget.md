@@ -35,3 +35,19 @@ Smaller earnings make the attack with empty sessions cheaper, so the daily limit
 - **Attempts are not bytes.** The flooders wrote about 70,000 entries in each run. Nearly all follow the invalid one and never leave the flooder.
 - **A wrong guess:** that entries after the invalid one were the waste. Each charger received about 112 kB of the convicted log, which is the initial budget. Ending the relay at the invalid entry gained nothing here; it bounds the case in which one phone delivers thousands of entries at once. The uploads of logs with forged debits rose in that run. The cause was not traced; stripped entries that chargers refuse repeatedly are likely.
 - **Accusations keep their whole block,** because its entries before the invalid one help the next charger confirm it. Confirming also needs every record and final transfer that the prefix cites, so a charger that lags cannot convict before it has caught up with those.
+
+## A daily limit only delays the drain
+
+Two accounts with two writes a day each, every one opening a channel, cost 512 units a day. A charger with one small sale a day earns less, and stopped selling on day 38. Any limit that time resets has this fault.
+
+| Option | Verdict |
+| --- | --- |
+| A minimum charge per session | Bills energy that was not delivered |
+| An office record that refills the budget | A new operation, and every flooder gets the same refill |
+| **A deficit per driver:** what their operations have cost beyond what they have earned since | Chosen. It is a function of the own log, so a restart does not reset it either |
+
+Below half of the budget, a driver may pay only with a deficit of at most 1/128 of what is left, or with a new deposit. An account can then take at most 392 units, so the other half takes more than 80 paying members. The deficits are computed by one replay of the own log, and only once the budget is low.
+
+With one threshold for both, a driver who had flooded a charger with orders could no longer pay there. Orders are therefore limited from 5/8 of the budget on. One driver could also hold all 1,024 open sessions, and may now hold 64.
+
+The earlier test of this attack required the budget not to fall below the level that orders had left, about 16,400. Orders now leave about 40,900 and empty sessions 33,000, so it requires half of the capacity less 1,000, which is the higher floor.

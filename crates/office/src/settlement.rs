@@ -58,8 +58,8 @@ fn sum_parts_wh(parts_wh: &[(ChargerId, u32)]) -> u64 {
 
 impl Office {
     /// Sets how much of each top-up stays at the office, to repay advances as soon as they are final. With the default of
-    /// 0, the next top-up repays them. A reserve frees caps sooner where drivers top up rarely; otherwise it serves less
-    /// and costs more bytes, because a cut-off valley cannot spend it. See `journal/settling-advances.md`.
+    /// 0, the next top-up repays them. A reserve frees caps sooner where drivers top up rarely; otherwise it serves no
+    /// more and costs more bytes, and a cut-off valley cannot spend it. See `journal/settling-advances.md`.
     pub fn set_reserve_percent(&mut self, reserve_percent: u8, time: i64) -> Result<(), OfficeError> {
         if reserve_percent > 100 {
             return Err(OfficeError::ReserveTooLarge { reserve_percent });

@@ -7,7 +7,8 @@ use cowbridge_ledger::{Citations, Rejection, Violation};
 use cowbridge_node::NodeError;
 use cowbridge_office::{AllowanceBalance, SettlementReport};
 use cowbridge_protocol::{
-    ChannelId, ChargerId, DriverId, Operation, RecordNumber, SingleUsePayment, TopUpRequest, TransferOrder,
+    Annex, ChannelId, ChargerId, DriverId, Entry, Grant, GrantKind, LedgerKey, OPENED_ACCOUNT, Operation,
+    PrivateRecord, RecordContent, RecordNumber, SingleUsePayment, TopUpRequest, TransferOrder,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Refusal};
@@ -352,4 +353,23 @@ fn advance_of_format_version_1_is_repaid_once_with_or_without_its_order() {
         settle_debts(&mut cooperative);
         assert_eq!(read_balance(&mut cooperative, 0), [60_000, 0, i64::from(4 * OPENING_WH - 60_000)]);
     }
+}
+
+/// A first visit, in a cooperative of 1,800 chargers and 40,000 drivers that has signed a million records.
+#[test]
+fn advance_and_its_repayment_add_at_most_15_bytes_once_final() {
+    let measure_entry = |operations| Entry { elapsed_minutes: 0, operations }.encode().len();
+    let measure_grant = |totals_wh: &[(ChargerId, u32)]| {
+        let grant = Grant { driver: 39_999, kind: GrantKind::TopUp { reference: [0; 8] }, totals_wh: totals_wh.into() };
+        let annex = Annex { elapsed_s: 0, parts_wh: vec![9_000; totals_wh.len()] };
+        RecordContent::new_annexed(0, &PrivateRecord::Grant(grant), &annex, &[0; 32], &LedgerKey([0; 32])).body.len()
+    };
+    let ordinary_bytes = measure_entry(vec![Operation::Payment { account: 500, amount_wh: 9_000 }])
+        + measure_grant(&[(900, 500_000), (930, 200_000)]);
+    let payment =
+        Operation::ExtendedPayment { account: OPENED_ACCOUNT, amount_wh: 9_000, advanced_wh: 9_000, is_signed: true };
+    let advance_bytes = measure_entry(vec![Operation::OpenAccount { driver: 39_999 }, payment])
+        + measure_grant(&[(900, 500_000), (915, 9_000), (930, 200_000)])
+        + measure_entry(vec![Operation::Deposit { account: 500, record: 1_000_000 }]);
+    assert!(advance_bytes - ordinary_bytes <= 15, "advance_bytes={advance_bytes}, ordinary_bytes={ordinary_bytes}");
 }
