@@ -191,3 +191,61 @@ kWh. Phones, restored ones included, matched the office to the watt-hour at the 
 One guess was wrong: that a member's session costs add up to within one minor unit of energy times price. They differed by
 up to 5 in 59,697, because each session is rounded for its own record and the remainder stays in the member's credit. No
 money is lost: payments equal costs plus credit exactly, which the check requires. Payouts are within one minor unit.
+
+## Review of release 0.2.0
+
+A review of statements, gossip, consensus, the change of validators, account eviction, the charger, the ledger, the wallet and
+the meter, done without having written them. The office service, the books, the console, the app, the node's store and the
+link were not read. Each fault below has a harness test that failed before its fix.
+
+| A tampered charger... | Before | Fix |
+| --- | --- | --- |
+| accuses every other charger | It got all 200 kWh of a top-up, instead of 66 | An accusation no longer affects placement |
+| repeats an honest row, and adds a false transfer from that log to another row | The transfer counted as confirmed: 182 kWh of the top-up | Each transfer needs its own second witness |
+| repeats its false transfer after a lagging honest charger's report | The same | A row that mixes two reports has no witness |
+| declines 8 orders of 10 kWh, and forwards them later | 50 kWh moved: all that the source had | Retries towards the present charger share a nonce |
+| answers a payment of 1 kWh late, with a receipt for 9,000 | Its escrow showed as 0, so the wallet would keep refilling it: balance 150 kWh for 199 | The debit is at most what was requested |
+| offers invented escrow, and claims to transfer it | Balance 290 kWh for 200, after an honest report | Unconfirmed escrow is deducted from the transfer |
+| reports more false transfers than a query lists | 264 kWh for 200, after an honest report | The query names every source log |
+| reissues false receipts | 64 more per visit; an honest session's delivery was never shown; a plan for 10 days later was "late" by 52 days | A limit per charger; eviction from the log with the most; such receipts, and any over 60 days old, do not estimate the time to finality |
+| claims to hold no entries | The phone still requested whole logs for it 64 contacts later | A visit expires when its weight reaches 0 |
+| signs incompressible lengths | 10 signers took 160 kB, of a share of 31 kB | Lengths over 24 bits count in full |
+
+The first seven are the kind of W8. Together the fixes changed neither the served share nor the time to finality, to one decimal,
+on seeds 2 to 4 of `small` (96.6, 96.8 and 96.4%). Larger workloads were not compared.
+
+No way was found to convict or halt an honest charger, to crash a node, to make a relayed statement decode differently, or to
+stall an honest log. That is the result of reading, not of a search. One suspicion was dropped: an extreme clock offset in a
+charger's report cannot make its entries fail, because `entries.rs` round-trips random offsets.
+
+Not fixed, all from reading, and now in `docs/promises.md`:
+
+- A charger that acknowledges a payment or a transfer under a false sequence number misleads the wallet for 60 days, by at most that payment or
+  its own escrow each time. Orders towards an accomplice can still be accumulated.
+- False accusations can take a contact's one log replay.
+- Behind a pending entry, a log can make every charger store 2 MB.
+- About 100 colluding accounts can exhaust a write budget.
+- Anyone can ask whether a driver number is blocked.
+- Lengths just under 24 bits still take up to three times their estimate.
+
+### Metering
+
+Of the 42 failures in seeds 0 to 599,999 of `random_faults.rs`, 30 went with one rule: a value that equals the lifetime register
+divided by 1,000 is ignored. It had passed for a count from zero. The other 12 all overbill. On the new seeds 600,000 to 899,999,
+11 fail, one of them over the delivery bound. So the property is still not absolute. Most of those that were read combine a reset with
+a wrong unit or offset, or with a pause: time in which the station reports no power still counts towards a plausible rise. Excluding
+it was not tried.
+
+### Changed fault tests
+
+| Test | As strict? | Verdict |
+| --- | --- | --- |
+| `adversaries/convergence.rs`, seeds 7238 and 9969 | For honest logs and all other checks, yes. For a tampered log's entries that first become final in the last 4 days, no: they get 8 more days | Accepted. No protocol meets the old deadline, the whole old check must pass after the continuation, and two traces show that the new one can fail |
+| Station tests that now advance the clock, or use a 3.6 MW connector | Yes, in the diffs read: the billed amounts follow the readings as before | Accepted. The old readings were physically impossible. An unknown station now gets 404 instead of 401, which reveals which IDs exist |
+| The generator of `random_faults.rs` | It is new, but was narrowed after it failed, and its bound allows for hidden resets | The omitted cases are mostly undecidable, and are disclosed. It shows less than "no driver pays for more than was delivered" |
+| `urgent_entries.rs`, replaced by `download_order.rs` | No: 5 tests became 1 | Accepted. They tested download heuristics, not faults. Four went with their heuristics; the rule that remains is tested |
+| `statement_flights.rs` | Yes | Accepted. Skipped statements are no longer tested because a flight now ends at the first one. Round trips, expansion and canonical encoding remain |
+| `credit.rs`, empty sessions | Yes | Accepted. The floor of half the budget is above the quarter that orders could leave |
+| `accusations.rs`, 128 entries instead of 0 | Only with a control, which was added: an unaccused log gets the same 128 | Accepted |
+| `privacy.rs` | No: it read 4 of the phone's cache files | It now reads every file |
+| `rescue_allowance.rs` | Three tests went with the repayment orders | Accepted |

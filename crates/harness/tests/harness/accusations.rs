@@ -142,6 +142,10 @@ fn prefix_travels_with_an_accusation_for_thirty_days() {
 
 #[test]
 fn false_accusation_causes_no_download_of_its_prefix() {
+    let (mut unaccused, mut branch) = (Cooperative::new(&FOUNDING), Branch::new(&FOUNDING, ACCUSED));
+    branch.append_filler(640, 0);
+    deliver_log(&mut unaccused, &branch);
+    assert_eq!(carry_news(&mut unaccused, [0, 1]), (ORDINARY_SHARE_LENGTH, false));
     assert_eq!(carry_news(&mut create_accused_log(0), [0, 1]), (ORDINARY_SHARE_LENGTH, false));
 }
 
