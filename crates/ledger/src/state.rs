@@ -199,18 +199,12 @@ impl LogState {
     /// after each entry.
     #[inline]
     pub fn share_accounts(&mut self, directory: &Directory) {
-        if !self.length.is_multiple_of(REBASE_INTERVAL) || self.accounts.has_pages() {
-            return;
-        }
-        // Nodes that get a log without its authorizations keep older links than its voters. They share a second base,
-        // under a length that is not otherwise used.
-        for length in [self.length, self.length + 1] {
-            let create_base = || self.accounts.iter().flatten().copied().collect();
-            let Some(base) = directory.share_base((self.log, length), create_base) else { return };
+        if self.length.is_multiple_of(REBASE_INTERVAL)
+            && !self.accounts.has_pages()
+            && let Some(base) =
+                directory.share_base((self.log, self.length), || self.accounts.iter().flatten().copied().collect())
+        {
             self.accounts.rebase(base);
-            if self.accounts.count_private() <= self.accounts.len() / 8 {
-                return;
-            }
         }
     }
 
