@@ -198,3 +198,13 @@ Each was run against the code before its fix, on seeds 0 to 59 of the swarm with
 The first two need a colluding phone that visits each victim: an honest phone would carry one victim's entry to others.
 The swarm gives them to extra chargers that nobody trusts, so that progress is still demanded. The kinds that a seed draws
 from are frozen, so old seeds keep their scenarios.
+
+## The swarm with regional quorum sets
+
+Seeds 0 to 599, and 600 to 1,399 on a later commit, in each of the three swarms (as generated; simultaneous contacts;
+regional sets with changes of plan): no failure in 4,200 runs, and none needed the continuation. Since the regional node,
+the recorded cases 7238 and 9969 need none either, so they also meet the old deadline.
+
+`restore_office` with an old backup failed `credit_conserved` on one of 60 seeds: a grant that was signed after the backup
+never came back within the trace. Such a grant returns with its driver's next top-up, so the swarm gives every driver one
+after the restoration. `invent_debt` was written after the wallet's fix, and has never failed.

@@ -41,3 +41,20 @@ of 2,145 groups had a power cut, and the swarm passed. Counting the intermediate
 
 The swarm shrinks sizes (`Tuning`) because at the default, C1 takes 13 transfers to one account, which random traces of
 this size are very unlikely to contain.
+
+With the fix in place and then disabled (`make_durable` never writing), the default 60 seeds failed: seed 56 convicted an
+honest charger. About 1 seed in 100 finds it, so after a change that shifts the random choices the default range may miss
+it, and some hundreds of seeds are needed.
+
+## What short steps cost the simulator
+
+`medium` seed 1, 8 cores, three alternating runs, before the regional quorum sets:
+
+| | CPU seconds | Peak memory, MB |
+| --- | --- | --- |
+| 0.1.0 | 1,115, 978, 1,160 | 1,929, 1,955, 1,933 |
+| Short steps at every charger, and the other changes until then | 1,202, 1,011, 1,370 | 2,090, 2,092, 2,080 |
+
+Above 200 chargers, those without a fault therefore commit and compact in one step, as the simulator did before. They also
+discard their journal, which a sale during a stepped compaction would have needed. They still run the state machine; the
+swarm, the harness and the cluster use short steps everywhere. That switch was not timed by itself.

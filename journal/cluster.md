@@ -54,3 +54,11 @@ The width of a turn was chosen from the longest chain of dependent events, compu
 
 The field's own overlap, 30 s, gains less than a factor of 2. Eight phones is the load for which a charger's memory is
 measured. Updates can move back in trace time by up to 600 s per hop, against days to finality.
+
+One run each of `small` seed 2 with `--workers 48`, on one host that other work kept fully loaded, so cores and not the order
+were the limit. Overlap did not change finality. Its gain on many hosts is not measured here.
+
+| `--max-overlap` | Contacts per second | Finality, p50 / p99 | Receipt latency, p50 / p99 |
+| --- | --- | --- | --- |
+| 0 | 929 | 48.5 / 68.2 h | 19 / 46 ms |
+| 600 | 1,079 | 48.6 / 68.2 h | 27 / 99 ms |

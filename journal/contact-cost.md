@@ -177,3 +177,41 @@ The p99 with a year of history fell from 292 to 240 ms, as expected under "One l
 - Multi-lane hashing of the drivers' links was not built. They are about a fifth of a typical contact, but `blake3` has its multi-input function only in a hidden, unstable module, and the ledger checks one entry at a time. It would lower the roofline by as much as the cost.
 - A read-only inspection that overlaps a snapshot can find its later frames replaced, and then reports those logs as missing. The same race exists between snapshot and journal, but is shorter.
 - The phone's rewrite of its whole cache is unchanged.
+
+## The figures of release 0.1.0
+
+Medians of three runs on an otherwise idle 32-core AMD EPYC (Zen 3) virtual machine, with the average charger and the busy voter side by side on 16 cores each. CPU time is in ms per contact, with the roofline in parentheses.
+
+| | Target | Average, 14 days | Average, 375 days | Busy voter, 14 days | Busy voter, 375 days |
+| --- | --- | --- | --- | --- | --- |
+| Entries; data directory | | 1.7 million; 59 MB | 45.0 million; 544 MB | 1.7 million; 49 MB | 45.0 million; 535 MB |
+| Typical contact, kB up / down | | 108 / 1,892 | 106 / 1,890 | 35 / 1,925 | 32 / 1,956 |
+| Charger, typical contact | 2 × roofline | 26.6 (15.0) | 26.3 (14.7) | **12.2 (5.2)** | **15.1 (5.1)** |
+| Range of that ratio | 2 | 1.53 to 1.77 | 1.78 to 1.84 | **2.15 to 2.44** | **2.84 to 3.10** |
+| Charger, full upload | 2 × roofline | 336 (276) | 326 (267) | 325 (262) | 346 (256) |
+| Charger, full download | 2 × roofline | **6.4 (1.7)** | **5.9 (1.7)** | **6.6 (1.8)** | **7.4 (1.7)** |
+| Phone, typical contact | 2 × roofline | 82 (67) | 94 (84) | 87 (70) | 111 (107) |
+| Phone, full upload | 2 × roofline | 19 (15) | 24 (22) | 18 (16) | 28 (24) |
+| Phone, full download | 2 × roofline | 60 (51) | 61 (54) | 56 (50) | 66 (55) |
+| Peak memory, one phone at a time | 256 MB | 125 MB | 132 MB | 127 MB | 125 MB |
+| Peak memory, eight phones at once | 256 MB | 183 MB | 191 MB | 188 MB | 182 MB |
+| Bytes written / learned | 3 | 1.26 | 1.17 | 1.96 | 1.92 |
+| The same, not counting statements as learned | | 2.39 | 2.40 | 3.13 | 3.21 |
+| Restart with a full journal, from the page cache | 5 s | 1.0 s | 1.0 s | 1.1 s | 1.1 s |
+| Receipt latency in ms: p50 / p99 / maximum | p99 300 | 209 / 227 / 235 | 208 / 240 / 272 | 207 / 232 / 235 | 209 / 231 / 237 |
+| Range of that p99 | 300 | 225 to 278 | 234 to 253 | 222 to 239 | 227 to 238 |
+| Round trips, with the TCP connect | 8 | 6 | 6 | 6 | 6 |
+
+Bold figures miss their target. Four round trips precede the receipt, so 200 ms is the least possible latency. The latencies are from commit `fe68088` on a contended host, and the other rows from `b588fa6`; this file has the noisier CPU times of the former. A learned statement counts with its signed size, which is more than its coding on the link; the next row is the upper bound.
+
+## Regional quorum sets
+
+`--days 4`, both releases side by side on a loaded host, three runs. Release 0.1.0 has 43 signers, and the regional world
+520. Each signs every 2 h in both.
+
+| Charger's CPU time per typical contact, ms | 0.1.0 | Regional |
+| --- | --- | --- |
+| Average, 67 contacts a day | 27.8, 27.7, 28.2 | 42.7, 40.8, 42.2 |
+| Busy voter, 400 | 12.8, 12.9, 12.8 | 22.4, 22.0, 22.2 |
+
+The regional build also has the account reports and every other change of this release; they were not timed apart.

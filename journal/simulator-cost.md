@@ -78,3 +78,30 @@ All of `small-faults` 1 also gave equal records before and after. The first tabl
 ## The whole of `full`
 
 With these changes, the smaller encodings and the node's faster contacts, `full` 2 took 734 s, 20,991 s of CPU time and 50.0 GB on an almost idle 32-core AMD EPYC (commit `630dad5`, one run). The earlier run took 53,629 s and 107 GB, but it shared its cores, which inflates CPU time, so the gain in time is less than that ratio.
+
+## Release 0.2.0 is slower and larger than 0.1.0
+
+`medium` seed 1, `--threads 12`, three alternating runs on a loaded 32-core host. The new build had frame pointers.
+
+| | CPU seconds | Peak memory, MB |
+| --- | --- | --- |
+| 0.1.0 | 941, 879, 879 | 2,023, 2,066, 2,071 |
+| Regional quorum sets, account reports, and the three changes below | 1,293, 1,261, 1,145 | 3,301, 3,315, 3,319 |
+
+The target, no more than 0.1.0, is missed by factors of 1.4 and 1.6.
+
+| Change | Evidence | Kept |
+| --- | --- | --- |
+| Verify each receipt once per process | `Receipt::verify` fell from about 8% of the profile to 1.2% | Yes |
+| A checkpoint per hash chain in the wallet's memory | `authorize_payment` was 9.7% of the profile. Four trace days fell from 398 to 340 s, in single runs with other commits between them | Yes |
+| A second shared base of accounts, for nodes without authorizations | Sampled heap of account overrides 390 to 348 MB; peak memory about the same | No |
+| mimalloc without huge pages; with no purge delay; reclaiming pages on free | Four trace days: 1,906 MB and 398 s became 1,771 and 421; 1,836 and 490; 1,946 and 387 | No |
+
+What remains is flat: the commit 16%, of which 8% checks entries; the download 13%; coding and decoding statements 9%; the
+handshake's X25519 7%. A sampling allocator finds 2.2 to 2.4 GB live at the peak, so about 1 GB is the allocator's overhead.
+The largest new part is 280 MB of per-member state in the committees: 300 chargers, 17 valleys and 59 members, each with
+lanes for 32 logs and up to six pending statements. Lanes cut to the valley's size would save an estimated 75 MB; that was
+not built.
+
+A build with `lto = "off"` took 1,946 s, because iterator adapters were not inlined between codegen units. Time only builds
+with the repository's own release profile.
