@@ -80,7 +80,9 @@ impl Garbler {
         let is_corrupt = self.rng.random_ratio(1, if carries_news { 2 } else { 16 });
         if is_corrupt {
             let index = self.rng.random_range(0..payloads.len());
-            payloads.insert(index, self.corrupt_payload(payloads[index].clone()));
+            let mut corrupted = self.corrupt_payload(payloads[index].clone());
+            replace_link_signature(&messages[index], &payloads[index], &mut corrupted);
+            payloads.insert(index, corrupted);
         }
         let mut output = link.release_output(&payloads);
         if let Some(tag_byte) = output.last_mut().filter(|_| is_corrupt && self.rng.random_ratio(1, 8)) {
@@ -174,6 +176,20 @@ impl Garbler {
             _ => payload[index] ^= 1 << rng.random_range(0..8),
         }
         payload
+    }
+}
+
+/// A signature of the handshake differs from run to run. If the corruption precedes its end, the peer may decode its bytes
+/// as other fields, so they are replaced by constant ones to keep the run deterministic.
+fn replace_link_signature(message: &Message, payload: &[u8], corrupted: &mut [u8]) {
+    let signature = match message {
+        Message::Customer(customer) => customer.signature.as_bytes(),
+        Message::Hello(hello) => hello.signature.as_bytes(),
+        _ => return,
+    };
+    let start = payload.windows(signature.len()).position(|bytes| bytes == signature).expect("it is encoded verbatim");
+    if !corrupted.starts_with(&payload[..start + signature.len()]) {
+        corrupted.iter_mut().skip(start).take(signature.len()).for_each(|byte| *byte = 1);
     }
 }
 
