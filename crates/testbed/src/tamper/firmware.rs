@@ -182,8 +182,12 @@ impl TamperedFirmware {
                     return 1;
                 }
             }
-            FaultKind::Flood if is_last_turn && self.is_sale => {
-                self.false_statement = statements::sign_statement_naming_everyone(node)
+            FaultKind::Flood if is_last_turn => {
+                // A rewritten turn can exceed the window, which cuts its last messages. Those must not be the flood.
+                messages.sort_by_key(|message| !matches!(message, Message::Segments(_)));
+                if self.is_sale {
+                    self.false_statement = statements::sign_statement_naming_everyone(node);
+                }
             }
             FaultKind::Flood => garbage::flood_requests(node, messages, rng),
             FaultKind::Garbage if is_last_turn => {
