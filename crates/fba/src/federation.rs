@@ -138,14 +138,19 @@ impl Federation {
         self.distinct_sets.iter().all(|(set, _)| Arc::ptr_eq(set, &self.own_set))
     }
 
-    /// Returns `get_lengths(node)` if `node` declared the own set, and 0 otherwise.
-    fn filter_by_own_set<const N: usize>(
+    /// Returns the lengths that satisfy `set`, where a node that has not declared the own set counts as 0. `set` must
+    /// name only nodes of the own set.
+    fn find_own_set_lengths<const N: usize>(
         &self,
-        node: NodeIndex,
-        get_lengths: impl Fn(NodeIndex) -> [u32; N],
+        set: &QuorumSet,
+        get_lengths: &impl Fn(NodeIndex) -> [u32; N],
     ) -> [u32; N] {
-        let has_own_set = self.get_declared_set(node).is_some_and(|set| Arc::ptr_eq(set, &self.own_set));
-        if has_own_set { get_lengths(node) } else { [0; N] }
+        let is_own_set = |set| Arc::ptr_eq(set, &self.own_set);
+        // The common case needs no lookup per node.
+        let is_unanimous = matches!(&self.distinct_sets[..], [(set, indexes)] if is_own_set(set) && indexes.len() == self.members.len());
+        set.find_satisfied_lengths(&|node| {
+            if is_unanimous || self.get_declared_set(node).is_some_and(is_own_set) { get_lengths(node) } else { [0; N] }
+        })
     }
 
     /// The accept rule: a quorum has voted for or accepted the length, or a blocking set has accepted it. A fast
@@ -180,7 +185,7 @@ impl Federation {
         if !self.is_uniform() {
             return self.find_fixed_point(get_lengths, |_| true);
         }
-        let satisfied = self.own_set.find_satisfied_lengths(&|node| self.filter_by_own_set(node, &get_lengths));
+        let satisfied = self.find_own_set_lengths(&self.own_set, &get_lengths);
         self.own_node.map_or(satisfied, |node| combine_lanes(satisfied, get_lengths(node), u32::min))
     }
 
@@ -225,7 +230,7 @@ impl Federation {
     /// among them are then a quorum by themselves, which no other node can block.
     pub fn find_fast_lengths<const N: usize>(&self, get_backed: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         let Some(fast_set) = &self.fast_set else { return [0; N] };
-        fast_set.find_satisfied_lengths(&|node| self.filter_by_own_set(node, &get_backed))
+        self.find_own_set_lengths(fast_set, &get_backed)
     }
 
     fn look_up<const N: usize>(&self, lengths: &[[u32; N]], node: NodeIndex) -> [u32; N] {

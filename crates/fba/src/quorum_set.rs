@@ -104,27 +104,33 @@ impl QuorumSet {
         get_lengths: &impl Fn(NodeIndex) -> [u32; N],
         get_rank: fn(&Self) -> usize,
     ) -> [u32; N] {
-        // The work is proportional to the rank. Complementing reverses the order, so a rank near the end, such as a
-        // fast quorum's 52nd of 55, becomes one near the start.
-        let (forward_rank, reverse_rank) = (get_rank(self), self.count_members() + 1 - get_rank(self));
-        let (rank, mask) = if forward_rank <= reverse_rank { (forward_rank, 0) } else { (reverse_rank, u32::MAX) };
-        let mut greatest = vec![[0; N]; rank];
-        let validators = self.validators.iter().map(|&node| get_lengths(node));
-        let inner_sets = self.inner_sets.iter().map(|inner| inner.select_lengths(get_lengths, get_rank));
-        for (member_index, lengths) in validators.chain(inner_sets).enumerate() {
-            insert_lengths(&mut greatest[..rank.min(member_index + 1)], lengths.map(|length| length ^ mask));
-        }
-        greatest[rank - 1].map(|length| length ^ mask)
+        // Collecting the rows first lets the processor overlap the cache misses of all members.
+        let mut rows = Vec::with_capacity(self.count_members());
+        rows.extend(self.validators.iter().map(|&node| get_lengths(node)));
+        rows.extend(self.inner_sets.iter().map(|inner| inner.select_lengths(get_lengths, get_rank)));
+        select_rank(&mut rows, get_rank(self))
     }
 }
 
-/// Inserts `lengths` into `rows`, which descend in each lane, and drops the least. A lane is one log: this has no
-/// data-dependent branch, so the compiler vectorizes it across logs. Baseline x86-64 has no unsigned vector maximum.
+/// Returns the `rank`-th greatest length of each lane, counted from 1, and overwrites `rows`. A lane is one log: this
+/// has no data-dependent branch, so the compiler vectorizes it across logs. Baseline x86-64 has no unsigned vector
+/// maximum.
 #[multiversion::multiversion(targets("x86_64+avx2"))]
-fn insert_lengths<const N: usize>(rows: &mut [[u32; N]], mut lengths: [u32; N]) {
-    for row in rows {
-        for (kept, carried) in row.iter_mut().zip(&mut lengths) {
-            (*kept, *carried) = ((*kept).max(*carried), (*kept).min(*carried));
+fn select_rank<const N: usize>(rows: &mut [[u32; N]], rank: usize) -> [u32; N] {
+    // The work is proportional to the rank. Complementing reverses the order, so a rank near the end, such as a fast
+    // quorum's 52nd of 55, becomes one near the start.
+    let reverse_rank = rows.len() + 1 - rank;
+    let (rank, mask) = if rank <= reverse_rank { (rank, 0) } else { (reverse_rank, u32::MAX) };
+    rows.as_flattened_mut().iter_mut().for_each(|length| *length ^= mask);
+    // An insertion sort that keeps only the first `rank` rows, descending in each lane.
+    for index in 1..rows.len() {
+        let mut lengths = rows[index];
+        for row in &mut rows[..rank.min(index)] {
+            for (kept, carried) in row.iter_mut().zip(&mut lengths) {
+                (*kept, *carried) = ((*kept).max(*carried), (*kept).min(*carried));
+            }
         }
+        rows[index] = lengths;
     }
+    rows[rank - 1].map(|length| length ^ mask)
 }

@@ -4,6 +4,7 @@ use cowbridge_ledger::{Dependency, Rejection};
 use cowbridge_protocol::{ChargerId, Scope, Side};
 use serde::Serialize;
 
+use crate::replica::{Lanes, Log, combine_lanes};
 use crate::{Node, Statistics, Unavailable};
 
 #[derive(Clone, Debug, Serialize)]
@@ -82,8 +83,14 @@ impl Node {
 
     pub fn get_status(&self) -> NodeStatus {
         let logs = self.replica.list_logs();
-        let (valleys, mut members) = (self.replica.get_directory().get_valleys(), std::collections::BTreeMap::new());
+        let mut members = std::collections::BTreeMap::new();
         for committee in self.consensus.list_committees() {
+            let valley = committee.get_valley();
+            let batches = Vec::from_iter((0..self.replica.count_batches(valley)).map(|batch| {
+                let held =
+                    self.replica.collect_lanes(valley, batch, |log| if log.ballot.is_stopped() { 0 } else { log.held });
+                (held, self.replica.collect_lanes(valley, batch, Log::get_finalized))
+            }));
             for (charger, latest) in committee.list_members() {
                 let status = members.entry(charger).or_insert(MemberStatus {
                     charger,
@@ -92,16 +99,11 @@ impl Node {
                 });
                 status.statement_time =
                     status.statement_time.max(latest.map(|statement| self.convert_minute(statement.counter)));
-                for &id in valleys
-                    .get_valley(committee.get_valley())
-                    .logs
-                    .iter()
-                    .filter(|&&id| !logs[id as usize].ballot.is_stopped())
-                {
-                    let (log, accepted) =
-                        (&logs[id as usize], committee.get_backed_length(charger, Side::Accepted, id, valleys));
-                    status.unaccepted_entry_count +=
-                        u64::from(log.held.saturating_sub(log.get_finalized().max(accepted)));
+                for (batch, (held, finalized)) in batches.iter().enumerate() {
+                    let accepted = committee.get_backed_lengths(charger, Side::Accepted, batch, &Lanes::default());
+                    let counts =
+                        combine_lanes(held, &combine_lanes(finalized, &accepted, u32::max), u32::saturating_sub);
+                    status.unaccepted_entry_count += counts.into_iter().map(u64::from).sum::<u64>();
                 }
             }
         }
