@@ -121,7 +121,7 @@ three periods of ten days. Empty cells are within an hour of the first column.
 
 - **`full` at 500 kB: 67.4 / 120,** against a target of 76 / 96, and 118 / 168 in 0.1.0. The median charger is at 67 h
   and 97% of the chargers are within 80 h, so the tail is the quietest 2%. They need 1.5 MB a day from two or three
-  visitors, each of whom carries only some valleys. The proxy gave 61 / 95 and misled: it had half of the days of sales,
+  visitors, each of whom carries only some valleys. The proxy gave 61 / 95 and misled, probably because it had half of the days of sales,
   so backlogs had less time to grow. Erasure codes across phones, or phones that know a quiet charger's schedule, were not tried.
 - **`closure` 3 fails `check`.** Its quietest charger has 30 contacts in 42 days. Release 0.1.0 was tuned on this seed,
   and passed with 230 kB to spare. The final ledger has since grown by about 7%. Sparing that charger all relay work and
