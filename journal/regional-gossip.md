@@ -112,7 +112,7 @@ three periods of ten days. Empty cells are within an hour of the first column.
   relayed newest first, and a charger sent every phone the same start of its own log. Both are fixed, and `busy-liars` 2
   still failed. A trace of that log then showed that the flooder planned the right entries, and no phone got them. The
   tampered link resends statements uncoded, so the turn overflowed and lost its segments. The flooder was withholding its
-  flood by accident, and only receipts leaked it. It now sends its segments first, and the seed passes. **That repairs
+  flood by accident, and only receipts leaked it. It now sends its segments first, and both seeds pass. **That repairs
   the adversary, not the product,** and a reviewer judged it less strict: a real charger can still release its own log
   as slowly as it likes, and `check` then finds ledgers that differ in that log at any fixed end. Honest logs were equal.phone's gap.
 - **The simulator** read a journal that it had discarded, which took a charger out of service.
@@ -127,7 +127,7 @@ three periods of ten days. Empty cells are within an hour of the first column.
   and passed with 230 kB to spare. The final ledger has since grown by about 7%. Sparing that charger all relay work and
   halving the transfers took it from 136,000 to 315,000 of 559,000 final entries. It holds far more, but a statement
   counts only with all of a valley's entries. No rule was added for this one seed.
-- **`closure` 7 has a p99 of 606 h,** against 600. The five other seeds have 563 to 589.
+- **`closure` 7 has a p99 of 606 h,** against 600. The five other seeds have 562 to 589.
 - **Two windows in three days** was measured on `medium`, not at full size, and `full-faults` on one seed, plus one with the
   busiest chargers lying.
 
