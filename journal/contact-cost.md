@@ -215,3 +215,39 @@ Bold figures miss their target. Four round trips precede the receipt, so 200 ms 
 | Busy voter, 400 | 12.8, 12.9, 12.8 | 22.4, 22.0, 22.2 |
 
 The regional build also has the account reports and every other change of this release; they were not timed apart.
+
+## Faster tallies gain 4%
+
+`perf` on the charger's process, for about 10 s of typical contacts:
+
+| Share of samples | Average | Busy voter |
+| --- | --- | --- |
+| Curve arithmetic | 31% | 35% |
+| Kernel, with the benchmark's pipe | 12% | 14% |
+| BLAKE3 | 9% | 4% |
+| Quorum rules in `fba` | 9% | 8% |
+| `Node::get_status`, which the benchmark calls outside the timed contacts | 4% | 9% |
+| `Member::verify_digests`, without its hashes | 3% | 2% |
+| Coding statements | 2% | 2% |
+
+Three changes followed, which were not timed apart. A selection collects its rows before it sorts them, so that their cache
+misses overlap. A set that all members declared needs no lookup per member. The status reads each batch of lengths once, and
+no longer once per log.
+
+| Charger's CPU time per typical contact, ms | 0.1.0 | Before | After |
+| --- | --- | --- | --- |
+| `--days 10`; all 18 runs at once, load average up to 210 | 31.2, 30.6, 30.7 | 50.6, 50.4, 49.8 | 47.7, 48.1, 48.4 |
+| `--days 4 --daily-contacts 400 --voter`; likewise | 13.1, 13.2, 13.1 | 22.9, 22.8, 22.8 | 21.8, 21.8, 21.8 |
+| The first command; four runs at once | 29.2 | | 45.7 |
+| The second command; likewise | 12.3 | | 20.8 |
+
+`small-faults` with 60 chargers gave the same ledger digests and `finality.csv` before and after.
+
+**The target, no more than 0.1.0, is missed by factors of 1.6 and 1.7.** Tallies are too small a share to close that gap. The
+workloads differ too: the regional one has 12 times the statements.
+
+- **Receipt p99 follows the host's load.** It was 281, 306 and 329 ms among the 18 runs, and 242 ms among the four, where 0.1.0
+  had 220 ms.
+- **The longest step has grown.** During a full upload it took 28 to 30 ms of wall time, and 4 ms in 0.1.0. The cause was not
+  found.
+- **Not built:** verifying statements' signatures in batches, which by the unit costs would save at most 0.15 to 0.23 s a day.
