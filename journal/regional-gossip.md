@@ -119,7 +119,8 @@ three periods of ten days. Empty cells are within an hour of the first column.
 
 ## Missed
 
-- **`full` at 500 kB: 67.4 / 120,** against a target of 76 / 96, and 118 / 168 in 0.1.0. The median charger is at 67 h
+- **`full` at 500 kB: 67.4 / 120 on seed 2 and 65.8 / 111 on seed 3,** against a target of 76 / 96, and 118 / 168 in
+  0.1.0. On seed 2 the median charger is at 67 h
   and 97% of the chargers are within 80 h, so the tail is the quietest 2%. They need 1.5 MB a day from two or three
   visitors, each of whom carries only some valleys. The proxy gave 61 / 95 and misled, probably because it had half of the days of sales,
   so backlogs had less time to grow. Erasure codes across phones, or phones that know a quiet charger's schedule, were not tried.
