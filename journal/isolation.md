@@ -50,4 +50,4 @@ A fork still delays the other logs of its valley, until the proof reaches their 
 ## A false initial hash (C6)
 
 A phone stored blocks that started from a hash of the origin's choice, and could then complete no upload. The segment
-decoder, which phones and chargers share, now skips a segment whose `hash(0)` is not the true one.true `hash(0)`.
+decoder, which phones and chargers share, now skips a segment whose `hash(0)` is not the true one.

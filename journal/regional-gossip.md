@@ -114,7 +114,7 @@ three periods of ten days. Empty cells are within an hour of the first column.
   tampered link resends statements uncoded, so the turn overflowed and lost its segments. The flooder was withholding its
   flood by accident, and only receipts leaked it. It now sends its segments first, and both seeds pass. **That repairs
   the adversary, not the product,** and a reviewer judged it less strict: a real charger can still release its own log
-  as slowly as it likes, and `check` then finds ledgers that differ in that log at any fixed end. Honest logs were equal.phone's gap.
+  as slowly as it likes, and `check` then finds ledgers that differ in that log at any fixed end. Honest logs were equal.
 - **The simulator** read a journal that it had discarded, which took a charger out of service.
 
 ## Missed
