@@ -1,12 +1,14 @@
 //! Creates the schema, and migrates databases of earlier schema versions.
 
-use crate::db::schema::{APPEND_ONLY_TABLES, VERSION_2_FILES, VERSION_3_FILES};
+use crate::db::schema::{APPEND_ONLY_TABLES, VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES};
 use crate::{Account, Journal, NetworkReports, OpeningBalances, Periods, Prices, Result, Treasury};
 
-pub(crate) const SCHEMA_VERSION: u32 = 3;
+pub(crate) const SCHEMA_VERSION: u32 = 4;
 
-/// Conversions of version 2 rows that SQL cannot express. They run on the complete schema of version 3.
-const VERSION_3_CONVERSIONS: &[fn(&Treasury) -> Result<()>] = &[crate::banking::convert_version_2];
+type Conversion = fn(&Treasury) -> Result<()>;
+
+/// Conversions that SQL cannot express, each with the version that introduced it. They run on the complete schema.
+const CONVERSIONS: &[(u32, Conversion)] = &[(3, crate::banking::convert_version_2)];
 
 #[derive(Clone, Copy)]
 pub(crate) struct Migration<'a> {
@@ -20,7 +22,7 @@ impl<'a> Migration<'a> {
 
     pub fn create_schema(self) -> Result<()> {
         self.execute_files(VERSION_2_FILES)?;
-        self.upgrade_schema_to_version_3()
+        self.upgrade_schema(2)
     }
 
     pub fn read_schema_version(self) -> Result<u32> {
@@ -33,13 +35,15 @@ impl<'a> Migration<'a> {
             return Ok(());
         }
         self.treasury.write_atomically(|| {
-            match self.read_schema_version()? {
+            let stored_version = self.read_schema_version()?;
+            match stored_version {
                 1 => self.migrate_from_version_1()?,
-                2 => self.upgrade_schema_to_version_3()?,
+                2..SCHEMA_VERSION => self.upgrade_schema(stored_version)?,
                 // Another process has won the race.
                 _ => return Ok(()),
             }
-            VERSION_3_CONVERSIONS.iter().try_for_each(|convert| convert(self.treasury))
+            let mut conversions = CONVERSIONS.iter().filter(|&&(version, _)| version > stored_version);
+            conversions.try_for_each(|(_, convert)| convert(self.treasury))
         })
     }
 
@@ -48,12 +52,16 @@ impl<'a> Migration<'a> {
     }
 
     /// The append-only tables are writable while the files run.
-    fn upgrade_schema_to_version_3(self) -> Result<()> {
+    fn upgrade_schema(self, stored_version: u32) -> Result<()> {
         let guards = APPEND_ONLY_TABLES.iter().flat_map(|table| [("update", table), ("delete", table)]);
         for (operation, table) in guards.clone() {
             self.treasury.execute_batch(&format!("DROP TRIGGER IF EXISTS refuse_{operation}_{table}"))?;
         }
-        self.execute_files(VERSION_3_FILES)?;
+        for (version, files) in [(3, VERSION_3_FILES), (4, VERSION_4_FILES)] {
+            if version > stored_version {
+                self.execute_files(files)?;
+            }
+        }
         for (operation, table) in guards {
             self.treasury.execute_batch(&format!(
                 "CREATE TRIGGER refuse_{operation}_{table} BEFORE {operation} ON {table}
@@ -76,7 +84,7 @@ impl<'a> Migration<'a> {
         self.execute_files(VERSION_2_FILES)?;
         self.treasury.execute_batch(include_str!("schema/from_version_1.sql"))?;
         // The remaining steps are current code, and need the current schema.
-        self.upgrade_schema_to_version_3()?;
+        self.upgrade_schema(2)?;
         for period in self.treasury.query_rows::<u32>("SELECT period FROM v1_periods ORDER BY period", [])? {
             Periods::new(self.treasury).freeze_open_period()?;
             self.treasury.execute("INSERT INTO periods SELECT * FROM v1_periods WHERE period = ?", [period])?;

@@ -1,5 +1,5 @@
-//! The tables of the database. A new database gets the tables of version 2 and then the changes of version 3, so it
-//! has the same schema as a migrated one.
+//! The tables of the database. A new database gets the tables of version 2 and then the changes of each later
+//! version, so it has the same schema as a migrated one.
 
 /// Released, and so never edited.
 pub(crate) const VERSION_2_FILES: &[&str] = &[
@@ -13,12 +13,22 @@ pub(crate) const VERSION_2_FILES: &[&str] = &[
     include_str!("schema/staff.sql"),
 ];
 
-/// One file for each topic. Each alters tables of version 2 and converts their rows.
+/// Released, and so never edited. Each alters tables of version 2 and converts their rows.
 pub(crate) const VERSION_3_FILES: &[&str] = &[
     include_str!("schema/version_3/office.sql"),
     include_str!("schema/version_3/ledger.sql"),
     include_str!("schema/version_3/banking.sql"),
     include_str!("schema/version_3/recovery.sql"),
+];
+
+/// One file for each topic. Each alters tables of version 3 and converts their rows.
+pub(crate) const VERSION_4_FILES: &[&str] = &[
+    include_str!("schema/version_4/banking.sql"),
+    include_str!("schema/version_4/accounting.sql"),
+    include_str!("schema/version_4/ledger.sql"),
+    include_str!("schema/version_4/debts.sql"),
+    include_str!("schema/version_4/recovery.sql"),
+    include_str!("schema/version_4/office.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.

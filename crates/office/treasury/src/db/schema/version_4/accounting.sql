@@ -1,0 +1,1 @@
+-- Changes of version 4 to prices, hosts, statements, disputes and refunds.

@@ -1,0 +1,1 @@
+-- Changes of version 4 to bank transactions, payment lists and transfers.

@@ -1,0 +1,1 @@
+-- Changes of version 4 to debts and their forgiveness.

@@ -1,0 +1,1 @@
+-- Changes of version 4 to the index of the ledger: chargers, waiting times and late sales.

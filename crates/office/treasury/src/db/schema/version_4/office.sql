@@ -1,0 +1,1 @@
+-- Changes of version 4 to staff, members and the office itself.

@@ -1,0 +1,1 @@
+-- Changes of version 4 to restores and the mirror.
