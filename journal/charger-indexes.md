@@ -1,5 +1,7 @@
 # Charger indexes, names and keys across copies of the office
 
+[Reservations](index-reservations.md) have replaced the draw as the default. It remains for `--only-office`.
+
 **Decision.** A restored or copied office enrols above every index that 128 lost enrolments can have. Any other office outside the
 founding epoch draws from 240 free indexes. An index that is enrolled twice all the same is *contested*: every party treats
 it as a retired, forked log. Backups hold the unissued keys, and each issue is a signed record.

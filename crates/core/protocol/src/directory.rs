@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 
 use crate::enrolments::Enrolments;
+use crate::reservations::Reservations;
 use crate::{
     BatchVerifier, ChargerId, ChargerInfo, DecodeError, Hash, KeyChanges, LedgerFormat, MAX_CHARGER_COUNT, PublicKey,
     PublicRecord, Publication, Record, RecordNumber, Roster, SharedCache, Signable, Signature, Signed, ValidatorPlans,
@@ -32,6 +33,7 @@ pub struct Directory {
     roster: Arc<Roster>,
     valleys: Arc<Valleys>,
     joined: Enrolments,
+    pub(crate) reservations: Reservations,
     retired: BTreeSet<ChargerId>,
     /// Of several records for one charger, the highest number stands.
     successors: BTreeMap<ChargerId, (RecordNumber, ChargerId)>,
@@ -58,6 +60,7 @@ impl Directory {
             network: roster.compute_network_id(),
             roster: Arc::new(roster),
             joined: Enrolments::default(),
+            reservations: Reservations::new(),
             retired: BTreeSet::new(),
             successors: BTreeMap::new(),
             plans: ValidatorPlans::default(),
@@ -288,6 +291,9 @@ impl Directory {
                         if publication.is_within_limits() { publication.clone() } else { Publication::default() };
                     self.publication = Some((record.value.number, publication.into()));
                 }
+            }
+            PublicRecord::ReserveIndex(reservation) => {
+                self.reservations.entry(reservation.charger).or_default().insert(record.value.number, *reservation);
             }
             PublicRecord::RetireCharger { charger } => _ = self.retired.insert(*charger),
             PublicRecord::ReplaceCharger { charger, successor } => {

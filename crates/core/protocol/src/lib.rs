@@ -36,6 +36,7 @@ mod record;
 mod record_map;
 mod record_run;
 mod release;
+mod reservations;
 mod sealed_key;
 mod segment;
 mod segment_wire;
@@ -76,12 +77,13 @@ pub use proof::{Accusation, Attestation, Evidence, MAX_PROOF_BYTES, Path, Proof,
 pub use publication::{PieceTree, Publication, PublishedFile, RELEASE_PIECE_BYTES, ReleasePiece};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{
-    Allowance, AllowanceBudget, AllowanceTerms, Annex, Grant, GrantKind, PrivateRecord, PublicRecord,
+    Allowance, AllowanceBudget, AllowanceTerms, Annex, FOUNDING_NUMBERS, Grant, GrantKind, PrivateRecord, PublicRecord,
     RECORD_CHAIN_LENGTH, Recall, Record, RecordContent, RecordHash,
 };
 pub use record_map::RecordMap;
 pub use record_run::{RecordRun, RunEnd};
 pub use release::{ChargerReport, LedgerFormat, Release, Resources, SoftwareVersion};
+pub use reservations::{Acknowledgement, Reservation};
 pub use sealed_key::{KeyPage, MAX_KEY_PAGE_LENGTH, SealedKey};
 pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};

@@ -20,6 +20,8 @@ pub const RECORD_CHAIN_LENGTH: RecordNumber = 64;
 const MAX_LINKABLE_BODY_BYTES: usize = 255;
 /// It leaves a number for the echo rule of every valley, and one for the activation.
 const FIRST_FOUNDING_NUMBER: u32 = u32::MAX - 1 - MAX_CHARGER_COUNT as u32;
+/// The records in a genesis file. They are public, and say nothing about what the office has signed, so no party holds them.
+pub const FOUNDING_NUMBERS: std::ops::Range<RecordNumber> = FIRST_FOUNDING_NUMBER as u64..1 << u32::BITS;
 /// The length of an urgent sealed body is a multiple of this.
 const URGENT_LENGTH_STEP: usize = 64;
 /// Under the founding key, a *rekeyed* body reads as this tag, a [`KeyId`], and the ciphertext under that key. A node
@@ -94,7 +96,7 @@ impl Record {
     }
 
     pub fn is_founding(&self) -> bool {
-        u32::try_from(self.value.number).is_ok_and(|number| number >= FIRST_FOUNDING_NUMBER)
+        FOUNDING_NUMBERS.contains(&self.value.number)
     }
 
     fn sign_founding_record(number: u32, record: &PublicRecord, network: &Hash, office_key: &SecretKey) -> Arc<Self> {
@@ -176,13 +178,14 @@ pub enum PublicRecord {
     /// Gives a charger the current ledger key through its genesis file, as its own key is issued.
     InstallLedgerKey(KeyPage),
     PublishRelease(crate::Publication),
+    ReserveIndex(crate::Reservation),
 }
 
 impl PublicRecord {
     /// Returns whether the record belongs into the genesis file of `charger` or, with `None`, into the published one.
     pub fn is_needed_at_installation(&self, charger: Option<ChargerId>) -> bool {
         match *self {
-            Self::PublishRelease(_) | Self::RetireCharger { .. } => false,
+            Self::PublishRelease(_) | Self::ReserveIndex(_) | Self::RetireCharger { .. } => false,
             Self::InstallLedgerKey(ref page) => page.list_recipients().any(|recipient| Some(recipient) == charger),
             Self::StartLog { log, .. } => Some(log) == charger,
             _ => true,

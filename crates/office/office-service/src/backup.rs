@@ -133,6 +133,10 @@ impl Command for SetMirror {
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
         let (previous, next) =
             (context.directory.read_mirror_directory()?, self.0.as_ref().map(|backup| backup.output_directory.clone()));
+        // The previous mirror may be unreachable, and then has not shown that this office is current.
+        if !context.books.get_mirror_path().is_some_and(|path| context.books.treasury.is_mirrored_to(&path)) {
+            context.books.office.note_missing_mirror()?;
+        }
         self.0.map(|backup| backup.write_backup(context, true)).transpose()?;
         if let Some(Err(error)) = previous.as_deref().map(convert_to_backup) {
             tracing::warn!(%error, "the previous mirror is unreachable; delete it if it comes back");

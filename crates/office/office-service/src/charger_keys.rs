@@ -5,8 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
 use cowbridge_node::Identity;
-use cowbridge_office::{ChargerLifecycle, KeyIssues, LedgerKeyChanger, LogStarter, OfficeError};
-use cowbridge_protocol::{ChargerId, ChargerInfo, Directory};
+use cowbridge_office::{
+    ChargerLifecycle, IndexReservations, KeyIssues, LedgerKeyChanger, LogStarter, OfficeError, ReservationStatus,
+};
+use cowbridge_protocol::{ChargerId, ChargerInfo, Directory, PublicKey};
 use cowbridge_runtime::installation::{InstallationContent, InstallationFile, InstallationRequest, SealedIdentity};
 use cowbridge_runtime::{FileFormat, PortableFile};
 use cowbridge_storage::FileDisk;
@@ -30,6 +32,8 @@ pub struct EnrollCharger {
     pub position: Option<(f32, f32)>,
     /// The caller's word that no lost copy of the office has issued this founding charger's key.
     pub is_never_issued: bool,
+    /// The caller's word that no other copy of the office enrols chargers, or has enrolled any that this one does not know.
+    pub is_only_office: bool,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -50,7 +54,7 @@ impl Command for EnrollCharger {
         issuer.require_unused_request(enrolled_charger)?;
         let charger = match (enrolled_charger, self.valley) {
             (Some(charger), _) => charger,
-            (None, Some(valley)) => issuer.enroll_charger(name, valley, self.position, 0.0)?,
+            (None, Some(valley)) => issuer.enroll_charger(name, valley, self.position, 0.0, self.is_only_office)?,
             (None, None) => bail!("charger {name:?} is not in the roster; pass --valley to enrol it"),
         };
         issuer.answer_request(charger, self.is_never_issued)
@@ -94,6 +98,7 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
         valley: String,
         position: Option<(f32, f32)>,
         daily_sessions: f32,
+        is_only_office: bool,
     ) -> anyhow::Result<ChargerId> {
         check_name("name", &name)?;
         check_name("valley", &valley)?;
@@ -101,9 +106,43 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
             let is_valid = latitude.abs() <= 90.0 && longitude.abs() <= 180.0;
             ensure!(is_valid, "latitude={latitude} and longitude={longitude} must be within 90 and 180 degrees of 0");
         }
-        let key = self.context.directory.create_charger_key()?;
+        let key = match self.needs_reservation(is_only_office) {
+            true => self.require_reservation()?,
+            false => self.context.directory.create_charger_key()?,
+        };
         let info = ChargerInfo { name, key, valley, position, daily_sessions };
         Ok(ChargerLifecycle::new(&mut self.context.books.office).enroll_charger(info, self.context.time)?.0)
+    }
+
+    fn needs_reservation(&self, is_only_office: bool) -> bool {
+        !is_only_office && !IndexReservations::new(&self.context.books.office).is_original_office()
+    }
+
+    /// Returns whether [`Self::enroll_charger`] would only reserve an index, or find that reservation unaccepted.
+    pub fn is_awaiting_acceptance(&self, is_only_office: bool) -> bool {
+        self.needs_reservation(is_only_office) && !self.find_reservation().is_some_and(|status| status.is_accepted())
+    }
+
+    /// A restored office may lack the secret key of a reservation.
+    fn find_reservation(&self) -> Option<ReservationStatus> {
+        let mut statuses = IndexReservations::new(&self.context.books.office).list_statuses(self.request.get_key());
+        statuses.find(|status| self.context.directory.get_key_path(&status.reservation.key).exists())
+    }
+
+    /// Returns the key of this request's accepted reservation. If there is no open one, it signs one, which outlasts the error.
+    fn require_reservation(&mut self) -> anyhow::Result<PublicKey> {
+        if self.find_reservation().is_none() {
+            let (key, machine_key) = (self.context.directory.create_charger_key()?, self.request.get_key());
+            ChargerLifecycle::new(&mut self.context.books.office).reserve_index(key, machine_key, self.context.time)?;
+            self.context.books.office.commit()?;
+        }
+        let status = self.find_reservation().context("the new reservation is missing")?;
+        let ReservationStatus { reservation, acknowledgement_count, required_count } = status;
+        ensure!(
+            status.is_accepted(),
+            OfficeError::EnrolmentNotAccepted { charger: reservation.charger, acknowledgement_count, required_count }
+        );
+        Ok(reservation.key)
     }
 
     pub fn answer_request(&mut self, charger: ChargerId, is_never_issued: bool) -> anyhow::Result<IssuedCharger> {

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::charger_keys::{IssuedCharger, KeyIssuer, check_name};
 use crate::{Command, Context, RetirementCause, RetirementNotice};
 
+/// What a preview says if [`ChargerReplacement::is_awaiting_acceptance`] is set.
+pub const ACCEPTANCE_NOTICE: &str = "The validators must first accept the successor's index, which takes a few days. Until \
+                                     then this only reserves the index, and has to be repeated.";
+
 /// Schedules the retirement of `charger` unless it is scheduled or stopped already, and issues a successor to the machine
 /// of `request`. The successor gets the site's host at once, and the drivers' credit with the retirement. It can be
 /// repeated with the same request.
@@ -20,6 +24,8 @@ pub struct ReplaceCharger {
     pub successor: Option<String>,
     pub request: InstallationRequest,
     pub grace_days: u32,
+    /// See [`EnrollCharger::is_only_office`](crate::charger_keys::EnrollCharger::is_only_office).
+    pub is_only_office: bool,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -29,6 +35,8 @@ pub struct ChargerReplacement {
     pub retirement_time: Option<i64>,
     /// Only if this call has scheduled the retirement.
     pub notice: Option<RetirementNotice>,
+    /// Only in a dry run: the command would change nothing but to reserve an index, and has to be repeated.
+    pub is_awaiting_acceptance: bool,
     /// `None` in a dry run.
     pub issued: Option<IssuedCharger>,
 }
@@ -43,7 +51,9 @@ impl Command for ReplaceCharger {
         let site = directory.get_charger(charger).cloned().expect("`get_charger` has found it");
         let earlier_successor = directory.list_successors(charger).next();
         let name = self.choose_name(context, charger, earlier_successor)?;
-        KeyIssuer::new(context, &self.request)?.require_unused_request(earlier_successor)?;
+        let issuer = KeyIssuer::new(context, &self.request)?;
+        issuer.require_unused_request(earlier_successor)?;
+        let is_awaiting_acceptance = earlier_successor.is_none() && issuer.is_awaiting_acceptance(self.is_only_office);
 
         let books = &mut *context.books;
         let (is_active, scheduled_time) =
@@ -53,7 +63,13 @@ impl Command for ReplaceCharger {
             .transpose()?;
         let retirement_time = notice.as_ref().map(|notice| notice.due_time).or(scheduled_time).filter(|_| is_active);
         Retirements::new(&books.treasury).copy_site(&self.charger, &name)?;
-        let mut replacement = ChargerReplacement { successor: name.clone(), retirement_time, notice, issued: None };
+        let mut replacement = ChargerReplacement {
+            successor: name.clone(),
+            retirement_time,
+            notice,
+            is_awaiting_acceptance,
+            issued: None,
+        };
         if context.is_dry_run {
             return Ok(replacement);
         }
@@ -61,7 +77,13 @@ impl Command for ReplaceCharger {
             Some(successor) => successor,
             None => {
                 let mut issuer = KeyIssuer::new(context, &self.request)?;
-                let successor = issuer.enroll_charger(name, site.valley, site.position, site.daily_sessions)?;
+                let successor = issuer.enroll_charger(
+                    name,
+                    site.valley,
+                    site.position,
+                    site.daily_sessions,
+                    self.is_only_office,
+                )?;
                 ChargerLifecycle::new(&mut context.books.office)
                     .sign_succession(charger, successor, time)
                     .map(|()| successor)?

@@ -105,6 +105,9 @@ impl OfficeDirectory {
         let office_key = &books.office.get_node().get_identity().secret_key;
         let directory_id = office_key.derive("directory", &(metadata.ino(), metadata.created().ok()));
         LogStarter::new(&mut books.office).bind_directory(directory_id, !is_restored);
+        if books.get_mirror_path().is_none() {
+            books.office.note_missing_mirror()?;
+        }
         Ok(books)
     }
 

@@ -47,7 +47,8 @@ impl OfficeService {
         let result = self.read_office(move |office| {
             let replica = office.get_node().get_replica();
             let is_held = |sent: &Arc<Record>| {
-                replica.read_record(sent.value.number).is_some_and(|held| held.value == sent.value)
+                sent.is_founding()
+                    || replica.read_record(sent.value.number).is_some_and(|held| held.value == sent.value)
             };
             records.iter().all(is_held).then(|| read(office))
         })?;

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use cowbridge_fba::PlanId;
 use cowbridge_protocol::{
     ChargerId, ChargerInfo, Epoch, MAX_CHARGER_COUNT, PrivateRecord, PublicKey, PublicRecord, Record, RecordNumber,
+    Reservation,
 };
 
 use crate::planning::has_signed;
-use crate::{LogStarter, Office, OfficeError, RecordRecovery, RecordStatus};
+use crate::{IndexReservations, LogStarter, Office, OfficeError, RecordRecovery, RecordStatus};
 
 /// Any epoch but the founding one leaves this many free indexes to that one, which takes them in ascending order.
 const SKIPPED_INDEX_COUNT: usize = 16;
@@ -64,13 +65,19 @@ impl<'a> ChargerLifecycle<'a> {
         Self { office }
     }
 
-    /// Enrols a charger after genesis. Returns its index and the record for its identity.
+    /// Enrols a charger after genesis. Returns its index and the record for its identity. Unless its key has an accepted
+    /// reservation, or this is the original office, another copy may choose the same index.
     pub fn enroll_charger(&mut self, info: ChargerInfo, time: i64) -> Result<(ChargerId, Arc<Record>), OfficeError> {
         RecordStatus::new(self.office).require_all_records()?;
-        if self.office.node.get_replica().get_directory().find_charger(&info.name).is_some() {
+        let directory = self.office.node.get_replica().get_directory();
+        if directory.find_charger(&info.name).is_some() {
             return Err(OfficeError::DuplicateCharger(info.name));
         }
-        let charger = self.allocate_charger(&info.key, time).ok_or(OfficeError::RosterFull)?;
+        let reservation = directory.list_open_reservations().find(|(_, reservation)| reservation.key == info.key);
+        let charger = match reservation.map(|(_, reservation)| reservation.charger) {
+            Some(charger) => charger,
+            None => self.allocate_charger(&info.key, false, time).ok_or(OfficeError::RosterFull)?,
+        };
         let record = match LogStarter::new(self.office).choose_first_plan(&info.valley, time)? {
             Some(PlanId::Published(plan)) => PublicRecord::EnrolChargerUnderPlan { charger, info, plan },
             _ => PublicRecord::EnrolCharger { charger, info },
@@ -78,13 +85,23 @@ impl<'a> ChargerLifecycle<'a> {
         Ok((charger, self.office.sign_public(&record, time)?))
     }
 
-    fn allocate_charger(&mut self, key: &PublicKey, time: i64) -> Option<ChargerId> {
+    /// Asks the validators for an index at which to enrol `key`, for the machine with `machine_key`.
+    pub fn reserve_index(&mut self, key: PublicKey, machine_key: [u8; 32], time: i64) -> Result<(), OfficeError> {
+        RecordStatus::new(self.office).require_all_records()?;
+        let charger = self.allocate_charger(&key, true, time).ok_or(OfficeError::RosterFull)?;
+        self.office.sign_public(&PublicRecord::ReserveIndex(Reservation { charger, key, machine_key }), time).map(drop)
+    }
+
+    fn allocate_charger(&mut self, key: &PublicKey, is_reservation: bool, time: i64) -> Option<ChargerId> {
         self.office.claim_next_number(time);
         RecordRecovery::new(self.office).catch_up_registry();
         let directory = self.office.node.get_replica().get_directory();
-        let mut indexes = Vec::from_iter(
-            ChargerId::range(0..MAX_CHARGER_COUNT as u32).filter(|&id| directory.get_charger(id).is_none()),
-        );
+        let mut indexes = Vec::from_iter(ChargerId::range(0..MAX_CHARGER_COUNT as u32));
+        indexes.retain(|&id| directory.get_charger(id).is_none() && !directory.is_reserved(id));
+        let reservations = IndexReservations::new(self.office);
+        if is_reservation || reservations.is_original_office() {
+            indexes.retain(|&id| reservations.is_reservable(id) == is_reservation);
+        }
         let min_index = self.office.guard.chargers.min_index;
         if Epoch::from_record(self.office.guard.next_number) != Epoch::FOUNDING || min_index > ChargerId(0) {
             let window_length = INDEX_WINDOW_LENGTH.min(indexes.len());
@@ -120,11 +137,10 @@ impl<'a> ChargerLifecycle<'a> {
     }
 
     /// Call it before each issue of a founding key. Returns whether no lost record can have issued that key: this directory
-    /// has lost none, or the lease has seen every issue, because the machine has been running since the founding.
+    /// can have lost none, or the lease has seen every issue, because the machine has been running since the founding.
     pub fn claim_founding_key(&mut self, charger: ChargerId) -> bool {
         let is_first_claim = self.office.claim_charger_index(charger) && self.office.has_founding_lease();
-        let (guard, foreign_records) = (&self.office.guard, RecordStatus::new(self.office).list_foreign_records());
-        is_first_claim || guard.chargers.knows_all_issues && guard.abandoned.is_empty() && foreign_records.is_empty()
+        is_first_claim || RecordStatus::new(self.office).has_complete_history()
     }
 
     /// Directs the credit of `charger` to `successor`, once the former can hold none. `charger` itself withdraws that.

@@ -38,7 +38,7 @@ pub enum OfficeError {
     )]
     KeyIssued(String),
     #[error(
-        "this office was restored or copied, and cannot tell whether charger {0:?} was issued since; pass \
+        "this office was restored or copied, or has rebooted without a mirror, and cannot tell whether charger {0:?} was issued; pass \
          --never-issued if you are sure that it was not, or else use `office replace-charger`"
     )]
     KeyPossiblyIssued(String),
@@ -54,6 +54,12 @@ pub enum OfficeError {
         Publication::MAX_BYTES
     )]
     PublicationTooLarge { file_count: usize, byte_count: u64 },
+    #[error(
+        "the enrolment is not accepted yet: {acknowledgement_count} of the required {required_count} validators have \
+         acknowledged the reservation of index={charger}, which keeps any copy of this office from using it too. Nothing \
+         else has changed. Repeat the command with the same request once phones have been to the validators and back"
+    )]
+    EnrolmentNotAccepted { charger: ChargerId, acknowledgement_count: usize, required_count: usize },
     #[error("the roster is full")]
     RosterFull,
     #[error("cannot publish the plan for valley {valley:?}: {reason}")]

@@ -16,6 +16,8 @@ pub(crate) const MAX_TAIL_BYTES: usize = 64 * 1_024;
 const VERSION_2_PREFIX: [u8; 3] = [0, 0, 2];
 /// Version 3 is version 2 followed by [`ChargerGuard`].
 const VERSION_3_PREFIX: [u8; 3] = [0, 0, 3];
+/// Version 4 is version 3 followed by [`RecordGuard::may_be_rolled_back`].
+const VERSION_4_PREFIX: [u8; 3] = [0, 0, 4];
 
 /// Differs between a secure directory and a copy of its files.
 pub type DirectoryId = [u8; 16];
@@ -44,6 +46,9 @@ pub(crate) struct RecordGuard {
     pub conflict: Option<Conflict>,
     #[serde(skip)]
     pub chargers: ChargerGuard,
+    /// The office has once been without both its lease and a mirror. A rollback at that time looks the same.
+    #[serde(skip)]
+    pub may_be_rolled_back: bool,
 }
 
 /// What keeps this directory's decisions on chargers apart from those of its copies.
@@ -69,6 +74,13 @@ impl ChargerGuard {
 
 impl RecordGuard {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if let Some(bytes) = bytes.strip_prefix(&VERSION_4_PREFIX) {
+            return decode(bytes).map(|(guard, chargers, may_be_rolled_back)| Self {
+                chargers,
+                may_be_rolled_back,
+                ..guard
+            });
+        }
         if let Some(bytes) = bytes.strip_prefix(&VERSION_3_PREFIX) {
             return decode(bytes).map(|(guard, chargers)| Self { chargers, ..guard });
         }
@@ -81,7 +93,7 @@ impl RecordGuard {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(VERSION_3_PREFIX, self, &self.chargers))
+        encode(&(VERSION_4_PREFIX, self, &self.chargers, self.may_be_rolled_back))
     }
 
     /// Adds the record numbered `next_number`.

@@ -7,8 +7,8 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, DriverId, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT,
-    Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
+    ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH,
+    MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
 };
 use cowbridge_sync::Peer;
 
@@ -56,11 +56,13 @@ impl Office {
         if node.get_identity().peer != Peer::Office {
             return Err(OfficeError::NotOffice);
         }
-        let guard = match node.get_guarded_data() {
+        let mut guard = match node.get_guarded_data() {
             // A new secure directory, perhaps beside a restored data directory.
             [] => RecordGuard { known: node.get_replica().get_held_records().clone(), ..RecordGuard::default() },
             bytes => RecordGuard::decode(bytes).map_err(NodeError::GuardedData)?,
         };
+        // Release 0.3.0 took them from any visitor.
+        guard.known.remove(FOUNDING_NUMBERS);
         node.set_guarded_data(guard.encode());
         let (registry, books) = (Registry::new(node.get_replica().get_openings()), Books::default());
         let mut office = Self {

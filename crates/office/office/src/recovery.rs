@@ -76,6 +76,15 @@ impl<'a> RecordStatus<'a> {
         !subtract_records(&unknown, &self.office.guard.abandoned).is_empty()
     }
 
+    /// Returns whether no copy of this directory can have signed a record that it lacks.
+    pub(crate) fn has_complete_history(self) -> bool {
+        let guard = &self.office.guard;
+        guard.chargers.knows_all_issues
+            && !guard.may_be_rolled_back
+            && guard.abandoned.is_empty()
+            && self.list_foreign_records().is_empty()
+    }
+
     /// For a signature that could repeat the effect of a missing record.
     pub(crate) fn require_all_records(self) -> Result<(), OfficeError> {
         match self.count_missing_records() {
@@ -168,6 +177,7 @@ impl<'a> RecordRecovery<'a> {
                     self.report_conflict(Conflict::ReusedNumber { record: number });
                     self.office.save_records()?;
                 }
+                None if record.is_founding() => {}
                 None => new_records.push(record.clone()),
             }
         }
@@ -191,7 +201,7 @@ impl<'a> RecordRecovery<'a> {
         are_known: bool,
         time: i64,
     ) -> Result<(), OfficeError> {
-        let result = records.into_iter().try_for_each(|record| {
+        let result = records.into_iter().filter(|record| !record.is_founding()).try_for_each(|record| {
             let number = record.value.number;
             self.office.get_node_mut().receive_record(record, time).map_err(|_| OfficeError::InvalidRecord(number))?;
             self.office.guard.known.extend(are_known.then(|| number..number + 1));

@@ -66,6 +66,21 @@ impl Office {
         self.signing.lease = Some(Box::new(lease));
     }
 
+    /// Returns whether the lease shows that no copy has continued from this guard.
+    pub(crate) fn has_lease(&self) -> bool {
+        let number = self.guard.next_number;
+        self.signing.claimed_number == Some(number)
+            || self.signing.lease.as_ref().is_none_or(|lease| lease.can_claim_number(number))
+    }
+
+    /// Call it whenever the office has no mirror, which would show a rollback. Only the lease then can.
+    pub fn note_missing_mirror(&mut self) -> Result<(), OfficeError> {
+        if !self.has_lease() && !std::mem::replace(&mut self.guard.may_be_rolled_back, true) {
+            self.save_records()?;
+        }
+        Ok(())
+    }
+
     /// Returns whether the lease shows where the newest held epoch ends, so that no record can be lost without a trace.
     pub fn knows_last_record(&self) -> bool {
         let epoch = Epoch::from_record(self.guard.next_number);

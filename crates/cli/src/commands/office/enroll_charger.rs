@@ -12,7 +12,7 @@ pub struct Arguments {
     name: String,
     #[command(flatten)]
     machine: MachineArguments,
-    /// After a rollback, or a restore without the mirror: confirm that this founding charger was not issued since the backup
+    /// After a restore or a reboot without a mirror: confirm that this founding charger has never been issued
     #[arg(long)]
     never_issued: bool,
     /// The valley of a new charger
@@ -28,8 +28,16 @@ pub struct Arguments {
 
 pub fn run_command(client: &Client, arguments: Arguments) -> anyhow::Result<Output> {
     let Arguments { name, machine, never_issued, valley, latitude, longitude } = arguments;
+    let is_only_office = machine.only_office;
     let machine = machine.prepare_machine(client.is_dry_run)?;
     let (request, is_never_issued) = (machine.request.clone(), never_issued);
     let position = latitude.zip(longitude);
-    machine.deliver_answer(client.call(EnrollCharger { name, request, valley, position, is_never_issued })?)
+    machine.deliver_answer(client.call(EnrollCharger {
+        name,
+        request,
+        valley,
+        position,
+        is_never_issued,
+        is_only_office,
+    })?)
 }

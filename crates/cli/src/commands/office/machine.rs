@@ -31,6 +31,10 @@ pub struct MachineArguments {
     /// The address on which a charger on this machine listens for phones
     #[arg(long, value_name = "ADDRESS", default_value_t = DEFAULT_LISTEN_ADDRESS, conflicts_with = "request")]
     listen: SocketAddr,
+    /// Enrol a new charger without waiting for the validators: confirm that no other copy of this office, lost or
+    /// running, has enrolled a charger that this one does not know
+    #[arg(long)]
+    pub only_office: bool,
     /// Options of release 0.2.0, which are refused with the new steps.
     #[arg(long, alias = "no-meter", hide = true, action = clap::ArgAction::Count)]
     system: u8,

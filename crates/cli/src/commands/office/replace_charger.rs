@@ -1,6 +1,6 @@
 //! `cowbridge office replace-charger`.
 
-use cowbridge_office_service::charger_replacement::{ChargerReplacement, ReplaceCharger};
+use cowbridge_office_service::charger_replacement::{ACCEPTANCE_NOTICE, ChargerReplacement, ReplaceCharger};
 use cowbridge_treasury::DEFAULT_WAITING_DAYS;
 use serde_json::json;
 
@@ -27,10 +27,17 @@ pub fn run_command(
     client: &Client,
     Arguments { charger, machine, name, grace_days }: Arguments,
 ) -> anyhow::Result<Output> {
+    let is_only_office = machine.only_office;
     let machine = machine.prepare_machine(client.is_dry_run)?;
-    let command =
-        ReplaceCharger { charger: charger.clone(), successor: name, request: machine.request.clone(), grace_days };
-    let ChargerReplacement { successor, retirement_time, notice, issued } = client.call(command)?;
+    let command = ReplaceCharger {
+        charger: charger.clone(),
+        successor: name,
+        request: machine.request.clone(),
+        grace_days,
+        is_only_office,
+    };
+    let ChargerReplacement { successor, retirement_time, notice, is_awaiting_acceptance, issued } =
+        client.call(command)?;
     let mut output = match issued {
         Some(issued) => machine.deliver_answer(issued)?,
         None => Output::new(&json!({ "charger": successor }), format!("The successor would be {successor}")),
@@ -43,6 +50,9 @@ pub fn run_command(
         }
         None => format!("\n{charger} is out of service already. Credit that is still there moves to {successor}."),
     };
+    if is_awaiting_acceptance {
+        output.text += &format!("\n{ACCEPTANCE_NOTICE}");
+    }
     if let Some(notice) = &notice {
         if let Some(energy) = notice.credit_wh.map(format_energy) {
             output.text += &format!("\nMembers with credit there: {}, with {energy} kWh", notice.members.len());

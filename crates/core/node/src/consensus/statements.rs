@@ -1,7 +1,8 @@
 //! The node's own statements.
 
 use cowbridge_protocol::{
-    ChargerId, Claim, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Side, Statement, StatementDraft,
+    Acknowledgement, ChargerId, Claim, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Side, Statement,
+    StatementDraft,
 };
 
 use super::{Committee, Round};
@@ -97,7 +98,7 @@ impl Round<'_> {
             scope,
             counter,
             sections,
-            ..StatementDraft::default()
+            extensions: self.replica.get_directory().acknowledge_reservations(),
         })
     }
 
@@ -108,9 +109,11 @@ impl Round<'_> {
     /// Lists the scopes that are requested, and whose last statement is stale or evicted.
     pub fn list_due_scopes(&self) -> Vec<Scope> {
         let is_cached = |scope| {
-            self.replica
-                .get_own_log()
-                .is_some_and(|id| self.consensus.committees.get_statements().get_statement(id, scope).is_some())
+            let statements = self.consensus.committees.get_statements();
+            self.replica.get_own_log().and_then(|id| statements.get_statement(id, scope)).is_some_and(|statement| {
+                Acknowledgement::read_from(&statement.extensions)
+                    == Acknowledgement::read_from(&self.replica.get_directory().acknowledge_reservations())
+            })
         };
         let is_due = |&scope: &Scope| {
             self.is_publishing(scope) && (self.consensus.is_statement_stale[scope as usize] || !is_cached(scope))

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::decode;
-use cowbridge_protocol::{Directory, DriverId, Epoch, Grant, KeyId, PrivateRecord, Record, RecordMap, RecordNumber};
+use cowbridge_protocol::{
+    Directory, DriverId, Epoch, FOUNDING_NUMBERS, Grant, KeyId, PrivateRecord, Record, RecordMap, RecordNumber,
+};
 use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +132,8 @@ impl Replica {
     pub(crate) fn restore_records(&mut self, index: RecordIndex, held_runs: Vec<std::ops::Range<RecordNumber>>) {
         self.records.index = index;
         self.records.held.extend(held_runs);
+        // Release 0.3.0 took them from any visitor.
+        self.records.held.remove(FOUNDING_NUMBERS);
     }
 
     /// See [`Records::forget`].
@@ -140,13 +144,13 @@ impl Replica {
     /// Adds a record from the journal.
     pub(crate) fn replay_record(&mut self, record: &Arc<Record>) {
         self.insert_record(record);
-        self.records.replayed.insert(record.value.number..record.value.number + 1);
+        self.records.replayed.extend((!record.is_founding()).then(|| record.value.number..record.value.number + 1));
     }
 
     /// Adds the records in a charger's genesis file. Its start and its plan then spread without a contact with the
     /// office, and survive the loss of the office.
     pub(crate) fn hold_installed_records(&mut self) {
-        let is_new = |record: &&Arc<Record>| !self.records.held.contains(&record.value.number) && !record.is_founding();
+        let is_new = |record: &&Arc<Record>| !self.records.held.contains(&record.value.number);
         for record in Vec::from_iter(self.directory.list_public_records().filter(is_new).cloned()) {
             self.replay_record(&record);
         }
@@ -191,7 +195,7 @@ impl Replica {
     /// Adds a verified record. Returns whether it is new.
     fn insert_record(&mut self, record: &Arc<Record>) -> bool {
         let number = record.value.number;
-        if self.records.held.contains(&number) {
+        if self.records.held.contains(&number) || record.is_founding() {
             return false;
         }
         self.records.held.insert(number..number + 1);

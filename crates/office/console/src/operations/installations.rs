@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use cowbridge_office_service::charger_keys::{EnrollCharger, IssuedCharger};
-use cowbridge_office_service::charger_replacement::ReplaceCharger;
+use cowbridge_office_service::charger_replacement::{ACCEPTANCE_NOTICE, ReplaceCharger};
 use cowbridge_runtime::installation::{INSTALLATION_EXTENSION, InstallationRequest};
 use cowbridge_treasury::{DEFAULT_WAITING_DAYS, Role};
 use maud::{Markup, html};
@@ -38,7 +38,7 @@ pub const INSTALL: Operation = Operation {
     role: Role::Treasurer,
     has_preview: false,
     render_form: |view| {
-        let label = "Only after a restore of the office: it has never been issued to any machine";
+        let label = "Only after a restore of the office, or its reboot without a mirror: it has never been issued to any machine";
         render_charger_form(view, html! { (render_code_input(view)) (render_checkbox(view, "is_never_issued", label)) })
     },
     run: |view| {
@@ -48,6 +48,7 @@ pub const INSTALL: Operation = Operation {
             valley: None,
             position: None,
             is_never_issued: view.fields.is_checked("is_never_issued"),
+            is_only_office: false,
         })?;
         create_outcome(view, Some(issued), Markup::default())
     },
@@ -81,6 +82,7 @@ fn replace_charger(view: &View) -> anyhow::Result<Outcome> {
         successor: view.fields.find_text("successor"),
         request: parse_request(view)?,
         grace_days: view.fields.parse_value("grace_days")?,
+        is_only_office: false,
     })?;
     let date = replacement.retirement_time.map(|time| format!("on {} at the earliest", format_date(time)));
     let body = html! {
@@ -88,6 +90,7 @@ fn replace_charger(view: &View) -> anyhow::Result<Outcome> {
             "New name" => replacement.successor,
             "Old machine retired" => date.unwrap_or_else(|| "already out of service".into()),
         })
+        @if replacement.is_awaiting_acceptance { p.alert { (ACCEPTANCE_NOTICE) } }
         @if let Some(notice) = &replacement.notice {
             @if let Some(warning) = notice.format_dependency_warning() { p.alert { (warning) } }
             (render_member_credit(notice))

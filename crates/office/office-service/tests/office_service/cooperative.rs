@@ -109,7 +109,14 @@ impl Cooperative {
     /// Returns the request of the machine in the directory `machine`.
     pub fn build_enrolment(&self, name: &str, machine: &str) -> EnrollCharger {
         let request = Installer::for_directory(&self.get_path(machine)).unwrap().prepare_request().unwrap();
-        EnrollCharger { name: name.into(), request, valley: Some("V".into()), position: None, is_never_issued: true }
+        EnrollCharger {
+            name: name.into(),
+            request,
+            valley: Some("V".into()),
+            position: None,
+            is_never_issued: true,
+            is_only_office: true,
+        }
     }
 
     pub fn issue_charger(&self, name: &str, machine: &str) -> IssuedCharger {

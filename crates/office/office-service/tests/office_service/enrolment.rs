@@ -5,14 +5,16 @@ use std::fs;
 use std::path::Path;
 
 use cowbridge_node::load_identity;
+use cowbridge_office_service::accounts::Collect;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::charger_keys::EnrollCharger;
+use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::fleet::ListFleet;
 use cowbridge_office_service::founding::{Founding, found_office};
 use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::validators::PublishPlan;
-use cowbridge_protocol::ChargerId;
-use cowbridge_runtime::{FileFormat, RosterFile};
+use cowbridge_protocol::{ChargerId, TopUpRequest};
+use cowbridge_runtime::{FileFormat, GenesisFile, RequestFile, RosterFile};
 use cowbridge_storage::FileDisk;
 
 use crate::cooperative::{CHARGER_COUNT, Cooperative, copy_directory};
@@ -135,5 +137,103 @@ fn office_that_has_noticed_a_rollback_does_not_repeat_an_issue_unasked() {
         cooperative.import_payments("A,M0,4.00");
         cooperative.call(Resume::default());
         cooperative.restart_office();
+    }
+}
+
+/// Returns the enrolment without the treasurer's word on other copies of the office.
+fn build_default_enrolment(cooperative: &Cooperative, name: &str, machine: &str) -> EnrollCharger {
+    EnrollCharger { is_never_issued: false, is_only_office: false, ..cooperative.build_enrolment(name, machine) }
+}
+
+/// Only for an office that is still in its founding epoch.
+fn reboot_office(cooperative: &mut Cooperative) {
+    cooperative.service = None;
+    cooperative.remove_founding_lease();
+    cooperative.restart_office();
+}
+
+#[test]
+fn office_that_may_be_a_copy_enrols_only_at_an_index_that_the_validators_have_accepted() {
+    let restore_from_mirror = |cooperative: &mut Cooperative| {
+        cooperative.start_mirror();
+        cooperative.restore_office("office", &["mirror"]);
+    };
+    for interrupt_office in [Cooperative::restore_on_new_machine, reboot_office, restore_from_mirror] {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.spread_updates();
+        cooperative.back_up_office();
+        interrupt_office(&mut cooperative);
+        for _ in 0..2 {
+            cooperative
+                .assert_refusal(build_default_enrolment(&cooperative, "late", "first"), "not accepted yet: 0 of");
+            cooperative.restart_office();
+        }
+        assert_eq!(cooperative.call(ListFleet).chargers.len(), CHARGER_COUNT);
+        cooperative.spread_updates();
+        cooperative.assert_refusal(build_default_enrolment(&cooperative, "late", "second"), "not accepted yet: 0 of");
+        assert_eq!(cooperative.call(build_default_enrolment(&cooperative, "late", "first")).charger, "late");
+    }
+}
+
+#[test]
+fn replacement_that_awaits_its_index_schedules_no_retirement() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.spread_updates();
+    reboot_office(&mut cooperative);
+    let request = cooperative.build_enrolment("C5-2", "machine").request;
+    let build_replacement = || ReplaceCharger {
+        charger: "C5".into(),
+        successor: None,
+        request: request.clone(),
+        grace_days: 30,
+        is_only_office: false,
+    };
+    cooperative.assert_refusal(build_replacement(), "not accepted yet");
+    cooperative.spread_updates();
+    let replacement = cooperative.call(build_replacement());
+    assert!(replacement.notice.is_some() && replacement.issued.is_some());
+}
+
+#[test]
+fn reboot_needs_the_treasurers_word_for_a_founding_key_unless_a_mirror_would_show_a_rollback() {
+    for has_mirror in [false, true] {
+        let mut cooperative = found_without_chargers();
+        cooperative.issue_charger("C0", "first");
+        if has_mirror {
+            cooperative.start_mirror();
+        }
+        reboot_office(&mut cooperative);
+        if has_mirror {
+            cooperative.call(build_default_enrolment(&cooperative, "C1", "second"));
+            cooperative.call(build_default_enrolment(&cooperative, "late", "third"));
+        } else {
+            cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
+            // A mirror of a directory that is already rolled back shows nothing.
+            cooperative.start_mirror();
+            cooperative.restart_office();
+            cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
+        }
+    }
+}
+
+#[test]
+fn founding_records_from_a_visitor_put_no_office_on_hold() {
+    for is_through_charger in [false, true] {
+        let mut cooperative = Cooperative::new(1);
+        let mut records = GenesisFile::read(&cooperative.get_path("office/genesis")).unwrap().enrolments;
+        records.retain(|record| record.is_founding());
+        assert!(!records.is_empty());
+        if is_through_charger {
+            let node = cooperative.chargers[0].get_node_mut();
+            records.into_iter().for_each(|record| node.receive_record(record, 0).unwrap());
+        } else {
+            let request = cooperative.build_request(0, &[(ChargerId(0), 1)]);
+            let request = RequestFile { top_up: TopUpRequest { records, ..request.top_up }, ..request };
+            _ = cooperative.try_call(Collect { request, member: Some("M0".into()) });
+        }
+        cooperative.spread_updates();
+        cooperative.restart_office();
+        assert_eq!(cooperative.reconcile_books().caveats, [], "is_through_charger={is_through_charger}");
+        cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Cooperative, Founding, Machine, derive_key};
 use cowbridge_node::Identity;
-use cowbridge_office::{ChargerLifecycle, LogStarter, MemoryLease, RecordRecovery};
+use cowbridge_office::{ChargerLifecycle, IndexReservations, LogStarter, MemoryLease, RecordRecovery};
 use cowbridge_protocol::{
     ChargerId, ChargerInfo, DriverId, Epoch, Operation, PublicRecord, Record, RecordContent, ValidatorPlan,
 };
@@ -240,4 +240,72 @@ fn final_switch_entry_stays_valid_once_its_index_is_contested() {
             .map(|id| cooperative.machines[id].get_node().get_replica().get_final_length(CONTESTED));
         assert_eq!(final_lengths, [2; 2], "{lowest_enrolment:?}");
     }
+}
+
+/// Returns the index of the machine's accepted reservation, after a courier has toured the office and `validators`.
+fn find_accepted_index(
+    cooperative: &mut Cooperative,
+    validators: &[ChargerId],
+    machine_key: [u8; 32],
+) -> Option<ChargerId> {
+    cooperative.replace_courier();
+    for _ in 0..2 {
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(validators);
+    }
+    cooperative.send_courier_to_office();
+    let status =
+        IndexReservations::new(&cooperative.office).list_statuses(machine_key).find(|status| status.is_accepted());
+    status.map(|status| status.reservation.charger)
+}
+
+#[test]
+fn validators_never_accept_two_reservations_of_one_index() {
+    // The draw depends on the key, so both copies choose one index.
+    let key = derive_key("charger", 5).get_public_key();
+    for (first_count, second_count) in [(2, 2), (3, 3), (2, 3), (1, 3), (4, 4)] {
+        let (mut cooperative, mut drawn_indexes) = (Cooperative::new(&FOUNDING), BTreeSet::new());
+        let tours = [([1; 32], &FOUNDERS[..first_count]), ([2; 32], &FOUNDERS[4 - second_count..4])];
+        let indexes = tours.map(|(machine_key, validators)| {
+            cooperative.time += 3_600;
+            cooperative.restore_office();
+            ChargerLifecycle::new(&mut cooperative.office).reserve_index(key, machine_key, cooperative.time).unwrap();
+            let statuses = IndexReservations::new(&cooperative.office).list_statuses(machine_key);
+            drawn_indexes.extend(statuses.map(|status| status.reservation.charger));
+            find_accepted_index(&mut cooperative, validators, machine_key)
+        });
+        let case = format!("first_count={first_count}, second_count={second_count}");
+        assert_eq!(drawn_indexes.len(), 1, "{case}");
+        let is_second_unopposed = first_count + second_count <= 4 && second_count >= 3;
+        assert_eq!(indexes.map(|index| index.is_some()), [first_count >= 3, is_second_unopposed], "{case}");
+
+        assert_eq!(find_accepted_index(&mut cooperative, &FOUNDERS, [2; 32]), None, "{case}");
+        let info = Founding::describe_charger(ChargerId(6));
+        ChargerLifecycle::new(&mut cooperative.office).reserve_index(info.key, [2; 32], cooperative.time).unwrap();
+        let index =
+            find_accepted_index(&mut cooperative, &FOUNDERS, [2; 32]).expect("a second reservation is accepted");
+        let (id, record) =
+            ChargerLifecycle::new(&mut cooperative.office).enroll_charger(info, cooperative.time).unwrap();
+        assert!(id == index && !drawn_indexes.contains(&id), "{case}");
+        install_charger(&mut cooperative, record, 6, 1);
+        cooperative.converge();
+        assert_eq!(cooperative.machines[0].get_node().get_replica().get_final_length(id), 1, "{case}");
+    }
+}
+
+#[test]
+fn original_office_takes_no_index_that_a_copy_can_reserve() {
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    LogStarter::new(&mut cooperative.office).bind_directory([0; _], true);
+    let original_indexes = BTreeSet::from_iter(
+        [1, 2, 3, 4].into_iter().flat_map(|batch| enroll_chargers(&mut cooperative, 1_000 * batch, false)),
+    );
+    cooperative.restore_office();
+    for key_index in 0..32 {
+        let key = derive_key("charger", 5 + key_index).get_public_key();
+        ChargerLifecycle::new(&mut cooperative.office).reserve_index(key, [0; _], 0).unwrap();
+    }
+    let statuses = IndexReservations::new(&cooperative.office).list_statuses([0; _]);
+    let reserved_indexes = BTreeSet::from_iter(statuses.map(|status| status.reservation.charger));
+    assert_eq!(original_indexes.union(&reserved_indexes).count(), 512 + 32);
 }
