@@ -57,9 +57,8 @@ The cost is a clerk's decision when one payer sends one amount twice on one day,
 
 ## Limits
 
-- Two payments that are equal in every field, bank reference included, still count as one if neither file has balances and
-  nothing else shows that the bank reuses references. That is exactly how a repeated download looks, and ISO 20022 defines
-  the reference as unique, so asking a clerk would make every overlap manual work.
+- Two payments that are equal in every field count as one if nothing shows that the bank
+  [reuses references](bank-equal-payments-in-two-files.md). That is exactly how a repeated download looks.
 - Entries that one file lists singly and another as a bare total are not matched by their sum. The total is unmatched, the
   balances differ, and the clerk merges it.
 - A CSV export that is filtered, or mapped by its value date beside camt statements, shows a difference of balances.

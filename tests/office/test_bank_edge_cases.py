@@ -114,3 +114,45 @@ def test_national_account_number_must_be_the_cooperatives(cooperative: Cooperati
     path = cooperative.write_file("other.xml", format_file("999888777"))
     assert "999888777" in cooperative.get_office_error("bank", "import", path)
     assert import_file(cooperative, format_file("0762-1162385.2957")) == {"credited": 4_000}
+    path = cooperative.write_file("savings.xml", format_file("SAVINGS"))
+    assert "SAVINGS" in cooperative.get_office_error("bank", "import", path)
+
+
+@pytest.mark.parametrize("has_interim_balances", [True, False])
+def test_missing_day_between_paginated_statements_fails(cooperative: Cooperative, has_interim_balances: bool) -> None:
+    def import_day(index: int) -> None:
+        for page, omitted_code in enumerate(["CLBD", "OPBD"]):
+            opening = 20 * index + 10 * page
+            balances = format_balances(opening, opening + 10, 2 - index)
+            balances = balances.replace(omitted_code, "ITBD" if has_interim_balances else "ITAV")
+            import_entries(cooperative, balances, format_entry(f"B{index}{page}", "10", age_days=2 - index))
+
+    import_day(0)
+    import_day(2)
+    assert [row["amount_minor"] for row in cooperative.run_office("bank", "balance")["differences"]] == [2_000]
+    import_day(1)
+    assert get_balances(cooperative)["bank"] == 6_000
+
+
+@pytest.mark.parametrize(
+    ("group_status", "reason_codes", "expected_states"),
+    [
+        ("PART", ["AC04", "AM05"], ["rejected", "written"]),
+        ("RJCT", ["AC04"], ["rejected", "written"]),
+        ("PART", [], ["written", "written"]),
+    ],
+)
+def test_status_report_rejects_the_transfers_that_it_names(
+    cooperative: Cooperative, group_status: str, reason_codes: list[str], expected_states: list[str]
+) -> None:
+    file_id = write_payouts(cooperative)
+    transfers = "".join(
+        f"<TxInfAndSts><OrgnlEndToEndId>{file_id}-{number}</OrgnlEndToEndId><TxSts>RJCT</TxSts>"
+        f"{format_element('StsRsnInf/Rsn/Cd', code)}</TxInfAndSts>"
+        for number, code in enumerate(reason_codes, 1)
+    )
+    group = format_element("OrgnlGrpInfAndSts", f"<OrgnlMsgId>{file_id}</OrgnlMsgId><GrpSts>{group_status}</GrpSts>")
+    report = format_element("Document/CstmrPmtStsRpt", group + format_element("OrgnlPmtInfAndSts", transfers))
+    warnings = cooperative.run_office("bank", "import", cooperative.write_file("report.xml", report))["warnings"]
+    assert list_states(cooperative, file_id) == expected_states
+    assert any("yourself" in warning for warning in warnings)

@@ -272,3 +272,74 @@ def test_checks_the_balance_rows_of_csv_files(cooperative: Cooperative) -> None:
     import_rows(cooperative, "500;Opening balance;", f"40;{format_reference('M1')};", "600;Closing balance;")
     [difference] = cooperative.run_office("bank", "balance")["differences"]
     assert difference["amount_minor"] == 6_000
+
+
+@pytest.mark.parametrize(
+    ("bank_id", "second_id", "second_text"), [("1", "N1", ""), ("B1", "N2", ""), ("1", "N1", "Second top-up")]
+)
+def test_clerk_decides_about_equal_payments_of_two_notifications(
+    cooperative: Cooperative, bank_id: str, second_id: str, second_text: str
+) -> None:
+    first, second = (
+        format_notification(format_entry(bank_id, "50", format_details("M1", text=text))).replace("S1", name)
+        for name, text in [("N1", ""), (second_id, second_text)]
+    )
+    import_file(cooperative, first)
+    assert import_file(cooperative, second + "\n") == {"unmatched": 5_000}
+    decide_all(cooperative, "separate")
+    assert [import_file(cooperative, text) for text in [first, second + "\n"]] == 2 * [{"already_imported": 5_000}]
+    assert get_uncollected_minor(cooperative) == [10_000, 0]
+
+
+def test_renumbered_entry_with_another_amount_blocks_no_file(cooperative: Cooperative) -> None:
+    import_entries(cooperative, format_entry("1", "50", format_details("M1")))
+    entries = [format_entry("1", "80", format_details("M1")), format_entry("2", "20", format_details("M2"))]
+    assert import_entries(cooperative, *entries) == {"unmatched": 8_000, "credited": 2_000}
+
+
+def test_undoing_a_payment_lets_in_the_file_that_contradicts_it(cooperative: Cooperative) -> None:
+    import_entries(cooperative, PAYMENT)
+    text = format_statement(format_entry("B1", "80", format_details("M1")))
+    assert "undo that" in cooperative.get_office_error("bank", "import", cooperative.write_file("changed", text))
+    cooperative.run_office("bank", "undo", format_id("B1"))
+    assert import_file(cooperative, text) == {"unmatched": 8_000}
+
+
+def test_holds_the_items_of_a_batch_that_a_clerk_has_split(cooperative: Cooperative) -> None:
+    import_entries(cooperative, format_entry("B1", "100", format_element("Btch/NbOfTxs", "3")))
+    part = cooperative.run_office("bank", "split", format_id("B1"), "--amount-minor=7000")
+    cooperative.run_office("bank", "assign", part["id"], "M1")
+    items = format_item("M1", "30", "T1") + format_item("M1", "40", "T2") + format_item("M2", "30", "T3")
+    text = format_notification(format_entry("B1", "100", items))
+    assert import_file(cooperative, text) == {"unmatched": 10_000}
+    assert "exceeds what is left" in cooperative.get_office_error("bank", "separate", format_id("T2"))
+    cooperative.run_office("bank", "merge", format_id("T1"))
+    cooperative.run_office("bank", "merge", format_id("T2"), "--into", part["id"])
+    import_file(cooperative, text)
+    cooperative.run_office("bank", "separate", format_id("T3"))
+    assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([7_000, 3_000], [])
+    assert get_balances(cooperative)["bank"] == 10_000
+
+
+def test_payment_with_the_references_of_two_members_is_unmatched(cooperative: Cooperative) -> None:
+    second = format_element("Strd/CdtrRefInf/Ref", format_reference("M2"))
+    details = format_details("M1").replace("</RmtInf>", f"{second}</RmtInf>")
+    assert import_entries(cooperative, format_entry("B1", "100", details)) == {"unmatched": 10_000}
+
+
+def test_reference_in_groups_may_start_with_that_of_another_member(cooperative: Cooperative) -> None:
+    cooperative.run_office("import-members", cooperative.write_file("more.csv", "member_id,name\n1002,A\n10023,B\n"))
+    texts = [("B1", "50", "RF13 1002 3"), ("B2", "7", "RF13 1002 3 months")]
+    entries = [format_entry(bank_id, amount, format_details(text=text)) for bank_id, amount, text in texts]
+    assert import_entries(cooperative, *entries) == {"credited": 5_000, "unmatched": 700}
+    assert cooperative.run_office("statement", "10023")["closing"]["uncollected_minor"] == 5_000
+
+
+def test_ranks_the_named_payer_first_and_says_that_candidates_are_omitted(cooperative: Cooperative) -> None:
+    entries = [format_entry(f"B{number}", "50", format_details(name=f"Surname{number}")) for number in range(60)]
+    import_entries(cooperative, *entries)
+    import_rows(cooperative, "50;Credit from Surname59;")
+    rows = [row for page in "12" for row in cooperative.run_office("bank", "unmatched", "--page", page)["rows"]]
+    [row] = [row for row in rows if row["state"] == "doubtful"]
+    assert row["candidate_ids"].split()[0] == format_id("B59")
+    assert "more than 48 others" in row["note"]

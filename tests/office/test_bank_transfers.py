@@ -94,3 +94,67 @@ def test_refund_has_the_payers_address_and_mark_paid_can_be_undone(cooperative: 
     cooperative.run_office("mark-paid", str(payable["id"]), "--reference=ORDER")
     cooperative.run_office("bank", "reject", "ORDER", "--reason=mistake")
     assert list_transfers(create_payment_file(cooperative, "refund.xml"), "TwnNm", "Ctry") == [["Bludenz", "AT"]]
+
+
+def format_payout(end_to_end_id: str = "") -> str:
+    """Return the debit of 9.00 to Dairy."""
+    details = format_details(iban=HOST_IBAN, extra=format_element("Refs/EndToEndId", end_to_end_id))
+    return format_entry("B1", "-9", details.replace("Dbtr", "Cdtr"))
+
+
+@pytest.mark.parametrize(("end_to_end_id", "expected"), [("HAND-7", "outgoing"), ("", "unmatched")])
+def test_payment_by_hand_does_not_execute_the_rejected_transfer(
+    cooperative: Cooperative, end_to_end_id: str, expected: str
+) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "reject", f"{file_id}-1", "--reason=closed account")
+    [payable] = cooperative.run_office("payables")
+    cooperative.run_office("mark-paid", str(payable["id"]), "--reference=HAND-7")
+    assert import_entries(cooperative, format_payout(end_to_end_id)) == {expected: -900}
+    assert list_states(cooperative, file_id) == ["rejected", "written"]
+    assert cooperative.run_office("bank", "transfers") == []
+
+
+def test_debit_with_a_foreign_end_to_end_id_executes_no_transfer(cooperative: Cooperative) -> None:
+    file_id = write_payouts(cooperative)
+    assert import_entries(cooperative, format_payout("INVOICE-3")) == {"unmatched": -900}
+    assert list_states(cooperative, file_id) == ["written", "written"]
+
+
+def test_rejected_transfer_is_not_paid_again_while_a_debit_may_have_executed_it(cooperative: Cooperative) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "reject", f"{file_id}-1", "--reason=mistake")
+    assert import_entries(cooperative, format_entry("B1", "-9")) == {"unmatched": -900}
+    assert format_id("B1", "D") in cooperative.get_office_error("bank", "pay", "second.xml")
+    cooperative.run_office("bank", "link", format_id("B1", "D"), f"{file_id}-1")
+    assert cooperative.run_office("bank", "transfers") == []
+
+
+def test_repeated_confirmation_of_a_file_leaves_its_rejected_transfer(cooperative: Cooperative) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "reject", f"{file_id}-1", "--reason=closed account")
+    assert cooperative.run_office("bank", "confirm", file_id)["amount_minor"] == 500
+    assert "state=executed" in cooperative.get_office_error("bank", "confirm", file_id)
+    assert list_states(cooperative, file_id) == ["rejected", "executed"]
+
+
+@pytest.mark.parametrize(("suffix", "has_iban"), [("-1 2 CLOSED", True), ("-1 2 CLOSED", False), ("-1", True)])
+def test_return_with_a_wrapped_or_truncated_id_goes_to_its_own_payee(
+    cooperative: Cooperative, suffix: str, has_iban: bool
+) -> None:
+    numbers = range(10, 22)
+    members = "member_id,name\n" + "".join(f"N{number},Payee {number}\n" for number in numbers)
+    cooperative.run_office("import-members", cooperative.write_file("more.csv", members))
+    accounts = "member_id,iban\n" + "".join(f"N{number},{HOST_IBAN}\n" for number in numbers[:-1])
+    cooperative.run_office("bank", "import-accounts", cooperative.write_file("accounts", f"{accounts}N21,{PAYER_IBAN}"))
+    cooperative.import_payments("reference,member_id,amount\n" + "".join(f"R{n},N{n},{50 - n}\n" for n in numbers))
+    for number in numbers:
+        cooperative.run_office("refund-payment", f"R{number}")
+    create_payment_file(cooperative, "first.xml")
+    file_id = cooperative.run_office("bank", "files")["rows"][0]["file_id"]
+    import_rows(cooperative, f"29;Return {file_id}{suffix};{has_iban * PAYER_IBAN}")
+    [credit] = list_unmatched(cooperative)
+    # It has the amount of the listed payment that it refunds.
+    for command in ["separate", "return"]:
+        cooperative.run_office("bank", command, credit["id"])
+    assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Payee 21", "29.00"]]

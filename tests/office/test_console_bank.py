@@ -1,10 +1,14 @@
 """A clerk's decisions about bank transactions and transfers, in the browser."""
 
+from urllib.parse import urlencode
+
+import pytest
 from bank_files import PAYER_IBAN, format_balances, format_details, format_entry, format_reference
 from bank_office import create_payment_file, format_id, get_uncollected_minor, import_entries, import_rows
-from console_page import confirm_preview, follow_links, log_in, submit_form
+from console_page import confirm_preview, expect_texts, follow_links, log_in, submit_form
 from cooperative import Cooperative
 from playwright.sync_api import Page, expect
+from test_console_access import add_account
 
 pytest_plugins = ["office_fixtures"]
 
@@ -41,3 +45,32 @@ def test_rejects_a_transfer(cooperative: Cooperative, page: Page) -> None:
     follow_links(page, "Continue")
     expect(page.locator("#transfers")).to_contain_text("40.00 CHF")
     expect(page.locator("#files")).to_contain_text("1 rejected")
+
+
+@pytest.mark.parametrize(
+    ("path", "fields"),
+    [
+        ("assign", {"id": format_id("B3", "D"), "member": "M1"}),
+        ("merge", {"ids": format_id("B2")}),
+        ("merge", {"ids": format_id("B3", "D")}),
+    ],
+)
+def test_desk_takes_no_money_out_of_the_books(
+    cooperative: Cooperative, page: Page, path: str, fields: dict[str, str]
+) -> None:
+    payment = format_entry("B1", "40", format_details("M1"))
+    import_entries(cooperative, payment, format_entry("B2", "33"), format_entry("B3", "-40"))
+    log_in(page, add_account(cooperative, cooperative.start_office(), "desk"), "desk", "payments")
+    expect(page.locator("#unmatched .button")).to_have_text(["Assign"])
+    page.goto(f"{page.url}/{path}?{urlencode(fields)}")
+    submit_form(page)
+    expect_texts(page, "needs the role treasurer")
+
+
+def test_desk_merges_a_doubtful_payment(cooperative: Cooperative, page: Page) -> None:
+    import_entries(cooperative, format_entry("B1", "40", format_details("M1")))
+    import_rows(cooperative, f"40;{format_reference('M1')};")
+    log_in(page, add_account(cooperative, cooperative.start_office(), "desk"), "desk", "payments")
+    follow_links(page, "Duplicate")
+    submit_form(page)
+    confirm_preview(page, f"Repeats {format_id('B1')}")

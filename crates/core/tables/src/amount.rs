@@ -2,6 +2,11 @@
 
 /// Each symbol with its ISO 4217 code, in upper case.
 const CURRENCY_SYMBOLS: [(&str, &str); 5] = [("FR", "CHF"), ("SFR", "CHF"), ("€", "EUR"), ("£", "GBP"), ("$", "USD")];
+/// Codes that are no ordinary words.
+const CURRENCY_CODES: [&str; 20] = [
+    "AUD", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HKD", "HUF", "INR", "JPY", "MXN", "NOK", "NZD",
+    "PLN", "SEK", "USD", "ZAR",
+];
 const MINUS_SIGNS: [char; 4] = ['-', '\u{2212}', '\u{2013}', '\u{2014}'];
 
 pub struct AmountParts<'a> {
@@ -11,11 +16,24 @@ pub struct AmountParts<'a> {
     pub magnitude: &'a str,
 }
 
-impl AmountParts<'_> {
-    pub fn matches_currency(&self, code: &str) -> bool {
-        let currency = self.currency.to_uppercase();
-        currency.is_empty() || currency == code || CURRENCY_SYMBOLS.contains(&(&currency, code))
-    }
+/// Returns whether `text`, a code or a symbol, is empty or names the currency `code`.
+pub fn matches_currency(text: &str, code: &str) -> bool {
+    let currency = text.trim_end_matches('.').to_uppercase();
+    currency.is_empty() || currency == code || CURRENCY_SYMBOLS.contains(&(&currency, code))
+}
+
+/// Returns whether `text` is the code or the symbol of a widely used currency.
+pub fn is_known_currency(text: &str) -> bool {
+    CURRENCY_CODES.contains(&&*text.to_uppercase()) || ["€", "£", "$"].contains(&text)
+}
+
+/// Returns a currency other than `code` that a column's title names, as `Amount (€)` does.
+pub fn find_other_currency<'a>(title: &'a str, code: &str) -> Option<&'a str> {
+    // Many dollars and pesos share their symbol.
+    let symbols =
+        title.matches(['€', '£', '$']).filter(|&symbol| symbol != "$" || ["CHF", "EUR", "GBP"].contains(&code));
+    let mut units = title.split(|character: char| !character.is_ascii_alphabetic()).chain(symbols);
+    units.find(|unit| is_known_currency(unit) && !matches_currency(unit, code))
 }
 
 /// Returns `None` if `text` has no digit, or more than one sign or currency.

@@ -2,6 +2,11 @@
 
 use std::any::type_name;
 
+use jiff::Timestamp;
+use jiff::civil::{DateTime, Time};
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::TimeZone;
+
 use crate::number::{self, NumberError};
 use crate::reader::Column;
 use crate::{Row, TableError, amount, date};
@@ -74,7 +79,10 @@ impl<'a> Cell<'a> {
     pub fn parse_amount(self, decimal_places: u32, currency_code: &str) -> Result<i64, TableError> {
         let parts =
             amount::split_amount(self.require_text()?).ok_or_else(|| self.reject("is not an amount such as 50.00"))?;
-        if !parts.matches_currency(currency_code) {
+        if let Some(unit) = self.column.and_then(|column| amount::find_other_currency(&column.title, currency_code)) {
+            return Err(self.reject(format!("is in a column of {unit}, but the currency is {currency_code}")));
+        }
+        if !amount::matches_currency(parts.currency, currency_code) {
             return Err(self.reject(format!("has the unit {:?}, but the currency is {currency_code}", parts.currency)));
         }
         let magnitude: i64 = self.parse_scaled(parts.magnitude, decimal_places, false)?;
@@ -116,6 +124,17 @@ impl<'a> Cell<'a> {
             *column.date_order.get_or_init(|| self.row.table.infer_convention(column, date::find_date_order))
         };
         date::parse_date_time(self.require_text()?, get_order).map_err(|error| self.reject(error))
+    }
+
+    /// Parses a date with an optional time of day into the date and time in `time_zone`. A value without a UTC offset is
+    /// in that zone already. Midnight with an offset is only a date, and keeps its day.
+    pub fn parse_local_date_time(self, time_zone: &TimeZone) -> Result<DateTime, TableError> {
+        let timestamp = Timestamp::from_second(self.parse_date_time()?).map_err(|error| self.reject(error))?;
+        Ok(match Pieces::parse(self.text).ok().filter(|pieces| pieces.offset().is_some()) {
+            Some(pieces) if pieces.time() == Some(Time::midnight()) => pieces.date().into(),
+            Some(_) => time_zone.to_datetime(timestamp),
+            None => TimeZone::UTC.to_datetime(timestamp),
+        })
     }
 
     /// Returns an error that names the file, row, column and value. `reason` continues the sentence "value X ...".

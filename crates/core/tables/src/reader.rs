@@ -13,6 +13,7 @@ use crate::{Cell, TableError, VisitError, number, quoting, writer};
 /// A file is read into memory whole. The largest reference scenario has a file of 0.1 GB.
 pub const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_TITLE_ROWS: usize = 100;
+const TRUNCATION_ADVICE: &str = "the file may be truncated: download it again, or end the row with a line break";
 
 /// A CSV file whose header has been located.
 pub struct Table {
@@ -36,7 +37,7 @@ pub struct RowReport {
 
 #[derive(Default)]
 pub(crate) struct Column {
-    title: String,
+    pub title: String,
     /// Result of `normalize_name`.
     name: String,
     pub index: usize,
@@ -55,6 +56,7 @@ pub struct Row<'a> {
     /// The record's text in the file, with quotes.
     source: &'a str,
     number: usize,
+    has_line_end: bool,
 }
 
 impl Table {
@@ -148,7 +150,8 @@ impl Table {
             let number = lines.advance_to_record(reader.position().byte() as usize);
             let has_record = reader.read_record(&mut record);
             let source = self.text.get(lines.offset..reader.position().byte() as usize).unwrap_or("");
-            let row = Row { table: self, record: &record, source: source.trim_end_matches(['\r', '\n']), number };
+            let (has_line_end, source) = (source.ends_with(['\r', '\n']), source.trim_end_matches(['\r', '\n']));
+            let row = Row { table: self, record: &record, source, number, has_line_end };
             if !has_record.map_err(|error| row.reject(error))? {
                 break;
             }
@@ -171,16 +174,21 @@ impl Table {
 
     /// Returns the titles of the columns that are not required and have not been read so far.
     pub fn list_ignored_columns(&self) -> Vec<String> {
-        let lookups = self.lookups.borrow();
-        let is_read = |column: &Column| lookups.iter().any(|(_, indexes)| indexes.contains(&column.index));
-        let ignored =
-            self.columns.iter().filter(|column| !column.title.is_empty() && !column.is_required && !is_read(column));
-        ignored.map(|column| column.title.clone()).collect()
+        let titles = self.list_unread_columns().into_iter().map(|(_, title)| title);
+        titles.filter(|title| !title.is_empty()).map(str::to_owned).collect()
     }
 
-    /// Excludes empty rows and the header, which concatenated files repeat.
+    /// Like `list_ignored_columns`, but with each column's index, and with the columns that have no title.
+    pub fn list_unread_columns(&self) -> Vec<(usize, &str)> {
+        let lookups = self.lookups.borrow();
+        let is_read = |column: &Column| lookups.iter().any(|(_, indexes)| indexes.contains(&column.index));
+        let unread = self.columns.iter().filter(|column| !column.is_required && !is_read(column));
+        unread.map(|column| (column.index, &*column.title)).collect()
+    }
+
+    /// Excludes empty rows and the header, which concatenated files repeat, each with its byte order mark.
     fn is_data_record(&self, record: &StringRecord) -> bool {
-        let fields = || record.iter().map(str::trim);
+        let fields = || record.iter().map(|field| field.trim_start_matches('\u{feff}').trim());
         !fields().all(str::is_empty) && !fields().eq(self.columns.iter().map(|column| &column.title))
     }
 
@@ -249,6 +257,45 @@ impl<'a> Row<'a> {
         let text = column.map_or("", |column| get_text(column.index));
         let is_contradicted = indexes.iter().skip(1).any(|&duplicate| get_text(duplicate) != text);
         Cell { row: self, column, name, text, is_contradicted }
+    }
+
+    /// Returns the cell in the column `index` of the header.
+    pub fn get_cell_at(&'a self, index: usize) -> Cell<'a> {
+        let (column, text) = (&self.table.columns[index], self.record.get(index).unwrap_or("").trim());
+        let name = if column.title.is_empty() { "without a title" } else { &column.title };
+        Cell { row: self, column: Some(column), name, text: writer::unescape_formula(text), is_contradicted: false }
+    }
+
+    /// Fails if the file seems to be truncated within this row: it has no line end, and fewer fields than the header and
+    /// than every other row.
+    pub fn require_all_fields(&self) -> Result<(), TableError> {
+        let (field_count, column_count) = (self.record.len(), self.table.columns.len());
+        let count_short_rows = || self.table.read_data_records().filter(|record| record.len() <= field_count).count();
+        if !self.has_line_end && field_count < column_count && count_short_rows() == 1 {
+            return Err(self.reject(format!("ends after {field_count} of {column_count} fields; {TRUNCATION_ADVICE}")));
+        }
+        Ok(())
+    }
+
+    /// Fails if the file seems to be truncated within the number in the column `name`: the file ends with it, and every
+    /// other number of that column has more decimal places.
+    pub fn require_all_decimals(&self, name: &str) -> Result<(), TableError> {
+        let index = self.record.len() - 1;
+        if self.has_line_end || !self.table.find_columns(name).contains(&index) {
+            return Ok(());
+        }
+        let count_decimals = |text: &str| text.trim().rsplit_once(['.', ',']).map_or(0, |(_, decimals)| decimals.len());
+        let records = self.table.read_data_records();
+        let mut counts = Vec::from_iter(
+            records.filter_map(|record| record.get(index).filter(|text| !text.trim().is_empty()).map(count_decimals)),
+        );
+        let own_count =
+            counts.pop().filter(|_| self.source.ends_with(|last: char| last.is_ascii_digit() || ".,".contains(last)));
+        if own_count.zip(counts.into_iter().min()).is_some_and(|(own_count, min_count)| own_count < min_count) {
+            let reason = format!("has fewer decimal places than the other rows; {TRUNCATION_ADVICE}");
+            return Err(self.get_cell_at(index).reject(reason));
+        }
+        Ok(())
     }
 
     /// Returns the next field if it and the number `text` in `column` may be one unquoted number, such as `1,200.50`.

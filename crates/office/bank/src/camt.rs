@@ -5,7 +5,7 @@ use roxmltree::{Document, Node};
 
 use crate::account::normalize_code;
 use crate::statement::{IdAllocator, MAX_AMOUNT_MINOR, compute_digest, normalize_bank_reference};
-use crate::status_report::list_rejections;
+use crate::status_report::read_status_report;
 use crate::xml::{decode_document, find_children, find_element, find_text, join_texts};
 use crate::{Balances, BankEntry, BankError, BankFile, BankStatement, BankTransaction, CurrencyUnit};
 
@@ -31,7 +31,7 @@ pub fn parse_xml(file_name: &str, bytes: &[u8], currency: CurrencyUnit) -> Resul
     let document = Document::parse(text.trim_start())
         .map_err(|error| reject(format!("is not complete, well-formed XML: {error}")))?;
     if let Some(report) = find_element(document.root_element(), "CstmrPmtStsRpt") {
-        return Ok(BankFile { rejections: list_rejections(report), ..BankFile::default() });
+        return Ok(read_status_report(report));
     }
     let (mut file, mut reasons, file_digest) = (BankFile::default(), Vec::new(), compute_digest(bytes));
     for node in document.descendants() {
@@ -80,8 +80,10 @@ impl StatementReader<'_> {
                 "statement {statement_id}: the opening balance and the entries do not add up to the closing balance"
             ));
         }
-        let account = find_text(statement, "Acct/Id/IBAN").or_else(|| find_text(statement, "Acct/Id/Othr/Id"));
+        let account = find_text(statement, "Acct/Id/IBAN").or_else(|| find_reference(statement, "Acct/Id/Othr/Id"));
         BankStatement {
+            // Each intraday report may repeat the day's earlier entries.
+            id: if statement.tag_name().name() == "Rpt" { String::new() } else { statement_id.into() },
             account: normalize_code(account.unwrap_or_default()),
             balances,
             entries,
@@ -89,20 +91,33 @@ impl StatementReader<'_> {
         }
     }
 
+    /// A page of a statement may have interim balances, or only one balance, from which the other follows. An intraday
+    /// report need not have all entries since its opening balance.
     fn read_balances(&self, statement: Node, entries: &[BankEntry]) -> Option<Balances> {
-        let (opening_minor, _) = self.find_balance(statement, &["OPBD", "PRCD"])?;
-        let (closing_minor, closing_date) = self.find_balance(statement, &["CLBD"])?;
+        let mut opening = self.list_balances(statement, &["OPBD", "PRCD"]).into_iter().next();
+        let mut closing = self.list_balances(statement, &["CLBD"]).into_iter().next();
+        if statement.tag_name().name() == "Stmt" {
+            let mut interims = self.list_balances(statement, &["ITBD"]).into_iter();
+            closing = closing.or_else(|| interims.next_back());
+            opening = opening.or_else(|| interims.next());
+            let net_minor = i64::try_from(sum_amounts(entries.iter().map(|entry| &entry.total))).ok()?;
+            opening = opening.or(closing.map(|(closing_minor, _)| (closing_minor - net_minor, None)));
+            closing = closing.or(opening.map(|(opening_minor, _)| (opening_minor + net_minor, None)));
+        }
+        let ((opening_minor, _), (closing_minor, closing_date)) = opening.zip(closing)?;
         let dates = entries.iter().map(|entry| entry.total.booking_date).chain(closing_date);
         Some(Balances { opening_minor, closing_minor, first_date: dates.clone().min()?, last_date: dates.max()? })
     }
 
-    fn find_balance(&self, statement: Node, codes: &[&str]) -> Option<(i64, Option<Date>)> {
+    fn list_balances(&self, statement: Node, codes: &[&str]) -> Vec<(i64, Option<Date>)> {
         let has_code =
             |balance: &Node| find_text(*balance, "Tp/CdOrPrtry/Cd").is_some_and(|code| codes.contains(&code));
-        let balance = find_children(statement, "Bal").find(has_code)?;
-        let amount = find_element(balance, "Amt").filter(|amount| self.has_book_currency(amount))?;
-        let date = find_date_text(balance, "Dt").and_then(parse_date);
-        Some((parse_sign(balance).ok()? * self.parse_amount(amount).ok()?, date))
+        let read_balance = |balance| {
+            let amount = find_element(balance, "Amt").filter(|amount| self.has_book_currency(amount))?;
+            let date = find_date_text(balance, "Dt").and_then(parse_date);
+            Some((parse_sign(balance).ok()? * self.parse_amount(amount).ok()?, date))
+        };
+        find_children(statement, "Bal").filter(has_code).filter_map(read_balance).collect()
     }
 
     fn find_skip_reason(&self, entry: Node) -> Option<String> {
@@ -260,6 +275,7 @@ fn read_details(details: Node, amount_minor: i64, total: &BankTransaction) -> Ba
         entry_reference: total.entry_reference.clone(),
         uetr: normalize_code(find_reference(details, "Refs/UETR").unwrap_or_default()),
         booking_date: total.booking_date,
+        utc_date: None,
         is_dated: total.is_dated,
         charges_minor: 0,
         amount_minor,

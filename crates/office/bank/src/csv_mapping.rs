@@ -1,12 +1,12 @@
 //! A bank's CSV export, read through a mapping that names its columns.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use cowbridge_tables::{Cell, Row, Table, TableError};
+use cowbridge_tables::{Cell, Row, Table, TableError, is_known_currency};
 use jiff::Timestamp;
 use jiff::civil::Date;
-use jiff::tz::Offset;
+use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
 use crate::account::normalize_code;
@@ -15,26 +15,15 @@ use crate::statement::{
     IdAllocator, MAX_AMOUNT_MINOR, check_file_size, compute_digest, decode_text, find_encoding,
     normalize_bank_reference,
 };
-use crate::{BankEntry, BankError, BankFile, BankStatement, BankTransaction, CurrencyUnit};
+use crate::{
+    BankEntry, BankError, BankFile, BankStatement, BankTransaction, CurrencyUnit, Iban, MarkerFinder, RowMarker,
+};
 
-/// In an unmapped column, each of these values shows that the mapping lacks a direction or status column.
-const NON_CREDIT_MARKERS: [&str; 12] = [
-    "DBIT",
-    "DEBIT",
-    "DÉBIT",
-    "SOLL",
-    "BELASTUNG",
-    "PDNG",
-    "PENDING",
-    "FAILED",
-    "REJECTED",
-    "DECLINED",
-    "CANCELLED",
-    "REVERSED",
-];
-const CURRENCY_TITLES: [&str; 4] = ["CCY", "CURRENCY", "WÄHRUNG", "DEVISE"];
-/// A row without a date is a balance or a sum if a cell contains one of these.
+/// A row without a date is a balance or a sum if its label contains one of these.
 const SUMMARY_WORDS: [&str; 7] = ["BALANCE", "SALDO", "SOLDE", "KONTOSTAND", "TOTAL", "SUMME", "UMSATZ"];
+const MAX_LABEL_WORD_COUNT: usize = 4;
+/// The titles of a column with the account that the export is about.
+const ACCOUNT_TITLES: [&str; 4] = ["AUFTRAGSKONTO", "IBANAUFTRAGSKONTO", "OWNACCOUNT", "OWNIBAN"];
 
 /// Each `*_column` is a title in the header of the bank's file.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -100,6 +89,9 @@ impl CsvMapping {
             .balance_column
             .clone()
             .or_else(|| file.ignored_columns.extract_if(.., |title| is_balance_title(title, currency.code)).next());
+        let unread_columns = table.list_unread_columns();
+        let markers = MarkerFinder::new(&unread_columns, currency.code, self.has_known_directions(&table, currency));
+        let (account_index, mut accounts) = (self.find_account_column(&unread_columns), BTreeSet::new());
         let mut balances = BalanceReader::default();
         let (mut ids, mut row_numbers, mut entries) = (IdAllocator::default(), HashMap::new(), Vec::new());
         table.visit_all_rows(|row| -> Result<(), TableError> {
@@ -121,10 +113,13 @@ impl CsvMapping {
                 file.warnings.push(format!("row {} is skipped: {reason}", row.get_number()));
                 return Ok(());
             }
+            row.require_all_fields()?;
+            self.list_amount_columns().try_for_each(|column| row.require_all_decimals(column))?;
             let mut transaction = self.parse_row(row, currency)?;
-            if transaction.amount_minor > 0 {
-                file.ignored_columns.iter().try_for_each(|title| check_unmapped_cell(row, title, currency))?;
+            if let Some((cell, marker)) = markers.find_marker(row).filter(|_| transaction.amount_minor > 0) {
+                return Err(reject_marker(cell, marker, currency));
             }
+            accounts.extend(account_index.and_then(|index| parse_account(row.get_cell_at(index))));
             let bank_reference = find_cell(row, &self.id_column)
                 .map_or(Ok(None), |cell| cell.parse_optional(Cell::require_identifier))?;
             transaction.bank_reference = normalize_bank_reference(bank_reference.unwrap_or_default());
@@ -141,10 +136,19 @@ impl CsvMapping {
             entries.push(BankEntry { total: transaction, items: None });
             Ok(())
         })?;
+        // Several accounts in a column `IBAN` are those of the payers.
+        let is_certain = unread_columns.iter().any(|&(_, title)| is_account_title(title));
+        if accounts.len() > 1 && is_certain {
+            let reason =
+                format!("has rows of the accounts {}; export one account", Vec::from_iter(accounts).join(", "));
+            return Err(BankError::reject_file(file_name, reason));
+        }
+        let account = accounts.pop_first().filter(|_| accounts.is_empty()).unwrap_or_default();
         let identifying_columns = [&*self.date_column, self.id_column.as_deref().unwrap_or_default()].join("\0");
         let source = compute_digest(normalize_code(&identifying_columns).as_bytes());
         file.statements.push(BankStatement {
             source,
+            account,
             digest: compute_digest(bytes),
             balances: balances.compute_balances(&mut file.warnings),
             entries,
@@ -153,17 +157,52 @@ impl CsvMapping {
         Ok(file)
     }
 
-    fn find_summary_label<'a>(&self, row: &'a Row) -> Option<&'a str> {
-        let has_date = self.parse_date(row.get_cell(&self.date_column)).is_ok();
+    /// Returns the index of the column that has the exported account, as opposed to the payer's.
+    fn find_account_column(&self, unread_columns: &[(usize, &str)]) -> Option<usize> {
+        let is_own_iban = |&&(index, title): &&(usize, &str)| {
+            extract_letters(title) == "IBAN" && (index == 0 || self.iban_column.is_some())
+        };
+        let column = unread_columns.iter().find(|(_, title)| is_account_title(title));
+        column.or_else(|| unread_columns.iter().find(is_own_iban)).map(|&(index, _)| index)
+    }
+
+    fn has_known_directions(&self, table: &Table, currency: CurrencyUnit) -> bool {
+        let mut has_debit = false;
+        // The import itself reports invalid rows.
+        _ = table.visit_all_rows(|row| self.parse_signed_amount(row, currency).map(|minor| has_debit |= minor < 0));
+        has_debit || self.debit_column.is_some() || self.direction_column.is_some()
+    }
+
+    fn list_amount_columns(&self) -> impl Iterator<Item = &str> {
+        [&self.amount_column].into_iter().chain(&self.debit_column).map(String::as_str)
+    }
+
+    fn find_summary_label<'a>(&'a self, row: &'a Row) -> Option<&'a str> {
+        let has_summary_word = |field: &&str| SUMMARY_WORDS.iter().any(|word| extract_letters(field).contains(word));
+        let date_cell = row.get_cell(&self.date_column);
+        let (date_text, has_date) = (date_cell.get_text().ok()?, self.parse_date(date_cell).is_ok());
+        if has_summary_word(&date_text) {
+            return Some(date_text);
+        }
         // A payer may write any message.
         let payer_columns = [&self.id_column, &self.reference_column, &self.iban_column, &self.name_column];
         if has_date && payer_columns.iter().any(|column| get_text(row, column).is_ok_and(|text| !text.is_empty())) {
             return None;
         }
-        row.list_fields().find(|field| {
-            let letters = extract_letters(field);
-            is_balance_label(&letters) || !has_date && SUMMARY_WORDS.iter().any(|word| letters.contains(word))
-        })
+        if let Some(label) = row.list_fields().find(|field| is_balance_label(&extract_letters(field))) {
+            return Some(label);
+        }
+        // Any other text than a label and a currency may describe a payment.
+        let is_label = |field: &&str| {
+            let is_reference = |word: &str| word.contains(char::is_alphabetic) && word.contains(char::is_numeric);
+            let words = field.split_whitespace().filter(|word| word.contains(char::is_alphabetic));
+            has_summary_word(field)
+                && words.clone().count() <= MAX_LABEL_WORD_COUNT
+                && !words.into_iter().any(is_reference)
+        };
+        let is_text = |field: &&str| field.contains(char::is_alphabetic) && !is_known_currency(&extract_letters(field));
+        let mut texts = row.list_fields().filter(is_text);
+        texts.next().filter(|label| date_text.is_empty() && is_label(label) && texts.all(|text| is_label(&text)))
     }
 
     fn list_columns(&self) -> Vec<&str> {
@@ -188,7 +227,15 @@ impl CsvMapping {
 
     fn find_skip_reason(&self, row: &Row, currency: CurrencyUnit) -> Result<Option<String>, TableError> {
         let (status, code) = (get_text(row, &self.status_column)?, get_text(row, &self.currency_column)?);
+        let has_amount =
+            self.list_amount_columns().any(|column| !row.get_cell(column).get_text().is_ok_and(str::is_empty));
+        let date_cell = row.get_cell(&self.date_column);
+        let date_text = date_cell.get_text()?;
+        let has_no_date =
+            date_text.is_empty() || date_text.contains(char::is_alphabetic) && self.parse_date(date_cell).is_err();
         Ok(match &self.booked_value {
+            // A footer, or the details of the booking above it.
+            _ if has_no_date && !has_amount => Some("it has neither a date nor an amount".into()),
             Some(booked) if normalize_code(status) != normalize_code(booked) => {
                 Some(format!("its status is {status:?}, not {booked:?}"))
             }
@@ -202,8 +249,12 @@ impl CsvMapping {
     fn parse_row(&self, row: &Row, currency: CurrencyUnit) -> Result<BankTransaction, TableError> {
         let get_line =
             |column| Ok::<_, TableError>(Vec::from_iter(get_text(row, column)?.split_whitespace()).join(" "));
+        let date_cell = row.get_cell(&self.date_column);
+        let booking_date = self.parse_date(date_cell)?;
+        let timestamp = date_cell.get_text()?.parse::<Timestamp>().ok().filter(|_| self.date_format.is_none());
         Ok(BankTransaction {
-            booking_date: self.parse_date(row.get_cell(&self.date_column))?,
+            booking_date,
+            utc_date: timestamp.map(|time| Offset::UTC.to_datetime(time).date()).filter(|&date| date != booking_date),
             is_dated: true,
             amount_minor: self.parse_signed_amount(row, currency)?,
             counterparty_name: get_line(&self.name_column)?,
@@ -216,12 +267,10 @@ impl CsvMapping {
 
     fn parse_date(&self, cell: Cell) -> Result<Date, TableError> {
         match &self.date_format {
-            Some(format) => Date::strptime(format, cell.require_text()?)
-                .map_err(|_| cell.reject(format!("does not match date_format={format:?}"))),
-            None => {
-                let timestamp = Timestamp::from_second(cell.parse_date_time()?).map_err(|error| cell.reject(error))?;
-                Ok(Offset::UTC.to_datetime(timestamp).date())
-            }
+            // `%Y` also matches an abbreviated year.
+            Some(format) => (Date::strptime(format, cell.require_text()?).ok().filter(|date| date.year() >= 1000))
+                .ok_or_else(|| cell.reject(format!("does not match date_format={format:?}"))),
+            None => Ok(cell.parse_local_date_time(&TimeZone::system())?.date()),
         }
     }
 
@@ -253,25 +302,23 @@ fn parse_amount(cell: Cell, currency: CurrencyUnit) -> Result<i64, TableError> {
     }
 }
 
-/// Returns whether a cell marks its row as a debit, or as not booked.
-pub fn is_non_credit_marker(text: &str) -> bool {
-    NON_CREDIT_MARKERS.contains(&&*normalize_code(text))
+fn is_account_title(title: &str) -> bool {
+    ACCOUNT_TITLES.contains(&&*extract_letters(title))
 }
 
-/// Rejects a credit if a column that the mapping omits contradicts it.
-fn check_unmapped_cell(row: &Row, title: &str, currency: CurrencyUnit) -> Result<(), TableError> {
-    let cell = row.get_cell(title);
-    // Unmapped columns may share a title and differ.
-    let text = normalize_code(cell.get_text().unwrap_or_default());
-    if is_non_credit_marker(&text) {
-        Err(cell.reject(
-            "suggests that the row is not a booked credit; set the mapping's direction_column or status_column",
-        ))
-    } else if CURRENCY_TITLES.contains(&&*normalize_code(title)) && !["", currency.code].contains(&&*text) {
-        Err(cell.reject(format!("is not {}; set the mapping's currency_column", currency.code)))
-    } else {
-        Ok(())
-    }
+fn parse_account(cell: Cell) -> Option<String> {
+    Some(cell.get_text().ok()?.parse::<Iban>().ok()?.as_str().into())
+}
+
+/// Returns the error for a credit that a column which the mapping omits contradicts.
+fn reject_marker(cell: Cell, marker: RowMarker, currency: CurrencyUnit) -> TableError {
+    cell.reject(match marker {
+        RowMarker::Direction => {
+            "suggests that the row is not a booked credit; set the mapping's direction_column".into()
+        }
+        RowMarker::Status => "suggests that the row is not a booked credit; set the mapping's status_column".into(),
+        RowMarker::Currency => format!("is not {}; set the mapping's currency_column", currency.code),
+    })
 }
 
 fn find_cell<'a>(row: &'a Row, column: &'a Option<String>) -> Option<Cell<'a>> {

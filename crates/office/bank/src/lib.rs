@@ -10,6 +10,7 @@ mod csv_mapping;
 mod error;
 mod pain;
 mod reference;
+mod row_markers;
 mod statement;
 mod status_report;
 mod xml;
@@ -17,10 +18,11 @@ mod xml;
 pub use account::{Bic, Iban};
 pub use archive::{extract_zip, is_zip};
 pub use camt::{STATEMENT_SOURCE, is_xml, parse_xml};
-pub use csv_mapping::{CsvMapping, is_non_credit_marker};
+pub use csv_mapping::CsvMapping;
 pub use error::BankError;
 pub use pain::{CreditTransfer, Party, PaymentOrder, PostalAddress, list_ordered_transfers};
 pub use reference::{ReferenceIndex, format_creditor_reference, format_qr_reference};
+pub use row_markers::{MarkerFinder, RowMarker, is_marker_title};
 pub use statement::{
     Balances, BankEntry, BankFile, BankStatement, BankTransaction, CurrencyUnit, MAX_BANK_FILE_BYTES, compute_digest,
     normalize_bank_reference,

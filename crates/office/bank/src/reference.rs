@@ -46,17 +46,24 @@ impl<'a> ReferenceIndex<'a> {
     }
 
     /// Returns the distinct members whose reference occurs in `text` as whole words, in any case and grouping.
+    ///
+    /// One reference may start with another. The longer one alone counts if it is in groups of four and ends the text,
+    /// because otherwise its last group may belong to the next words, as in `RF13 1002 3 months`.
     pub fn find_members(&self, text: &str) -> Vec<&'a str> {
         let words = text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
         let (words, mut member_ids) = (Vec::from_iter(words.map(normalize_code)), Vec::new());
         for start in 0..words.len() {
-            let mut candidate = String::new();
-            for word in &words[start..] {
+            let (mut candidate, previous_count) = (String::new(), member_ids.len());
+            for (index, word) in words.iter().enumerate().skip(start) {
                 candidate += word;
                 if candidate.len() > QR_REFERENCE_LENGTH {
                     break;
                 }
-                member_ids.extend(self.0.get(&candidate));
+                let Some(member_id) = self.0.get(&candidate) else { continue };
+                if index + 1 == words.len() && words[start..index].iter().all(|group| group.len() == 4) {
+                    member_ids.truncate(previous_count);
+                }
+                member_ids.push(*member_id);
             }
         }
         member_ids.sort_unstable();

@@ -36,6 +36,8 @@ pub struct BankStatement {
     pub source: String,
     /// Equal only if the same file is read again.
     pub digest: String,
+    /// The bank's ID of a camt.053 statement or camt.054 notification, or empty. Each has entries that no other has.
+    pub id: String,
     /// An IBAN, another account number, or empty.
     pub account: String,
     pub balances: Option<Balances>,
@@ -74,6 +76,8 @@ pub struct BankTransaction {
     /// The unique end-to-end transaction reference, a UUID.
     pub uetr: String,
     pub booking_date: Date,
+    /// The date in UTC of a CSV row with an offset, if that differs. Releases up to 0.3.0 stored it as the booking date.
+    pub utc_date: Option<Date>,
     /// False if the file has no booking date, so that `booking_date` is an estimate.
     pub is_dated: bool,
     /// Negative for a debit.

@@ -1,8 +1,8 @@
 //! Which console accounts may make which requests.
 
-use cowbridge_treasury::{Role, StaffAccounts};
+use cowbridge_treasury::{Role, StaffAccounts, Treasury};
 
-use crate::{Action, Actor, ErrorKind, OfficeDirectory, ServiceError};
+use crate::{Action, Actor, Context, ErrorKind, OfficeDirectory, ServiceError};
 
 impl Action {
     /// Returns whether the action changes nothing. Such a command reads the office's memory, and is not audited.
@@ -30,7 +30,8 @@ impl Action {
             || matches!(self, Self::PlanAllowances(request) if request.history.is_some())
     }
 
-    /// Returns `None` for the requests that precede a login. A change that is not listed needs the treasurer.
+    /// Returns `None` for the requests that precede a login. A change that is not listed needs the treasurer. So do
+    /// some uses of a listed one: see [`Context::require_treasurer`].
     fn get_required_role(&self) -> Option<Role> {
         Some(match self {
             Self::LogIn(_) | Self::ResolveCredential(_) => return None,
@@ -53,16 +54,32 @@ impl Action {
     }
 }
 
+fn forbid_request(message: String) -> anyhow::Result<()> {
+    Err(ServiceError { kind: ErrorKind::Forbidden, message }.into())
+}
+
+fn require_role(treasury: &Treasury, login: &str, required_role: Role, action_name: &str) -> anyhow::Result<()> {
+    if StaffAccounts::new(treasury).find_staff_account(login)?.and_then(|account| account.role) < Some(required_role) {
+        return forbid_request(format!(
+            "{action_name} needs the role {}, which login={login} lacks",
+            required_role.get_name()
+        ));
+    }
+    Ok(())
+}
+
 pub(crate) fn authorize_action(directory: &OfficeDirectory, actor: &Actor, action: &Action) -> anyhow::Result<()> {
     let (Actor::Staff(login), Some(required_role)) = (actor, action.get_required_role()) else { return Ok(()) };
-    let role =
-        StaffAccounts::new(&directory.open_treasury()?).find_staff_account(login)?.and_then(|account| account.role);
-    let message = match action.get_name() {
-        name if action.needs_shell() => format!("{name} is available only on the command line"),
-        name if role < Some(required_role) => {
-            format!("{name} needs the role {}, which login={login} lacks", required_role.get_name())
-        }
-        _ => return Ok(()),
-    };
-    Err(ServiceError { kind: ErrorKind::Forbidden, message }.into())
+    if action.needs_shell() {
+        return forbid_request(format!("{} is available only on the command line", action.get_name()));
+    }
+    require_role(&directory.open_treasury()?, login, required_role, action.get_name())
+}
+
+impl Context<'_> {
+    /// For a command of the desk that, on the stored state, would have the `effect` of one of the treasurer's.
+    pub(crate) fn require_treasurer(&self, effect: &str) -> anyhow::Result<()> {
+        let Actor::Staff(login) = self.actor else { return Ok(()) };
+        require_role(&self.books.treasury, login, Role::Treasurer, effect)
+    }
 }

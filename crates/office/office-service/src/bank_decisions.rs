@@ -1,6 +1,8 @@
 //! What a clerk decides about bank transactions and transfers.
 
-use cowbridge_treasury::banking::{BankBalances, BankTransactionRow, Decisions, Duplicates, Transfers};
+use cowbridge_treasury::banking::{
+    BankBalances, BankTransactionRow, BankTransactions, Decisions, Duplicates, Transfers,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::money::check_text;
@@ -27,13 +29,56 @@ macro_rules! define_decisions {
     )*};
 }
 
-define_decisions! {
-    /// Credits an unmatched payment to a member, moves an uncollected one, or charges a reversal back. With
-    /// `remembers_payer`, later payments from the same bank account match `member`.
-    AssignTransaction { id: String, member: String, remembers_payer: bool } -> BankTransactionRow = |books, time| {
-        Decisions::new(&books.treasury, time).assign_transaction(&id, &member, remembers_payer)?
-    };
+/// Credits an unmatched payment to a member, moves an uncollected one, or charges a reversal back. With
+/// `remembers_payer`, later payments from the same bank account match `member`.
+#[derive(Deserialize, Serialize)]
+pub struct AssignTransaction {
+    pub id: String,
+    pub member: String,
+    pub remembers_payer: bool,
+}
 
+impl Command for AssignTransaction {
+    type Output = BankTransactionRow;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        let treasury = &context.books.treasury;
+        if BankTransactions::new(treasury).get_transaction(&self.id)?.amount_minor < 0 {
+            context.require_treasurer("charging a debit back to a member")?;
+        }
+        Ok(Decisions::new(treasury, context.time).assign_transaction(&self.id, &self.member, self.remembers_payer)?)
+    }
+}
+
+/// Marks transactions as duplicates of `original_id`, or each of its likeliest candidate.
+#[derive(Deserialize, Serialize)]
+pub struct MergeTransactions {
+    pub ids: Vec<String>,
+    pub original_id: Option<String>,
+}
+
+impl Command for MergeTransactions {
+    type Output = Vec<BankTransactionRow>;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        let treasury = &context.books.treasury;
+        let (transactions, duplicates) = (BankTransactions::new(treasury), Duplicates::new(treasury, context.time));
+        let rows = self.ids.iter().map(|id| transactions.get_transaction(id)).collect::<Result<Vec<_>, _>>()?;
+        if !rows.iter().all(BankTransactionRow::has_possible_original) {
+            context.require_treasurer("merging a transaction that is not a possible duplicate of another")?;
+        }
+        let merge_row = |row: BankTransactionRow| match transactions.get_transaction(&row.id)? {
+            // An earlier merge of this request has settled it.
+            current if current.state != row.state => Ok(current),
+            _ => duplicates.merge_transaction(&row.id, self.original_id.as_deref()),
+        };
+        Ok(rows.into_iter().map(merge_row).collect::<Result<_, _>>()?)
+    }
+}
+
+define_decisions! {
     /// Sends an unmatched payment back with the next payment file.
     ReturnTransaction { id: String } -> BankTransactionRow = |books, time| {
         books.require_all_records()?;
@@ -44,12 +89,6 @@ define_decisions! {
     DismissTransaction { id: String, reason: String } -> BankTransactionRow = |books, time| {
         check_text("reason", &reason)?;
         Decisions::new(&books.treasury, time).dismiss_transaction(&id, &reason)?
-    };
-
-    /// Marks transactions as duplicates of `original_id`, or each of its likeliest candidate.
-    MergeTransactions { ids: Vec<String>, original_id: Option<String> } -> Vec<BankTransactionRow> = |books, time| {
-        let duplicates = Duplicates::new(&books.treasury, time);
-        ids.iter().map(|id| duplicates.merge_transaction(id, original_id.as_deref())).collect::<Result<_, _>>()?
     };
 
     /// Books possible duplicates as transactions of their own.

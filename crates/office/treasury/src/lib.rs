@@ -28,7 +28,9 @@ pub use accounting::journal::{Account, AccountBalance, Journal};
 pub use accounting::money::{Currency, Prices, Tariff, TariffRow, TariffState, format_decimal};
 use accounting::opening::OpeningBalances;
 pub use accounting::payment_import::PaymentImporter;
-pub use accounting::payments::{Correction, MakeGoodRow, NewPayment, Payment, Payments, compute_match_key};
+pub use accounting::payments::{
+    Correction, MakeGoodRow, NewPayment, Payment, Payments, compute_match_key, localize_date,
+};
 pub use accounting::payouts::{Payable, PayableKind, Payout, Payouts};
 pub use accounting::periods::Periods;
 pub use accounting::projection::Projections;

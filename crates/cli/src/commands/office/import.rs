@@ -61,7 +61,9 @@ pub fn describe_import(client: &Client, summary: &ImportSummary) -> anyhow::Resu
             &format!("\n{} has a new host. {} gets the {amount} earned so far", change.charger, change.earnings_payee);
     }
     if let count @ 1.. = summary.doubtful_count {
-        text += &format!("\nNot credited, because a bank file may have them too: {count}; see `office bank unmatched`");
+        text += &format!(
+            "\nNot credited, because a bank file or an earlier list may have them too: {count}; see `office bank unmatched`"
+        );
     }
     if !summary.ignored_columns.is_empty() {
         text += &format!("\nIgnored columns: {}", summary.ignored_columns.join(", "));

@@ -5,8 +5,8 @@ use cowbridge_office_service::bank_decisions::{
     AcceptDifference, MergeTransactions, SeparateTransactions, SplitTransaction,
 };
 use cowbridge_office_service::reports::GetCurrency;
-use cowbridge_treasury::Role;
 use cowbridge_treasury::banking::BankTransactionRow;
+use cowbridge_treasury::{Role, localize_date};
 use maud::{Markup, html};
 
 use super::payments::{render_state, render_transaction, render_transaction_form};
@@ -19,7 +19,7 @@ use crate::widgets::{render_cells, render_table};
 fn render_comparison(view: &View, transactions: &[BankTransactionRow]) -> Markup {
     let describe_transaction = |row: &BankTransactionRow| {
         render_cells![
-            html! { time { (format_date(row.booking_time)) } small { (row.id) } },
+            html! { time { (format_date(localize_date(row.booking_time))) } small { (row.id) } },
             html! { (row.name) small { (format_code(&row.iban)) } },
             html! { (row.text) small { (format_code(&row.reference)) " " (row.end_to_end_id) } },
             view.format_money(row.amount_minor),
@@ -54,7 +54,7 @@ pub const MERGE_TRANSACTIONS: Operation = Operation {
     role: Role::Desk,
     has_preview: true,
     render_form: |view| {
-        let hint = "The ID of the transaction that it repeats. The default is the first that fits.";
+        let hint = "The ID of the transaction that it repeats. For a doubtful one, the default is the first that fits.";
         let input = Input::new(view, "original", "Original").make_optional().with_hint(hint);
         Ok(html! { (render_candidates(view)?) @if list_ids(view)?.len() == 1 { (input) } })
     },

@@ -8,8 +8,8 @@ use cowbridge_office_service::bank_decisions::{
 use cowbridge_office_service::lookup::SearchMembers;
 use cowbridge_office_service::money::{ChargeBack, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::GetMember;
-use cowbridge_treasury::Role;
 use cowbridge_treasury::banking::{BankTransactionRow, TransactionState};
+use cowbridge_treasury::{Role, localize_date};
 use maud::{Markup, html};
 
 use super::members::render_member;
@@ -25,7 +25,7 @@ pub(super) fn render_transaction(view: &View, transaction: &BankTransactionRow) 
     render_facts! {
         "Transaction" => transaction.id,
         "Amount" => view.format_money(transaction.amount_minor),
-        "Booked on" => format_date(transaction.booking_time),
+        "Booked on" => format_date(localize_date(transaction.booking_time)),
         "Payer" => transaction.name,
         "Payer's account" => format_code(&transaction.iban),
         "Reference" => format_code(&transaction.reference),

@@ -6,10 +6,10 @@ use cowbridge_office_service::bank::{
     ListUnmatchedTransactions, PlanTransfers,
 };
 use cowbridge_office_service::lookup::SearchPayments;
-use cowbridge_treasury::Paged;
 use cowbridge_treasury::banking::{
     BankImportRow, BankTransactionRow, PaymentFile, PlannedTransfer, TransactionState, Transfer, TransferState,
 };
+use cowbridge_treasury::{Paged, Role, localize_date};
 use maud::{Markup, html};
 
 use crate::format::{format_code, format_count, format_date, format_number, format_sentence, format_time};
@@ -38,6 +38,9 @@ fn render_decision_buttons(view: &View, transaction: &BankTransactionRow) -> Mar
     ]
     .map(|(operation, label)| operation.render_labelled_button(view, label, &parameters));
     let merge = MERGE_TRANSACTIONS.render_labelled_button(view, "Duplicate", &list_parameters);
+    let is_treasurer = view.has_role(Role::Treasurer);
+    let assign = html! { @if is_treasurer || transaction.amount_minor > 0 { (assign) } };
+    let merge = html! { @if is_treasurer || transaction.has_possible_original() { (merge) } };
     let buttons = match transaction.state {
         TransactionState::Doubtful => {
             vec![merge, SEPARATE_TRANSACTIONS.render_labelled_button(view, "Separate", &list_parameters)]
@@ -56,7 +59,7 @@ fn render_decision_buttons(view: &View, transaction: &BankTransactionRow) -> Mar
 pub fn render_transactions(view: &View, transactions: &[BankTransactionRow]) -> Markup {
     let describe_transaction = |transaction: &BankTransactionRow| {
         render_cells![
-            html! { time { (format_date(transaction.booking_time)) } small { (transaction.id) } },
+            html! { time { (format_date(localize_date(transaction.booking_time))) } small { (transaction.id) } },
             html! { (transaction.name) small { (format_code(&transaction.iban)) } },
             html! { (transaction.text) small { (format_code(&transaction.reference)) } },
             view.format_money(transaction.amount_minor),

@@ -1,10 +1,12 @@
 //! Imports that cannot misread silently.
 
+use cowbridge_office_service::bank_decisions::{MergeTransactions, SeparateTransactions};
 use cowbridge_office_service::imports::ImportPayments;
 use cowbridge_office_service::money::VoidPayment;
 use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::{Bank, UncollectedCredit};
+use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, build_file};
 
@@ -58,6 +60,33 @@ fn standing_order_needs_transaction_ids_and_spaces_make_no_new_payment() {
     let rows = "RF1812345,M0,50,2026-11-01,T1\nRF1812345,M0,50,2026-12-01,T2";
     assert_eq!([(); 2].map(|()| cooperative.call(build_import("date,transaction_id", rows)).changed_count), [1, 0]);
     assert_eq!(cooperative.get_balances_minor([Bank]), [10_000]);
+}
+
+#[test]
+fn clerk_decides_about_an_undated_row_that_recurs_after_a_week() {
+    let cooperative = Cooperative::new(1);
+    let import_after_days = |day_count: i64| {
+        cooperative.advance_time(day_count * DAY_S);
+        cooperative.import_payments("RENT,M0,50").doubtful_count
+    };
+    assert_eq!([0, 1, 7, 0, 30].map(import_after_days), [0, 0, 1, 0, 1]);
+    cooperative.call(SeparateTransactions { ids: vec!["RENT#2".into()] });
+    cooperative.call(MergeTransactions { ids: vec!["RENT#3".into()], original_id: None });
+    assert_eq!(cooperative.get_statement(0, None).closing.uncollected_minor, 10_000);
+}
+
+#[test]
+fn payment_without_an_id_raises_no_doubt_after_its_reference_has_recurred() {
+    let cooperative = Cooperative::new(1);
+    cooperative.import_payments("RENT,M0,50");
+    let import_next_month = |id: &str| {
+        cooperative.advance_time(40 * DAY_S);
+        cooperative.call(build_import("transaction_id", &format!("RENT,M0,50,{id}"))).doubtful_count
+    };
+    assert_eq!(import_next_month("T2"), 1);
+    cooperative.call(SeparateTransactions { ids: vec!["T2".into()] });
+    assert_eq!(import_next_month("T3"), 0);
+    assert_eq!(cooperative.get_statement(0, None).closing.uncollected_minor, 15_000);
 }
 
 #[test]

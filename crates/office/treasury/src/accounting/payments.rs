@@ -44,6 +44,7 @@ pub struct Payment {
     pub text: Option<String>,
     pub member_id: Option<String>,
     pub driver: Option<DriverId>,
+    /// If `is_dated`, the `booking_time` of [`NewPayment`]. Otherwise the Unix time at which it was recorded.
     pub time: i64,
     pub is_dated: bool,
     pub amount_minor: i64,
@@ -86,14 +87,29 @@ impl Payment {
         }
     }
 
-    /// Returns whether a bank can have booked this payment at `booking_time`.
-    fn matches_date(&self, booking_time: Option<i64>) -> bool {
-        booking_time.is_none_or(|time| match self.is_dated {
-            true => time.div_euclid(DAY_S) == self.time.div_euclid(DAY_S),
-            false => time <= self.time + MAX_BOOKING_DELAY_S,
-        })
+    /// Returns the Unix time to show, which for a dated payment is on its date in the cooperative's time zone.
+    pub(crate) fn get_instant(&self) -> i64 {
+        if self.is_dated { localize_date(self.time) } else { self.time }
+    }
+
+    /// Returns the cooperative's day of the booking or else of the recording, counted from 1970.
+    pub(crate) fn get_day(&self) -> i64 {
+        if self.is_dated { self.time.div_euclid(DAY_S) } else { convert_to_local_day(self.time) }
+    }
+
+    /// Returns whether `new`, a payment of `owner`, agrees with this one in all but the identifier. A row that adds a
+    /// date to a void payment corrects it.
+    pub(crate) fn matches_payment(&self, new: &NewPayment, owner: &MemberRow) -> bool {
+        let matches_date = |time: i64| match self.is_dated {
+            true => time.div_euclid(DAY_S) == self.get_day(),
+            false => time <= self.time + MAX_BOOKING_DELAY_S && self.void_kind.as_deref() != Some("void"),
+        };
+        self.belongs_to(owner) && self.amount_minor == new.amount_minor && new.booking_time.is_none_or(matches_date)
     }
 }
+
+/// [`Payment::get_instant`] for a row of `payments`.
+pub(crate) const INSTANT_SQL: &str = "iif(is_dated, unixepoch(time, 'unixepoch', 'utc'), time)";
 
 /// A bank may book a payment on the next working day after it was recorded without a date.
 const MAX_BOOKING_DELAY_S: i64 = 5 * DAY_S;
@@ -105,16 +121,23 @@ pub struct NewPayment {
     pub id: String,
     pub member_id: String,
     pub amount_minor: i64,
-    /// Selects the price. Without it, the price at the time of recording applies.
+    /// The cooperative's local date and time, in seconds as if they were UTC. Selects the price. Without it, the price
+    /// at the time of recording applies.
     pub booking_time: Option<i64>,
     /// The payer's own reference, if `id` is a transaction ID.
     pub text: Option<String>,
 }
 
-/// A date without a time of day is read as midnight UTC, but a tariff takes effect at local midnight.
-fn localize_date(time: i64) -> i64 {
+/// Converts the `booking_time` of a payment or a bank transaction into Unix time.
+pub fn localize_date(time: i64) -> i64 {
     let convert = || Offset::UTC.to_datetime(Timestamp::from_second(time)?).to_zoned(TimeZone::system());
-    convert().ok().filter(|_| time % DAY_S == 0).map_or(time, |zoned| zoned.timestamp().as_second())
+    convert().map_or(time, |zoned| zoned.timestamp().as_second())
+}
+
+/// Returns the cooperative's day at the Unix time `time`, counted from 1970.
+pub(crate) fn convert_to_local_day(time: i64) -> i64 {
+    let offset = TimeZone::system().to_offset(Timestamp::from_second(time).unwrap_or_default());
+    (time + i64::from(offset.seconds())).div_euclid(DAY_S)
 }
 
 /// Returns what identifies a payment, and what its grant holds a hash of. Banks print references in groups.
@@ -152,15 +175,8 @@ impl<'a> Payments<'a> {
 
     /// Returns whether this payment has been recorded, even if it is void by now. Fails if another one has its ID.
     pub(crate) fn is_payment_recorded(self, new: &NewPayment) -> Result<bool> {
-        let &NewPayment { amount_minor, booking_time, .. } = new;
-        let owner = Members::new(self.treasury).get_member(&new.member_id)?;
-        let is_same = |stored: &Payment| {
-            stored.belongs_to(&owner) && stored.amount_minor == amount_minor && stored.matches_date(booking_time)
-        };
-        let stored = self.list_payments(&new.id)?;
-        // An earlier file without transaction IDs has identified the payment by the payer's reference.
-        let stored_by_text = new.text.as_ref().map_or(Ok(Vec::new()), |text| self.list_payments(text))?;
-        if stored.iter().chain(stored_by_text.iter().filter(|payment| payment.text.is_none())).any(is_same) {
+        let (owner, stored) = (Members::new(self.treasury).get_member(&new.member_id)?, self.list_payments(&new.id)?);
+        if stored.iter().any(|stored| stored.matches_payment(new, &owner)) {
             return Ok(true);
         }
         if let Some(stored) = stored.last().filter(|payment| payment.void_kind.as_deref() != Some("void")) {
@@ -225,7 +241,7 @@ impl<'a> Payments<'a> {
             .find_currency()?
             .map(|currency| currency.format_amount(stored.amount_minor) + " for ");
         let (energy_kwh, owner) = (stored.amount_wh as f64 / 1e3, stored.format_owner());
-        let date = &format_time(stored.time)[..10];
+        let date = &format_time(stored.get_day() * DAY_S)[..10];
         let recorded = format!("{}{energy_kwh} kWh from member_id={owner} on {date}", amount.unwrap_or_default());
         Ok(TreasuryError::PaymentConflict { reference: stored.reference.clone(), recorded })
     }

@@ -3,6 +3,7 @@
 //! Money always passes through the state `Unmatched`, so every booking has an inverse.
 
 use super::TransactionState::{self, Chargeback, Credited, Doubtful, Refunded, Returned, Reversed, Unmatched, Void};
+use super::identity::MAX_CANDIDATE_COUNT;
 use super::{BankTransactionRow, BankTransactions, Transfers};
 use crate::accounting::payments::{Payment, compute_match_key};
 use crate::accounting::payouts::Repayment;
@@ -54,6 +55,11 @@ impl<'a> Bookings<'a> {
     pub fn mark_doubtful(self, row: &mut BankTransactionRow, candidate_ids: &[String]) -> Result<()> {
         row.candidate_ids = candidate_ids.join(" ");
         let others = match candidate_ids {
+            [] => "a payment that is no bank transaction".into(),
+            [first, second, ..] if candidate_ids.len() > MAX_CANDIDATE_COUNT => format!(
+                "{first}, {second} or one of more than {} others. Only the likeliest are listed, so search for its payer",
+                MAX_CANDIDATE_COUNT - 2
+            ),
             [first, second, rest @ ..] if rest.len() > 1 => format!("{first}, {second} or {} others", rest.len()),
             ids => ids.join(" or "),
         };

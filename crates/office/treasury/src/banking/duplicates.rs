@@ -23,10 +23,15 @@ fn rank_details(row: &BankTransactionRow) -> (i64, [bool; 4]) {
     (-row.amount_minor.abs(), [has_order, row.is_reversal, has_member, has_iban])
 }
 
-/// Returns whether `row` is an item, and `total` its batch or a candidate for the total of its batch.
+/// Returns whether `row` is an item, and `total` its batch, a candidate for the total of its batch, or a larger part that
+/// a clerk has split off its batch.
 fn is_part_of(row: &BankTransactionRow, total: &BankTransactionRow) -> bool {
+    let is_larger_part =
+        total.is_split_part() && total.entry_id == row.entry_id && total.amount_minor.abs() > row.amount_minor.abs();
     row.entry_id != row.id
-        && (row.entry_id == total.id || row.candidate_ids == total.id && row.amount_minor != total.amount_minor)
+        && (row.entry_id == total.id
+            || is_larger_part
+            || row.candidate_ids == total.id && row.amount_minor != total.amount_minor)
 }
 
 impl<'a> Duplicates<'a> {
@@ -50,13 +55,15 @@ impl<'a> Duplicates<'a> {
         let original = match original_id {
             Some(original_id) => Some(self.get_mergeable(&row, original_id)?),
             None if row.state == Doubtful => {
-                let results = row.candidate_ids.split(' ').map(|id| self.get_mergeable(&row, id));
+                let results = row.candidate_ids.split_whitespace().map(|id| self.get_mergeable(&row, id));
                 results.min_by_key(Result::is_err).transpose()?
             }
             None => None,
         };
         match original {
-            Some(original) if !is_part_of(&row, &original) => self.merge_pair(row, original)?,
+            Some(original) if !is_part_of(&row, &original) && !self.is_remainder_of(&row, &original)? => {
+                self.merge_pair(row, original)?
+            }
             // An item is only a part of its batch, and keeps its reports.
             _ => {
                 self.bookings.remove_booking(&mut row, "duplicate")?;
@@ -67,9 +74,16 @@ impl<'a> Duplicates<'a> {
         self.transactions.get_transaction(id)
     }
 
+    /// Returns whether `row` has the amount that a clerk has not split off `total`.
+    fn is_remainder_of(self, row: &BankTransactionRow, total: &BankTransactionRow) -> Result<bool> {
+        Ok(row.id != total.id
+            && row.amount_minor == total.amount_minor
+            && self.transactions.has_split_parts(&total.id)?)
+    }
+
     fn get_mergeable(self, row: &BankTransactionRow, original_id: &str) -> Result<BankTransactionRow> {
         let original = self.transactions.get_original(original_id)?;
-        if is_part_of(row, &original) {
+        if is_part_of(row, &original) || self.is_remainder_of(row, &original)? {
             return Ok(original);
         }
         if original.id == row.id || self.reports.share_statement(&row.id, &original.id)? {
@@ -143,7 +157,11 @@ impl<'a> Duplicates<'a> {
         if row.state != Doubtful {
             return Err(row.reject_action("separated"));
         }
-        if row.candidate_ids == row.entry_id {
+        if row.has_candidate(&row.entry_id) {
+            let remainder_minor = self.transactions.get_transaction(&row.entry_id)?.amount_minor;
+            if row.amount_minor.abs() > remainder_minor.abs() && self.transactions.has_split_parts(&row.entry_id)? {
+                return Err(BankingError::ExceededBatch { id: row.id, batch_id: row.entry_id }.into());
+            }
             self.change_amount(&row.entry_id, -row.amount_minor)?;
         }
         self.matcher.book_transaction(&mut row)?;

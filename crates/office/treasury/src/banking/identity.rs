@@ -3,14 +3,15 @@
 //! No reference is an identity: each is optional, may repeat, and may differ between formats and files. Two facts always
 //! hold: a statement lists no transaction twice, and one source does not change a transaction's date.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use super::overlap::Overlap;
 use super::reports::{LIST_SOURCE, Report, ReportKind};
 use super::transfers::FILE_ID_PREFIX;
 
-/// How many candidates a clerk is shown.
-const MAX_CANDIDATE_COUNT: usize = 50;
+/// How many candidates a clerk is shown. One more is stored if there are further ones.
+pub(super) const MAX_CANDIDATE_COUNT: usize = 50;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub(super) enum Identity {
@@ -39,7 +40,7 @@ enum Verdict {
 }
 
 /// Returns `None` if either is missing.
-fn compare_texts(left: &str, right: &str) -> Option<bool> {
+pub(super) fn compare_texts(left: &str, right: &str) -> Option<bool> {
     (!left.is_empty() && !right.is_empty()).then(|| left == right)
 }
 
@@ -55,7 +56,8 @@ fn have_same_source(new: &Report, stored: &Report) -> bool {
 
 /// Compares what the payer has supplied. Returns `None` if no field is in both.
 pub(super) fn compare_payers(new: &Report, stored: &Report) -> Option<bool> {
-    let members = compare_texts(&new.members, &stored.members);
+    let shares_member = || new.members.lines().any(|member| stored.members.lines().any(|other| other == member));
+    let members = compare_texts(&new.members, &stored.members).filter(|&is_equal| is_equal || !shares_member());
     // An export's reference column may hold anything, so only equality counts across sources.
     let reference =
         compare_texts(&new.reference, &stored.reference).filter(|&is_equal| is_equal || have_same_source(new, stored));
@@ -118,9 +120,17 @@ fn compare_bank_references(new: &Report, stored: &Report, has_conflict: bool, is
 }
 
 fn compare_reports(new: &Report, stored: &Report) -> Verdict {
+    let is_booked_to_member =
+        stored.booked_member.as_ref().is_some_and(|member| ["", &new.members].contains(&&**member));
+    if stored.is_reassigned() && is_booked_to_member && new.members != stored.members && !have_same_source(new, stored)
+    {
+        // A clerk has overruled the payer's reference, so it is no evidence either way.
+        return compare_reports(new, &Report { members: String::new(), ..stored.clone() }).max(Verdict::Likely);
+    }
     let are_dated = new.is_dated && stored.is_dated;
-    let is_same_day = new.day == stored.day;
-    if new.day < stored.get_earliest_day()
+    let is_same_day = new.day == stored.day || stored.has_utc_date && new.utc_day == Some(stored.day);
+    if stored.is_remainder && new.kind != ReportKind::Entry
+        || new.day < stored.get_earliest_day()
         || stored.day < new.get_earliest_day()
         || are_dated && !is_same_day && have_same_source(new, stored)
     {
@@ -186,6 +196,19 @@ fn list_references(report: &Report) -> impl Iterator<Item = &str> {
         .filter(|text| !text.is_empty())
 }
 
+/// Returns the one member whom another report of the transaction can name, or an empty text if it can name others.
+fn get_certain_member(report: &Report) -> &str {
+    if report.is_reassigned() || report.members.contains('\n') { "" } else { &report.members }
+}
+
+/// Counts the words of each payer's name that are in the other report's message.
+fn count_quoted_names(new: &Report, stored: &Report) -> usize {
+    let count_words = |name: &str, text: &str| {
+        name.split(' ').filter(|&word| word.len() > 2 && text.split(' ').any(|other| other == word)).count()
+    };
+    count_words(&stored.name, &new.text) + count_words(&new.name, &stored.text)
+}
+
 /// The reports of the unclaimed transactions. Each group is sorted by day.
 struct Candidates<'a> {
     by_amount: HashMap<i64, Vec<&'a Report>>,
@@ -210,7 +233,7 @@ impl<'a> Candidates<'a> {
         }
         Self {
             by_amount: group_reports(&reports, |report| report.amount_minor),
-            by_member: group_reports(&reports, |report| (report.amount_minor, &*report.members)),
+            by_member: group_reports(&reports, |report| (report.amount_minor, get_certain_member(report))),
             by_iban: group_reports(&reports, |report| (report.amount_minor, &*report.iban)),
             by_reference,
             by_transaction: group_reports(&reports, |report| &*report.transaction_id),
@@ -222,9 +245,9 @@ impl<'a> Candidates<'a> {
     /// Returns the best `count` unclaimed transactions with a verdict of `weakest` or stronger. One report that differs
     /// excludes its transaction.
     fn list_matches(&self, new: &'a Report, weakest: Verdict, count: usize) -> Vec<&'a str> {
-        // Each selection contains every match, so the smallest suffices.
+        // Each selection contains every match without an equal reference, so the smallest suffices.
         let mut selections = vec![Vec::from_iter(self.by_amount.get(&new.amount_minor))];
-        for (index, text) in [(&self.by_member, &*new.members), (&self.by_iban, &*new.iban)] {
+        for (index, text) in [(&self.by_member, get_certain_member(new)), (&self.by_iban, &*new.iban)] {
             if !text.is_empty() {
                 selections
                     .push([text, ""].into_iter().filter_map(|text| index.get(&(new.amount_minor, text))).collect());
@@ -235,19 +258,30 @@ impl<'a> Candidates<'a> {
                 list_references(new).filter_map(|text| self.by_reference.get(&(new.amount_minor, text))).collect(),
             );
         }
-        let groups = selections.into_iter().min_by_key(|groups| groups.iter().map(|group| group.len()).sum::<usize>());
+        let count_reports = |groups: &Vec<&Vec<_>>| groups.iter().map(|group| group.len()).sum::<usize>();
+        let mut groups = selections.into_iter().min_by_key(count_reports).unwrap_or_default();
+        // An equal reference raises doubt even if the payers differ. All items of a batch share that of its entry.
+        let entry_reference = if new.kind == ReportKind::Item { "" } else { &new.entry_reference };
+        let references = [&*new.bank_reference, entry_reference, &new.uetr];
+        groups.extend(references.into_iter().filter_map(|text| self.by_reference.get(&(new.amount_minor, text))));
         let select_days = |group: &'_ Vec<&'a Report>| {
             let find_index = |day| group.partition_point(|report| report.day < day);
             find_index(new.get_earliest_day())..find_index(new.day + self.max_delay_days + 1)
         };
         let mut matches = Vec::from_iter(
-            (groups.into_iter().flatten().flat_map(|group| &group[select_days(group)]))
-                .map(|&stored| (compare_reports(new, stored), stored.day.abs_diff(new.day), &*stored.transaction_id))
-                .filter(|(verdict, ..)| *verdict <= weakest),
+            (groups.into_iter().flat_map(|group| &group[select_days(group)]))
+                .map(|&stored| (compare_reports(new, stored), stored))
+                .filter(|(verdict, _)| *verdict <= weakest)
+                .map(|(verdict, stored)| {
+                    let rank = (verdict, Reverse(count_quoted_names(new, stored)), stored.day.abs_diff(new.day));
+                    (rank, &*stored.transaction_id)
+                }),
         );
-        matches.sort_by_key(|&(verdict, distance_days, _)| (verdict, distance_days));
-        let is_compatible =
-            |id| self.by_transaction[id].iter().all(|stored| compare_reports(new, stored) != Verdict::Different);
+        matches.sort_by_key(|&(rank, _)| rank);
+        let is_compatible = |id| {
+            let mut reports = self.by_transaction[id].iter().filter(|stored| stored.amount_minor == new.amount_minor);
+            reports.all(|stored| compare_reports(new, stored) != Verdict::Different)
+        };
         let mut seen_ids = HashSet::new();
         (matches.into_iter().map(|(.., id)| id))
             .filter(|&id| !self.claimed_ids.contains(id) && seen_ids.insert(id) && is_compatible(id))
@@ -290,12 +324,19 @@ pub(super) fn identify_reports(reports: &[Report], stored: &[Report]) -> Vec<Ide
         if let Some(id) = known_id {
             return Identity::Known(id.into());
         }
+        let mut changed_id = None;
         if let Some(stored) = candidates.find_changed_report(report) {
-            return Identity::Changed { id: stored.transaction_id.clone(), amount_minor: stored.amount_minor };
+            // The reference may be a number within its file, and a transaction that no member has can yet be corrected.
+            let is_booked = stored.booked_member.as_ref().is_some_and(|id| !id.is_empty());
+            if report.source == LIST_SOURCE || is_booked && !overlap.is_entry_number(report) {
+                return Identity::Changed { id: stored.transaction_id.clone(), amount_minor: stored.amount_minor };
+            }
+            changed_id = Some(&*stored.transaction_id);
         }
-        match &candidates.list_matches(report, Verdict::Possible, MAX_CANDIDATE_COUNT)[..] {
-            [] => Identity::New,
-            ids => Identity::Doubtful(ids.iter().map(|&id| id.into()).collect()),
+        let ids = candidates.list_matches(report, Verdict::Possible, MAX_CANDIDATE_COUNT + 1);
+        match Vec::from_iter(ids.into_iter().chain(changed_id).map(str::to_owned)) {
+            ids if ids.is_empty() => Identity::New,
+            ids => Identity::Doubtful(ids),
         }
     };
     reports.iter().zip(known_ids).map(identify_report).collect()

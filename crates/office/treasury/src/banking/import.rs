@@ -59,11 +59,17 @@ pub struct BankImportRow {
     pub credited_minor: i64,
 }
 
+/// Any IBAN may contain a shorter number by chance.
+const MIN_ACCOUNT_DIGIT_COUNT: usize = 4;
+
 /// `account` is an IBAN, a national account number or empty. An IBAN contains the digit groups of its national number
 /// in order, with padding between them.
 fn is_same_account(iban: &str, account: &str) -> bool {
     if account.parse::<Iban>().is_ok() {
         return iban == account;
+    }
+    if !account.is_empty() && account.matches(char::is_numeric).count() < MIN_ACCOUNT_DIGIT_COUNT {
+        return false;
     }
     let mut groups = account.trim_start_matches('0').split(|character: char| !character.is_ascii_digit());
     groups.try_fold(iban, |rest, group| Some(rest.split_once(group)?.1)).is_some()
@@ -120,8 +126,9 @@ impl<'a> BankImporter<'a> {
     fn parse_archive(self, file_name: &str, bytes: &[u8], mapping_name: Option<&str>) -> Result<BankFile> {
         let mut archive = BankFile::default();
         for (name, bytes) in cowbridge_bank::extract_zip(file_name, bytes)? {
-            let is_table = [".csv", ".tsv", ".txt"].iter().any(|suffix| name.to_lowercase().ends_with(suffix));
-            if !is_table && !cowbridge_bank::is_xml(&bytes) {
+            let has_suffix = |suffixes: &[&str]| suffixes.iter().any(|suffix| name.to_lowercase().ends_with(suffix));
+            let is_xml = cowbridge_bank::is_xml(&bytes) && !has_suffix(&[".html", ".htm"]);
+            if !is_xml && !has_suffix(&[".csv", ".tsv", ".txt"]) {
                 archive.warnings.push(format!("{name} is skipped: it is neither XML nor CSV"));
                 continue;
             }
@@ -144,6 +151,11 @@ impl<'a> BankImporter<'a> {
         }
         if ibans.is_empty() {
             ibans = self.treasury.query_rows("SELECT account FROM bank_imports WHERE account NOT NULL LIMIT 1", [])?;
+        }
+        if ibans.is_empty() {
+            // A column of a CSV file is too uncertain to decide which account is the cooperative's.
+            let exports = file.statements.iter_mut().filter(|statement| statement.source.starts_with("csv "));
+            exports.for_each(|statement| statement.account.clear());
         }
         let accounts =
             file.statements.iter().map(|statement| statement.account.clone()).filter(|account| !account.is_empty());

@@ -2,7 +2,7 @@
 
 use super::TransactionState::{Credited, Doubtful, Itemized, Outgoing, Reversed, Unmatched};
 use super::bookings::Bookings;
-use super::{BankTransactionRow, Transfers};
+use super::{BankTransactionRow, TransferState, Transfers};
 use crate::{Result, Treasury};
 
 /// The credits that a debit with the amount ?1, the charges ?2 and the booking time ?3 can reverse.
@@ -99,11 +99,28 @@ impl<'a> Matcher<'a> {
             return Ok(Some("A debit with a member's reference may be a reversal.".into()));
         }
         let may_be_reversal = row.order_id.is_empty() && !self.list_credits(row, "iban", &row.iban)?.is_empty();
-        let transfers = self.transfers.list_debited_transfers(row)?;
+        let mut transfers = self.transfers.list_debited_transfers(row)?;
+        if !transfers.is_empty() && self.transfers.is_paid_by_hand(row)? {
+            transfers.clear();
+        }
+        // A payment by hand has the amount and the account of the rejected transfer that it replaces.
+        let mut is_uncertain = row.iban.is_empty() || may_be_reversal;
+        for transfer in &transfers {
+            is_uncertain |= match transfer.state {
+                TransferState::Rejected => !self.transfers.is_payable_again(transfer)?,
+                _ => !row.end_to_end_id.is_empty(),
+            };
+        }
         let note = match transfers.first() {
-            Some(transfer) if row.order_id.is_empty() && (row.iban.is_empty() || may_be_reversal) => {
+            Some(transfer) if row.order_id.is_empty() && is_uncertain => {
                 let order_id = if transfers.len() == 1 { &transfer.end_to_end_id } else { &transfer.file_id };
-                return Ok(Some(format!("It has the amount of the order {order_id}, but does not quote it.")));
+                let advice = match transfer.state {
+                    TransferState::Rejected => {
+                        " That order was rejected. Dismiss the debit if it is a payment by hand."
+                    }
+                    _ => "",
+                };
+                return Ok(Some(format!("It has the amount of the order {order_id}, but does not quote it.{advice}")));
             }
             Some(_) => Some(self.transfers.execute_transfers(&transfers, Some(&row.id), self.time)?),
             None if !row.order_id.is_empty() => return self.transfers.explain_unmatched_debit(&row.order_id).map(Some),

@@ -13,6 +13,7 @@ mod overlap;
 mod payment_files;
 mod payment_list;
 mod reports;
+mod standing_orders;
 mod statement_import;
 mod transactions;
 mod transfers;
@@ -41,7 +42,10 @@ pub enum BankingError {
     UnknownTransaction(String),
     #[error("bank transaction {id} has state={state}, so it cannot be {action}")]
     InvalidState { id: String, state: &'static str, action: &'static str },
-    #[error("bank transaction {id} was imported as {stored_amount}, but the file has {amount}; nothing was imported")]
+    #[error(
+        "bank transaction {id} was imported as {stored_amount}, but the file has {amount}; nothing was imported; \
+         undo that transaction to let a clerk decide"
+    )]
     ConflictingTransaction { id: String, stored_amount: String, amount: String },
     #[error("member_id={member_id} has no bank payment of {amount} that can be charged back")]
     NoPaymentToReverse { member_id: String, amount: String },
@@ -51,6 +55,8 @@ pub enum BankingError {
     Doubtful { id: String, candidate_ids: String },
     #[error("one statement lists both {id} and {other_id}, so they cannot be merged")]
     Distinct { id: String, other_id: String },
+    #[error("{id} exceeds what is left of the batch {batch_id}; merge it, or undo the parts that were split off")]
+    ExceededBatch { id: String, batch_id: String },
     #[error("the amounts do not match: {0}")]
     AmountMismatch(String),
     #[error("no difference from the bank's balance ends on date={0}")]
@@ -71,7 +77,7 @@ pub enum BankingError {
     ExpectedQrIban(String),
     #[error("a payment file needs the cooperative's name and bank account; set them first")]
     NoDebtor,
-    #[error("unmatched transaction {0} is from a payment file with rejected transfers; settle it first")]
+    #[error("unmatched transaction {0} may be the execution of a rejected transfer; settle it first")]
     UnsettledDebit(String),
     #[error("no payee with a bank account is owed anything")]
     NothingToPay,

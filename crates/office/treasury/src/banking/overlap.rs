@@ -5,8 +5,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::identity::{compare_payers, group_reports};
-use super::reports::{Report, ReportKind};
+use super::identity::{compare_payers, compare_texts, group_reports};
+use super::reports::{LIST_SOURCE, Report, ReportKind};
 
 /// Equal if one source says the same twice.
 fn get_content(report: &Report) -> (i64, i64, ReportKind, [&str; 9]) {
@@ -30,7 +30,7 @@ pub(super) struct Overlap<'a> {
     day_ranges: HashMap<&'a str, (i64, i64)>,
     /// The days for which each side has reports that the other lacks.
     diverging_days: HashSet<i64>,
-    /// The days on which the source has given one reference to different entries.
+    /// The days on which the source has, or may have, given one reference to different entries.
     ambiguous_days: HashSet<i64>,
 }
 
@@ -64,7 +64,49 @@ impl<'a> Overlap<'a> {
                 && by_reference.get(&get_reference_key(new)).is_some_and(|group| group.iter().any(is_other))
         };
         let ambiguous_days = reports.iter().filter(reuses_reference).map(|report| report.day).collect();
-        Self { reports, matches, day_ranges, diverging_days, ambiguous_days }
+        let mut overlap = Self { reports, matches, day_ranges, diverging_days, ambiguous_days };
+        let (is_single_entry, has_shared_days) = (overlap.count_shared_entries() <= 1, overlap.has_shared_days());
+        for (new, &equal) in reports.iter().zip(&overlap.matches) {
+            let is_weak = |stored: &Report| {
+                let is_other_statement = compare_texts(&new.statement_id, &stored.statement_id) == Some(false);
+                new.digest != stored.digest
+                    && (overlap.is_entry_number(new) || is_other_statement && is_single_entry)
+                    && !(has_shared_days || overlap.has_range_evidence(new, stored))
+            };
+            let similar = by_reference.get(&get_reference_key(new)).filter(|_| equal.is_none());
+            if new.has_bank_reference()
+                && equal.iter().chain(similar.into_iter().flatten()).any(|stored| is_weak(stored))
+            {
+                overlap.ambiguous_days.insert(new.day);
+            }
+        }
+        overlap
+    }
+
+    fn count_shared_entries(&self) -> usize {
+        self.matches.iter().flatten().filter(|stored| stored.kind != ReportKind::Item).count()
+    }
+
+    /// Two files that follow each other share at most one day.
+    fn has_shared_days(&self) -> bool {
+        let mut days = self.matches.iter().flatten().map(|stored| stored.day);
+        days.next().is_some_and(|first_day| days.any(|day| day != first_day))
+    }
+
+    /// Returns whether one of the two statements has the whole day, or both have balances. If equal movements are merged
+    /// although both files have balances, the balances show a difference.
+    fn has_range_evidence(&self, new: &Report, stored: &Report) -> bool {
+        self.covers_day(new) || self.covers_day(stored) || new.opening_minor.is_some() && stored.opening_minor.is_some()
+    }
+
+    /// Returns whether the references of `report` may only count the entries of its file.
+    pub fn is_entry_number(&self, report: &Report) -> bool {
+        let is_number =
+            |text: &str| text.is_empty() || text.parse().is_ok_and(|number: usize| number <= self.reports.len());
+        report.source != LIST_SOURCE
+            && report.has_bank_reference()
+            && is_number(&report.bank_reference)
+            && is_number(&report.entry_reference)
     }
 
     /// Returns whether the bank's references prove nothing about `report`.
@@ -80,16 +122,13 @@ impl<'a> Overlap<'a> {
 
     /// Returns the transaction of each report that is proven to repeat one.
     pub fn list_known_ids(&self) -> Vec<Option<&'a str>> {
-        // Two files that follow each other share at most one day.
-        let shared_day_count = HashSet::<_>::from_iter(self.matches.iter().flatten().map(|stored| stored.day)).len();
+        let has_shared_days = self.has_shared_days();
         let is_proven = |new: &Report, stored: &Report| {
             let has_reference = (new.has_bank_reference() || !new.uetr.is_empty()) && !self.has_reused_references(new);
-            let are_days_shared = shared_day_count > 1 || self.covers_day(new) || self.covers_day(stored);
-            // If equal movements are merged although both files have balances, the balances show a difference.
-            let have_balances = new.opening_minor.is_some() && stored.opening_minor.is_some();
+            let is_covered = has_shared_days || self.has_range_evidence(new, stored);
             new.digest == stored.digest
                 || !new.is_consecutive_with(stored)
-                    && (has_reference || (are_days_shared || have_balances) && !self.diverging_days.contains(&new.day))
+                    && (has_reference || is_covered && !self.diverging_days.contains(&new.day))
         };
         let pairs = self.reports.iter().zip(&self.matches);
         pairs.map(|(new, stored)| Some(&*stored.filter(|stored| is_proven(new, stored))?.transaction_id)).collect()

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::is_country_code;
 use super::transfers::FILE_ID_PREFIX;
-use super::{AccountHolder, BankAccount, BankAccounts, BankTransactions, BankingError};
+use super::{
+    AccountHolder, BankAccount, BankAccounts, BankTransactionRow, BankTransactions, BankingError, TransferState,
+    Transfers,
+};
 use crate::{Account, HostStatements, Members, Paged, Payable, PayableKind, Payouts, Prices, Result, Treasury};
 
 const PAYMENT_FILES_SQL: &str = "SELECT file_id, time, transfer_count, total_minor, sum(state = 'written') AS written_count,
@@ -137,7 +140,8 @@ impl<'a> PaymentFiles<'a> {
             }
             PayableKind::Return => {
                 let transaction = transactions.get_transaction(reference)?;
-                let sql = "SELECT destination FROM bank_transfers WHERE return_id = ? OR end_to_end_id = ?";
+                let sql = "SELECT destination FROM bank_transfers WHERE return_id = ?1 OR end_to_end_id = ?2
+                           ORDER BY return_id IS NOT ?1";
                 match self.treasury.find_row::<String>(sql, (reference, &transaction.order_id))? {
                     Some(json) => serde_json::from_str(&json)?,
                     None => Destination { name: transaction.name, holder: None, payer_iban: Some(transaction.iban) },
@@ -200,12 +204,29 @@ impl<'a> PaymentFiles<'a> {
         Ok(transfers)
     }
 
+    /// Returns a waiting debit that may have paid a rejected transfer, which a new file would pay again.
+    fn find_unsettled_debit(self) -> Result<Option<String>> {
+        let transfers = Transfers::new(self.treasury);
+        let sql = "SELECT * FROM bank_transactions INDEXED BY waiting_transactions
+                   WHERE state IN ('unmatched', 'doubtful') AND amount_minor < 0";
+        for debit in self.treasury.query_rows::<BankTransactionRow>(sql, [])? {
+            let mut is_unsettled = transfers
+                .list_transfers(&debit.order_id)?
+                .iter()
+                .any(|transfer| transfer.state == TransferState::Rejected);
+            for transfer in transfers.list_debited_transfers(&debit)? {
+                is_unsettled |= transfers.is_payable_again(&transfer)?;
+            }
+            if is_unsettled {
+                return Ok(Some(debit.id));
+            }
+        }
+        Ok(None)
+    }
+
     /// Stores a pain.001 file with all payable transfers, which are then written.
     pub fn create_file(self, execution_date: Date, time: i64) -> Result<PaymentFile> {
-        let sql = "SELECT id FROM bank_transactions INDEXED BY waiting_transactions
-                   WHERE state IN ('unmatched', 'doubtful') AND amount_minor < 0 AND order_id != ''
-                   AND (SELECT max(state = 'rejected') FROM bank_transfers WHERE order_id IN (file_id, end_to_end_id))";
-        if let Some(id) = self.treasury.find_row(sql, [])? {
+        if let Some(id) = self.find_unsettled_debit()? {
             return Err(BankingError::UnsettledDebit(id).into());
         }
         let debtor = Some(HostStatements::new(self.treasury).get_organization()?)

@@ -1,12 +1,14 @@
 //! What each statement has said about a transaction.
 
+use std::collections::BTreeSet;
+
 use cowbridge_bank::{STATEMENT_SOURCE, compute_digest};
 use rusqlite::params;
 use serde::Deserialize;
 use strum::IntoStaticStr;
 
-use super::BankTransactionRow;
 use super::transactions::convert_to_booking_time;
+use super::{BankTransactionRow, BankTransactions};
 use crate::{DAY_S, Result, Treasury};
 
 /// The source of the rows of `import-payments`.
@@ -58,6 +60,31 @@ pub(super) struct Report {
     /// Whether its statement has no entry of an earlier day, and none of a later one.
     pub is_on_first_day: bool,
     pub is_on_last_day: bool,
+    /// The bank's ID of its statement, if each of that source's statements has entries of its own.
+    pub statement_id: String,
+    /// Whether it is from before schema version 4, when a time with an offset gave the day in UTC.
+    pub has_utc_date: bool,
+    /// The day that a new report would have had then, if that differs. It is not stored, nor are the following.
+    #[serde(default)]
+    pub utc_day: Option<i64>,
+    /// The message of a new report, or of a stored report's transaction, in the form of `name`.
+    #[serde(default)]
+    pub text: String,
+    /// The member who has its transaction. Empty if a clerk has taken it from a member and given it to none.
+    #[serde(default)]
+    pub booked_member: Option<String>,
+    /// It stands for what a clerk has not split off a transaction.
+    #[serde(default)]
+    pub is_remainder: bool,
+}
+
+const REPORTS_SQL: &str = "SELECT bank_reports.*, text,
+    CASE WHEN state IN ('credited', 'refunded', 'reversed') THEN member_id WHEN is_manual THEN '' END AS booked_member
+    FROM bank_reports CROSS JOIN bank_transactions ON id = transaction_id";
+
+/// Returns the words of `text` as they are in the `name` of a report.
+fn normalize_name(text: &str) -> String {
+    normalize_words(text).replace("ae", "a").replace("oe", "o").replace("ue", "u")
 }
 
 fn normalize_words(text: &str) -> String {
@@ -82,10 +109,16 @@ impl Report {
             iban: if row.iban.parse::<cowbridge_bank::Iban>().is_ok() { row.iban.clone() } else { String::new() },
             reference: cowbridge_bank::normalize_bank_reference(&row.reference),
             members: row.referenced_members.clone(),
-            name: normalize_words(&row.name).replace("ae", "a").replace("oe", "o").replace("ue", "u"),
+            name: normalize_name(&row.name),
+            text: normalize_name(&row.text),
             text_digest: if text.is_empty() { text } else { compute_digest(text.as_bytes()) },
             ..Self::default()
         }
+    }
+
+    /// Returns whether a clerk has overruled the members whom it names.
+    pub fn is_reassigned(&self) -> bool {
+        !self.members.is_empty() && self.booked_member.as_ref().is_some_and(|member| *member != self.members)
     }
 
     pub fn has_bank_reference(&self) -> bool {
@@ -124,11 +157,53 @@ impl<'a> Reports<'a> {
     /// Returns the stored reports whose dates allow that they describe one of `reports`.
     pub fn list_nearby(self, reports: &[Report]) -> Result<Vec<Report>> {
         let days = (reports.iter().map(Report::get_earliest_day).min(), reports.iter().map(|report| report.day).max());
-        self.treasury.query_rows(
-            "SELECT * FROM bank_reports WHERE is_dated = 1 AND day BETWEEN ?1 AND ?2 + ?3
-             UNION ALL SELECT * FROM bank_reports WHERE is_dated = 0 AND day BETWEEN ?1 AND ?2 + ?4",
+        let mut stored: Vec<Report> = self.treasury.query_rows(
+            &format!(
+                "{REPORTS_SQL} WHERE is_dated = 1 AND day BETWEEN ?1 AND ?2 + ?3
+                 UNION ALL {REPORTS_SQL} WHERE is_dated = 0 AND day BETWEEN ?1 AND ?2 + ?4"
+            ),
             (days.0, days.1, MAX_DATE_DISTANCE_DAYS, MAX_UNDATED_AGE_DAYS),
-        )
+        )?;
+        stored.iter_mut().for_each(|report| report.text = normalize_name(&report.text));
+        let mut split_ids = BTreeSet::new();
+        for part in stored.iter().filter(|report| report.source == CLERK_SOURCE) {
+            split_ids.insert(BankTransactions::new(self.treasury).get_transaction(&part.origin_id)?.entry_id);
+        }
+        for id in split_ids {
+            let row = BankTransactions::new(self.treasury).get_transaction(&id)?;
+            let (source, members) = (CLERK_SOURCE.into(), String::new());
+            let report = Report::new(&row, &id, ReportKind::Item);
+            stored.push(Report { transaction_id: id, source, members, is_remainder: true, ..report });
+        }
+        Ok(stored)
+    }
+
+    /// Returns the rows of lists with the member, the amount and the payer's reference of `report`, newest first.
+    pub fn list_rows_with_text(self, report: &Report) -> Result<Vec<Report>> {
+        let sql = format!(
+            "{REPORTS_SQL} WHERE bank_reports.source = 'list' AND members = ? AND text_digest = ?
+             AND bank_reports.amount_minor = ? AND state != 'void' ORDER BY day DESC"
+        );
+        self.treasury.query_rows(&sql, (&report.members, &report.text_digest, report.amount_minor))
+    }
+
+    /// Returns the day of the latest row of a list with the identifier of `report`.
+    pub fn find_last_listed_day(self, report: &Report) -> Result<Option<i64>> {
+        let sql =
+            "SELECT day FROM bank_reports WHERE source = 'list' AND bank_reference = ? ORDER BY +day DESC LIMIT 1";
+        self.treasury.find_row(sql, [&report.bank_reference])
+    }
+
+    /// Returns whether a list has reported the transaction `id` with another identifier than `match_key`.
+    pub fn has_other_listed_id(self, id: &str, match_key: &str) -> Result<bool> {
+        let sql =
+            "SELECT count(*) > 0 FROM bank_reports WHERE transaction_id = ? AND source = ? AND bank_reference != ?";
+        self.treasury.query_row(sql, (id, LIST_SOURCE, match_key))
+    }
+
+    pub fn set_listed_member(self, id: &str, report: &Report) -> Result<()> {
+        let sql = "UPDATE bank_reports SET members = ? WHERE transaction_id = ? AND source = 'list'";
+        self.treasury.execute(sql, (&report.members, id)).map(drop)
     }
 
     /// Returns false if this statement has reported the transaction before.
@@ -154,9 +229,11 @@ impl<'a> Reports<'a> {
             report.opening_minor,
             report.closing_minor,
             report.is_on_first_day,
-            report.is_on_last_day
+            report.is_on_last_day,
+            report.statement_id
         ];
-        let sql = "INSERT INTO bank_reports SELECT ?1, ?1, ?2, ?3, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?
+        let sql =
+            "INSERT INTO bank_reports SELECT ?1, ?1, ?2, ?3, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0
                    WHERE NOT EXISTS (SELECT 1 FROM bank_reports WHERE transaction_id = ?1 AND digest = ?3)";
         Ok(self.treasury.execute(sql, values)? > 0)
     }
@@ -177,7 +254,7 @@ impl<'a> Reports<'a> {
     /// Returns the transaction that has it, and whether a list has named the same member for it.
     pub fn find_listed_transaction(self, report: &Report) -> Result<Option<(String, bool)>> {
         let sql = "SELECT transaction_id, members = ? AS is_same FROM bank_reports
-                   WHERE source = 'list' AND bank_reference = ? ORDER BY is_same DESC";
+                   WHERE source = 'list' AND bank_reference = ? ORDER BY is_same DESC, rowid";
         self.treasury.find_row(sql, (&report.members, &report.bank_reference))
     }
 

@@ -7,6 +7,7 @@ use super::bookings::Bookings;
 use super::identity::{Identity, identify_reports};
 use super::matching::Matcher;
 use super::reports::{Report, ReportKind, Reports};
+use super::transactions::convert_to_day;
 use super::{BankTransactionRow, BankTransactions, BankingError};
 use crate::{Prices, ProgressTracker, Result, Treasury};
 
@@ -88,6 +89,8 @@ impl<'a> StatementImport<'a> {
         let row = BankTransactionRow::new(transaction, &statement.source, &self.references);
         let report = Report {
             is_dated: transaction.is_dated,
+            utc_day: transaction.utc_date.map(convert_to_day),
+            statement_id: statement.id.clone(),
             bank_reference: transaction.bank_reference.clone(),
             entry_reference: transaction.entry_reference.clone(),
             uetr: transaction.uetr.clone(),
@@ -163,24 +166,36 @@ impl<'a> StatementImport<'a> {
         batch.is_batch = true;
         self.transactions.save_transaction(&batch)?;
 
-        // If a clerk has given the total to somebody, its items must not be credited as well.
-        let allocated_id =
-            [&batch].into_iter().chain(&candidates).find(|row| row.is_allocated()).map(|row| row.id.clone());
+        // If a clerk has given the total or a part of it to somebody, its items must not be credited as well.
+        let items = Vec::from_iter(items);
+        let parts = self.list_conflicting_parts(&batch, &items)?;
+        let mut allocated_id = (batch.is_allocated() || !parts.is_empty()).then(|| batch.id.clone());
+        for candidate in &candidates {
+            if allocated_id.is_none()
+                && (candidate.is_allocated() || self.transactions.has_split_parts(&candidate.id)?)
+            {
+                allocated_id = Some(candidate.id.clone());
+            }
+        }
         let (mut amounts, mut stored_minor, mut reported_minor) =
             (Vec::new(), batch.amount_minor, total.report.amount_minor);
         for mut item in items {
             item.row.entry_id.clone_from(&batch.id);
             reported_minor -= item.row.amount_minor;
-            if item.identity == Identity::New {
-                match &allocated_id {
-                    Some(id) => item.identity = Identity::Doubtful(vec![id.clone()]),
-                    None => stored_minor -= item.row.amount_minor,
-                }
+            match (&mut item.identity, &allocated_id) {
+                (Identity::New, Some(id)) => item.identity = Identity::Doubtful(vec![id.clone()]),
+                (Identity::New, None) => stored_minor -= item.row.amount_minor,
+                (Identity::Doubtful(ids), _) if !parts.is_empty() => ids.push(batch.id.clone()),
+                _ => {}
             }
             amounts.push(self.import_transaction(item)?);
         }
-        // The pages of one statement itemize different parts, and different messages itemize the same part.
-        let remainder_minor = std::cmp::min_by_key(reported_minor, stored_minor, |amount_minor| amount_minor.abs());
+        // The pages of one statement itemize different parts, and different messages itemize the same part. Beside
+        // conflicting parts, an item leaves the remainder only when a clerk separates it.
+        let remainder_minor = match parts.is_empty() {
+            true => std::cmp::min_by_key(reported_minor, stored_minor, |amount_minor| amount_minor.abs()),
+            false => stored_minor,
+        };
         let is_changed =
             !is_known || remainder_minor != batch.amount_minor && !batch.is_allocated() && batch.state != Duplicate;
         if is_changed {
@@ -192,6 +207,33 @@ impl<'a> StatementImport<'a> {
             (reported_minor != 0).then_some((reported_minor, (is_changed && remainder_minor != 0).then_some(batch.id))),
         );
         Ok(amounts)
+    }
+
+    /// Returns the parts that a clerk has split off `batch`, unless each is one of `items` and no earlier item waits.
+    fn list_conflicting_parts(
+        &self,
+        batch: &BankTransactionRow,
+        items: &[Occurrence],
+    ) -> Result<Vec<BankTransactionRow>> {
+        if !self.transactions.has_split_parts(&batch.id)? {
+            return Ok(Vec::new());
+        }
+        let (parts, earlier_items): (Vec<_>, Vec<_>) =
+            self.transactions.list_parts(&batch.id)?.into_iter().partition(BankTransactionRow::is_split_part);
+        let mut unclaimed_items = Vec::from_iter(items);
+        let is_itemized = |part: &BankTransactionRow| {
+            let is_part = |item: &&Occurrence| match &item.identity {
+                Identity::Known(id) => *id == part.id,
+                Identity::Doubtful(ids) => {
+                    ids.contains(&part.id)
+                        && part.member_id.as_ref().is_none_or(|id| *id == item.row.referenced_members)
+                }
+                _ => false,
+            };
+            unclaimed_items.iter().position(is_part).map(|index| unclaimed_items.swap_remove(index)).is_some()
+        };
+        let has_waiting_item = earlier_items.iter().any(|item| item.state == Doubtful && item.has_candidate(&batch.id));
+        Ok(if has_waiting_item || !parts.iter().all(is_itemized) { parts } else { Vec::new() })
     }
 
     /// Of two totals that may be one, the one that is less itemized waits for a clerk.

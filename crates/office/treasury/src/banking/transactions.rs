@@ -1,5 +1,7 @@
 //! One row for each movement on the bank account, however many files report it.
 
+use std::collections::BTreeSet;
+
 use cowbridge_bank::{BankTransaction, ReferenceIndex};
 use jiff::civil::{Date, date};
 use rusqlite::params;
@@ -50,7 +52,7 @@ pub struct BankTransactionRow {
     pub(super) entry_id: String,
     /// The source of its first report.
     pub(super) source: String,
-    /// Noon UTC of the booking date, which is on that date in nearly every time zone.
+    /// Noon UTC of the booking date. [`crate::localize_date`] gives the cooperative's noon.
     pub booking_time: i64,
     /// Negative for a debit. A batch keeps only the part that is not itemized.
     pub amount_minor: i64,
@@ -120,8 +122,8 @@ impl BankTransactionRow {
     /// Sets `referenced_members` and `order_id`.
     pub(super) fn resolve_references(&mut self, references: &ReferenceIndex, order_ids: &[String]) {
         let texts = [&self.reference, &self.text];
-        let member_ids = texts.iter().map(|text| references.find_members(text)).find(|ids| !ids.is_empty());
-        self.referenced_members = member_ids.unwrap_or_default().join("\n");
+        let member_ids = BTreeSet::from_iter(texts.iter().flat_map(|text| references.find_members(text)));
+        self.referenced_members = Vec::from_iter(member_ids).join("\n");
         let quoted_ids =
             texts.into_iter().chain([&self.end_to_end_id]).chain(order_ids).filter_map(|text| find_order_id(text));
         // A transfer's ID extends that of its file.
@@ -158,6 +160,15 @@ impl BankTransactionRow {
         self.source == CLERK_SOURCE && self.entry_id != self.id
     }
 
+    /// Returns whether it is not booked, and an import has found a transaction that it may repeat.
+    pub fn has_possible_original(&self) -> bool {
+        self.state == TransactionState::Doubtful && !self.candidate_ids.is_empty()
+    }
+
+    pub(super) fn has_candidate(&self, id: &str) -> bool {
+        self.candidate_ids.split(' ').any(|candidate_id| candidate_id == id)
+    }
+
     /// Returns whether a member's or a payee's money depends on it.
     pub(super) fn is_allocated(&self) -> bool {
         use TransactionState::{Chargeback, Credited, Refunded, Returned, Reversed};
@@ -192,6 +203,18 @@ impl<'a> BankTransactions<'a> {
 
     pub fn get_transaction(self, id: &str) -> Result<BankTransactionRow> {
         Ok(self.find_transaction(id)?.ok_or_else(|| BankingError::UnknownTransaction(id.into()))?)
+    }
+
+    /// Returns the parts that a clerk has split off the transaction `id`, and the other transactions of that batch.
+    pub(super) fn list_parts(self, id: &str) -> Result<Vec<BankTransactionRow>> {
+        let sql = "SELECT * FROM bank_transactions WHERE entry_id = ?1 AND id != ?1 AND state != 'duplicate'";
+        self.treasury.query_rows(sql, [id])
+    }
+
+    pub(super) fn has_split_parts(self, id: &str) -> Result<bool> {
+        let sql = "SELECT count(*) > 0 FROM bank_transactions
+                   WHERE entry_id = ?1 AND id != ?1 AND source = ?2 AND state != 'duplicate'";
+        self.treasury.query_row(sql, (id, CLERK_SOURCE))
     }
 
     /// Follows merges to the transaction that counts.

@@ -44,7 +44,8 @@ pub struct Transfer {
     pub reason: Option<String>,
 }
 
-/// Returns the first ID of a payment file or transfer in `text`, such as `COWB3-20270131120000-17`.
+/// Returns the first ID of a payment file or transfer in `text`, such as `COWB3-20270131120000-17`. If the
+/// transfer's number may go on after a line break, it returns the ID of the file.
 pub(super) fn find_order_id(text: &str) -> Option<String> {
     let text = text.to_uppercase();
     let parse_id = |suffix: &str| {
@@ -54,11 +55,21 @@ pub(super) fn find_order_id(text: &str) -> Option<String> {
         let file_number = String::from_iter(unwrapped.by_ref().take_while(char::is_ascii_digit));
         let time = String::from_iter(unwrapped.take(FILE_TIME_LENGTH).filter(char::is_ascii_digit));
         let rest = characters.as_str().strip_prefix('-').unwrap_or_default();
-        let transfer_number = String::from_iter(rest.chars().take_while(char::is_ascii_digit));
+        let mut transfer_number = String::from_iter(rest.chars().take_while(char::is_ascii_digit));
+        if rest[transfer_number.len()..].trim_start().starts_with(|character: char| character.is_ascii_digit()) {
+            transfer_number.clear();
+        }
         let id = format!("{FILE_ID_PREFIX}{file_number}-{time}-{transfer_number}");
         (!file_number.is_empty() && time.len() == FILE_TIME_LENGTH).then(|| id.trim_end_matches('-').to_owned())
     };
     text.split(FILE_ID_PREFIX).skip(1).find_map(parse_id)
+}
+
+/// Removes the transfers that fail `is_match`, unless all do.
+fn narrow_transfers(transfers: &mut Vec<Transfer>, is_match: impl Fn(&Transfer) -> bool) {
+    if transfers.iter().any(&is_match) {
+        transfers.retain(is_match);
+    }
 }
 
 fn sum_amounts(transfers: &[Transfer]) -> i64 {
@@ -91,7 +102,8 @@ impl<'a> Transfers<'a> {
         is_eligible: impl Fn(&Transfer) -> bool,
     ) -> Result<Vec<Transfer>> {
         let mut transfers = self.list_transfers(order_id)?;
-        let state = transfers.first().ok_or_else(|| BankingError::UnknownPaymentFile(order_id.into()))?.state.into();
+        let transfer = transfers.iter().min_by_key(|transfer| transfer.state == Rejected);
+        let state = transfer.ok_or_else(|| BankingError::UnknownPaymentFile(order_id.into()))?.state.into();
         transfers.retain(is_eligible);
         if transfers.is_empty() {
             return Err(BankingError::InvalidTransferState { order_id: order_id.into(), state, action }.into());
@@ -101,9 +113,9 @@ impl<'a> Transfers<'a> {
 
     /// Books the written transfers of an order as executed, before a statement shows it. Returns their sum.
     pub fn confirm_order(self, order_id: &str, time: i64) -> Result<i64> {
-        let is_written = |transfer: &Transfer| transfer.state == Written;
-        // With nothing else to confirm, it undoes a rejection.
-        let state = if self.list_transfers(order_id)?.iter().any(is_written) { Written } else { Rejected };
+        // It undoes a rejection only if the order is nothing but that: one transfer, or a file that was refused whole.
+        let is_rejected = self.list_transfers(order_id)?.iter().all(|transfer| transfer.state == Rejected);
+        let state = if is_rejected { Rejected } else { Written };
         let transfers = self.select_transfers(order_id, "confirmed", |transfer| transfer.state == state)?;
         self.execute_transfers(&transfers, None, time).map(|_| sum_amounts(&transfers))
     }
@@ -137,6 +149,19 @@ impl<'a> Transfers<'a> {
     fn list_payable_ids(self, transfer: &Transfer) -> Result<Vec<i64>> {
         self.treasury
             .query_rows("SELECT payable FROM transfer_payables WHERE end_to_end_id = ?", [&transfer.end_to_end_id])
+    }
+
+    /// Returns whether `transfer` was rejected, and nothing else has paid its amounts since.
+    pub(super) fn is_payable_again(self, transfer: &Transfer) -> Result<bool> {
+        let sql =
+            "SELECT count(file_id) = 0 FROM transfer_payables JOIN payables ON id = payable WHERE end_to_end_id = ?";
+        Ok(transfer.state == Rejected && self.treasury.query_row(sql, [&transfer.end_to_end_id])?)
+    }
+
+    /// Returns whether the end-to-end ID of `debit` is a reference of `Payouts::mark_paid`.
+    pub(super) fn is_paid_by_hand(self, debit: &BankTransactionRow) -> Result<bool> {
+        let sql = "SELECT count(*) > 0 FROM payables WHERE file_id = nullif(?, '') COLLATE NOCASE";
+        Ok(debit.order_id.is_empty() && self.treasury.query_row(sql, [&debit.end_to_end_id])?)
     }
 
     fn post_execution(self, transfer: &Transfer, kind: &str, sign: i64, time: i64) -> Result<()> {
@@ -216,19 +241,46 @@ impl<'a> Transfers<'a> {
                 &format!("{TRANSFERS_SQL} WHERE amount_minor = ? AND iban = ? AND time >= ? ORDER BY time DESC"),
                 (credit.amount_minor + credit.charges_minor, &credit.iban, credit.booking_time - MAX_UNQUOTED_AGE_S),
             )?,
-            order_id => self.list_transfers(order_id)?,
+            _ => self.list_quoted_transfers(credit)?,
         };
         transfers.retain(|transfer| match transfer.state {
             Returned => transfer.return_id.as_ref() == Some(&credit.id),
             state => state != Rejected && credit.amount_minor <= transfer.amount_minor,
         });
-        if transfers.len() > 1 && !credit.order_id.is_empty() {
-            transfers.retain(|transfer| {
-                transfer.amount_minor == credit.amount_minor && ["", &transfer.iban].contains(&&*credit.iban)
-            });
+        if !credit.order_id.is_empty() {
+            narrow_transfers(&mut transfers, |transfer| transfer.state == Returned);
             transfers.truncate(usize::from(transfers.len() == 1));
         }
         Ok(transfers.into_iter().min_by_key(|transfer| transfer.state != Returned))
+    }
+
+    /// Returns the transfers that `credit` may return, given the order that it quotes. A message may have lost the last
+    /// digits of an ID, so the account and the amount must not point to a transfer whose ID is longer.
+    fn list_quoted_transfers(self, credit: &BankTransactionRow) -> Result<Vec<Transfer>> {
+        let quoted = self.list_transfers(&credit.order_id)?;
+        let is_quoted = |transfer: &Transfer| transfer.end_to_end_id == credit.order_id;
+        let Some(first) = quoted.first() else { return Ok(quoted) };
+        if is_quoted(first) && credit.end_to_end_id.eq_ignore_ascii_case(&credit.order_id) {
+            return Ok(quoted);
+        }
+        let mut transfers = self.list_transfers(&first.file_id)?;
+        transfers.retain(|transfer| transfer.end_to_end_id.starts_with(&credit.order_id));
+        let has_account = |transfer: &Transfer| transfer.iban == credit.iban;
+        let has_amount =
+            |transfer: &Transfer| [0, credit.charges_minor].contains(&(transfer.amount_minor - credit.amount_minor));
+        narrow_transfers(&mut transfers, has_account);
+        if transfers.iter().any(is_quoted) {
+            narrow_transfers(&mut transfers, has_amount);
+            transfers.retain(is_quoted);
+            return Ok(transfers);
+        }
+        let text = String::from_iter(credit.text.to_uppercase().split_whitespace());
+        narrow_transfers(&mut transfers, |transfer| text.contains(&transfer.end_to_end_id));
+        narrow_transfers(&mut transfers, has_amount);
+        let is_single = transfers.len() == 1;
+        transfers
+            .retain(|transfer| has_account(transfer) || credit.iban.is_empty() && is_single || has_amount(transfer));
+        Ok(transfers)
     }
 
     /// Returns the transfers without a debit whose sum is the amount of `debit`: one transfer, or the rest of one file.

@@ -32,7 +32,7 @@ pub struct ImportSummary {
     /// New or updated.
     pub changed_count: usize,
     pub unchanged_count: usize,
-    /// For payments: the new rows that may repeat a bank transaction, and wait for a clerk.
+    /// For payments: the rows that may or may not repeat a stored payment, and wait for a clerk.
     pub doubtful_count: usize,
     /// For payments: the sum of all rows, and of the new ones.
     pub total_minor: Option<i64>,

@@ -62,7 +62,7 @@ impl<'a> HeldPayments<'a> {
             let driver = Members::new(self.treasury).get_member(&member)?.driver;
             if let Some(reason) = self.find_reason(&hold, &payment, driver, false)? {
                 let record = self.find_candidate(&hold, &payment, driver)?.map(|(_, record)| record);
-                let Payment { reference, time, amount_wh, .. } = payment;
+                let (time, Payment { reference, amount_wh, .. }) = (payment.get_instant(), payment);
                 rows.push(HeldPayment { member, reference, time, amount_wh, reason, record });
             }
         }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
 use crate::accounting::credit::DriverCredit;
+use crate::accounting::payments::INSTANT_SQL;
 use crate::banking::BankAccounts;
 use crate::{
     Credits, ForgivenDebt, ForgivenDebts, HeldPayments, HostStatements, Members, Prices, Result, Tariff, Treasury,
@@ -221,12 +222,12 @@ impl<'a> MemberAccounts<'a> {
 
     fn list_member_payments(self, driver: DriverId) -> Result<Vec<MemberPayment>> {
         self.treasury.query_rows(
-            "SELECT time, kind = 'make_good' AS isGift, iif(kind = 'bank', amount_minor, value_minor) AS amountMinor,
+            &format!("SELECT {INSTANT_SQL} AS time, kind = 'make_good' AS isGift, iif(kind = 'bank', amount_minor, value_minor) AS amountMinor,
                     iif(kind = 'bank', amount_minor - value_minor, 0) AS repaidMinor,
                     coalesce((SELECT amount_wh FROM grants WHERE record = payments.record), amount_wh) AS amountWh,
                     coalesce(void_kind, iif(record IS NULL AND amount_wh > 0, 'uncollected', 'collected')) AS state
              FROM payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1) OR driver = ?1
-             ORDER BY id DESC",
+             ORDER BY id DESC"),
             [driver],
         )
     }

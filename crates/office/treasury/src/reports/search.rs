@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::payments::INSTANT_SQL;
 use crate::banking::{BankTransactionRow, BankTransactions};
 use crate::parties::members::MEMBERS_SQL;
 use crate::{MemberRow, Members, PAGE_SIZE, Paged, Prices, Result, Treasury};
@@ -160,7 +161,8 @@ impl<'a> Searcher<'a> {
         // Without an amount, the index of the references suffices.
         let condition = if amount_minor.is_some() { "OR amount_minor = ?2" } else { "AND ?2 IS NULL" };
         let sql = format!(
-            "SELECT *, coalesce(member_id, '#' || driver) AS member FROM payments
+            "SELECT reference, {INSTANT_SQL} AS time, amount_minor, amount_wh, void_kind,
+                    coalesce(member_id, '#' || driver) AS member FROM payments
              WHERE (match_key = ?1 {condition}) AND match_key NOT IN (SELECT id FROM bank_transactions)
              ORDER BY match_key != ?1, id DESC LIMIT {PAGE_SIZE}"
         );

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::{DriverId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::payments::INSTANT_SQL;
 use crate::{
     Currency, ForgivenDebt, ForgivenDebts, HostStatements, MemberRow, Members, Organization, Periods, Prices, Result,
     Status, Totals, Treasury, TreasuryError,
@@ -216,13 +217,13 @@ impl<'a> Statements<'a> {
 
     fn list_payment_rows(self, member: &MemberRow, first_period: u32, last_period: u32) -> Result<Vec<PaymentRow>> {
         self.treasury.query_rows(
-            "SELECT reference, kind, time, amount_minor, reason,
+            &format!("SELECT reference, kind, {INSTANT_SQL} AS time, amount_minor, reason,
                     coalesce((SELECT amount_wh FROM grants WHERE record = payments.record AND collect_period <= ?2), amount_wh)
                         AS amount_wh,
                     CASE WHEN void_period <= ?2 THEN void_kind WHEN collect_period <= ?2 THEN 'collected'
                          WHEN amount_wh = 0 THEN 'repaid a debt' ELSE 'uncollected' END AS state
              FROM payments WHERE (member_id = ?3 OR driver = ?4) AND (+period BETWEEN ?1 AND ?2 OR +void_period = ?1)
-             ORDER BY time, reference, id",
+             ORDER BY time, reference, id"),
             (first_period, last_period, &member.member_id, member.driver),
         )
     }

@@ -1,0 +1,149 @@
+//! Finds the cell that marks a CSV row as a debit, as not booked or as another currency, in the columns that an import
+//! does not read.
+//!
+//! A column whose title promises a direction, a status or a currency must confirm the credit, so an unknown value in it
+//! is an error. Any other column must not have a known marker. All lists are in upper-case ASCII.
+
+use cowbridge_tables::{Cell, Row, is_known_currency, matches_currency};
+
+const DIRECTION_TITLES: &str = "DIRECTION CDTDBTIND CREDITDEBIT DEBITCREDIT CREDITDEBITINDICATOR DEBITCREDITINDICATOR \
+    CREDITORDEBIT DEBITORCREDIT CRDR DRCR CRDB DBCR DC CD INOUT SOLLHABEN HABENSOLL SH SOLLHABENKENNZEICHEN SHKENNZEICHEN \
+    SHKZ RICHTUNG GUTSCHRIFTBELASTUNG BELASTUNGGUTSCHRIFT SENS DAREAVERE SEGNO AFBIJ";
+const CREDIT_WORDS: &str = "CRDT CREDIT CR C IN INCOMING INBOUND GUTSCHRIFT HABEN H EINGANG AVERE ACCREDITO BIJ";
+const DEBIT_WORDS: &str = "DBIT DEBIT DEBITED OUTGOING OUTBOUND WITHDRAWAL CHARGEBACK SOLL BELASTUNG LASTSCHRIFT \
+    RUCKLASTSCHRIFT RUECKLASTSCHRIFT ABBUCHUNG AUSGANG ZAHLUNGSAUSGANG AUSZAHLUNG PRELEVEMENT ADDEBITO";
+/// Each marks a debit only as a whole cell.
+const DEBIT_CODES: &str = "S D DR DB DBT OUT AF DARE";
+
+const STATUS_TITLES: &str = "STS STATE STATO ETAT STATUT ZUSTAND";
+const BOOKED_WORDS: &str = "BOOKED BOOK COMPLETED COMPLETE SETTLED PAID POSTED CLEARED SUCCESS SUCCESSFUL SUCCEEDED OK \
+    EXECUTED RECEIVED CREDITED RECONCILED GEBUCHT VERBUCHT AUSGEFUHRT AUSGEFUEHRT ABGESCHLOSSEN BEZAHLT COMPTABILISE \
+    EXECUTE TERMINE CONTABILIZZATO ESEGUITO";
+const UNBOOKED_WORDS: &str = "PDNG PENDING UNBOOKED UNPAID SCHEDULED PROCESSING FAILED REJECTED RJCT DECLINED DENIED \
+    CANCELLED CANCELED REVERSED REVERTED RETURNED REFUNDED VOID VOIDED EXPIRED VORGEMERKT VORMERKUNG AUSSTEHEND PENDENT \
+    PROVISORISCH RESERVIERT STORNIERT STORNO ABGELEHNT FEHLGESCHLAGEN ATTENTE ANNULE REJETE REFUSE SOSPESO ANNULLATO \
+    RIFIUTATO STORNATO";
+const NEGATIONS: &str = "NOT NO NON NICHT PAS PARTIALLY PARTLY TEILWEISE";
+const TRUE_VALUES: &str = "TRUE YES Y X JA J OUI SI WAHR";
+const FALSE_VALUES: &str = "FALSE NO N NEIN NON FALSCH";
+
+const CURRENCY_TITLES: &str = "CURRENCY CURRENCYCODE CCY CUR CURR WAHRUNG WAEHRUNG WHRG WHG DEVISE MONNAIE DIVISA";
+/// Parts of the titles of the currency that the payer sent, before the bank converted it.
+const FOREIGN_TITLE_PARTS: &str = "ORIG FOREIGN FREMD URSPR INSTRUCTED SOURCE";
+/// Parts of the titles of columns that people fill in, where a word may have any meaning.
+const FREE_TEXT_TITLE_PARTS: &str = "NAME PAYER TITLE TITEL ANREDE SALUTATION INITIAL COUNTRY LAND AUFTRAGGEBER \
+    BEGUNSTIGT BEGUENSTIGT MESSAGE MITTEILUNG VERWENDUNGSZWECK";
+/// A longer cell is a sentence.
+const MAX_MARKER_WORD_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum RowMarker {
+    Direction,
+    Status,
+    Currency,
+}
+
+fn is_listed(list: &str, word: &str) -> bool {
+    list.split(' ').any(|listed| listed == word)
+}
+
+fn split_words(text: &str) -> Vec<String> {
+    let text = deunicode::deunicode(text).to_uppercase();
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric()).filter(|word| !word.is_empty());
+    words.map(str::to_owned).collect()
+}
+
+/// What a column's title promises.
+struct ColumnKind {
+    marker: Option<RowMarker>,
+    /// For a title such as `Pending` or `Booked`, the values that mark the row as not booked.
+    unbooked_values: &'static str,
+    is_free_text: bool,
+    is_foreign: bool,
+    /// `State` is also a part of an address.
+    may_be_region: bool,
+}
+
+impl ColumnKind {
+    fn new(title: &str) -> Self {
+        let name = split_words(title).concat();
+        let has_part = |parts: &str| parts.split(' ').any(|part| name.contains(part));
+        let is_status = is_listed(STATUS_TITLES, &name) || name.ends_with("STATUS") && !has_part("MEMBER MITGLIED");
+        let markers = [
+            (RowMarker::Direction, is_listed(DIRECTION_TITLES, &name) || title == "+/-"),
+            (RowMarker::Status, is_status),
+            (RowMarker::Currency, is_listed(CURRENCY_TITLES, &name)),
+        ];
+        let flag = name.strip_prefix("IS").unwrap_or(&name);
+        Self {
+            marker: markers.into_iter().find_map(|(marker, applies)| applies.then_some(marker)),
+            unbooked_values: match flag {
+                _ if is_listed(UNBOOKED_WORDS, flag) => TRUE_VALUES,
+                _ if is_listed(BOOKED_WORDS, flag) => FALSE_VALUES,
+                _ => "",
+            },
+            is_free_text: has_part(FREE_TEXT_TITLE_PARTS),
+            is_foreign: has_part(FOREIGN_TITLE_PARTS),
+            may_be_region: name == "STATE",
+        }
+    }
+}
+
+/// Returns whether the column `title` states the direction, the status or the currency of each row.
+pub fn is_marker_title(title: &str) -> bool {
+    ColumnKind::new(title).marker.is_some()
+}
+
+/// Checks the credits of one file.
+pub struct MarkerFinder<'a> {
+    currency_code: &'a str,
+    /// Whether the file marks its debits in a column that is read, so that `Debit card refund` is a credit.
+    has_known_directions: bool,
+    /// The index of each unread column, with its kind.
+    columns: Vec<(usize, ColumnKind)>,
+}
+
+impl<'a> MarkerFinder<'a> {
+    /// `unread_columns` has the index and the title of each column to check.
+    pub fn new(unread_columns: &[(usize, &str)], currency_code: &'a str, has_known_directions: bool) -> Self {
+        let columns = unread_columns.iter().map(|&(index, title)| (index, ColumnKind::new(title))).collect();
+        Self { currency_code, has_known_directions, columns }
+    }
+
+    /// Returns the first cell that contradicts a booked credit in the currency of the books.
+    pub fn find_marker<'row>(&self, row: &'row Row<'row>) -> Option<(Cell<'row>, RowMarker)> {
+        self.columns.iter().find_map(|(index, kind)| {
+            let cell = row.get_cell_at(*index);
+            Some((cell, self.classify_value(kind, cell.get_text().ok().filter(|text| !text.is_empty())?)?))
+        })
+    }
+
+    fn classify_value(&self, column: &ColumnKind, text: &str) -> Option<RowMarker> {
+        let words = split_words(text);
+        let (code, has_word) = (words.concat(), |list| words.iter().any(|word| is_listed(list, word)));
+        let is_other_currency = !matches_currency(text, self.currency_code);
+        if let Some(marker) = column.marker {
+            let is_confirmed = match marker {
+                RowMarker::Direction => text == "+" || is_listed(CREDIT_WORDS, &code),
+                RowMarker::Status if column.may_be_region && code.len() == 2 => true,
+                RowMarker::Status => has_word(BOOKED_WORDS) && !has_word(UNBOOKED_WORDS) && !has_word(NEGATIONS),
+                RowMarker::Currency => !is_other_currency,
+            };
+            return (!is_confirmed).then_some(marker);
+        }
+        if column.is_free_text || code.is_empty() && !is_known_currency(text) {
+            return None;
+        }
+        let is_phrase = words.len() <= MAX_MARKER_WORD_COUNT;
+        let is_unbooked = has_word(UNBOOKED_WORDS) || has_word(BOOKED_WORDS) && has_word(NEGATIONS);
+        let may_be_debit = is_phrase && has_word(DEBIT_WORDS) || is_listed(DEBIT_CODES, &code);
+        if is_other_currency && is_known_currency(text) {
+            (!column.is_foreign).then_some(RowMarker::Currency)
+        } else if is_phrase && is_unbooked || is_listed(column.unbooked_values, &code) {
+            Some(RowMarker::Status)
+        } else {
+            (is_listed(DEBIT_WORDS, &code) || may_be_debit && !self.has_known_directions)
+                .then_some(RowMarker::Direction)
+        }
+    }
+}

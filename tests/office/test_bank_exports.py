@@ -1,0 +1,97 @@
+"""CSV exports as banks write them: every row is booked rightly, or reported."""
+
+import pytest
+from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, HOST_IBAN, format_reference
+from bank_office import get_uncollected_minor, import_file, save_mapping
+from cooperative import Cooperative
+
+pytest_plugins = ["office_fixtures"]
+
+REFERENCE = format_reference("M1")
+MARKERS = [
+    ("Soll/Haben", "S"),
+    ("Soll/Haben", "?"),
+    ("", "S"),
+    ("Type", "DR"),
+    ("Art", "Lastschrift"),
+    ("Art", "SEPA-Lastschrift"),
+    ("State", "REVERTED"),
+    ("State", "Canceled"),
+    ("Buchungsstatus", "in Arbeit"),
+    ("Info", "Umsatz vorgemerkt"),
+    ("Info", "nicht gebucht"),
+    ("Pending", "true"),
+    ("Waehrung", "EUR"),
+    ("Whrg.", "EUR"),
+    ("Unit", "€"),
+]
+CONFIRMATIONS = [
+    ("Soll/Haben", "H"),
+    ("Info", "Umsatz gebucht"),
+    ("State", "COMPLETED"),
+    ("State", "GR"),
+    ("Whrg.", "Fr."),
+    ("Original currency", "EUR"),
+    ("Title", "Dr."),
+]
+
+
+def get_import_error(cooperative: Cooperative, text: str) -> str:
+    return cooperative.get_office_error("bank", "import", cooperative.write_file("bank.csv", text))
+
+
+def get_list_error(cooperative: Cooperative, text: str) -> str:
+    return cooperative.get_office_error("import-payments", cooperative.write_file("list.csv", text))
+
+
+def test_refuses_a_credit_that_another_column_contradicts(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    for title, value in MARKERS:
+        expected = f'column {title or "without a title"}: value "{value}"'
+        export = f"date;amount;text;{title}\n{BOOKING_DATE};50;{REFERENCE};{value}\n"
+        assert expected in get_import_error(cooperative, export)
+        assert expected in get_list_error(cooperative, f"reference;member_id;amount;{title}\nA;M1;50;{value}\n")
+    assert "column of €" in get_list_error(cooperative, "reference;member_id;Amount (€)\nA;M1;50\n")
+    titles, values = (";".join(texts) for texts in zip(*CONFIRMATIONS, strict=True))
+    export = f"date;amount;text;{titles}\n{BOOKING_DATE};50;{REFERENCE};{values}\n"
+    assert import_file(cooperative, export) == {"credited": 5_000}
+    cooperative.import_payments(f"reference;member_id;amount;{titles}\nA;M2;7;{values}\n")
+    assert get_uncollected_minor(cooperative) == [5_000, 700]
+
+
+def test_refuses_a_year_of_two_digits_under_a_format_of_four(cooperative: Cooperative) -> None:
+    mapping = 'date_column = "date"\namount_column = "amount"\ndate_format = "%d.%m.%Y"\n'
+    cooperative.run_office("bank", "save-mapping", "local", cooperative.write_file("mapping.toml", mapping))
+    assert "does not match date_format" in get_import_error(cooperative, "date;amount\n07.01.27;50\n")
+
+
+@pytest.mark.parametrize("row", ["07.01.27;50;Rent;Umsatz gebucht", "31.02.2027;50;total;", f";50;total {REFERENCE};"])
+def test_payment_with_an_invalid_date_is_no_sum(cooperative: Cooperative, row: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    assert "row 2, column date" in get_import_error(cooperative, f"date;amount;text;Info\n{row}\n")
+
+
+@pytest.mark.parametrize("rows", ["\nDisclaimer:\nOhne Gewähr, 2027.", ";;Dorfweg 1 CHF 50.00;\n", ";;Inn;-20.00\n"])
+def test_skips_footers_and_detail_rows(cooperative: Cooperative, rows: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    path = cooperative.write_file("bank.csv", f"date;amount;text;Einzelbetrag\n{BOOKING_DATE};50;{REFERENCE};\n{rows}")
+    summary = cooperative.run_office("bank", "import", path)
+    assert summary["credited"]["amount_minor"] == 5_000
+    assert "neither a date nor an amount" in summary["warnings"][0]
+
+
+@pytest.mark.parametrize("last_field", ["", ";other"])
+def test_refuses_a_download_that_ends_within_an_amount(cooperative: Cooperative, last_field: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    text = f"date;text;amount{last_field}\n{BOOKING_DATE};Fee;-5.00{last_field}\n{BOOKING_DATE};{REFERENCE};15"
+    assert "may be truncated" in get_import_error(cooperative, text)
+    assert import_file(cooperative, f"{text}0.00{last_field}")["credited"] == 15_000
+    assert "may be truncated" in get_list_error(cooperative, "reference,member_id,amount,date\nA,M1,15")
+
+
+def test_refuses_the_export_of_another_account(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
+    text = f"IBAN;date;amount;text\n{COOPERATIVE_IBAN};{BOOKING_DATE};50;{REFERENCE}\n"
+    assert f"is about account={HOST_IBAN}" in get_import_error(cooperative, text.replace(COOPERATIVE_IBAN, HOST_IBAN))
+    assert import_file(cooperative, text) == {"credited": 5_000}

@@ -1,0 +1,147 @@
+"""Each row of `import-payments` is at most one stored payment, and none is dropped."""
+
+import zipfile
+from typing import Any
+
+import pytest
+from bank_files import BOOKING_DATE, format_details, format_entry, format_reference
+from bank_office import (
+    format_id,
+    get_balances,
+    get_uncollected_minor,
+    import_entries,
+    import_file,
+    import_listed_payment,
+    list_unmatched,
+    save_mapping,
+)
+from cooperative import Cooperative
+
+pytest_plugins = ["office_fixtures"]
+
+HEADER = "reference,member_id,amount"
+
+
+def import_standing_order(cooperative: Cooperative, *transaction_ids: str) -> Any:
+    rows = "".join(f"RENT,M1,50,{transaction_id}\n" for transaction_id in transaction_ids)
+    return cooperative.import_payments(f"{HEADER},transaction_id\n{rows}")
+
+
+def test_only_one_transaction_id_is_the_payment_that_had_none(cooperative: Cooperative) -> None:
+    cooperative.import_payments(f"{HEADER}\nRENT,M1,50\n")
+    assert import_standing_order(cooperative, "T1", "T2")["doubtful_count"] == 2
+    cooperative.run_office("bank", "merge", "T1")
+    assert "one statement lists both" in cooperative.get_office_error("bank", "merge", "T2")
+    cooperative.run_office("bank", "separate", "T2")
+    assert import_standing_order(cooperative, "T1", "T2", "T3", "T4")["new_minor"] == 10_000
+    assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([20_000, 0], [])
+
+
+def test_dated_payment_without_an_id_takes_only_the_first_id(cooperative: Cooperative) -> None:
+    cooperative.import_payments(f"{HEADER},date\ntop-up,M1,50,{BOOKING_DATE}\n")
+    summaries = [import_listed_payment(cooperative, name, "M1", "50") for name in ["T1", "T1", "T2"]]
+    assert [summary["changed_count"] for summary in summaries] == [0, 0, 1]
+
+
+def test_list_without_ids_after_one_with_ids_credits_nothing_again(cooperative: Cooperative) -> None:
+    import_standing_order(cooperative, "T1")
+    assert cooperative.import_payments(f"{HEADER}\nRENT,M1,50\n")["doubtful_count"] == 1
+    cooperative.run_office("bank", "merge", "RENT")
+    assert get_uncollected_minor(cooperative) == [5_000, 0]
+
+
+def test_clerk_decides_about_an_undated_row_that_another_list_repeats(cooperative: Cooperative) -> None:
+    january, february = (f"{HEADER}\nRENT,M1,50\n{reference},M2,7\n" for reference in ["A", "B"])
+    lists = [january, january + "C,M2,1\n", february, february, january]
+    assert [cooperative.import_payments(text)["doubtful_count"] for text in lists] == [0, 0, 1, 0, 0]
+    cooperative.run_office("bank", "separate", *(row["id"] for row in list_unmatched(cooperative)))
+    assert get_uncollected_minor(cooperative) == [10_000, 1_500]
+
+
+def test_date_corrects_a_void_row(cooperative: Cooperative) -> None:
+    cooperative.import_payments(f"{HEADER}\nA,M1,50\n")
+    cooperative.run_office("void-payment", "A")
+    for _ in range(2):
+        cooperative.import_payments(f"{HEADER},date\nA,M1,50,{BOOKING_DATE}\n")
+        assert get_uncollected_minor(cooperative) == [5_000, 0]
+
+
+@pytest.mark.parametrize("transaction_id", ["B1", "OWN"])
+@pytest.mark.parametrize("decision", ["assign", "undo"])
+def test_list_does_not_repeat_a_payment_that_a_clerk_has_moved(
+    cooperative: Cooperative, transaction_id: str, decision: str
+) -> None:
+    import_entries(cooperative, format_entry("B1", "50", format_details("M1")))
+    cooperative.run_office("bank", decision, format_id("B1"), *(["M2"] if decision == "assign" else []))
+    assert import_listed_payment(cooperative, transaction_id, "M2", "50")["doubtful_count"] == 1
+    cooperative.run_office("bank", "merge", transaction_id)
+    assert get_balances(cooperative)["bank"] == 5_000
+
+
+def test_bank_file_does_not_repeat_a_listed_payment_under_the_quoted_member(cooperative: Cooperative) -> None:
+    import_listed_payment(cooperative, "B1", "M2", "50")
+    assert import_entries(cooperative, format_entry("B1", "50", format_details("M1"))) == {"unmatched": 5_000}
+    cooperative.run_office("bank", "merge", format_id("B1"))
+    assert get_uncollected_minor(cooperative) == [0, 5_000]
+
+
+def test_list_does_not_repeat_the_remainder_of_a_split_payment(cooperative: Cooperative) -> None:
+    import_entries(cooperative, format_entry("B1", "100", format_details(name="Dorn Ltd")))
+    part = cooperative.run_office("bank", "split", format_id("B1"), "--amount-minor=7000")
+    for transaction_id, member_id in [(part["id"], "M1"), (format_id("B1"), "M2")]:
+        cooperative.run_office("bank", "assign", transaction_id, member_id)
+    assert import_listed_payment(cooperative, "L1", "M2", "30")["doubtful_count"] == 1
+    cooperative.run_office("bank", "merge", "L1")
+    assert import_listed_payment(cooperative, "L1", "M2", "30")["changed_count"] == 0
+    assert get_uncollected_minor(cooperative) == [7_000, 3_000]
+
+
+def test_corrected_member_of_a_doubtful_row_is_credited(cooperative: Cooperative) -> None:
+    import_entries(cooperative, format_entry("B1", "50", format_details(name="Dorn Ltd")))
+    assert [import_listed_payment(cooperative, "A7", member, "50")["changed_count"] for member in ["M1", "M2"]] == [
+        1,
+        1,
+    ]
+    cooperative.run_office("bank", "merge", "A7")
+    assert get_uncollected_minor(cooperative) == [0, 5_000]
+
+
+def test_joined_files_with_byte_order_marks_add_no_member(cooperative: Cooperative) -> None:
+    text = "".join(f"\ufeffmember_id,name\n{member_id},Name\n" for member_id in ["M3", "M4"])
+    assert cooperative.run_office("import-members", cooperative.write_file("joined.csv", text))["row_count"] == 2
+
+
+@pytest.mark.parametrize(
+    ("time_zone", "date_text", "expected_date", "expected_wh"),
+    [
+        ("Europe/Zurich", "2020-03-31 23:10", "2020-03-31", 250_000),
+        ("Europe/Zurich", "2020-03-31T22:30:00Z", "2020-04-01", 200_000),
+        ("America/Denver", "2020-04-01 05:30", "2020-04-01", 200_000),
+        ("America/Denver", "2020-04-01", "2020-04-01", 200_000),
+        ("Pacific/Auckland", "2020-03-31", "2020-03-31", 250_000),
+        ("UTC", "2020-04-01T00:00:00+02:00", "2020-04-01", 200_000),
+    ],
+)
+@pytest.mark.parametrize("cooperative", [{"has_price": False}], indirect=True)
+def test_payment_has_the_cooperatives_day_and_its_price(
+    cooperative: Cooperative, time_zone: str, date_text: str, expected_date: str, expected_wh: int
+) -> None:
+    cooperative.wrap_executable(f"export TZ={time_zone}")
+    for price_minor, effective_date in [(40, "2020-01-01"), (50, "2020-04-01")]:
+        prices = [f"--price-minor-per-kwh={price_minor}", "--payout-minor-per-kwh=30"]
+        cooperative.run_office("set-price", "--currency=CHF", *prices, f"--effective={effective_date}")
+    cooperative.import_payments(f"{HEADER},date\nR1,M1,100,{date_text}\n")
+    save_mapping(cooperative, "date", "amount", "text")
+    import_file(cooperative, f"date;amount;text\n{date_text};100;{format_reference('M2')}\n")
+    for member_id in ["M1", "M2"]:
+        assert cooperative.run_office("statement", member_id)["payments"][0]["amount_wh"] == expected_wh
+        lines = cooperative.run_command("office", "statement", member_id).splitlines()
+        assert [line.split()[0] for line in lines if "payment, uncollected" in line] == [expected_date]
+
+
+def test_archive_may_have_a_web_page(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    with zipfile.ZipFile(cooperative.directory / "bank.zip", "w") as archive:
+        archive.writestr("index.html", "<html><br></html>")
+        archive.writestr("rows.csv", f"date;amount;text\n{BOOKING_DATE};40;{format_reference('M1')}\n")
+    assert cooperative.run_office("bank", "import", "bank.zip")["credited"]["amount_minor"] == 4_000
