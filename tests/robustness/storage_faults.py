@@ -57,7 +57,10 @@ def is_register_intact(register: Path) -> bool:
 
 def damage_register(register: Path, fault: str, generator: random.Random) -> tuple[Path, bytes]:
     """Make the current value unreadable. Return the damaged file and its previous content."""
-    current_slot, _, value_length = read_pointer(register)
+    current_slot, spare_slot, value_length = read_pointer(register)
+    # Two intact slots would restore the pointer.
+    if fault == "damage_pointer" and spare_slot.exists():
+        spare_slot.write_bytes(b"")
     path, byte_range = (register, None) if fault == "damage_pointer" else (current_slot, range(value_length))
     content = path.read_bytes()
     damage_file(path, generator.choice(DAMAGE_KINDS), generator, byte_range)

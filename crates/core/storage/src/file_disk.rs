@@ -2,14 +2,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
-use std::path::{self, Path, PathBuf};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
+use crate::durability::{create_directory, synchronize_page_cache};
 use crate::read_ahead::ReadAhead;
-use crate::register::{MAX_RETAINED_SLOT_BYTES, Pointer, SLOT_ALIGNMENT_BYTES};
-use crate::{Disk, FileReader, check_range};
+use crate::register::{MAX_RETAINED_SLOT_BYTES, Pointer, TRAILER_BYTES, decode_trailer, encode_slot, format_slot_file};
+use crate::{Disk, FileReader, check_range, is_unreadable_sector};
 
 /// Staging file of [`Disk::replace`]. One name suffices, because there is one writer; a leftover is overwritten.
 const STAGING_FILE: &str = ".staging";
@@ -22,18 +23,26 @@ pub struct FileDisk {
     locked_directory: Option<File>,
     /// Files whose directory entry is known to be durable.
     linked_files: BTreeSet<String>,
-    /// After a failed fsync, Linux marks the unwritten pages clean, and a second fsync would falsely report success.
-    has_sync_failed: bool,
+    /// Files whose fsync has failed. Linux then marks the unwritten pages clean, and a second fsync would falsely report
+    /// success, so such a file can only be emptied or replaced.
+    failed_files: BTreeSet<String>,
+    /// No file can be created or renamed durably any more.
+    has_directory_sync_failed: bool,
+    /// The prefix and the number of the file that [`Self::count_writes_in_name`] renames.
+    counter_file: Option<(String, u64)>,
     written_bytes: u64,
 }
 
 impl FileDisk {
     /// Creates the directory if necessary, and locks it until the disk is dropped.
     ///
-    /// Everything readable afterwards is durable, including what a killed process appended and never synced.
+    /// Everything readable afterwards is durable, even if an earlier process was killed or its fsync failed.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let directory = lock_directory(path).map_err(|error| add_directory_context(path, error))?;
-        Ok(Self::new(path, Some(directory)))
+        let open_disk = || {
+            let mut disk = Self::new(path, Some(lock_directory(path)?));
+            disk.recover_files().map(|()| disk)
+        };
+        open_disk().map_err(|error| add_directory_context(path, error))
     }
 
     /// Opens an existing directory without locking it. Mutating operations fail.
@@ -42,51 +51,153 @@ impl FileDisk {
         Ok(Self::new(path, None))
     }
 
-    fn new(path: &Path, locked_directory: Option<File>) -> Self {
-        let linked_files = BTreeSet::new();
-        Self { path: path.to_owned(), locked_directory, linked_files, has_sync_failed: false, written_bytes: 0 }
+    /// Renames the file `{prefix}0` to `{prefix}1`, and so on, after each write of a register. A copy of the directory
+    /// thus has a name that the directory no longer has after the next write. The rename is not synced.
+    pub fn count_writes_in_name(&mut self, prefix: String) {
+        self.counter_file = Some((prefix, 0));
     }
 
-    fn get_writable_directory(&self) -> io::Result<&File> {
-        let path = self.path.display();
-        match &self.locked_directory {
-            None => Err(io::Error::new(ErrorKind::PermissionDenied, format!("directory {path} is open read-only"))),
-            Some(_) if self.has_sync_failed => Err(io::Error::other(format!("an earlier fsync in {path} failed"))),
-            Some(directory) => Ok(directory),
+    fn new(path: &Path, locked_directory: Option<File>) -> Self {
+        Self {
+            path: path.to_owned(),
+            locked_directory,
+            linked_files: BTreeSet::new(),
+            failed_files: BTreeSet::new(),
+            has_directory_sync_failed: false,
+            counter_file: None,
+            written_bytes: 0,
         }
     }
 
-    fn open_for_append(&self, file: &str) -> io::Result<File> {
+    fn recover_files(&mut self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                synchronize_page_cache(&entry.path())?;
+                self.linked_files.extend(entry.file_name().into_string());
+            }
+        }
+        self.sync_directory()?;
+        for register in
+            Vec::from_iter(self.linked_files.iter().filter_map(|file| Some(file.strip_suffix(".1")?.to_owned())))
+        {
+            // Reads do not depend on the repair, and the next write repeats it.
+            _ = self.repair_pointer(&register);
+        }
+        Ok(())
+    }
+
+    fn get_writable_directory(&self) -> io::Result<&File> {
+        self.locked_directory.as_ref().ok_or_else(|| {
+            io::Error::new(ErrorKind::PermissionDenied, format!("directory {} is open read-only", self.path.display()))
+        })
+    }
+
+    /// Returns the directory, if it can be synced.
+    fn get_syncable_directory(&self) -> io::Result<&File> {
+        match self.has_directory_sync_failed {
+            true => Err(report_failed_sync(&self.path)),
+            false => self.get_writable_directory(),
+        }
+    }
+
+    fn require_writable_file(&self, file: &str) -> io::Result<()> {
         self.get_writable_directory()?;
+        if self.failed_files.contains(file) { Err(report_failed_sync(&self.path.join(file))) } else { Ok(()) }
+    }
+
+    fn open_for_append(&self, file: &str) -> io::Result<File> {
+        self.require_writable_file(file)?;
         OpenOptions::new().append(true).create(true).mode(0o600).open(self.path.join(file))
     }
 
-    /// Overwrites the start of `file` durably, after extending it to at least `min_size` bytes.
-    fn overwrite_start(&mut self, file: &str, bytes: &[u8], min_size: u64) -> io::Result<()> {
-        self.get_writable_directory()?;
+    /// Overwrites the start of `file` durably.
+    fn overwrite_start(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
+        self.require_writable_file(file)?;
         let mut options = OpenOptions::new();
         let handle = options.write(true).create(true).truncate(false).mode(0o600).open(self.path.join(file))?;
         // A reader in another process holds a shared lock on the pointer until it has read the slot.
         handle.lock()?;
-        if handle.metadata()?.len() < min_size {
-            handle.set_len(min_size)?;
-        }
         handle.write_all_at(bytes, 0)?;
-        self.written_bytes += bytes.len() as u64;
         self.sync_handle(file, &handle)
     }
 
     fn sync_directory(&mut self) -> io::Result<()> {
-        self.get_writable_directory()?.sync_all().inspect_err(|_| self.has_sync_failed = true)
+        self.get_syncable_directory()?.sync_all().inspect_err(|_| self.has_directory_sync_failed = true)
     }
 
     fn sync_handle(&mut self, file: &str, handle: &File) -> io::Result<()> {
-        handle.sync_data().inspect_err(|_| self.has_sync_failed = true)?;
+        handle.sync_data().inspect_err(|_| _ = self.failed_files.insert(file.to_owned()))?;
         if !self.linked_files.contains(file) {
             self.sync_directory()?;
             self.linked_files.insert(file.to_owned());
         }
         Ok(())
+    }
+
+    fn open_pointer(&self, register: &str) -> io::Result<Option<File>> {
+        default_if_missing(File::open(self.path.join(register)).map(Some))
+    }
+
+    fn recover_pointer(&self, register: &str) -> io::Result<Option<Pointer>> {
+        let [first, second] =
+            [false, true].map(|is_second_slot| self.read(&format_slot_file(register, is_second_slot)));
+        Ok(Pointer::recover_from(&[first?, second?]))
+    }
+
+    /// Returns the pointer, after replacing it if it is damaged. Returns `None` if the register has no value to protect.
+    fn repair_pointer(&mut self, register: &str) -> io::Result<Option<Pointer>> {
+        match self.open_pointer(register)?.as_ref().map(Pointer::read_from).transpose() {
+            Err(error) if is_damage(&error) => {
+                let pointer = self.recover_pointer(register)?;
+                pointer.map_or(Ok(()), |pointer| self.replace(register, &pointer.encode())).map(|()| pointer)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the generation that follows the slot of `pointer`, or `None` if that slot cannot be read now.
+    fn find_next_generation(&self, register: &str, pointer: Pointer) -> Option<u64> {
+        match self.read_at(&pointer.get_slot_file(register), pointer.length, TRAILER_BYTES) {
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => None,
+            trailer => {
+                Some(trailer.ok().and_then(|it| decode_trailer(&it)).map_or(0, |(generation, _)| generation + 1))
+            }
+        }
+    }
+
+    fn write_next_slot(&mut self, register: &str, bytes: &[u8]) -> io::Result<()> {
+        // After a failed fsync of the pointer, the medium may still name the slot that would be overwritten.
+        self.require_writable_file(register)?;
+        let previous = self.repair_pointer(register)?;
+        let is_second_slot = previous.is_some_and(|previous| !previous.is_second_slot);
+        let pointer = Pointer { is_second_slot, length: bytes.len() as u64 };
+        let generation = previous.map_or(Some(0), |previous| self.find_next_generation(register, previous));
+        let second_slot = format_slot_file(register, true);
+        if previous.is_none() && self.get_size(&second_slot)? > 0 {
+            // Its generation would exceed the new one.
+            self.truncate(&second_slot, 0)?;
+        }
+        self.overwrite_start(&pointer.get_slot_file(register), &encode_slot(bytes, generation))?;
+        self.written_bytes += pointer.length;
+        // Creating a file in place is not atomic.
+        let Some(previous) = previous else { return self.replace(register, &pointer.encode()) };
+        self.overwrite_start(register, &pointer.encode())?;
+        self.written_bytes += pointer.encode().len() as u64;
+        if previous.length > MAX_RETAINED_SLOT_BYTES {
+            self.truncate(&previous.get_slot_file(register), 0)?;
+        }
+        Ok(())
+    }
+
+    fn read_current_slot(&self, register: &str) -> io::Result<Vec<u8>> {
+        let Some(handle) = self.open_pointer(register)? else { return Ok(Vec::new()) };
+        handle.lock_shared()?;
+        let pointer = match Pointer::read_from(&handle) {
+            Err(error) if is_damage(&error) => self.recover_pointer(register)?.ok_or(error)?,
+            pointer => pointer?,
+        };
+        self.read_at(&pointer.get_slot_file(register), 0, pointer.length as usize)
     }
 }
 
@@ -127,6 +238,12 @@ impl Disk for FileDisk {
     }
 
     fn truncate(&mut self, file: &str, length: u64) -> io::Result<()> {
+        if length == 0 && self.failed_files.contains(file) {
+            OpenOptions::new().write(true).open(self.path.join(file))?.set_len(0)?;
+            self.failed_files.remove(file);
+            // The failure may have been that of its directory entry.
+            self.linked_files.remove(file);
+        }
         let handle = self.open_for_append(file)?;
         handle.set_len(length.min(handle.metadata()?.len()))?;
         self.sync_handle(file, &handle)
@@ -142,39 +259,29 @@ impl Disk for FileDisk {
     }
 
     fn rename(&mut self, source: &str, destination: &str) -> io::Result<()> {
-        self.get_writable_directory()?;
+        self.require_writable_file(source)?;
+        self.get_syncable_directory()?;
         fs::rename(self.path.join(source), self.path.join(destination))?;
         self.linked_files.remove(source);
-        self.sync_directory()
+        self.sync_directory().inspect_err(|_| _ = self.failed_files.insert(destination.to_owned()))?;
+        self.failed_files.remove(destination);
+        Ok(())
     }
 
     fn write_register(&mut self, register: &str, bytes: &[u8]) -> io::Result<()> {
-        let previous = match default_if_missing(File::open(self.path.join(register)).map(Some))? {
-            Some(handle) => Pointer::read_from(&handle).map(Some).or_else(default_if_corrupt)?,
-            None => None,
-        };
-        let is_second_slot = previous.is_some_and(|previous| !previous.is_second_slot);
-        let pointer = Pointer { is_second_slot, length: bytes.len() as u64 };
-        let slot_size = pointer.length.next_multiple_of(SLOT_ALIGNMENT_BYTES);
-        self.overwrite_start(&pointer.get_slot_file(register), bytes, slot_size)?;
-        // Creating a file in place is not atomic.
-        let Some(previous) = previous else { return self.replace(register, &pointer.encode()) };
-        self.overwrite_start(register, &pointer.encode(), 0)?;
-        if previous.length > MAX_RETAINED_SLOT_BYTES {
-            self.truncate(&previous.get_slot_file(register), 0)?;
+        self.write_next_slot(register, bytes)?;
+        if let Some((prefix, count)) = &mut self.counter_file {
+            let [source, destination] = [*count, *count + 1].map(|count| self.path.join(format!("{prefix}{count}")));
+            default_if_missing(fs::rename(source, destination))?;
+            *count += 1;
         }
         Ok(())
     }
 
     fn read_register(&self, register: &str) -> io::Result<Vec<u8>> {
-        let Some(handle) = default_if_missing(File::open(self.path.join(register)).map(Some))? else {
-            return Ok(Vec::new());
-        };
-        handle.lock_shared()?;
-        let pointer = Pointer::read_from(&handle)?;
-        self.read_at(&pointer.get_slot_file(register), 0, pointer.length as usize).map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => io::Error::new(ErrorKind::InvalidData, error),
-            _ => error,
+        self.read_current_slot(register).map_err(|error| match is_damage(&error) {
+            true => io::Error::new(ErrorKind::InvalidData, error),
+            false => error,
         })
     }
 
@@ -184,27 +291,17 @@ impl Disk for FileDisk {
 }
 
 fn lock_directory(path: &Path) -> io::Result<File> {
-    create_directory(&path::absolute(path)?)?;
+    create_directory(path)?;
     let directory = File::open(path)?;
     directory.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => io::Error::new(ErrorKind::ResourceBusy, "it is in use by another process"),
         TryLockError::Error(error) => error,
     })?;
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        if entry.file_type()?.is_file() {
-            File::open(entry.path())?.sync_data()?;
-        }
-    }
-    directory.sync_all()?;
     Ok(directory)
 }
 
-/// Creates `absolute_path` and its missing ancestors. A new directory is durable only once its parent is synced.
-fn create_directory(absolute_path: &Path) -> io::Result<()> {
-    let missing_count = absolute_path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(absolute_path)?;
-    absolute_path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+fn report_failed_sync(path: &Path) -> io::Error {
+    io::Error::other(format!("an earlier fsync of {} failed", path.display()))
 }
 
 fn add_directory_context(path: &Path, error: io::Error) -> io::Error {
@@ -215,7 +312,6 @@ fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
 
-/// A corrupt register has no value left to protect, so a write starts it anew.
-fn default_if_corrupt<T: Default>(error: io::Error) -> io::Result<T> {
-    if error.kind() == ErrorKind::InvalidData { Ok(T::default()) } else { Err(error) }
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) || is_unreadable_sector(error)
 }

@@ -5,10 +5,11 @@
 
 use std::io;
 
-use crate::{Disk, StorageError};
+use crate::{Disk, StorageError, is_unreadable_sector};
 
 /// Bytes that a frame adds in front of its payload.
 pub const FRAME_OVERHEAD: usize = 8;
+const SECTOR_BYTES: u64 = 4_096;
 
 #[derive(Debug, Eq, PartialEq, thiserror::Error)]
 pub enum FrameError {
@@ -69,8 +70,33 @@ pub fn read_next_frame(disk: &dyn Disk, file: &str, offset: &mut u64) -> Result<
             *offset += frame.len() as u64;
             Ok(Some(frame[FRAME_OVERHEAD..].to_vec()))
         }
-        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(StorageError::from_io(file, error)),
-        _ => Ok(None),
+        result => tolerate_damage(file, result).map(|_| None),
+    }
+}
+
+/// Advances `offset` past the invalid frame there, by the length in its header. That length may be damaged too.
+pub fn skip_frame(disk: &dyn Disk, file: &str, offset: &mut u64) -> Result<(), StorageError> {
+    let prefix = tolerate_damage(file, disk.read_at(file, *offset, size_of::<u32>()))?;
+    *offset += prefix.and_then(|prefix| measure_frame(&prefix)).unwrap_or(0) as u64;
+    Ok(())
+}
+
+/// Returns the bytes of `file` from `offset` on, with zeros for its unreadable sectors.
+pub fn read_damaged_suffix(disk: &dyn Disk, file: &str, mut offset: u64) -> Result<Vec<u8>, StorageError> {
+    let (size, mut bytes) = (disk.get_size(file).map_err(|error| StorageError::from_io(file, error))?, Vec::new());
+    while offset < size {
+        let length = (SECTOR_BYTES - offset % SECTOR_BYTES).min(size - offset) as usize;
+        bytes.extend(tolerate_damage(file, disk.read_at(file, offset, length))?.unwrap_or_else(|| vec![0; length]));
+        offset += length as u64;
+    }
+    Ok(bytes)
+}
+
+/// Returns `None` if the bytes are beyond the end of the file, or unreadable.
+fn tolerate_damage(file: &str, result: io::Result<Vec<u8>>) -> Result<Option<Vec<u8>>, StorageError> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || is_unreadable_sector(&error) => Ok(None),
+        result => result.map(Some).map_err(|error| StorageError::from_io(file, error)),
     }
 }
 

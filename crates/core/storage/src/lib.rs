@@ -3,6 +3,8 @@
 //! - [`FileDisk`] is a directory. [`MemoryDisk`] simulates one, with power loss and a [`FaultPlan`].
 //! - [`frames`] makes torn writes and flipped bits detectable.
 
+#[cfg(unix)]
+mod durability;
 mod error;
 mod fault_plan;
 #[cfg(unix)]
@@ -19,6 +21,8 @@ mod versioned;
 
 use std::io;
 
+#[cfg(unix)]
+pub use durability::{rewrite_file, sync_file, sync_parent_directory};
 pub use error::StorageError;
 pub use fault_plan::{FaultKind, FaultPlan, FaultTiming};
 #[cfg(unix)]
@@ -74,6 +78,12 @@ pub trait Disk: Send {
 
     /// Returns the bytes written since the disk was opened.
     fn get_written_bytes(&self) -> u64;
+}
+
+/// Returns whether `error` is `EIO`, which a read returns for a bad sector or a wrong checksum of the file system.
+fn is_unreadable_sector(error: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    error.raw_os_error() == Some(EIO)
 }
 
 /// Checks the range of [`Disk::read_at`] before anything is allocated for it.

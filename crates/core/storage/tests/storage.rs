@@ -205,27 +205,61 @@ fn create_register() -> (tempfile::TempDir, FileDisk) {
     (directory, disk)
 }
 
+/// Returns the bytes with each one of the first `length * 8` bits flipped, and each shorter prefix.
+fn list_damaged_versions(intact: &[u8], length: usize) -> Vec<Vec<u8>> {
+    let flip_bit = |bit: usize| {
+        let mut bytes = intact.to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes
+    };
+    (0..length * 8).map(flip_bit).chain((0..length).map(|end| intact[..end].to_vec())).collect()
+}
+
 #[test]
 fn damage_never_rolls_a_register_back() {
     let (directory, mut disk) = create_register();
+    let [pointer, slot] = ["guard", "guard.1"].map(|file| disk.read(file).unwrap());
     let value_length = disk.read_register("guard").unwrap().len();
-    for (file, length) in [("guard", disk.get_size("guard").unwrap() as usize), ("guard.1", value_length)] {
-        let (path, intact) = (directory.path().join(file), disk.read(file).unwrap());
-        let flip_bit = |bit: usize| {
-            let mut bytes = intact.clone();
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            bytes
-        };
-        for damaged in (0..length * 8).map(flip_bit).chain((0..length).map(|end| intact[..end].to_vec())) {
-            fs::write(&path, &damaged).unwrap();
-            let result = load_value::<u32>(&disk, "guard", 1);
-            assert!(matches!(result, Err(StorageError::Corrupt { .. })), "file={file}: {result:?}");
-        }
-        fs::write(&path, &intact).unwrap();
+    let load_damaged = |pointer: &[u8], slot: &[u8]| {
+        fs::write(directory.path().join("guard"), pointer).unwrap();
+        fs::write(directory.path().join("guard.1"), slot).unwrap();
+        load_value::<u32>(&disk, "guard", 1)
+    };
+    for damaged_pointer in list_damaged_versions(&pointer, pointer.len()) {
+        assert_eq!(load_damaged(&damaged_pointer, &slot).unwrap(), Some(2));
     }
-    fs::write(directory.path().join("guard"), [0; 17]).unwrap();
+    for damaged_slot in list_damaged_versions(&slot, value_length) {
+        for pointer in [&pointer[..], &[0; 17]] {
+            let result = load_damaged(pointer, &damaged_slot);
+            assert!(matches!(result, Err(StorageError::Corrupt { .. })), "{result:?}");
+        }
+    }
+    // Release 0.3.0 writes no generation after the value.
+    assert!(matches!(load_damaged(&[0; 17], &slot[..value_length]), Err(StorageError::Corrupt { .. })));
+    fs::write(directory.path().join("guard.1"), &slot).unwrap();
+    fs::write(directory.path().join("guard.0"), []).unwrap();
     save_value(&mut disk, "guard", 1, &3_u32).unwrap();
     assert_eq!(load_value(&disk, "guard", 1).unwrap(), Some(3_u32));
+    // The second slot is from before the register started anew.
+    fs::write(directory.path().join("guard"), [0; 17]).unwrap();
+    assert!(matches!(load_value::<u32>(&disk, "guard", 1), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+fn torn_pointer_is_replaced_by_the_new_one() {
+    let (directory, mut disk) = create_register();
+    for (tear_offset, length) in (1..17).zip([300, 5_000, 7].into_iter().cycle()) {
+        let (old_pointer, value) = (disk.read("guard").unwrap(), vec![tear_offset as u8; length]);
+        disk.write_register("guard", &value).unwrap();
+        let new_pointer = disk.read("guard").unwrap();
+        let torn_pointer = [&new_pointer[..tear_offset], &old_pointer[tear_offset..]].concat();
+        drop(disk);
+        if torn_pointer != old_pointer {
+            fs::write(directory.path().join("guard"), torn_pointer).unwrap();
+        }
+        disk = FileDisk::open(directory.path()).unwrap();
+        assert_eq!((disk.read("guard").unwrap(), disk.read_register("guard").unwrap()), (new_pointer, value));
+    }
 }
 
 #[test]
