@@ -53,6 +53,9 @@ impl AccountIndexes<'_> {
 impl Charger {
     /// Returns the newest key that this charger knows for `driver`.
     pub(crate) fn find_driver_key(&self, driver: DriverId) -> Result<PublicKey, Refusal> {
+        if self.node.has_lost_revocation(driver) {
+            return Err(Refusal::Recovering);
+        }
         self.read_driver_key(driver, RecordLookup::new(self.node.get_replica()).find_key_record(driver))
     }
 

@@ -75,6 +75,7 @@ impl Node {
             store.restore_closures(&mut replica);
         }
         replica.update_keyring(|keyring, directory| keyring.apply_changes(directory, &identity));
+        store.open_revocation_guard(&replica)?;
         let mut consensus = Consensus::open(policy, &mut replica)?;
         store.restore_ballots(&mut replica);
         Round {

@@ -1,7 +1,7 @@
 //! Appending to a charger's own log.
 
 use cowbridge_ledger::LogState;
-use cowbridge_protocol::{ChargerId, Claim, Entry, LedgerFormat, MAX_ENTRY_BYTES, Operation, Segment};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, Entry, LedgerFormat, MAX_ENTRY_BYTES, Operation, Segment};
 
 use crate::{Node, NodeError, Unavailable};
 
@@ -22,7 +22,13 @@ impl Node {
 
     /// Returns whether the data directory has own entries that the guard lacks, although the guard is written first.
     pub fn is_guard_outdated(&self) -> bool {
-        self.replica.get_own_log().is_some_and(|id| self.replica.get_held_length(id) > self.store.get_own_length())
+        let stored_length = self.replica.get_own_log().map_or(0, |id| self.replica.get_held_length(id));
+        stored_length.max(self.store.get_detached_end()) > self.store.get_own_length()
+    }
+
+    /// Returns whether this charger once held a revocation of a key of `driver` that its data directory has lost.
+    pub fn has_lost_revocation(&self, driver: DriverId) -> bool {
+        self.store.has_lost_revocation(driver, &self.replica)
     }
 
     /// Validates, signs and appends an entry, and returns the prefix that ends with it.

@@ -189,6 +189,11 @@ impl<'a> RecordLookup<'a> {
         self.replica.records.index.keys.get(&driver).copied()
     }
 
+    /// Returns each driver's latest key record.
+    pub(crate) fn list_key_records(self) -> impl Iterator<Item = RecordNumber> {
+        self.replica.records.index.keys.values().copied()
+    }
+
     /// Returns the driver's grant with the greatest total at this node's charger.
     pub fn find_grant_record(self, driver: DriverId) -> Option<RecordNumber> {
         self.replica.records.index.grants.get(&driver).copied()

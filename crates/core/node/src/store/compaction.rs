@@ -102,6 +102,8 @@ impl Compactor<'_> {
         }
         let journal = &mut self.store.journal;
         let max_journal_bytes = compute_max_journal_bytes(journal.snapshot_bytes);
+        // No snapshot removes these from the journal.
+        let max_journal_bytes = max_journal_bytes + self.store.detached_segments.measure_bytes() as u64;
         // Only a snapshot makes such a change durable, so the commit cannot return without one. It supersedes a
         // compaction in progress, whose frames may predate the change.
         let is_forced = std::mem::take(&mut journal.is_snapshot_due) || has_evicted;
@@ -165,6 +167,7 @@ impl Compactor<'_> {
             return Ok(Compaction::ArchiveRecords);
         }
         self.replica.get_data_disk_mut().truncate(STAGED_SNAPSHOT_FILE, 0).map_err(name_staged_snapshot)?;
+        self.store.journal_unreplicated_entries(self.replica);
         Ok(Compaction::StageSnapshot(StagedSnapshot {
             journal_offset: self.store.journal.journal_bytes,
             remaining_logs: 0..self.replica.list_logs().len(),
@@ -206,7 +209,10 @@ impl Compactor<'_> {
         };
         disk.rename(STAGED_SNAPSHOT_FILE, SNAPSHOT_FILE).map_err(name_staged_snapshot)?;
         disk.replace(JOURNAL_FILE, &suffix).map_err(name_journal)?;
+        // A change since the last commit may be missing from this snapshot.
+        let is_snapshot_due = self.store.journal.is_snapshot_due;
         self.store.journal = Journal::new(snapshot_bytes, journal_bytes);
+        self.store.journal.is_snapshot_due = is_snapshot_due;
         Ok(())
     }
 }

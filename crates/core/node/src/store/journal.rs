@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{ChargerId, Evidence, Hash, Record, RecordNumber, Segment, SegmentReader, SegmentWriter};
-use cowbridge_storage::frames::{encode_frame, read_next_frame};
+use cowbridge_storage::frames::{encode_frame, read_next_frame, skip_frame};
 use cowbridge_storage::{StorageError, decode_migrated};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use crate::{ARCHIVE_FILE, NodeError, Notice, Replica};
 
 /// It rises with each release that decodes a new kind of record, so that an upgrade applies the archived ones.
 const STORE_VERSION: u16 = 3;
+pub(super) const NETWORK_PREFIX_BYTES: usize = 8;
 pub(super) const LOGS_PER_FRAME: usize = 32;
 pub const SNAPSHOT_FILE: &str = "snapshot";
 pub const JOURNAL_FILE: &str = "journal";
@@ -55,14 +56,14 @@ impl Journal {
 }
 
 #[derive(Deserialize, Serialize)]
-struct Batch {
+pub(super) struct Batch {
     version: u16,
     /// Replaying checks no signature, so a batch names its cooperative by a prefix of the network identifier.
-    network: [u8; 8],
-    records: Vec<Arc<Record>>,
+    network: [u8; NETWORK_PREFIX_BYTES],
+    pub records: Vec<Arc<Record>>,
     #[serde(with = "serde_bytes")]
-    segments: Vec<u8>,
-    evidence: Vec<(ChargerId, Arc<Evidence>)>,
+    pub segments: Vec<u8>,
+    pub evidence: Vec<(ChargerId, Arc<Evidence>)>,
     archive_updates: Vec<ArchiveUpdate>,
 }
 
@@ -141,7 +142,7 @@ pub(super) fn decode_snapshot_chains(payload: &[u8], version: &mut Option<u16>) 
     Ok(group.into_iter().map(|log| log.chain).collect())
 }
 
-fn decode_batch(payload: &[u8]) -> Result<Batch, StorageError> {
+pub(super) fn decode_batch(payload: &[u8]) -> Result<Batch, StorageError> {
     decode_frame_payload::<Batch, Batch>(JOURNAL_FILE, read_version(JOURNAL_FILE, payload)?, payload)
 }
 
@@ -174,6 +175,7 @@ impl Store {
     pub fn append_record(&mut self, record: Arc<Record>) {
         let signature_bytes = record.signature.map_or(0, |signature| signature.as_bytes().len());
         self.statistics.learned_record_bytes += (record.value.measure_body_bytes() + signature_bytes) as u64;
+        self.note_urgent_record(&record);
         self.journal.records.push(record);
     }
 
@@ -208,10 +210,12 @@ impl Store {
             }
             self.replay_batch(batch, replica, &mut convictions)?;
         }
+        // The next snapshot removes the damaged frames from the journal.
+        let is_snapshot_due = self.salvage_journal(&mut journal_bytes, replica, &mut convictions)? || is_snapshot_due;
         let get_size =
             |file| replica.get_data_disk().get_size(file).map_err(|error| StorageError::from_io(file, error));
         if snapshot_bytes < get_size(SNAPSHOT_FILE)? {
-            tracing::warn!(offset = snapshot_bytes, "the snapshot is damaged; fetching the rest again from phones");
+            tracing::warn!(offset = snapshot_bytes, "the snapshot is damaged; fetching what it has lost from phones");
         }
         let has_invalid_suffix = journal_bytes < get_size(JOURNAL_FILE)?;
         self.journal = Journal {
@@ -249,7 +253,7 @@ impl Store {
         Ok(())
     }
 
-    /// Restores the frames before the first damaged one, and advances `offset` past them. Returns their version.
+    /// Restores the intact frames, and advances `offset` past those before the first damaged one. Returns their version.
     fn restore_snapshot(
         &mut self,
         offset: &mut u64,
@@ -270,10 +274,22 @@ impl Store {
         *convictions = snapshot.evidence.into_owned();
         replica.extend_logs(snapshot.log_count);
         let report_corruption = |_| StorageError::Corrupt { file: SNAPSHOT_FILE.into() };
+        let mut next_offset = *offset;
         for first_id in (0..snapshot.log_count).step_by(LOGS_PER_FRAME) {
-            let Some(payload) = read_next_frame(replica.get_data_disk(), SNAPSHOT_FILE, offset)? else { break };
+            let is_prefix_intact = next_offset == *offset;
+            let Some(payload) = read_next_frame(replica.get_data_disk(), SNAPSHOT_FILE, &mut next_offset)? else {
+                skip_frame(replica.get_data_disk(), SNAPSHOT_FILE, &mut next_offset)?;
+                continue;
+            };
+            if is_prefix_intact {
+                *offset = next_offset;
+            }
             let LogGroup(group) = decode_frame_payload::<LogGroup, LogGroupV1>(SNAPSHOT_FILE, version, &payload)?;
             for (id, stored) in (first_id..snapshot.log_count).zip(group) {
+                // A damaged length can skip more than one frame.
+                if stored.state.get_log() != ChargerId::from_index(id) {
+                    break;
+                }
                 // A snapshot is written in steps, so its header may predate the key change.
                 replica.update_keyring(|keyring, _| stored.state.list_key_ids().for_each(|id| keyring.derive_key(id)));
                 if !stored.state.list_key_ids().all(|key_id| replica.get_ledger_keys().has_key(key_id)) {
@@ -304,14 +320,21 @@ impl Store {
         }
         batch.records.iter().for_each(|record| replica.replay_record(record));
         let segments = SegmentReader::new(replica.get_directory()).read_stored(&batch.segments, |_, _| None);
-        for segment in segments.map_err(|_| StorageError::Corrupt { file: JOURNAL_FILE.into() })? {
-            if replica.continues_chain(&segment) {
-                replica.extend_chain(segment);
-            }
-        }
+        self.replay_segments(segments.map_err(|_| StorageError::Corrupt { file: JOURNAL_FILE.into() })?, replica);
         convictions.extend(batch.evidence);
         batch.archive_updates.iter().for_each(|update| Archiver::new(replica).apply_archive_update(update));
         Ok(())
+    }
+
+    pub(super) fn replay_segments(&mut self, segments: Vec<Segment>, replica: &mut Replica) {
+        for segment in segments {
+            let id = segment.get_log();
+            if replica.continues_chain(&segment) {
+                replica.extend_chain(segment);
+            } else if Some(id) == replica.get_own_log() && segment.get_start() > replica.get_held_length(id) {
+                self.detached_segments.insert(segment);
+            }
+        }
     }
 
     /// Returns the first frame of a snapshot. All held records must be archived.

@@ -4,10 +4,13 @@
 mod check;
 mod cited_records;
 mod compaction;
+mod detached_segments;
 mod guard_files;
 mod journal;
+mod journal_salvage;
 mod key_guard;
 mod own_guard;
+mod revocation_guard;
 mod vote_guard;
 mod vote_guard_file;
 
@@ -19,11 +22,13 @@ use cowbridge_storage::Disk;
 
 pub use self::check::{StoreCheck, StoreCheckError};
 pub use self::compaction::compute_max_journal_bytes;
+use self::detached_segments::DetachedSegments;
 use self::guard_files::{BlockGuard, GuardFile, OwnGuard};
 pub use self::guard_files::{Identity, load_identity, provision_identity};
 use self::journal::Journal;
 pub use self::journal::{JOURNAL_FILE, SNAPSHOT_FILE, WRITE_ONLY_FILES};
 pub(crate) use self::key_guard::KeyGuard;
+use self::revocation_guard::Revocations;
 pub(crate) use self::vote_guard::StatementPermit;
 use self::vote_guard_file::VoteGuard;
 use crate::{NodeError, Replica, Unavailable};
@@ -61,7 +66,10 @@ pub(crate) struct Store {
     is_block_guard_dirty: bool,
     vote_guard: VoteGuard,
     is_vote_guard_dirty: bool,
+    /// `None` at the office.
+    revocations: Option<Revocations>,
     journal: Journal,
+    detached_segments: DetachedSegments,
     is_compaction_deferred: bool,
     has_failed: bool,
     /// The time of the last commit, and the bytes learned until then.
@@ -82,7 +90,9 @@ impl Store {
             vote_guard: VoteGuard::load(&*secure_disk)?,
             is_vote_guard_dirty: false,
             secure_disk,
+            revocations: None,
             journal: Journal::default(),
+            detached_segments: DetachedSegments::default(),
             is_compaction_deferred: false,
             has_failed: false,
             last_commit: None,
@@ -140,6 +150,7 @@ impl Store {
     pub fn persist_own_log(&mut self, replica: &mut Replica) -> Result<(), NodeError> {
         self.write_durably(|store| {
             store.write_own_guard()?;
+            store.write_revocation_guard(replica)?;
             store.write_journal(replica)
         })
     }

@@ -20,7 +20,7 @@ impl Store {
     }
 
     pub fn is_own_guard_dirty(&self) -> bool {
-        self.is_own_guard_dirty
+        self.is_own_guard_dirty || self.has_unguarded_records()
     }
 
     pub fn get_guarded_data(&self) -> &[u8] {
@@ -74,6 +74,7 @@ impl Store {
     /// Appends the guarded entries once phones have brought those before them, and restores their authorizations, which
     /// may exist nowhere else. Returns false if phones have brought another history.
     pub fn restore_tail(&mut self, id: ChargerId, replica: &mut Replica) -> bool {
+        self.attach_own_segments(id, replica);
         let (log, Some(head)) = (replica.get_log(id), self.own_guard.head) else { return true };
         let first_unfinal = log.get_ballot().get_finalized().max(log.get_archived_length());
         if replica.holds_claim(id, &head) && log.get_chain().find_authorized_end(first_unfinal) >= head.length {
@@ -84,11 +85,7 @@ impl Store {
         let tail_block = (head.length - 1) / BLOCK_LENGTH;
         let blocks = read(&self.block_guard.blocks).into_iter().filter(|block| block.get_block_index() < tail_block);
         for segment in blocks.chain(read(&self.own_guard.tail)) {
-            if replica.continues_chain(&segment) {
-                self.append_segment(&segment, replica);
-            } else if replica.get_hash(id, segment.get_end()) == Some(segment.get_head().value.hash) {
-                replica.restore_authorizations(&segment);
-            }
+            self.restore_own_segment(&segment, replica);
         }
         replica.get_hash(id, head.length).is_none_or(|hash| hash == head.hash)
     }

@@ -44,6 +44,7 @@ mod regional;
 mod relay_store;
 mod release_transport;
 mod releases;
+mod repairs;
 mod rescue_allowance;
 mod segments;
 mod settlement;
