@@ -3,6 +3,10 @@
 //! The file `binding` holds its own inode number and creation time, which no copy preserves. Each start replaces it by a
 //! new file, so an older version that is written over it does not match either. An image of the whole disk does match.
 //! A move to another file system looks like a copy, until the technician confirms it.
+//!
+//! A backup from the current run has the current `binding`. So a running charger also keeps an empty *counter file*, and
+//! renames it after each write of a guard. Its name identifies the binding and the counter file itself. Copying a backup
+//! back creates another file under the earlier name, which that name does not identify.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
@@ -11,10 +15,12 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use cowbridge_runtime::{PortableFile, RuntimeError};
+use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
 const BINDING_FILE: &str = "binding";
 const STAGING_FILE: &str = "binding.new";
+const COUNTER_FILE_PREFIX: &str = "binding-";
 
 #[derive(Deserialize, Serialize)]
 struct FileId {
@@ -48,6 +54,12 @@ impl From<Metadata> for FileId {
     }
 }
 
+impl FileId {
+    fn format_for_name(&self) -> String {
+        format!("{:x}_{:x}-", self.inode, self.creation_time.unwrap_or_default().as_nanos())
+    }
+}
+
 #[derive(Eq, PartialEq)]
 pub(crate) enum Binding {
     /// The directory is empty, or was installed by a release before 0.3.0.
@@ -68,7 +80,50 @@ pub(crate) fn read_binding(secure_directory: &Path) -> Result<Binding, RuntimeEr
         return Ok(Binding::Copy(Stage::Service));
     };
     let is_same_time = stored.creation_time.zip(actual.creation_time).is_none_or(|(stored, actual)| stored == actual);
-    Ok(if stored.inode == actual.inode && is_same_time { Binding::Original } else { Binding::Copy(stage) })
+    if stored.inode != actual.inode || !is_same_time {
+        return Ok(Binding::Copy(stage));
+    }
+    let is_restored =
+        has_copied_counter_file(secure_directory, &actual).map_err(RuntimeError::from_io(secure_directory))?;
+    Ok(if is_restored { Binding::Copy(Stage::Service) } else { Binding::Original })
+}
+
+/// The counter files of another binding do not count: a start or a confirmation has replaced it since.
+fn has_copied_counter_file(secure_directory: &Path, binding: &FileId) -> io::Result<bool> {
+    let prefix = format!("{COUNTER_FILE_PREFIX}{}", binding.format_for_name());
+    for entry in secure_directory.read_dir()? {
+        let entry = entry?;
+        // A running charger may have renamed the file.
+        if let Some(suffix) = entry.file_name().to_string_lossy().strip_prefix(&prefix)
+            && entry.metadata().is_ok_and(|metadata| !suffix.starts_with(&FileId::from(metadata).format_for_name()))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Replaces the counter files by one that `disk` renames. `disk` is the secure directory, which must be an original.
+pub(crate) fn start_counter_file(secure_directory: &Path, disk: &mut FileDisk) -> Result<(), RuntimeError> {
+    let mut create_file = || -> io::Result<()> {
+        let binding = match secure_directory.join(BINDING_FILE).metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            metadata => FileId::from(metadata?),
+        };
+        for entry in secure_directory.read_dir()? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(COUNTER_FILE_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        let staging_path = secure_directory.join(STAGING_FILE);
+        let id = FileId::from(File::create(&staging_path)?.metadata()?);
+        let prefix = format!("{COUNTER_FILE_PREFIX}{}{}", binding.format_for_name(), id.format_for_name());
+        fs::rename(staging_path, secure_directory.join(format!("{prefix}0")))?;
+        disk.count_writes_in_name(prefix);
+        Ok(())
+    };
+    create_file().map_err(RuntimeError::from_io(secure_directory))
 }
 
 /// The caller must hold the directory's lock.

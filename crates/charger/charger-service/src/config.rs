@@ -20,7 +20,7 @@ use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use serde::Deserialize;
 
-use crate::binding::Stage;
+use crate::binding::{Stage, start_counter_file};
 use crate::installation::claim_secure_directory;
 use crate::updater::{StoreDirectory, TrialLink, get_own_release};
 
@@ -149,11 +149,13 @@ impl ChargerConfig {
     /// set.
     pub fn open_charger(&self) -> Result<Charger, RuntimeError> {
         let (network, policy) = self.load_network()?;
-        let mut secure = self.open_disk(StoreDirectory::Secure)?;
+        let mut secure = FileDisk::open(&self.secure_directory)?;
         // The previous build has claimed the directory before the trial, and might not read this build's binding.
         if self.trial_link.is_none() {
             claim_secure_directory(&self.secure_directory, Stage::Service)?;
         }
+        start_counter_file(&self.secure_directory, &mut secure)?;
+        let mut secure = self.wrap_disk(StoreDirectory::Secure, secure);
         check_quorum_change(&mut *secure, &policy, &self.path)?;
         let disks = Disks { data: self.open_disk(StoreDirectory::Data)?, secure };
         Ok(Charger::open(network, policy, disks)?)
@@ -161,15 +163,19 @@ impl ChargerConfig {
 
     /// A running charger writes only through these disks, so that a trial covers every write.
     pub(crate) fn open_disk(&self, directory: StoreDirectory) -> Result<Box<dyn Disk>, RuntimeError> {
-        let disk = Box::new(FileDisk::open(&match directory {
+        let disk = FileDisk::open(&match directory {
             StoreDirectory::Secure => self.secure_directory.clone(),
             StoreDirectory::Data => self.data_directory.clone(),
             StoreDirectory::Stations => self.data_directory.join("stations"),
-        })?);
-        Ok(match &self.trial_link {
-            Some(link) => link.wrap_disk(directory, disk),
-            None => disk,
-        })
+        })?;
+        Ok(self.wrap_disk(directory, disk))
+    }
+
+    fn wrap_disk(&self, directory: StoreDirectory, disk: FileDisk) -> Box<dyn Disk> {
+        match &self.trial_link {
+            Some(link) => link.wrap_disk(directory, Box::new(disk)),
+            None => Box::new(disk),
+        }
     }
 
     /// Records the configured quorum set without checking the change.

@@ -44,7 +44,7 @@ impl ChargerService {
     /// Serves phones and stations until a write fails or a thread panics. The caller must then exit the process.
     pub(crate) fn run(
         config: &ChargerConfig,
-        charger: Charger,
+        mut charger: Charger,
         run_updater: impl FnOnce(Self) -> Result<Infallible, RuntimeError> + Send + 'static,
     ) -> Result<Infallible, RuntimeError> {
         let name = charger.get_node().get_replica().get_directory().format_charger(charger.get_id());
@@ -52,11 +52,12 @@ impl ChargerService {
         let (listener, gateway) = bind_port_pair(config.listen, Gateway::bind).map_err(report_listen_error)?;
         let address = listener.local_addr().map_err(report_listen_error)?;
         let status_listener = bind_status_socket(&config.data_directory)?;
+        measure_free_disk(&config.data_directory).into_iter().for_each(|count| charger.set_free_disk_bytes(count));
+        // From here on this thread must not lock the charger: after a fatal error the mutex stays locked.
         let (fatal_errors, receiver) = channel();
         let charger = SharedCharger::new(charger, fatal_errors.clone());
         let stations = start_meter(config, charger.clone(), &fatal_errors)?;
         let service = Self::spawn_event_loop(charger, stations, Arc::new(get_unix_time), &fatal_errors);
-        service.measure_free_disk(&config.data_directory);
         tracing::info!(charger = name, %address, "listening for phones");
         let (status_service, phone_service, limits) = (service.clone(), service.clone(), config.limits);
         spawn_task(&fatal_errors, move || serve_live_state(&status_listener, || status_service.get_live_state()));
@@ -66,18 +67,17 @@ impl ChargerService {
         start_watchdog(move || event_loop.wait_for_step());
         let updater_service = service.clone();
         spawn_task(&fatal_errors, move || run_updater(updater_service));
-        loop {
-            match receiver.recv_timeout(DISK_CHECK_INTERVAL) {
-                Ok(error) => return Err(error),
-                Err(_) => service.measure_free_disk(&config.data_directory),
-            }
-        }
+        let data_directory = config.data_directory.clone();
+        spawn_task(&fatal_errors, move || service.monitor_free_disk(&data_directory));
+        Err(receiver.recv().expect("this thread holds a sender"))
     }
 
-    fn measure_free_disk(&self, data_directory: &Path) {
-        match fs4::available_space(data_directory) {
-            Ok(byte_count) => self.charger.lock().set_free_disk_bytes(byte_count),
-            Err(error) => tracing::warn!(%error, ?data_directory, "cannot measure the free disk space"),
+    fn monitor_free_disk(&self, data_directory: &Path) -> ! {
+        loop {
+            thread::sleep(DISK_CHECK_INTERVAL);
+            measure_free_disk(data_directory)
+                .into_iter()
+                .for_each(|count| self.charger.lock().set_free_disk_bytes(count));
         }
     }
 
@@ -205,6 +205,12 @@ impl ChargerService {
             statements: statements.map(|statement| statement.as_bytes().to_vec().into()).collect(),
         }
     }
+}
+
+/// Returns the free bytes.
+fn measure_free_disk(data_directory: &Path) -> Option<u64> {
+    let result = fs4::available_space(data_directory);
+    result.inspect_err(|error| tracing::warn!(%error, ?data_directory, "cannot measure the free disk space")).ok()
 }
 
 /// Starts the thread that closes sessions. Returns the stations' status if there are stations.

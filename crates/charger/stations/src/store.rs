@@ -16,8 +16,19 @@ const STATE_FILE: &str = "stations";
 const STATE_VERSION: u16 = 2;
 
 impl State {
-    /// Returns a new state if `disk` holds none.
+    /// Returns a new state if `disk` holds none, or a damaged one.
     pub fn load(disk: &dyn Disk, config: &Config, unix_s: i64) -> Result<Self, StorageError> {
+        match Self::load_intact(disk, config, unix_s) {
+            Err(error @ StorageError::Corrupt { .. }) => {
+                tracing::warn!(%error, "starting without the stations' earlier transactions and meter readings");
+                Ok(Self::new(unix_s))
+            }
+            result => result,
+        }
+    }
+
+    /// Like [`Self::load`], but damage is an error.
+    pub fn load_intact(disk: &dyn Disk, config: &Config, unix_s: i64) -> Result<Self, StorageError> {
         let state = match load_value(disk, STATE_FILE, STATE_VERSION) {
             Err(StorageError::UnsupportedVersion { found: 1, .. }) => {
                 load_value(disk, STATE_FILE, 1)?.map(|state: StateV1| state.migrate(config, unix_s))

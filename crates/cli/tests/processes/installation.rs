@@ -158,6 +158,17 @@ fn leftover_or_outdated_copy_cannot_be_confirmed() {
 }
 
 #[test]
+fn backup_from_the_current_run_does_not_start_if_it_is_copied_back_in_place() {
+    let mut cooperative = Cooperative::start();
+    cooperative.pay("a", 10);
+    cooperative.copy_files("a", "backup");
+    cooperative.pay("a", 10);
+    cooperative.kill_charger("a");
+    cooperative.copy_files("backup", "a");
+    cooperative.assert_failure("charger run -c a/charger.toml", "is a copy");
+}
+
+#[test]
 fn machine_that_has_lost_all_but_its_secure_directory_keeps_its_identity() {
     let mut cooperative = Cooperative::create();
     let code = cooperative.prepare_stick();

@@ -65,7 +65,7 @@ impl WriteCheck {
             }
             (StoreDirectory::Stations, Operation::WriteRegister) => {
                 if let Meter::Ocpp(ocpp) = &self.meter {
-                    cowbridge_stations::State::load(&written, ocpp, 0)?;
+                    cowbridge_stations::State::load_intact(&written, ocpp, 0)?;
                 }
             }
             (directory, _) => anyhow::bail!("directory={directory:?} holds only registers"),

@@ -1,5 +1,5 @@
 use cowbridge_stations::{Flag, OpenSession, Version};
-use cowbridge_storage::Disk;
+use cowbridge_storage::{Disk, load_with};
 use serde_json::json;
 
 use crate::harness::Harness;
@@ -7,6 +7,16 @@ use crate::harness::Harness;
 /// Written by release 0.1.0. Session 0 delivered 250 Wh for 200. Session 2 is running, from 1,250 Wh to 1,550 Wh so far.
 const VERSION_1_STATE: &[u8] = include_bytes!("state-0.1.0.bin");
 const VERSION_1_SAVED_AT: i64 = 1_799_427_872;
+
+#[test]
+fn damaged_state_is_replaced_at_the_start() {
+    let mut harness = Harness::new(Version::V16, 5_000);
+    harness.disk.flip_bit("stations", 100);
+    assert!(load_with(&harness.disk, "stations", |_, _| Ok(())).is_err());
+    harness.restart();
+    harness.advance_time(1);
+    load_with(&harness.disk, "stations", |_, _| Ok(())).unwrap().unwrap();
+}
 
 #[test]
 fn session_that_was_running_in_version_1_continues() {
