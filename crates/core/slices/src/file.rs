@@ -291,5 +291,7 @@ fn format_json(value: &impl Serialize) -> String {
 }
 
 fn write_text(path: &Path, text: String) -> Result<(), SlicesFileError> {
-    fs::write(path, text).map_err(|source| SlicesFileError::Io { path: path.into(), source })
+    fs::write(path, text)
+        .and_then(|()| cowbridge_storage::sync_file(path))
+        .map_err(|source| SlicesFileError::Io { path: path.into(), source })
 }

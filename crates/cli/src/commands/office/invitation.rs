@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use cowbridge_office_service::invitations::{CreateInvitation, InviteNewMembers, ListInvitations, RevokeInvitation};
+use cowbridge_storage::sync_parent_directory;
 use cowbridge_tables::TableWriter;
 use serde_json::json;
 
@@ -46,6 +47,7 @@ fn invite_all(client: &Client, path: &Path) -> anyhow::Result<usize> {
         writer.write_row(&[&row.member_id, &row.name, &row.code, &row.url, &format_time(row.expiry_time)])?;
     }
     writer.finish()?.sync_all()?;
+    sync_parent_directory(path)?;
     Ok(invitations.len())
 }
 

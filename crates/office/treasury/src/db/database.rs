@@ -1,11 +1,12 @@
 //! The connection, its transactions, and typed queries.
 
 use std::cell::Cell;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use cowbridge_storage::{rewrite_file, sync_parent_directory};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, Params};
+use rusqlite::{Connection, OpenFlags, Params, Transaction, TransactionBehavior};
 use serde::de::DeserializeOwned;
 
 use crate::db::migration::SCHEMA_VERSION;
@@ -25,6 +26,8 @@ pub struct Treasury {
     depth: Cell<u32>,
     /// The connection's count of changed rows when the outermost transaction began.
     initial_change_count: Cell<u64>,
+    /// The write-ahead log, until this connection has made it durable.
+    unsynced_log_path: Cell<Option<PathBuf>>,
 }
 
 /// Opens an existing file.
@@ -44,7 +47,23 @@ impl Treasury {
         let connection = open_connection(path)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.pragma_update(None, "journal_mode", "wal")?;
-        Ok(Self { connection, mirror: None, depth: 0.into(), initial_change_count: 0.into() })
+        let mut log_path = path.canonicalize()?.into_os_string();
+        log_path.push("-wal");
+        let unsynced_log_path = Cell::new(Some(log_path.into()));
+        Ok(Self { connection, mirror: None, depth: 0.into(), initial_change_count: 0.into(), unsynced_log_path })
+    }
+
+    /// Precedes the connection's first write. SQLite recovers the log from the page cache, even if its fsync has failed,
+    /// and a power loss would then discard all later commits too. SQLite also ignores a failed fsync of the directory,
+    /// after which a deleted log could return.
+    fn make_log_durable(&self) -> Result<()> {
+        let Some(path) = self.unsynced_log_path.take() else { return Ok(()) };
+        let sync_log = || {
+            let _write_lock = Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+            rewrite_file(&path)?;
+            Ok(sync_parent_directory(&path)?)
+        };
+        sync_log().inspect_err(|_| self.unsynced_log_path.set(Some(path)))
     }
 
     /// Fails if `path` exists.
@@ -108,6 +127,7 @@ impl Treasury {
     /// Like [`Self::write_atomically`], for a caller that cannot lend the connection to a closure.
     pub fn begin_transaction(&self) -> Result<()> {
         if self.depth.get() == 0 {
+            self.make_log_durable()?;
             self.initial_change_count.set(self.connection.total_changes());
             self.connection.execute_batch("BEGIN IMMEDIATE")?;
             // A failure disables the mirror, which the first write reports.
@@ -214,6 +234,7 @@ impl Treasury {
 
     /// Commits `write` without counting the commit, so that a mirror with any later change stays the newer copy.
     pub(crate) fn write_uncounted(&self, write: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> Result<()> {
+        self.make_log_durable()?;
         let transaction = self.connection.unchecked_transaction()?;
         write(&transaction)?;
         Ok(transaction.commit()?)
