@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from pathlib import Path
 
 from station import Payload, Station, Transaction, wait_until
@@ -61,7 +62,7 @@ class CentralProcess:
         return f"ws://{self.address}/ocpp/{station_id}"
 
     def add_payment(self, sequence: int = 1, connector: int = 11, paid_wh: int = 5000) -> None:
-        payment = {"sequence": sequence, "connector": connector, "paid_wh": paid_wh, "start_time": 0}
+        payment = {"sequence": sequence, "connector": connector, "paid_wh": paid_wh, "start_time": int(time.time())}
         (self.directory / "payments" / f"{sequence}.json").write_text(json.dumps(payment))
 
     def start_session(self, station: Station, sequence: int = 1, start_wh: int = 1000) -> Transaction:

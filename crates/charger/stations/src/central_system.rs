@@ -103,9 +103,14 @@ impl CentralSystem {
     /// Adopts new sessions, applies timeouts and returns what to do. Call it after each input and once a second.
     pub fn poll(&mut self, open_sessions: &[OpenSession], now: Time) -> Output {
         let now = self.convert_time(now);
-        for &OpenSession { sequence, connector, paid_wh, is_stop_requested, .. } in open_sessions {
+        for &OpenSession { sequence, connector, paid_wh, is_stop_requested, start_time } in open_sessions {
             let create_session = || Session { connector, paid_wh, ..Session::default() };
             self.state.sessions.entry(sequence).or_insert_with(create_session).is_stop_requested |= is_stop_requested;
+            // Only the wall clock shows how long a payment has waited for this process.
+            if self.saved_state.is_none() && self.state.sessions[&sequence].requested_at.is_none() {
+                let age_s = now.unix_s.saturating_sub(start_time).max(0) as u64;
+                self.session_timers.insert(sequence, now.monotonic_s.saturating_sub(age_s));
+            }
         }
         self.expire_sessions(now);
         self.schedule_stops(now.monotonic_s);
@@ -174,7 +179,17 @@ impl CentralSystem {
             transactions.filter(|other| other.station_id == station_id).for_each(|other| other.is_in_doubt = true);
         }
         link.record_call();
-        let context = &Context { config: &self.config, station, connected_at: link.connected_at, now };
+        match &message {
+            Message::Sample(report) if self.state.find_named_transaction(station, report).is_none() => {}
+            Message::Start(_) | Message::Sample(_) | Message::Stop(_) => link.transaction_reported_at = now.monotonic_s,
+            Message::Event(report) => {
+                link.transaction_reported_at = now.monotonic_s;
+                link.record_timestamp(&report.timestamp, now.monotonic_s);
+            }
+            _ => {}
+        }
+        let Link { connected_at, transaction_reported_at, .. } = *link;
+        let context = &Context { config: &self.config, station, connected_at, transaction_reported_at, now };
         let mut record_outcome = |outcome: Outcome| {
             if outcome.has_reading {
                 link.record_reading(&outcome.transaction_id);

@@ -36,10 +36,13 @@ pub(crate) enum Command {
 
 /// A transaction profile that allows full power until `cutoff_s`, and none afterwards.
 ///
-/// `cutoff_s` is relative to the start of the transaction, so the profile does not depend on the station's clock.
+/// `cutoff_s` counts from the start of the transaction.
 pub(crate) struct Profile {
     pub connector: ConnectorConfig,
     pub cutoff_s: u64,
+    /// That start by the station's clock, if the transaction is older than its payment. Some stations count a relative
+    /// profile from the transaction's start, and others from its authorization, so only an absolute one is then definite.
+    pub start_time: Option<jiff::Timestamp>,
 }
 
 /// Returns the commands that prepare a station. Each setting has its own call, so a rejection affects no other.
@@ -47,7 +50,7 @@ pub(crate) fn list_setup_commands(config: &Config, station: &StationConfig, vers
     const REGISTER: &str = "Energy.Active.Import.Register";
     let sample_interval = config.sample_interval_s.to_string();
     // The station abandons a remote start before the session's timeout returns the payment.
-    let plug_timeout = (config.report_timeout_s * 2 / 3).to_string();
+    let plug_timeout = config.get_plug_timeout_s().to_string();
     let heartbeat_interval = HEARTBEAT_INTERVAL_S.to_string();
     // OCPP 1.6 key, OCPP 2.0.1 component, OCPP 2.0.1 variable, value.
     let settings = [
@@ -149,6 +152,10 @@ impl Profile {
         let mut schedule = json!({"chargingRateUnit": unit, "chargingSchedulePeriod": periods});
         let mut profile =
             json!({"stackLevel": 0, "chargingProfilePurpose": "TxProfile", "chargingProfileKind": "Relative"});
+        if let Some(start_time) = self.start_time {
+            (profile["chargingProfileKind"], schedule["startSchedule"]) =
+                (json!("Absolute"), json!(start_time.to_string()));
+        }
         // One profile ID per connector, so that a renewal replaces its predecessor.
         match version {
             Version::V16 => {

@@ -94,6 +94,11 @@ impl Config {
     }
 
     /// A connector that is not configured gets the highest rating of the site.
+    /// Returns how long a station waits for a car after a remote start.
+    pub(crate) fn get_plug_timeout_s(&self) -> u32 {
+        self.report_timeout_s * 2 / 3
+    }
+
     pub(crate) fn get_rating(&self, station_id: &str, ocpp_id: Option<u32>) -> Rating {
         let maximum_power_w = match self.find_station(station_id).and_then(|station| station.find_connector(ocpp_id)) {
             Some(connector) => Some(connector.maximum_power_w),

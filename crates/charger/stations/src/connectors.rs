@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::central_system::Time;
 use crate::config::{Config, ConnectorConfig};
 use crate::message::{Activity, StatusReport};
-use crate::state::{Flag, Phase, State};
+use crate::state::{Flag, Phase, State, Transaction};
 use crate::transactions::Context;
 
 /// Ordered from the most to the least usable.
@@ -37,6 +37,20 @@ impl State {
         if is_drawing { reported.max(ConnectorState::Busy) } else { reported }
     }
 
+    /// Returns the OCPP 2.0.1 transaction that a remote start would authorize, because it lasts as long as the cable is in.
+    pub(crate) fn find_plugged_transaction(
+        &self,
+        station_id: &str,
+        connector: &ConnectorConfig,
+    ) -> Option<&Transaction> {
+        let mut transactions = self.transactions.iter();
+        let last =
+            transactions.rfind(|other| other.station_id == station_id && other.ocpp_id == Some(connector.ocpp_id))?;
+        let is_open = last.phase == Phase::Running || last.phase == Phase::Expired && last.is_deauthorized;
+        let is_plugged = self.get_reported_state(connector.number) == ConnectorState::Plugged;
+        (is_open && is_plugged && last.event_number.is_some()).then_some(last)
+    }
+
     /// Returns true if the connector's state changed.
     pub(crate) fn apply_status(&mut self, context: &Context, report: &StatusReport) -> bool {
         let Some(connector) = context.station.find_connector(report.ocpp_id) else { return false };
@@ -55,7 +69,9 @@ impl State {
         let has_car = matches!(current, ConnectorState::Plugged | ConnectorState::Busy);
         for index in 0..self.transactions.len() {
             let transaction = &self.transactions[index];
-            if !transaction.is_running_on(&context.station.id, report.ocpp_id) {
+            // A status describes the connector's last transaction, or the time after it.
+            let is_superseded = has_car && self.has_successor(index);
+            if !transaction.is_running_on(&context.station.id, report.ocpp_id) || is_superseded {
                 continue;
             }
             // After an outage the status overtakes the queue, which may still hold the stop.
@@ -63,6 +79,8 @@ impl State {
                 self.expire_transaction(index, context.config, context.now);
             } else if let Some(activity) = activity {
                 self.apply_activity(index, context, activity);
+                // The transaction's own events have yet to confirm the departure.
+                self.transactions[index].is_in_doubt |= activity == Activity::Departed;
             }
         }
         previous != current
@@ -85,7 +103,9 @@ impl State {
             }
             Activity::NoTransaction => transaction.is_in_doubt = true,
             Activity::Deauthorized => (transaction.is_stop_due, transaction.is_deauthorized) = (true, true),
-            Activity::NoCar | Activity::Departed => (transaction.is_stop_due, transaction.has_departed) = (true, true),
+            Activity::NoCar | Activity::Departed => {
+                (transaction.is_stop_due, transaction.has_departed, transaction.is_in_doubt) = (true, true, false);
+            }
         }
     }
 

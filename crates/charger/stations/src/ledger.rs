@@ -27,7 +27,7 @@ pub struct OpenSession {
     /// Site-wide connector number.
     pub connector: u16,
     pub paid_wh: u32,
-    /// Unix seconds. Information only: timeouts use the monotonic clock.
+    /// Unix seconds. It dates a payment that was made before a restart; other timeouts use the monotonic clock.
     pub start_time: i64,
     /// True if the payer asked to end the session. Once polled, the request holds across restarts. The session closes with
     /// the metered energy when the station has stopped, or with none if it has not started.

@@ -33,6 +33,10 @@ pub(crate) struct Link {
     pub rejected_settings: BTreeSet<&'static str>,
     /// True if the whole station (connector 0) reported a fault.
     pub is_faulted: bool,
+    /// When the station last sent a message that names a known transaction, or else connected.
+    pub transaction_reported_at: u64,
+    /// The station's clock, less the monotonic one.
+    clock_offset_s: i64,
     has_received_call: bool,
     has_unanswered_call: bool,
     setup_commands: VecDeque<Command>,
@@ -70,6 +74,7 @@ struct StartAttempt {
 #[derive(Default)]
 struct Monitor {
     has_new_reading: bool,
+    /// The last cutoff that was sent, plus the start time of an absolute profile.
     cutoff_s: Option<u64>,
     next_profile_at: u64,
     next_stop_at: u64,
@@ -82,6 +87,9 @@ impl Link {
             connected_at: now.monotonic_s,
             rejected_settings: BTreeSet::new(),
             is_faulted: false,
+            transaction_reported_at: now.monotonic_s,
+            // Heartbeats set the station's clock.
+            clock_offset_s: now.unix_s - now.monotonic_s as i64,
             has_received_call: false,
             has_unanswered_call: false,
             setup_commands: setup_commands.into(),
@@ -94,6 +102,17 @@ impl Link {
 
     pub fn record_call(&mut self) {
         self.has_received_call = true;
+    }
+
+    /// A queued event only makes an absolute profile end earlier, until the next event.
+    pub fn record_timestamp(&mut self, timestamp: &str, now: u64) {
+        if let Ok(timestamp) = timestamp.parse::<jiff::Timestamp>() {
+            self.clock_offset_s = timestamp.as_second() - now as i64;
+        }
+    }
+
+    fn convert_to_station_time(&self, time: u64) -> Option<jiff::Timestamp> {
+        jiff::Timestamp::from_second(time as i64 + self.clock_offset_s).ok()
     }
 
     pub fn record_reading(&mut self, transaction_id: &str) {
@@ -127,7 +146,7 @@ impl Link {
     ) -> Option<String> {
         self.starts.retain(|sequence, _| state.sessions.contains_key(sequence));
         self.monitors.retain(|id, _| list_running(state, station).any(|transaction| transaction.id == *id));
-        self.expire_call(station, state, now);
+        self.expire_call(config, station, state, now);
         let may_be_booting = !self.has_received_call && now < self.connected_at + BOOT_TIMEOUT_S;
         if self.pending_call.is_some() || may_be_booting {
             return None;
@@ -146,11 +165,11 @@ impl Link {
         Some(frame)
     }
 
-    fn expire_call(&mut self, station: &StationConfig, state: &mut State, now: u64) {
+    fn expire_call(&mut self, config: &Config, station: &StationConfig, state: &mut State, now: u64) {
         let Some(call) = &self.pending_call else { return };
         let is_urgent = matches!(call.command, Command::Start { .. } | Command::Stop { .. });
         let is_blocking = self.find_due_stop(station, state, now).is_some()
-            || (!is_urgent && self.find_due_start(station, state, now).is_some());
+            || (!is_urgent && self.find_due_start(config, station, state, now).is_some());
         let timeout_s = if is_blocking { BLOCKING_CALL_TIMEOUT_S } else { CALL_TIMEOUT_S };
         if let Some(call) = self.pending_call.take_if(|call| now >= call.sent_at + timeout_s) {
             self.has_unanswered_call = true;
@@ -215,6 +234,7 @@ impl Link {
     /// Returns the sequence number and the connector of a session that needs a remote start.
     fn find_due_start<'a>(
         &self,
+        config: &Config,
         station: &'a StationConfig,
         state: &State,
         now: u64,
@@ -222,27 +242,35 @@ impl Link {
         station.connectors.iter().find_map(|connector| {
             let (sequence, session) = state.find_active_session(connector.number)?;
             let attempt = self.starts.get(&sequence).copied().unwrap_or_default();
+            let connector_state = self.get_connector_state(state, &station.id, connector);
+            // The session may stay open for a start in the station's queue, but no car may begin after its timeout.
+            let wait_s = if connector_state == ConnectorState::Plugged { 0 } else { config.get_plug_timeout_s() };
+            let latest_start_s = session.requested_at.map_or(0, |sent_at| now - sent_at) + u64::from(wait_s);
             let is_due = !session.is_started
+                && latest_start_s <= config.report_timeout_s.into()
                 && !session.is_stop_requested
                 && !attempt.is_accepted
                 && now >= attempt.due_at
-                && self.get_connector_state(state, &station.id, connector).can_start();
+                && connector_state.can_start();
             is_due.then_some((sequence, connector))
         })
     }
 
     fn poll_start(&self, config: &Config, station: &StationConfig, state: &mut State, now: u64) -> Option<Command> {
-        let (sequence, connector) = self.find_due_start(station, state, now)?;
+        let (sequence, connector) = self.find_due_start(config, station, state, now)?;
+        let started_at = state.find_plugged_transaction(&station.id, connector).map(|plugged| plugged.started_at);
         let session = state.sessions.get_mut(&sequence)?;
         session.requested_at.get_or_insert(now);
         let rating = config.get_rating(&station.id, Some(connector.ocpp_id));
-        let cutoff_s = rating.compute_duration_s(session.paid_wh.into()) + rating.sample_timeout_s;
+        let age_s = now - started_at.unwrap_or(now);
+        let cutoff_s = age_s + rating.compute_duration_s(session.paid_wh.into()) + rating.sample_timeout_s;
+        let start_time = started_at.and_then(|time| self.convert_to_station_time(time));
         let omits_profile = self.starts.get(&sequence).is_some_and(|attempt| attempt.omits_profile);
         Some(Command::Start {
             sequence,
             ocpp_id: connector.ocpp_id,
             tag: station.password.derive_tag(sequence),
-            profile: (!omits_profile).then(|| Profile { connector: connector.clone(), cutoff_s }),
+            profile: (!omits_profile).then(|| Profile { connector: connector.clone(), cutoff_s, start_time }),
         })
     }
 
@@ -251,6 +279,9 @@ impl Link {
         list_running(state, station).find_map(|transaction| {
             let session = state.find_paying_session(transaction)?;
             let (_, connector) = config.find_connector(session.connector)?;
+            let predates_payment =
+                transaction.event_number.is_some() && Some(transaction.started_at) < session.requested_at;
+            let start_time = self.convert_to_station_time(transaction.started_at).filter(|_| predates_payment);
             let monitor = self.monitors.get_mut(&transaction.id)?;
             // Some stations send no samples while the car pauses.
             let is_current = std::mem::take(&mut monitor.has_new_reading) || !transaction.meter.is_charging();
@@ -261,14 +292,15 @@ impl Link {
             let verified_s = (now - transaction.started_at).saturating_sub(bound.unverified_s);
             let remaining_s = rating.compute_duration_s(u64::from(session.paid_wh).saturating_sub(bound.energy_wh));
             let cutoff_s = verified_s + remaining_s + rating.sample_timeout_s;
-            if monitor.cutoff_s.is_some_and(|sent_s| sent_s.abs_diff(cutoff_s) < config.sample_interval_s.into()) {
+            let end_s = cutoff_s.saturating_add_signed(start_time.map_or(0, jiff::Timestamp::as_second));
+            if monitor.cutoff_s.is_some_and(|sent_s| sent_s.abs_diff(end_s) < config.sample_interval_s.into()) {
                 return None;
             }
-            monitor.cutoff_s = Some(cutoff_s);
+            monitor.cutoff_s = Some(end_s);
             Some(Command::RenewProfile {
                 sequence: transaction.sequence?,
                 transaction_id: transaction.id.clone(),
-                profile: Profile { connector: connector.clone(), cutoff_s },
+                profile: Profile { connector: connector.clone(), cutoff_s, start_time },
             })
         })
     }

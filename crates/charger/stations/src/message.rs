@@ -65,12 +65,14 @@ pub(crate) struct Report {
     pub tag: Option<String>,
     pub remote_start_id: Option<u32>,
     pub event_number: Option<u32>,
-    /// Opaque text, compared only to detect duplicates.
+    /// Compared to detect duplicates. A profile may be dated by it, but nothing is billed by it.
     pub timestamp: String,
     pub readings: Readings,
     pub activity: Option<Activity>,
     /// True for an OCPP 2.0.1 `Started` event that was not queued.
     pub is_online_start: bool,
+    /// True for an OCPP 2.0.1 event that occurred without a connection.
+    pub is_offline: bool,
     pub is_last: bool,
 }
 
@@ -174,6 +176,7 @@ fn parse_event(payload: &Value) -> Report {
         ocpp_id: parse_integer(&payload["evse"]["id"]),
         remote_start_id: parse_integer(&information["remoteStartId"]),
         event_number: parse_integer(&payload["seqNo"]),
+        is_offline: payload["offline"] == true,
         activity: match (payload["triggerReason"].as_str(), information["chargingState"].as_str()) {
             (Some("EVDeparted"), _) | (Some("EVCommunicationLost"), None | Some("Idle")) => Some(Activity::Departed),
             (Some("RemoteStop" | "StopAuthorized" | "Deauthorized"), _) => Some(Activity::Deauthorized),

@@ -16,6 +16,8 @@ pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub station: &'a StationConfig,
     pub connected_at: u64,
+    /// See [`Link::transaction_reported_at`](crate::link::Link::transaction_reported_at).
+    pub transaction_reported_at: u64,
     pub now: Time,
 }
 
@@ -77,17 +79,38 @@ impl State {
     }
 
     /// `MeterValues`. Unless it names a transaction that can have produced it, the sample belongs to the connector's
-    /// running transaction, if there is one.
+    /// running transaction, if there is one and no other car can have moved the register.
     pub(crate) fn apply_sample(&mut self, context: &Context, report: &Report) -> Option<Outcome> {
         let station = context.station;
-        let index = self
-            .find_transaction_by_id(station, report)
-            .filter(|&index| self.transactions[index].phase != Phase::Expired || !self.has_successor(index))
-            .or_else(|| self.find_transaction(station, |other| other.is_running_on(&station.id, report.ocpp_id)))
-            .or_else(|| self.apply_idle_sample(context, report))?;
+        let running_index = self.find_transaction(station, |other| other.is_running_on(&station.id, report.ocpp_id));
+        let index = match (self.find_named_transaction(station, report), running_index) {
+            (Some(index), _) => index,
+            (None, Some(index)) if !self.has_successor(index) => {
+                self.is_drawing_alone(index, context).then_some(index)?
+            }
+            (None, _) => self.apply_idle_sample(context, report)?,
+        };
         // The main meter (connector 0) or another connector's says nothing about this transaction.
         let ocpp_ids = self.transactions[index].ocpp_id.zip(report.ocpp_id);
         ocpp_ids.is_none_or(|(expected, actual)| expected == actual).then(|| self.apply_report(index, context, report))
+    }
+
+    /// Returns the transaction that a sample names, unless it has ended without a stop and another has followed.
+    pub(crate) fn find_named_transaction(&self, station: &StationConfig, report: &Report) -> Option<usize> {
+        self.find_transaction_by_id(station, report).filter(|&index| {
+            let Transaction { phase, is_in_doubt, .. } = self.transactions[index];
+            !((phase == Phase::Expired || phase == Phase::Running && is_in_doubt) && self.has_successor(index))
+        })
+    }
+
+    /// Returns whether the running transaction at `index` is known to go on. After an outage, a sample can overtake the
+    /// queue, which may hold another car's start.
+    fn is_drawing_alone(&self, index: usize, context: &Context) -> bool {
+        let transaction = &self.transactions[index];
+        let silence_s = context.now.monotonic_s - context.transaction_reported_at;
+        let is_queue_empty = context.connected_at <= transaction.started_at
+            || silence_s > transaction.meter.get_rating().sample_timeout_s;
+        is_queue_empty && !transaction.is_in_doubt && !transaction.has_departed
     }
 
     /// Counts the sample of a connector without a running transaction. Idle stations name stale transactions too, so an
@@ -160,20 +183,34 @@ impl State {
         let is_replay = !report.is_last && numbers.is_some_and(|(previous, current)| current < previous);
         transaction.event_number = transaction.event_number.max(report.event_number);
         if self.find_paying_session(&self.transactions[index]).is_none() {
-            self.bind_session(index, context, report);
+            self.bind_session(index, context, report, numbers.is_some());
         }
+        // The status that has shown a departure may have overtaken this event, which is then about the same car.
+        let transaction = &self.transactions[index];
+        let precedes_departure = transaction.has_departed
+            && transaction.is_in_doubt
+            && (report.is_offline || context.may_have_queued(transaction.started_at));
+        let is_outdated = |&activity: &Activity| {
+            is_replay || precedes_departure && matches!(activity, Activity::Charging | Activity::Suspended)
+        };
         // A car that arrives after a departure ends the session before its readings count.
-        let activity = report.activity.filter(|_| !is_replay);
+        let activity = report.activity.filter(|activity| !is_outdated(activity));
         if activity == Some(Activity::Charging) {
             self.apply_activity(index, context, Activity::Charging);
         }
 
+        let connector = context.station.find_connector(self.transactions[index].ocpp_id);
+        let has_car =
+            connector.is_some_and(|connector| self.get_reported_state(connector.number) == ConnectorState::Plugged);
         let (transaction, now) = (&mut self.transactions[index], context.now.monotonic_s);
         let previous_wh = transaction.meter.get_bound(now).energy_wh;
         let begin = Readings { samples_wh: Vec::new(), ..report.readings };
         let mut flags = transaction.meter.apply_readings(if is_replay { &begin } else { &report.readings }, now);
         let has_new_energy = transaction.meter.get_bound(now).energy_wh > previous_wh;
-        let is_alive = has_new_energy || !(transaction.is_stop_due || transaction.is_in_doubt);
+        // A new event shows that the queue has more, or that the transaction has survived a boot.
+        let is_continued = numbers.is_some_and(|(previous, current)| current > previous)
+            && (report.is_offline || has_car && !transaction.is_stop_due);
+        let is_alive = has_new_energy || is_continued || !(transaction.is_stop_due || transaction.is_in_doubt);
         // An expired transaction that goes on resumes, so that it is told to stop.
         if has_new_energy || (activity == Some(Activity::Charging) && !transaction.is_stop_due) {
             transaction.phase = Phase::Running;
@@ -197,7 +234,7 @@ impl State {
 
     /// Binds the transaction to the session that `report` names, unless that session has had a transaction. An OCPP 2.0.1
     /// transaction can last as long as the cable is in, and so serve one session after another.
-    fn bind_session(&mut self, index: usize, context: &Context, report: &Report) {
+    fn bind_session(&mut self, index: usize, context: &Context, report: &Report, has_earlier_event: bool) {
         let transaction = &mut self.transactions[index];
         if transaction.sequence.is_none() {
             transaction.tag = report.tag.clone().or(transaction.tag.take());
@@ -222,6 +259,9 @@ impl State {
             event_number: unpaid.event_number,
             ..context.create_transaction(unpaid.id.clone(), ocpp_id, report, session.requested_at.unwrap_or(now))
         };
+        if has_earlier_event {
+            paid.started_at = paid.started_at.min(unpaid.started_at);
+        }
         let is_suspended = self.connectors.get(&session.connector).is_some_and(|record| record.is_suspended);
         paid.meter.set_charging(!is_suspended, now);
         // The driver does not pay for energy drawn before the authorization.
@@ -266,6 +306,10 @@ impl State {
             idle_meter.apply_readings(&Readings { end_wh: report.readings.begin_wh, ..Readings::default() }, now);
             self.unattributed_wh += idle_meter.get_billable_wh();
         }
+        // A connector has one transaction at a time, so the stop of an earlier one is missing.
+        let predecessors =
+            self.transactions.iter_mut().filter(|other| other.is_running_on(&context.station.id, report.ocpp_id));
+        predecessors.filter(|_| connector.is_some()).for_each(|predecessor| predecessor.is_in_doubt = true);
         let age_s = if report.is_online_start { 0 } else { context.config.offline_timeout_s };
         let earliest_at = now.saturating_sub(age_s.into());
         self.transactions.push(context.create_transaction(id, report.ocpp_id, report, earliest_at));

@@ -7,6 +7,7 @@ mod framing;
 mod harness;
 mod idle_samples;
 mod metering;
+mod outages;
 mod progress;
 mod random_faults;
 mod readings;
