@@ -48,6 +48,8 @@ pub(crate) struct Consensus {
     stall_checkpoint: StallCheckpoint,
     /// Per scope: what this node claims has changed since its last statement.
     is_statement_stale: [bool; 2],
+    /// When this process last signed a primary statement.
+    statement_time: Option<i64>,
 }
 
 /// Borrows the parts that one input or one run of the voting rules can change.
@@ -64,7 +66,13 @@ impl Consensus {
         let stall_checkpoint = StallCheckpoint::load(replica.get_data_disk())?;
         let mut committees = Committees::new(policy, stall_checkpoint.is_stalled());
         committees.update_roster(replica);
-        Ok(Self { committees, forks: BTreeMap::new(), stall_checkpoint, is_statement_stale: [true; 2] })
+        Ok(Self {
+            committees,
+            forks: BTreeMap::new(),
+            stall_checkpoint,
+            is_statement_stale: [true; 2],
+            statement_time: None,
+        })
     }
 
     /// It must follow every change of the directory.

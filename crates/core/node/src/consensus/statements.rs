@@ -11,6 +11,9 @@ use crate::store::StatementPermit;
 /// A log with this many entries echoed but not accepted is listed singly, so that a flood or an unusually busy charger
 /// does not delay the other logs of its section.
 const SINGLE_VOTE_LEAD: u32 = 512;
+/// Unchanged claims are signed again after this time. In weeks without sales, nothing else shows the office that its
+/// view is current.
+const MAX_STATEMENT_AGE_S: u64 = 86_400;
 
 impl Round<'_> {
     /// Returns a claim of the node that is not on the followed branch, if it can name it.
@@ -106,8 +109,9 @@ impl Round<'_> {
         self.consensus.is_publishing(scope, self.replica, self.store)
     }
 
-    /// Lists the scopes that are requested, and whose last statement is stale or evicted.
-    pub fn list_due_scopes(&self) -> Vec<Scope> {
+    /// Lists the scopes that are requested, and whose last statement is stale, evicted or too old at `time`.
+    pub fn list_due_scopes(&self, time: i64) -> Vec<Scope> {
+        let is_old = self.consensus.statement_time.is_some_and(|last| time.abs_diff(last) >= MAX_STATEMENT_AGE_S);
         let is_cached = |scope| {
             let statements = self.consensus.committees.get_statements();
             self.replica.get_own_log().and_then(|id| statements.get_statement(id, scope)).is_some_and(|statement| {
@@ -116,7 +120,10 @@ impl Round<'_> {
             })
         };
         let is_due = |&scope: &Scope| {
-            self.is_publishing(scope) && (self.consensus.is_statement_stale[scope as usize] || !is_cached(scope))
+            self.is_publishing(scope)
+                && (self.consensus.is_statement_stale[scope as usize]
+                    || !is_cached(scope)
+                    || (scope == Scope::Primary && is_old))
         };
         Scope::BOTH.into_iter().filter(is_due).collect()
     }
@@ -128,6 +135,9 @@ impl Round<'_> {
             let statement = Statement::sign(self.replica.get_directory(), &self.identity.secret_key, &draft);
             self.consensus.committees.insert_statement(&statement, self.replica, time);
             self.consensus.is_statement_stale[scope as usize] = false;
+            if scope == Scope::Primary {
+                self.consensus.statement_time = Some(time);
+            }
         }
     }
 }

@@ -100,7 +100,7 @@ impl Node {
         let mut round = self.begin_round();
         round.repair_damage();
         round.run_voting_rules();
-        let scopes = round.list_due_scopes();
+        let scopes = round.list_due_scopes(time);
         self.evidence.drop_matched_receipts(&self.replica);
         self.gossip.record_arrivals(&self.replica, time);
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
