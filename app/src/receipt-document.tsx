@@ -6,7 +6,12 @@ import { formatCost, formatExactEnergy, formatMoney, formatTime, isCostBooked, j
 import "./receipt-document.css";
 import { type BookedReceipt, getCharger, profile } from "./state";
 
-export const STATUS_LABELS = { pending: "Being confirmed", final: "Confirmed", disputed: "Disputed" } as const;
+export const STATUS_LABELS = {
+  pending: "Being confirmed",
+  final: "Confirmed",
+  disputed: "Disputed",
+  late: "Up to the office",
+} as const;
 /** By OCPI's `ConnectorType`. Other types are shown as the office has them. */
 const CONNECTOR_NAMES: Record<string, string> = {
   CHADEMO: "CHAdeMO",

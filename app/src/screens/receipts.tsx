@@ -162,6 +162,9 @@ export function ReceiptScreen(): VNode {
       {receipt.status === "pending" && (
         <p class="hint">This receipt is valid now. Other chargers confirm it within a few days.</p>
       )}
+      {receipt.status === "late" && (
+        <p class="hint">The charger was retired first, so the office decides whether to bill this receipt.</p>
+      )}
       <DocumentButtons
         saveLabel="Save receipt"
         fileName={`cowbridge-receipt-${id}`}

@@ -18,7 +18,7 @@ export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival
 
 export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: Outlook, readyWh: number, inTransitWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
 
-export type ReceiptStatus = "pending" | "final" | "disputed";
+export type ReceiptStatus = "pending" | "final" | "disputed" | "late";
 
 export type Receipt = { charger: ChargerId, sequence: number, time: number,
 /**

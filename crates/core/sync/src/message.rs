@@ -49,6 +49,9 @@ pub enum ReceiptStatus {
     Final,
     /// The replica disagrees with the receipt, and the charger asks for it as evidence.
     Disputed,
+    /// The issuer is retired, and the payment is not final, so the treasurer decides it. A phone concludes this from its
+    /// records; no charger sends it.
+    Late,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

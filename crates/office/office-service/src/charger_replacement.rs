@@ -4,7 +4,7 @@ use anyhow::ensure;
 use cowbridge_office::{ChargerLifecycle, KeyIssues};
 use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_runtime::installation::InstallationRequest;
-use cowbridge_treasury::{ChargerIndex, Retirements};
+use cowbridge_treasury::Retirements;
 use serde::{Deserialize, Serialize};
 
 use crate::charger_keys::{IssuedCharger, KeyIssuer, check_name};
@@ -90,7 +90,7 @@ impl Command for ReplaceCharger {
             }
         };
         replacement.issued = Some(KeyIssuer::new(context, &self.request)?.answer_request(successor, false)?);
-        ChargerIndex::new(&context.books.treasury).store_chargers(context.books.office.get_node())?;
+        context.books.refresh_chargers(context.time)?;
         Ok(replacement)
     }
 }

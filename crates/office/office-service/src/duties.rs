@@ -3,11 +3,12 @@
 use cowbridge_office::{
     AutomaticPlan, Duty, DutyKind, DutyOutcome, Replacement, SettlementReport, ValidatorPlanner, list_duties,
 };
+use cowbridge_treasury::SessionIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::write_due_checkpoint;
 use crate::delivery::{Delivery, DeliveryQueue};
-use crate::{Actor, Context, Invocation, Procedure};
+use crate::{Actor, Bookkeeper, Context, Invocation, Procedure};
 
 /// Runs every duty once. One that fails is rolled back and reported, and the others still run.
 #[derive(Deserialize, Serialize)]
@@ -58,7 +59,10 @@ impl Procedure for RunDuties {
 /// Returns whether `duty` has more steps.
 fn run_duty_step(duty: Duty, context: &mut Context, queue: &mut DeliveryQueue, report: &mut DutyReport) -> bool {
     // A contact between two steps can begin a hold.
-    if list_duties(context.books.require_all_records().is_err()).all(|allowed| allowed.name != duty.name) {
+    let Bookkeeper { office, treasury, .. } = &*context.books;
+    // The duty "reports" fails with the cause while the ledger is behind the index.
+    let is_behind = SessionIndex::new(treasury).is_ahead_of(office.get_node().get_replica()).unwrap_or(true);
+    if list_duties(is_behind || context.books.require_all_records().is_err()).all(|allowed| allowed.name != duty.name) {
         return false;
     }
     let &mut Context { directory, actor, is_dry_run, time, duty_failures, .. } = context;

@@ -40,6 +40,7 @@ impl Command for GetHealth {
             subject: duty.clone(),
             message: format!("The duty \"{duty}\" has failed: {message}"),
         }));
+        alarms.extend(context.books.list_retirement_alarms(time)?);
         alarms.sort();
         alarms.dedup_by(|alarm, previous| is_same_alarm(alarm, previous));
         Ok(HealthReport {

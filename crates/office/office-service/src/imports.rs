@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use cowbridge_treasury::{ChargerIndex, CsvImporter, ImportSummary, PaymentImporter};
+use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter};
 use serde::{Deserialize, Serialize};
 
 use crate::{Command, Context};
@@ -54,7 +54,7 @@ impl Command for ImportChargers {
 
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
         // The names are checked against the database's copy of the roster.
-        ChargerIndex::new(&context.books.treasury).store_chargers(context.books.office.get_node())?;
+        context.books.refresh_chargers(context.time)?;
         Ok(CsvImporter::new(&context.books.treasury).import_sites(&self.0.name, &self.0.bytes, context.time)?)
     }
 }

@@ -4,8 +4,7 @@ use anyhow::ensure;
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_treasury::banking::Decisions;
 use cowbridge_treasury::{
-    ChargerIndex, Correction, HostStatements, Organization, Payments, Payouts, Periods, Reconciliation, Reversal,
-    Reversals,
+    Correction, HostStatements, Organization, Payments, Payouts, Periods, Reconciliation, Reversal, Reversals,
 };
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +75,7 @@ impl Command for CorrectPayout {
 
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
         check_correction(&self.correction)?;
-        ChargerIndex::new(&context.books.treasury).store_chargers(context.books.office.get_node())?;
+        context.books.refresh_chargers(context.time)?;
         Ok(Payouts::new(&context.books.treasury).correct_payout(
             &self.charger,
             self.amount_minor,

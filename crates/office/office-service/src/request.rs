@@ -282,6 +282,8 @@ define_actions! {
     Command restore::Resume,
 
     Command retirement::CancelRetirement,
+    Command retirement::DecideLateSales,
+    Query retirement::ListLateSales,
     Command retirement::ScheduleRetirement,
 
     Command staff::AddStaff,

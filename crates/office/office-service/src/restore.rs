@@ -181,6 +181,7 @@ impl Command for Resume {
         )?;
         if !context.is_dry_run {
             RecordRecovery::new(&mut context.books.office).accept_records(context.time)?;
+            context.books.refresh_if_complete(context.time)?;
         }
         Ok(resumption)
     }

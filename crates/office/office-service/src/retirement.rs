@@ -1,10 +1,11 @@
-//! The grace period before a charger is retired.
+//! The grace period before a charger is retired, and the sales that arrive after it.
 
 use anyhow::ensure;
 use cowbridge_office::{ChargerLifecycle, LedgerKeyChanger, OfficeError};
+use cowbridge_treasury::{LateSaleIndex, LateSaleRow, Treasury};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Context, RetirementCause, RetirementNotice};
+use crate::{Command, Context, Query, RetirementCause, RetirementNotice};
 
 /// Replaces an earlier notice for the charger.
 #[derive(Deserialize, Serialize)]
@@ -46,5 +47,34 @@ impl Command for CancelRetirement {
             ChargerLifecycle::new(office).sign_succession(charger, charger, context.time)?;
         }
         Ok(())
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListLateSales;
+
+impl Query for ListLateSales {
+    type Output = Vec<LateSaleRow>;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
+        Ok(LateSaleIndex::new(treasury).list_late_sales()?)
+    }
+}
+
+/// Books or rejects sales that a retirement has overtaken, and returns them.
+#[derive(Deserialize, Serialize)]
+pub struct DecideLateSales {
+    pub charger: String,
+    /// `None` selects all open sales of the charger.
+    pub sequence: Option<u32>,
+    pub is_accepted: bool,
+}
+
+impl Command for DecideLateSales {
+    type Output = Vec<LateSaleRow>;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        Ok(context.books.decide_late_sales(&self.charger, self.sequence, self.is_accepted, context.time)?)
     }
 }

@@ -23,13 +23,23 @@ pub enum AlarmKind {
     ToleranceReduced,
     OfficeHeld,
     DutyFailed,
+    LateSales,
+    RetirementDelayed,
     ChargerDiskLow,
     ChargerBacklog,
 }
 
 impl AlarmKind {
     pub fn concerns_finality(self) -> bool {
-        !matches!(self, Self::OfficeHeld | Self::DutyFailed | Self::ChargerDiskLow | Self::ChargerBacklog)
+        !matches!(
+            self,
+            Self::OfficeHeld
+                | Self::DutyFailed
+                | Self::LateSales
+                | Self::RetirementDelayed
+                | Self::ChargerDiskLow
+                | Self::ChargerBacklog
+        )
     }
 }
 

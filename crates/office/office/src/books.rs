@@ -12,13 +12,15 @@ use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
 use crate::debts::{Debt, Loans, track_loan};
+use crate::late_sales::{AcceptedSales, sum_late_spending_wh};
 use crate::{Debts, Office, OfficeError, Replacements};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Balance {
     pub driver: DriverId,
-    /// The cap: opening balances and top-ups.
+    /// The cap: opening balances, top-ups and surplus credit.
     pub granted_wh: i64,
+    /// By final entries and accepted late sales.
     pub spent_wh: i64,
     /// Deposited or not, and what top-ups have put into the reserve.
     pub escrow_wh: i64,
@@ -81,6 +83,10 @@ pub(crate) struct Position {
     pub funded_wh: i64,
     escrow_wh: i64,
     in_transit_wh: i64,
+    /// Spent by accepted late sales.
+    late_wh: i64,
+    /// What replacements, settlements and late sales have taken beyond the credit that was here.
+    surplus_wh: i64,
 }
 
 impl Position {
@@ -106,6 +112,7 @@ pub(crate) struct Books {
     pub doubts_wh: HashMap<(DriverId, ChargerId), i64>,
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
+    pub accepted_sales: AcceptedSales,
     pub flows: FlowTable,
     /// The entries that the last checkpoint covers.
     pub checkpoint_entry_count: u64,
@@ -194,8 +201,11 @@ impl<'a> CreditPositions<'a> {
     /// Returns the chargers at which the driver has ever had credit, in ascending order.
     fn list_chargers_of(self, driver: DriverId) -> Vec<ChargerId> {
         let posted = self.office.books.flows.chargers_by_driver.get(&driver).into_iter().flatten();
+        let member = &self.office.registry.members[&driver];
         let mut chargers =
-            Vec::from_iter(posted.chain(self.office.registry.members[&driver].totals_wh.keys()).copied());
+            Vec::from_iter(posted.chain(member.totals_wh.keys()).chain(member.replaced_wh.keys()).copied());
+        let accepted = self.office.books.accepted_sales.range((driver, ChargerId(0))..).map(|(&key, _)| key);
+        chargers.extend(accepted.take_while(|key| key.0 == driver).map(|(_, charger)| charger));
         chargers.sort_unstable();
         chargers.dedup();
         chargers
@@ -223,9 +233,30 @@ impl<'a> CreditPositions<'a> {
             funded_wh: allocated_wh + flows.incoming_wh - replaced_wh,
             escrow_wh: escrow_wh + (allocated_wh - deposited_wh),
             in_transit_wh: flows.incoming_wh - flows.taken_in_wh,
+            late_wh: sum_late_spending_wh(self.office, driver, charger),
+            surplus_wh: 0,
         };
-        position.cancel_credit(replaced_wh);
+        let cancelled_wh = replaced_wh + position.late_wh;
+        position.cancel_credit(cancelled_wh);
+        position.surplus_wh = (-position.escrow_wh).min(cancelled_wh).max(0);
+        position.escrow_wh += position.surplus_wh;
         position
+    }
+
+    /// Returns the drivers with credit that they have got twice, and its amount. Either two copies of the office have
+    /// moved the same credit, or a late sale has spent replaced credit.
+    pub fn list_surplus_credit(self) -> BTreeMap<DriverId, i64> {
+        let members = self.office.registry.members.iter();
+        let replaced = members.flat_map(|(&driver, member)| member.replaced_wh.keys().map(move |&id| (driver, id)));
+        let sold = self.office.books.accepted_sales.keys().copied();
+        let sold = sold.filter(|(driver, _)| self.office.registry.members.contains_key(driver));
+        let mut surplus_wh = BTreeMap::new();
+        for (driver, charger) in BTreeSet::from_iter(replaced.chain(sold)) {
+            if let amount_wh @ 1.. = self.get_position(driver, charger).surplus_wh {
+                *surplus_wh.entry(driver).or_default() += amount_wh;
+            }
+        }
+        surplus_wh
     }
 
     /// Returns the chargers at which the driver has credit, as of the last [`crate::Balances::list_balances`].
@@ -322,7 +353,8 @@ impl<'a> Balances<'a> {
                     in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
                 };
                 position.cancel_credit(written_off_wh);
-                balance.spent_wh += position.outflow.spent_wh;
+                balance.granted_wh += position.surplus_wh;
+                balance.spent_wh += position.outflow.spent_wh + position.late_wh;
                 balance.escrow_wh += position.escrow_wh;
                 balance.in_transit_wh += position.in_transit_wh;
                 balance.written_off_wh += written_off_wh;

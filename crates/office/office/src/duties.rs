@@ -9,7 +9,7 @@ use crate::{
 pub struct Duty {
     pub name: &'static str,
     /// Whether it could count credit twice, or give a thief a new ledger key, while records are lost. Such a duty waits
-    /// until the [`Hold`] ends.
+    /// until the [`Hold`] ends, and until a restored ledger has the entries that were final before.
     needs_all_records: bool,
     pub kind: DutyKind,
 }

@@ -18,6 +18,7 @@ mod debts;
 mod duties;
 mod error;
 mod guard;
+mod late_sales;
 mod ledger_key;
 mod memory_lease;
 mod office;
@@ -33,6 +34,7 @@ mod settlement;
 mod signing;
 mod stopped_log;
 mod text;
+mod time_witnesses;
 mod validators;
 
 pub use accounts::{AccountKeys, AccountReader, Revocation};
@@ -47,10 +49,11 @@ pub use contact::OfficeContact;
 use debts::Debts;
 pub use duties::{Duty, DutyKind, DutyOutcome, Hold, LedgerDuty, list_duties};
 pub use error::OfficeError;
+pub use late_sales::{AcceptedSale, LateSale, LateSales};
 pub use ledger_key::{LedgerKeyChanger, LedgerKeyStatus};
 pub use memory_lease::MemoryLease;
 pub use office::{Office, create_genesis};
-pub use outstanding_receipts::OutstandingReceipts;
+pub use outstanding_receipts::{OutstandingReceipts, ReceiptWait};
 pub use pending::{PendingClose, PendingEntries, PendingSales, PendingSession};
 pub use planning::{
     AutomaticPlan, ForcedStart, Installation, LogStarter, PlanReason, PlannerRoster, PlanningTask, Proposal,

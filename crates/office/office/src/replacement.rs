@@ -9,7 +9,7 @@ use cowbridge_protocol::{ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRe
 use serde::{Deserialize, Serialize};
 
 use crate::stopped_log::StoppedLog;
-use crate::{CreditPositions, Fleet, Office, OfficeError};
+use crate::{CreditPositions, Fleet, Office, OfficeError, PendingLogs};
 
 /// More parts would each be too small for a session.
 const MAX_PART_COUNT: usize = 4;
@@ -62,7 +62,7 @@ impl<'a> Destinations<'a> {
         [charger].into_iter().chain(successors).find(|&id| self.can_hold_credit(id)).unwrap_or(charger)
     }
 
-    /// Returns chargers in good standing with a weight each, heaviest first: the successor of `stranded_at`, or else
+    /// Returns installed chargers in good standing with a weight each, heaviest first: the successor of `stranded_at`, or else
     /// those that hold most of the driver's credit, or else one that the driver has used, or else the busiest in its valley.
     pub fn choose_destinations(self, driver: DriverId, stranded_at: ChargerId) -> Vec<(ChargerId, i64)> {
         let successor = self.redirect_credit(stranded_at);
@@ -71,12 +71,13 @@ impl<'a> Destinations<'a> {
         }
         let directory = self.office.node.get_replica().get_directory();
         let mut holdings = CreditPositions::new(self.office).list_holdings(driver);
-        holdings.retain(|&(charger, _)| self.can_hold_credit(charger));
+        let is_usable = |charger| self.can_hold_credit(charger) && !PendingLogs::new(self.office).is_unissued(charger);
+        holdings.retain(|&(charger, _)| is_usable(charger));
         holdings.sort_by_key(|&(_, amount_wh)| Reverse(amount_wh));
         holdings.truncate(MAX_PART_COUNT);
         if holdings.is_empty() {
             let valley = directory.get_charger(stranded_at).map(|info| &info.valley);
-            let chargers = ChargerId::range(0..directory.count_logs() as u32).filter(|&id| self.can_hold_credit(id));
+            let chargers = ChargerId::range(0..directory.count_logs() as u32).filter(|&id| is_usable(id));
             let ranks = chargers.filter_map(|charger| {
                 let (info, used_wh) = (
                     directory.get_charger(charger)?,
@@ -196,7 +197,7 @@ impl<'a> Replacements<'a> {
                 .map_or(0, |&doubt_wh| doubt_wh.min(credit_wh.max(0)));
             let (waiting_wh, replaceable_wh) = log
                 .find_lowest_escrow_wh(driver, &position)
-                .map_or((credit_wh - known_doubt_wh, 0), |wh| (0, wh.into()));
+                .map_or((credit_wh - known_doubt_wh, 0), |wh| (0, i64::from(wh).min(credit_wh.max(0))));
             let in_doubt_wh = (credit_wh - waiting_wh - replaceable_wh).max(0);
             Some(StrandedCredit { driver, charger, waiting_wh, replaceable_wh, in_doubt_wh, unclosed_wh })
         };

@@ -10,6 +10,8 @@ pub enum TreasuryError {
     Banking(#[from] crate::banking::BankingError),
     #[error(transparent)]
     Dispute(#[from] crate::DisputeError),
+    #[error(transparent)]
+    LateSale(#[from] crate::LateSaleError),
     #[error("the treasury database failed")]
     Database(#[from] rusqlite::Error),
     #[error("a row of the treasury database is malformed")]

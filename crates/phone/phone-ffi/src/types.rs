@@ -44,6 +44,7 @@ pub enum ReceiptStatus {
     Pending,
     Final,
     Disputed,
+    Late,
 }
 
 /// Whether a planned stop can be funded.

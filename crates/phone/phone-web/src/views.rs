@@ -118,6 +118,7 @@ pub(crate) enum ReceiptStatus {
     Pending,
     Final,
     Disputed,
+    Late,
 }
 
 #[derive(Serialize, TS)]

@@ -156,6 +156,9 @@ impl Phone {
         let describe_receipt = |(time, receipt, connector): ReceiptFrame| {
             let status = match self.wallet.watched_receipts.iter().find(|watched| watched.receipt == receipt) {
                 Some(watched) if watched.is_disputed => ReceiptStatus::Disputed,
+                Some(watched) if !watched.is_final && self.region.directory.is_retired(receipt.terms.charger) => {
+                    ReceiptStatus::Late
+                }
                 Some(watched) if !watched.is_final => ReceiptStatus::Pending,
                 _ => ReceiptStatus::Final,
             };

@@ -10,11 +10,11 @@ use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::Disks;
 use cowbridge_office::{
     AccountKeys, Balances, ChargerLifecycle, DutyKind, DutyOutcome, LedgerDuty, Office, OfficeContact,
-    OutstandingReceipts, Replacements, ValidatorPlanner, list_duties,
+    OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties,
 };
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_placement::{PastSession, Traffic};
-use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
+use cowbridge_protocol::{ChargerId, DriverId, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::MemoryDisk;
 
@@ -32,6 +32,8 @@ pub struct OfficeClerk {
     last_sale_time: i64,
     pub(crate) past_traffic: Traffic,
     pub(crate) have_caps_changed: bool,
+    /// See [`ReceiptWait::cut_off_time`].
+    cut_off_times: BTreeMap<ChargerId, i64>,
     /// The scenario's index of each driver number.
     pub driver_indexes: BTreeMap<DriverId, u32>,
     /// The drivers enrolled since the founding, in order, each with their index in the scenario.
@@ -103,6 +105,7 @@ impl OfficeClerk {
                 energy_wh: visit.delivered_wh,
             })),
             have_caps_changed: false,
+            cut_off_times: BTreeMap::new(),
             treasurer: Treasurer::new(scenario, commands),
             driver_indexes: (0..world.network.openings.0.len() as u32)
                 .map(|driver| (DriverId(driver), driver))
@@ -183,7 +186,13 @@ impl OfficeClerk {
             DutyKind::Retirements => {
                 let notices = self.treasurer.list_retirement_notices(time);
                 for (charger, due_time) in notices.filter(|&(_, due_time)| due_time <= time) {
-                    if !OutstandingReceipts::new(&self.office).awaits_receipts(charger, due_time, time) {
+                    let receipts = OutstandingReceipts::new(&self.office);
+                    if receipts.is_valley_cut_off(charger, due_time) {
+                        self.cut_off_times.insert(charger, time);
+                    }
+                    let cut_off_time = self.cut_off_times.get(&charger).copied();
+                    if !receipts.awaits_receipts(charger, ReceiptWait { due_time, cut_off_time, known_length: 0 }, time)
+                    {
                         ChargerLifecycle::new(&mut self.office).retire_charger(charger, time)?;
                     }
                 }

@@ -66,7 +66,7 @@ fn retire_charger(client: &Client, arguments: RetireArguments) -> anyhow::Result
     let notice = client.call(ScheduleRetirement { charger: name.clone(), cause, grace_days: arguments.grace_days })?;
     let mut text = format!(
         "{name} will be retired after {}, and drivers' {} there will then be replaced. Sales that are not final by \
-         then are the cooperative's loss, up to that amount.",
+         then wait for you in `office late-sales`.",
         format_time(notice.due_time),
         notice.credit_wh.map_or("credit".into(), |credit_wh| format!("{} kWh", format_energy(credit_wh)))
     );

@@ -13,6 +13,7 @@ mod fleet;
 mod import;
 mod init;
 mod invitation;
+mod late_sales;
 mod machine;
 mod money;
 mod output;
@@ -71,6 +72,8 @@ enum Command {
     Report(report::Command),
     #[command(flatten)]
     Duties(duties::Command),
+    /// List, accept or reject the sales that were not final when their charger was retired
+    LateSales(late_sales::Arguments),
     #[command(flatten)]
     Fleet(fleet::Command),
     #[command(flatten)]
@@ -145,6 +148,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Money(command) => money::run_command(client, command)?,
         Command::Report(command) => report::run_command(client, command)?,
         Command::Duties(command) => duties::run_command(client, command)?,
+        Command::LateSales(arguments) => late_sales::run_command(client, arguments)?,
         Command::Fleet(command) => fleet::run_command(client, command)?,
         Command::Releases(command) => releases::run_command(client, command)?,
         Command::Alarms => alarms::run_command(client)?,

@@ -45,7 +45,7 @@ pub enum Command {
     },
     /// Check energy and money. Exits with 1 if they do not balance, or the office's view is stale or incomplete
     Reconcile(PeriodOption),
-    /// List the credit at convicted and retired chargers that has not been replaced
+    /// List the credit at convicted and retired chargers that has not been replaced, and the open late sales there
     Stranded(CsvOption),
     /// Write OCPI 2.2.1 charge detail records for the sessions whose close became final in a period
     ExportCdrs(CdrArguments),
@@ -111,7 +111,7 @@ pub struct CdrArguments {
 
 impl CsvOption {
     /// Writes the file if one was asked for, and returns the table as text.
-    fn emit_table(&self, table: &Table) -> anyhow::Result<String> {
+    pub fn emit_table(&self, table: &Table) -> anyhow::Result<String> {
         if let Some(path) = &self.csv {
             write_atomically(path, |output| {
                 let mut writer = TableWriter::new(output, table.columns)?;
@@ -281,10 +281,10 @@ fn describe_stranded_credit(credits: &[StrandedRow], csv: &CsvOption) -> anyhow:
         let cells = [credit.charger.clone(), credit.driver.to_string(), credit.member_id.clone().unwrap_or_default()];
         cells
             .into_iter()
-            .chain([credit.waiting_wh, credit.in_doubt_wh, credit.unclosed_wh].map(format_energy))
+            .chain([credit.waiting_wh, credit.in_doubt_wh, credit.unclosed_wh, credit.late_wh].map(format_energy))
             .collect()
     };
-    let columns = &["charger_id", "driver", "member_id", "waiting_kwh", "in_doubt_kwh", "unclosed_kwh"];
+    let columns = &["charger_id", "driver", "member_id", "waiting_kwh", "in_doubt_kwh", "unclosed_kwh", "late_kwh"];
     Ok(Output::new(&credits, csv.emit_table(&Table { columns, rows: credits.iter().map(describe_credit).collect() })?))
 }
 

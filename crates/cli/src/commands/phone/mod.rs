@@ -35,7 +35,7 @@ enum Command {
     Session(session::Arguments),
     /// Show where the credit is
     Balance(balance::Arguments),
-    /// List the receipts, each as pending, final or disputed
+    /// List the receipts, each as pending, final, disputed or late
     Receipts(receipts::Arguments),
     /// Move credit to a charger for an intended stop, or list or cancel such plans
     Plan(plan::Arguments),

@@ -53,6 +53,7 @@ fn format_status(status: ReceiptStatus) -> &'static str {
         ReceiptStatus::Pending => "pending",
         ReceiptStatus::Final => "final",
         ReceiptStatus::Disputed => "disputed",
+        ReceiptStatus::Late => "late",
     }
 }
 

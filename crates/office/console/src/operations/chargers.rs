@@ -7,7 +7,7 @@ use cowbridge_office_service::inspection::ListPendingSessions;
 use cowbridge_office_service::lookup::GetCharger;
 use cowbridge_office_service::money::{CorrectPayout, ReleasePayout};
 use cowbridge_office_service::reports::GetCurrency;
-use cowbridge_office_service::retirement::{CancelRetirement, ScheduleRetirement};
+use cowbridge_office_service::retirement::{CancelRetirement, DecideLateSales, ScheduleRetirement};
 use cowbridge_office_service::{RetirementCause, RetirementNotice};
 use cowbridge_protocol::LedgerFormat;
 use cowbridge_treasury::{DEFAULT_WAITING_DAYS, HostChange, Role};
@@ -190,8 +190,8 @@ fn schedule_retirement(view: &View) -> anyhow::Result<Outcome> {
         })
         (render_member_credit(&notice))
         p {
-            "Then members get that credit back at other chargers. Sales that are not final by then are never billed, \
-             so it is also the largest possible loss."
+            "Then members get that credit back at other chargers. Sales that are not final by then are billed \
+             only if you accept them, so it is also the largest possible loss."
         }
     };
     create_charger_outcome(view, body)
@@ -207,6 +207,36 @@ pub const CANCEL_RETIREMENT: Operation = Operation {
     run: |view| {
         view.submit(CancelRetirement { charger: view.fields.require_text("charger")? })?;
         create_charger_outcome(view, html! { p { "It stays in service." } })
+    },
+};
+
+pub const DECIDE_LATE_SALE: Operation = Operation {
+    path: "/charger/decide-late-sale",
+    parent_path: "/proofs",
+    title: "Decide the late sale",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        let choice = render_checkbox(view, "is_rejected", "Reject it: bill nobody and pay no host");
+        render_charger_form(view, html! { (render_hidden_input(view, "sequence")?) (choice) })
+    },
+    run: |view| {
+        let (charger, sequence) = (view.fields.require_text("charger")?, Some(view.fields.parse_value("sequence")?));
+        let is_accepted = !view.fields.is_checked("is_rejected");
+        let sales = view.submit(DecideLateSales { charger, sequence, is_accepted })?;
+        let body = html! {
+            @for sale in sales {
+                (render_facts! {
+                    "Member" => sale.member_id.unwrap_or_else(|| format!("#{}", sale.driver)),
+                    "Energy" => format_kwh(sale.delivered_wh.unwrap_or(sale.paid_wh)),
+                    "Decision" => sale.state.get_name(),
+                })
+            }
+            @if is_accepted {
+                p { "The member is billed, and the host is paid. If the credit was replaced, the member owes its value." }
+            }
+        };
+        create_charger_outcome(view, body)
     },
 };
 

@@ -97,7 +97,7 @@ fn replace_charger(view: &View) -> anyhow::Result<Outcome> {
         }
         p {
             "The new machine gets the host and new top-ups at once, and the members' credit once the old one is retired. \
-             Sales that are not final by then are never billed. It needs new labels."
+             Sales that are not final by then are billed only if you accept them. It needs new labels."
         }
     };
     create_outcome(view, replacement.issued, body)

@@ -39,6 +39,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &books::SET_ORGANIZATION,
     &chargers::CANCEL_RETIREMENT,
     &chargers::CORRECT_PAYOUT,
+    &chargers::DECIDE_LATE_SALE,
     &chargers::IMPORT_CHARGERS,
     &chargers::RELEASE_PAYOUT,
     &chargers::RETIRE,

@@ -3,7 +3,11 @@
 use cowbridge_office_service::fleet::ListFleet;
 use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChargers, SearchPayments};
 use cowbridge_office_service::reports::ListPayouts;
-use cowbridge_treasury::{AffectedDriver, ChargerDetails, ChargerRow, Paged, SearchPattern, Standing, format_decimal};
+use cowbridge_office_service::retirement::ListLateSales;
+use cowbridge_treasury::{
+    AffectedDriver, ChargerDetails, ChargerRow, LateSaleRow, LateSaleState, Paged, SearchPattern, Standing,
+    format_decimal,
+};
 use maud::{Markup, html};
 
 use super::charger_health::{ProblemKind, assess_chargers, render_charger_table};
@@ -11,7 +15,7 @@ use crate::format::{format_age, format_count, format_date, format_kwh, format_la
 use crate::forms::render_select;
 use crate::layout::Page;
 use crate::operations::chargers::{
-    CANCEL_RETIREMENT, CORRECT_PAYOUT, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_HOST,
+    CANCEL_RETIREMENT, CORRECT_PAYOUT, DECIDE_LATE_SALE, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_HOST,
 };
 use crate::operations::installations::{INSTALL, REPLACE};
 use crate::operations::members::MAKE_GOOD;
@@ -165,7 +169,27 @@ fn render_consequences<'a>(
             },
         })
         (render_table(columns, rows, "No member had credit there."))
+        (render_late_sales(view, &charger.row.name)?)
     })
+}
+
+fn render_late_sales(view: &View, charger: &str) -> anyhow::Result<Markup> {
+    let describe_sale = |sale: &LateSaleRow| {
+        let member = sale.member_id.clone().unwrap_or_else(|| format!("#{}", sale.driver));
+        let parameters = [("charger", charger), ("sequence", &sale.sequence.to_string())];
+        render_cells![
+            render_member_link(&member, None),
+            format_date(sale.start_time),
+            format_kwh(sale.delivered_wh.unwrap_or(sale.paid_wh)),
+            if sale.is_authorized { "yes" } else { "unknown" },
+            sale.state.get_name(),
+            html! { @if sale.state != LateSaleState::Accepted { (DECIDE_LATE_SALE.render_button(view, &parameters)) } }
+        ]
+    };
+    let rows =
+        Vec::from_iter(view.query(ListLateSales)?.iter().filter(|sale| sale.charger == charger).map(describe_sale));
+    let columns = ["Member", "Date", ">Energy", "Authorized by the member", "State", ""];
+    Ok(html! { @if !rows.is_empty() { h3 { "Late sales" } (render_table(columns, rows, "")) } })
 }
 
 pub fn render_proofs(view: &View) -> anyhow::Result<Page> {

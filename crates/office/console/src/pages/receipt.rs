@@ -186,6 +186,11 @@ fn render_finality(
             )
         }
         (None, true) if sequence < charger.final_length => "This entry holds no payment. Check the number.".into(),
+        (Some(_), false) if charger.standing == Standing::Retired => {
+            "The charger was retired before this payment was final. It is billed only if the treasurer accepts it, among \
+             the late sales on the charger's page."
+                .into()
+        }
         (_, false) => format!(
             "No such payment is final or expected to become final, because the charger is {standing}. The member is not \
              billed. The credit is replaced, or listed as in doubt on the charger's page."

@@ -6,7 +6,7 @@ use cowbridge_office_service::lookup::{GetBacklog, ListChargers, ListStoppedChar
 use cowbridge_office_service::reports::Reconcile;
 use cowbridge_office_service::restore::ListHeldPayments;
 use cowbridge_treasury::banking::AccountHolder;
-use cowbridge_treasury::{Backlog, DAY_S, Reconciliation, Standing};
+use cowbridge_treasury::{Backlog, Caveat, DAY_S, Reconciliation, Standing};
 use maud::html;
 
 use super::charger_health::{ChargerHealth, ProblemKind, assess_chargers, render_charger_table};
@@ -70,7 +70,8 @@ impl TaskList<'_> {
             );
         }
         for caveat in &books.caveats {
-            self.add_task(Severity::Error, "/books", explain_message(self.view, &caveat.to_string()));
+            let url = if matches!(caveat, Caveat::LateSales { .. }) { "/proofs" } else { "/books" };
+            self.add_task(Severity::Error, url, explain_message(self.view, &caveat.to_string()));
         }
         if let Some(duration_s) = backlog
             .period_start_time
@@ -178,8 +179,12 @@ impl TaskList<'_> {
         for alarms in self.view.get_health()?.alarms.chunk_by(|first, second| first.kind == second.kind) {
             let url = match alarms[0].kind {
                 // The books and the chargers have tasks for these.
-                AlarmKind::OfficeHeld | AlarmKind::ChargerDiskLow | AlarmKind::ChargerBacklog => continue,
+                AlarmKind::OfficeHeld
+                | AlarmKind::LateSales
+                | AlarmKind::ChargerDiskLow
+                | AlarmKind::ChargerBacklog => continue,
                 AlarmKind::NoUpdates | AlarmKind::FinalityStalled => "/network",
+                AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::DutyFailed => "/audit",
                 AlarmKind::ValidatorsWeakened | AlarmKind::ToleranceReduced => "/validators",
             };

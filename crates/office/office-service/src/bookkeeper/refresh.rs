@@ -3,8 +3,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use cowbridge_office::{Balances, OfficeError, Replacements};
-use cowbridge_treasury::{BalanceIndex, ChargerIndex, MissingCredit, Payouts, Result, SessionIndex, TreasuryError};
+use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
+use cowbridge_treasury::{
+    BalanceIndex, ChargerIndex, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Result, SessionIndex,
+    SurplusCredit, TreasuryError,
+};
 
 use super::Bookkeeper;
 
@@ -14,10 +17,15 @@ impl Bookkeeper {
     pub fn refresh(&mut self, time: i64) -> Result<()> {
         let result = self.run_atomically(false, |books| {
             books.store_records(time)?;
-            ChargerIndex::new(&books.treasury).store_chargers(books.office.get_node())?;
+            books.refresh_chargers(time)?;
             Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
+            LateSaleIndex::new(&books.treasury)
+                .store_late_sales(LateSales::new(&mut books.office).list_late_sales()?)?;
+            books.load_retirements()?;
             books.refresh_balances(time)?;
             books.refresh_sessions(time)?;
+            SessionIndex::new(&books.treasury).book_late_sales(time)?;
+            LateSaleIndex::new(&books.treasury).delete_final_sales()?;
             BalanceIndex::new(&books.treasury).store_refresh_time(time)
         });
         if let Err(TreasuryError::Office(error)) = &result {
@@ -34,7 +42,14 @@ impl Bookkeeper {
         }
     }
 
+    pub(crate) fn refresh_chargers(&self, time: i64) -> Result<()> {
+        ChargerIndex::new(&self.treasury).store_chargers(self.office.get_node())?;
+        LedgerClock::new(&self.treasury).store_ledger_time(&self.office, time)
+    }
+
     fn refresh_balances(&mut self, time: i64) -> Result<()> {
+        // During a hold, a grant or a transfer that has not come back yet looks like a surplus.
+        let is_held = self.require_all_records().is_err();
         let Self { office, treasury, .. } = self;
         let run_reads = office.get_read_runner();
         let rows = office.lend_to_reads(|| BalanceIndex::new(treasury).list_stored_balances())?;
@@ -47,6 +62,10 @@ impl Bookkeeper {
                 None => BalanceIndex::new(treasury).store_account(office, balance.driver, time)?,
             }
             BalanceIndex::new(treasury).store_balance(balance)?;
+        }
+        if !is_held {
+            SurplusCredit::new(treasury)
+                .book_surplus_credit(CreditPositions::new(office).list_surplus_credit(), time)?;
         }
         MissingCredit::new(treasury).store_missing_credit(office, time)?;
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)

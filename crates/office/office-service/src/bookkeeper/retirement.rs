@@ -1,9 +1,12 @@
 //! Retiring a charger. Silence is never a cause: a charger behind a closed road is still selling.
 
-use cowbridge_office::{Balances, ChargerLifecycle, OfficeError, OutstandingReceipts, Replacements, ValidatorPlanner};
+use cowbridge_office::{
+    Alarm, AlarmKind, Balances, ChargerLifecycle, LateSales, OfficeError, OutstandingReceipts, ReceiptWait,
+    Replacements, ValidatorPlanner,
+};
 use cowbridge_protocol::{ChargerId, Operation};
 use cowbridge_treasury::{
-    ChargerIndex, DAY_S, DueRetirement, Members, NetworkReports, Result, Retirements, TreasuryError,
+    DAY_S, DueRetirement, LateSaleIndex, LateSaleRow, Members, NetworkReports, Result, Retirements, TreasuryError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +81,9 @@ impl Bookkeeper {
             RetirementCause::LastEntry(last_sequence) => Some(last_sequence),
             RetirementCause::Destroyed | RetirementCause::Stolen => None,
         };
-        ChargerIndex::new(&self.treasury).store_chargers(self.office.get_node())?;
-        let due_time = NetworkReports::new(&self.treasury).bound_time(time)?.end() + i64::from(grace_days) * DAY_S;
+        self.refresh_chargers(time)?;
+        let start_time = *NetworkReports::new(&self.treasury).bound_time(time)?.end();
+        let due_time = start_time + i64::from(grace_days) * DAY_S;
         let is_stolen = matches!(cause, RetirementCause::Stolen);
         let credits_wh = match Balances::new(&mut self.office).list_credit_at(charger) {
             // The key change after a theft must not wait for the missing entries.
@@ -96,7 +100,7 @@ impl Bookkeeper {
         }
         members.sort_by_key(|member| -member.credit_wh);
         let missing_entry_count = last_sequence.map_or(0, |sequence| sequence.saturating_add(1) - held_length);
-        Retirements::new(&self.treasury).store_notice(charger, due_time, last_sequence, grace_days > 0)?;
+        Retirements::new(&self.treasury).store_notice(charger, start_time..due_time, last_sequence)?;
         let dependent_valleys = ValidatorPlanner::new(&mut self.office).list_dependent_valleys(charger);
         Ok(RetirementNotice { due_time, credit_wh, members, missing_entry_count, dependent_valleys, is_stolen })
     }
@@ -114,10 +118,11 @@ impl Bookkeeper {
         if is_deleted { Ok(()) } else { Err(TreasuryError::NoRetirement(name.into())) }
     }
 
-    /// Tells the office which chargers must get no more credit.
+    /// Tells the office which chargers must get no more credit, and which late sales count.
     pub(crate) fn load_retirements(&mut self) -> Result<()> {
         Replacements::new(&mut self.office)
             .set_retiring_chargers(Retirements::new(&self.treasury).list_retiring_chargers()?);
+        LateSales::new(&mut self.office).set_accepted_sales(LateSaleIndex::new(&self.treasury).list_accepted_sales()?);
         Ok(())
     }
 
@@ -142,16 +147,15 @@ impl Bookkeeper {
 
     /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
     pub fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
-        ChargerIndex::new(&self.treasury).store_chargers(self.office.get_node())?;
+        self.refresh_chargers(time)?;
         let (earliest_time, mut names) = (*NetworkReports::new(&self.treasury).bound_time(time)?.start(), Vec::new());
-        let mut notices = Retirements::new(&self.treasury).list_due_notices(earliest_time)?;
-        notices.retain(|&DueRetirement { charger, due_time, .. }| {
-            due_time.is_none_or(|due_time| {
-                !OutstandingReceipts::new(&self.office).awaits_receipts(charger, due_time, earliest_time)
-            })
-        });
-        for DueRetirement { charger, last_sequence, .. } in notices {
-            if last_sequence.is_none_or(|sequence| self.has_log_ended(charger, sequence))
+        for notice in Retirements::new(&self.treasury).list_due_notices(earliest_time)? {
+            let DueRetirement { charger, last_sequence, held_length, .. } = notice;
+            let has_known_entries = self.office.get_node().get_replica().get_held_length(charger) >= held_length;
+            if self.is_valley_cut_off(&notice) {
+                Retirements::new(&self.treasury).store_cut_off_time(charger, earliest_time)?;
+            } else if !self.awaits_receipts(&notice, earliest_time)
+                && last_sequence.is_none_or(|sequence| has_known_entries && self.has_log_ended(charger, sequence))
                 && ValidatorPlanner::new(&mut self.office).list_dependent_valleys(charger).is_empty()
             {
                 names.push(self.office.get_node().get_replica().get_directory().format_charger(charger));
@@ -160,5 +164,54 @@ impl Bookkeeper {
             }
         }
         Ok(names)
+    }
+
+    fn is_valley_cut_off(&self, &DueRetirement { charger, due_time, .. }: &DueRetirement) -> bool {
+        self.office.get_node().is_in_good_standing(charger)
+            && due_time
+                .is_some_and(|due_time| OutstandingReceipts::new(&self.office).is_valley_cut_off(charger, due_time))
+    }
+
+    fn awaits_receipts(&self, notice: &DueRetirement, time: i64) -> bool {
+        let &DueRetirement { charger, due_time, cut_off_time, held_length: known_length, .. } = notice;
+        due_time.is_some_and(|due_time| {
+            let wait = ReceiptWait { due_time, cut_off_time, known_length };
+            OutstandingReceipts::new(&self.office).awaits_receipts(charger, wait, time)
+        })
+    }
+
+    /// Returns an alarm for each charger with undecided late sales, and for each retirement that waits without a limit.
+    pub(crate) fn list_retirement_alarms(&self, time: i64) -> Result<Vec<Alarm>> {
+        let mut alarms = Vec::new();
+        for (name, sale_count) in LateSaleIndex::new(&self.treasury).count_open_sales()? {
+            let message =
+                format!("{sale_count} sales at the retired charger {name} are not booked; see `office late-sales`");
+            alarms.push(Alarm { kind: AlarmKind::LateSales, subject: name, message });
+        }
+        let earliest_time = *NetworkReports::new(&self.treasury).bound_time(time)?.start();
+        let notices = Retirements::new(&self.treasury).list_due_notices(earliest_time)?;
+        for notice in notices.iter().filter(|notice| self.is_valley_cut_off(notice)) {
+            let name = self.office.get_node().get_replica().get_directory().format_charger(notice.charger);
+            let message = format!(
+                "The retirement of {name} waits for an update from its valley. If that is idle and not cut off, retire it \
+                 again with `--grace-days 0`"
+            );
+            alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
+        }
+        Ok(alarms)
+    }
+
+    /// Decides the late sale at `sequence`, or else all open ones of the charger, and returns them.
+    pub fn decide_late_sales(
+        &mut self,
+        name: &str,
+        sequence: Option<u32>,
+        is_accepted: bool,
+        time: i64,
+    ) -> Result<Vec<LateSaleRow>> {
+        self.require_all_records()?;
+        self.refresh(time)?;
+        let sales = LateSaleIndex::new(&self.treasury).decide_sales(self.get_charger(name)?, sequence, is_accepted)?;
+        self.refresh(time).map(|()| sales)
     }
 }

@@ -82,11 +82,16 @@ impl Cooperative {
 
     /// The keys of the other chargers stay at the office.
     pub fn with_installed_chargers(member_count: usize, installed_count: usize) -> Self {
+        Self::with_extra_roster_rows(member_count, installed_count, "")
+    }
+
+    /// `extra_rows` follow those of valley V in the roster.
+    pub fn with_extra_roster_rows(member_count: usize, installed_count: usize, extra_rows: &str) -> Self {
         let root = tempfile::tempdir().unwrap();
         let (directory, roster) =
             (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
         let rows = String::from_iter((0..CHARGER_COUNT).map(|index| format!("C{index},V,46.8{index},9.3\n")));
-        fs::write(&roster, format!("charger_id,valley,latitude,longitude\n{rows}")).unwrap();
+        fs::write(&roster, format!("charger_id,valley,latitude,longitude\n{rows}{extra_rows}")).unwrap();
         found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, START_TIME).unwrap();
         let region = Region::new(RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap());
         let (service, office_clock_error_s, chargers, phones) = Default::default();
@@ -106,6 +111,15 @@ impl Cooperative {
         self.install_charger(index);
     }
 
+    /// Enrols and installs a charger that is not in the roster.
+    pub fn enroll_next_charger(&mut self, valley: &str) -> ChargerId {
+        let name = format!("C{}", self.chargers.len());
+        let enrolment = EnrollCharger { valley: Some(valley.into()), ..self.build_enrolment(&name, &name) };
+        self.install_enrolment(enrolment, &name);
+        self.install_charger(self.chargers.len());
+        self.chargers.last().unwrap().get_id()
+    }
+
     /// Returns the request of the machine in the directory `machine`.
     pub fn build_enrolment(&self, name: &str, machine: &str) -> EnrollCharger {
         let request = Installer::for_directory(&self.get_path(machine)).unwrap().prepare_request().unwrap();
@@ -120,7 +134,11 @@ impl Cooperative {
     }
 
     pub fn issue_charger(&self, name: &str, machine: &str) -> IssuedCharger {
-        let issued = self.call(self.build_enrolment(name, machine));
+        self.install_enrolment(self.build_enrolment(name, machine), machine)
+    }
+
+    fn install_enrolment(&self, enrolment: EnrollCharger, machine: &str) -> IssuedCharger {
+        let issued = self.call(enrolment);
         let file = InstallationFile::decode_file(&issued.file_bytes).unwrap();
         let site = Site { listen: "127.0.0.1:0".parse().unwrap(), stations: None };
         Installer::for_directory(&self.get_path(machine)).unwrap().install_charger(&file, &site).unwrap();
@@ -306,9 +324,14 @@ impl Cooperative {
 
     /// Sends the courier around until all agree, and runs the duties.
     pub fn spread_updates(&mut self) -> DutyReport {
+        self.spread_updates_among(0..CHARGER_COUNT)
+    }
+
+    /// Like [`Self::spread_updates`], while the other chargers are unreachable.
+    pub fn spread_updates_among(&mut self, chargers: impl Clone + Iterator<Item = usize>) -> DutyReport {
         let courier = self.phones.len() - 1;
         for _ in 0..5 {
-            (0..CHARGER_COUNT).for_each(|charger| _ = self.plug_in(courier, charger, 0));
+            chargers.clone().for_each(|charger| _ = self.plug_in(courier, charger, 0));
             self.visit_office(courier);
         }
         self.call(RunDuties)

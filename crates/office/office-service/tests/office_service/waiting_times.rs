@@ -9,7 +9,8 @@ use cowbridge_office_service::retirement::ScheduleRetirement;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Caveat, DAY_S};
 
-use crate::cooperative::Cooperative;
+use crate::cooperative::{CHARGER_COUNT, Cooperative};
+use crate::retirements::{run_days, schedule_retirement};
 
 fn build_retirement() -> ScheduleRetirement {
     ScheduleRetirement { charger: "C5".into(), cause: RetirementCause::Destroyed, grace_days: 30 }
@@ -57,4 +58,78 @@ fn stale_ledger_is_not_confirmed_and_closes_only_on_request() {
     assert_eq!((books.is_balanced, books.caveats), (false, vec![Caveat::StaleLedger { age_days: 40 }]));
     cooperative.assert_refusal(ClosePeriod::default(), "40 days old");
     cooperative.call(ClosePeriod { allows_stale_ledger: true, ..Default::default() });
+}
+
+#[test]
+fn waiting_times_end_without_sales() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
+    run_days(&mut cooperative, 1, 1, 0..CHARGER_COUNT);
+    cooperative.call(build_retirement());
+    cooperative.call(Block { member: "M0".into() });
+    let run_day = |_| {
+        cooperative.advance_time(DAY_S);
+        cooperative.spread_updates().retired_chargers
+    };
+    assert_eq!(Vec::from_iter((0..32).flat_map(run_day)), ["C5"]);
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 30 });
+    cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn waiting_times_end_in_a_pilot_valley() {
+    let format_row = |index: usize| format!("D{index},W{},47.{index},9.9\n", index % 2);
+    let mut cooperative =
+        Cooperative::with_extra_roster_rows(1, CHARGER_COUNT, &String::from_iter((10..24).map(format_row)));
+    cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
+    run_days(&mut cooperative, 3, 1, 0..CHARGER_COUNT);
+    cooperative.call(build_retirement());
+    assert_eq!(run_days(&mut cooperative, 28, 7, 0..CHARGER_COUNT), [""; 0]);
+    assert_eq!(run_days(&mut cooperative, 7, 7, 0..CHARGER_COUNT), ["C5"]);
+    assert_eq!(cooperative.reconcile_books().caveats, []);
+}
+
+#[test]
+fn dead_former_validators_hold_up_no_waiting_time() {
+    let mut cooperative = Cooperative::with_installed_chargers(1, 4);
+    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    run_days(&mut cooperative, 4, 1, 0..4);
+    run_days(&mut cooperative, 20, 4, 0..3);
+    run_days(&mut cooperative, 20, 4, 0..2);
+    assert_eq!(cooperative.reconcile_books().caveats, []);
+    schedule_retirement(&cooperative, "C3", 30);
+    assert_eq!(run_days(&mut cooperative, 32, 8, 0..2), ["C3"]);
+}
+
+#[test]
+fn corrected_charger_clocks_postpone_no_waiting_time() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    run_days(&mut cooperative, 1, 1, 0..CHARGER_COUNT);
+    cooperative.charge_car(0, 0, 1_000);
+    cooperative.advance_time(3_650 * DAY_S);
+    cooperative.office_clock_error_s.store(-3_650 * DAY_S, Ordering::Relaxed);
+    cooperative.spread_updates();
+    schedule_retirement(&cooperative, "C4", 30);
+    cooperative.advance_time(-3_650 * DAY_S);
+    cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
+    run_days(&mut cooperative, 3, 3, 0..CHARGER_COUNT);
+    cooperative.call(build_retirement());
+    assert_eq!(run_days(&mut cooperative, 28, 7, 0..CHARGER_COUNT), [""; 0]);
+    assert_eq!(run_days(&mut cooperative, 7, 7, 0..CHARGER_COUNT), ["C4", "C5"]);
+    cooperative.advance_time(30 * DAY_S);
+    assert_eq!(cooperative.reconcile_books().caveats, [Caveat::StaleLedger { age_days: 30 }]);
+}
+
+#[test]
+fn office_clock_that_is_behind_during_contacts_shortens_no_waiting_time() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    cooperative.advance_time(100 * DAY_S);
+    cooperative.office_clock_error_s.store(-90 * DAY_S, Ordering::Relaxed);
+    run_days(&mut cooperative, 9, 3, 0..CHARGER_COUNT);
+    cooperative.call(build_retirement());
+    cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
+    assert_eq!(run_days(&mut cooperative, 28, 7, 0..CHARGER_COUNT), [""; 0]);
+    assert_eq!(run_days(&mut cooperative, 7, 7, 0..CHARGER_COUNT), ["C5"]);
 }

@@ -17,3 +17,4 @@ pub(crate) mod periods;
 pub(crate) mod projection;
 pub(crate) mod reversals;
 pub(crate) mod sales;
+pub(crate) mod surplus;

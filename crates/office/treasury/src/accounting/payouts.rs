@@ -71,6 +71,10 @@ impl Repayment {
         Self { reference: Some(payment.reference.clone()), ..Self::for_account(payment.format_owner()) }
     }
 
+    pub fn for_surplus(member: String) -> Self {
+        Self { reference: Some("surplus credit".into()), ..Self::for_account(member) }
+    }
+
     pub fn for_transaction(id: &str) -> Self {
         Self { kind: "return", member: None, reference: Some(id.into()) }
     }

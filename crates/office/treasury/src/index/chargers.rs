@@ -18,19 +18,19 @@ impl<'a> ChargerIndex<'a> {
         Self { treasury }
     }
 
-    /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive.
+    /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive. The held
+    /// length of a log in good standing never falls, so that it outlasts a restore of an older ledger.
     pub fn store_chargers(self, node: &Node) -> Result<()> {
         let (directory, members) = (node.get_replica().get_directory(), node.get_status().members);
-        let stored_times: HashMap<ChargerId, Option<i64>> =
-            self.treasury.query_rows("SELECT charger, statement_time FROM chargers", [])?.into_iter().collect();
-        let mut validator_times = Vec::new();
+        let rows = self.treasury.query_rows("SELECT charger, statement_time, held_length FROM chargers", [])?;
+        let stored: HashMap<ChargerId, (Option<i64>, u32)> =
+            rows.into_iter().map(|(charger, time, length)| (charger, (time, length))).collect();
         for charger in node.get_replica().list_log_ids() {
             let Some((info, log)) = directory.get_charger(charger).zip(node.get_log_status(charger)) else { continue };
             let member = members.iter().find(|member| member.charger == charger);
-            let statement_time =
-                member.and_then(|member| member.statement_time).or(stored_times.get(&charger).copied().flatten());
+            let (stored_time, stored_length) = stored.get(&charger).copied().unwrap_or_default();
+            let statement_time = member.and_then(|member| member.statement_time).max(stored_time);
             let update_time = log.last_entry_time.max(statement_time);
-            validator_times.extend(member.filter(|_| node.is_in_good_standing(charger)).map(|_| update_time));
             let proof = node
                 .get_evidence()
                 .get(&charger)
@@ -52,7 +52,7 @@ impl<'a> ChargerIndex<'a> {
                     info.position.map(|position| position.1),
                     standing,
                     proof,
-                    log.held,
+                    if node.is_in_good_standing(charger) { log.held.max(stored_length) } else { log.held },
                     log.finalized,
                     update_time,
                     statement_time,
@@ -65,10 +65,6 @@ impl<'a> ChargerIndex<'a> {
                 ],
             )?;
         }
-        validator_times.sort();
-        let median_time = validator_times.get(validator_times.len().saturating_sub(1) / 2).copied().flatten();
-        self.treasury
-            .execute("UPDATE status SET ledger_time = ?", [median_time.unwrap_or(directory.get_roster().start_time)])
-            .map(drop)
+        Ok(())
     }
 }

@@ -7,10 +7,11 @@ use cowbridge_ledger::{LogState, Posting, PostingKind};
 use cowbridge_node::Replica;
 use cowbridge_office::OfficeError;
 use cowbridge_protocol::{ChargerId, DriverId};
+use serde::Deserialize;
 
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
-use crate::{DAY_S, Prices, Result, Sales, Treasury};
+use crate::{DAY_S, LateSaleIndex, Prices, Result, Sales, Treasury};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
 const MAX_LAG_HOURS: i64 = 30 * 24;
@@ -21,6 +22,18 @@ struct EntryLocation {
     sequence: u32,
     /// By the charger's clock.
     time: i64,
+}
+
+#[derive(Deserialize)]
+struct UnbookedSale {
+    charger: ChargerId,
+    sequence: u32,
+    driver: DriverId,
+    start_time: i64,
+    paid_wh: u32,
+    returned_wh: Option<u32>,
+    duration_minutes: Option<u32>,
+    is_payment_booked: bool,
 }
 
 #[derive(Default)]
@@ -115,6 +128,13 @@ impl<'a> SessionIndex<'a> {
         Ok(self.treasury.query_rows("SELECT * FROM cursors", [])?.into_iter().collect())
     }
 
+    /// Returns whether `replica` lacks final entries that are in the index, as after a restore.
+    pub fn is_ahead_of(self, replica: &Replica) -> Result<bool> {
+        let is_ahead =
+            |(log, cursor): (ChargerId, u32)| !replica.has_log(log) || replica.get_final_length(log) < cursor;
+        Ok(self.load_cursors()?.into_iter().any(is_ahead))
+    }
+
     /// Applies the new final entries to `states`, which is indexed by charger. It calls `begin_log` with the index of
     /// each log that has any, and the number of logs. Pass the result to [`Self::store_postings`] in the same transaction.
     pub fn advance_cursors(
@@ -127,6 +147,8 @@ impl<'a> SessionIndex<'a> {
         let (cursors, tariffs, mut postings) =
             (self.load_cursors()?, Prices::new(self.treasury).load_tariffs()?, Postings::default());
         let start_time = replica.get_directory().get_roster().start_time;
+        let accepted_sales = LateSaleIndex::new(self.treasury).list_accepted_sales()?.into_iter();
+        let accepted_sales: HashMap<_, _> = accepted_sales.map(|sale| ((sale.charger, sale.sequence), sale)).collect();
         states.extend(ChargerId::range(states.len() as u32..replica.count_logs()).map(|log| LogState::new(log).into()));
         for (charger, state) in ChargerId::enumerate(states) {
             let (cursor, mut result) = (cursors.get(&charger).copied().unwrap_or(0), Ok(()));
@@ -137,11 +159,18 @@ impl<'a> SessionIndex<'a> {
             let is_replayed = replica.replay_final_entries(Arc::make_mut(state), |entry| {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let location = EntryLocation { charger, sequence: entry.sequence, time: entry_time };
+                let is_booked_as_late_sale = |posting: &Posting| match posting.kind {
+                    PostingKind::Payment { .. } => accepted_sales.contains_key(&(charger, entry.sequence)),
+                    PostingKind::Close { payment_sequence, .. } => {
+                        accepted_sales.get(&(charger, payment_sequence)).is_some_and(|sale| sale.returned_wh.is_some())
+                    }
+                    _ => false,
+                };
                 if entry.sequence >= cursor && result.is_ok() {
-                    result = entry
-                        .postings
-                        .iter()
-                        .try_for_each(|posting| postings.add_posting(self.treasury, &tariffs, location, posting, time));
+                    result =
+                        entry.postings.iter().filter(|posting| !is_booked_as_late_sale(posting)).try_for_each(
+                            |posting| postings.add_posting(self.treasury, &tariffs, location, posting, time),
+                        );
                 }
             });
             result?;
@@ -151,6 +180,31 @@ impl<'a> SessionIndex<'a> {
             self.treasury.execute("REPLACE INTO cursors VALUES (?, ?)", (charger, state.get_length()))?;
         }
         Ok(postings)
+    }
+
+    /// Books the payments and closes of accepted late sales that `sessions` lacks.
+    pub fn book_late_sales(self, time: i64) -> Result<()> {
+        let sql = "SELECT late.*, sessions.charger NOT NULL AS is_payment_booked
+                   FROM late_sales AS late LEFT JOIN sessions USING (charger, sequence) WHERE state = 'accepted'
+                   AND (sessions.charger IS NULL OR late.returned_wh NOT NULL AND sessions.returned_wh IS NULL)
+                   ORDER BY late.charger, late.sequence";
+        let sales = self.treasury.query_rows::<UnbookedSale>(sql, [])?;
+        if sales.is_empty() {
+            return Ok(());
+        }
+        let (tariffs, mut postings) = (Prices::new(self.treasury).load_tariffs()?, Postings::default());
+        for sale in sales {
+            let UnbookedSale { charger, sequence, driver, start_time, paid_wh, .. } = sale;
+            let payment = (!sale.is_payment_booked).then_some(PostingKind::Payment { amount_wh: paid_wh });
+            let close = sale.returned_wh.zip(sale.duration_minutes).map(|(returned_wh, duration_minutes)| {
+                PostingKind::Close { payment_sequence: sequence, paid_wh, returned_wh, duration_minutes }
+            });
+            for kind in payment.into_iter().chain(close) {
+                let location = EntryLocation { charger, sequence, time: start_time };
+                postings.add_posting(self.treasury, &tariffs, location, &Posting { driver, kind }, time)?;
+            }
+        }
+        self.store_postings(postings, time)
     }
 
     pub fn store_postings(self, postings: Postings, time: i64) -> Result<()> {

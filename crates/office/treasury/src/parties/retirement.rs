@@ -1,5 +1,7 @@
 //! Notices of retirement whose records have not been signed yet.
 
+use std::ops::Range;
+
 use cowbridge_protocol::ChargerId;
 use serde::Deserialize;
 
@@ -12,6 +14,10 @@ pub struct DueRetirement {
     pub last_sequence: Option<u32>,
     /// Only for a destroyed charger with a grace period.
     pub due_time: Option<i64>,
+    /// The last time after `due_time` at which the charger's valley was cut off.
+    pub cut_off_time: Option<i64>,
+    /// The greatest length of the log that the office has held.
+    pub held_length: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -25,15 +31,14 @@ impl<'a> Retirements<'a> {
     }
 
     /// Replaces the charger's earlier notice.
-    pub fn store_notice(
-        self,
-        charger: ChargerId,
-        due_time: i64,
-        last_sequence: Option<u32>,
-        has_grace_period: bool,
-    ) -> Result<()> {
-        let row = (charger, due_time, last_sequence, has_grace_period);
-        self.treasury.execute("REPLACE INTO retirements VALUES (?, ?, ?, ?)", row).map(drop)
+    pub fn store_notice(self, charger: ChargerId, grace_period: Range<i64>, last_sequence: Option<u32>) -> Result<()> {
+        let sql = "REPLACE INTO retirements (charger, start_time, due_time, last_sequence, has_grace_period)
+                   VALUES (?1, ?2, ?3, ?4, ?3 > ?2)";
+        self.treasury.execute(sql, (charger, grace_period.start, grace_period.end, last_sequence)).map(drop)
+    }
+
+    pub fn store_cut_off_time(self, charger: ChargerId, time: i64) -> Result<()> {
+        self.treasury.execute("UPDATE retirements SET cut_off_time = ? WHERE charger = ?", (time, charger)).map(drop)
     }
 
     /// Returns whether the charger had a notice.
@@ -60,8 +65,9 @@ impl<'a> Retirements<'a> {
     /// Returns the notices without a grace period, and those whose grace period has ended by `time`.
     pub fn list_due_notices(self, time: i64) -> Result<Vec<DueRetirement>> {
         self.treasury.query_rows(
-            "SELECT charger, last_sequence, iif(has_grace_period AND last_sequence IS NULL, due_time, NULL) AS due_time
-             FROM retirements WHERE retirements.due_time <= ? OR NOT has_grace_period",
+            "SELECT charger, last_sequence, iif(has_grace_period AND last_sequence IS NULL, due_time, NULL) AS due_time,
+                    cut_off_time, held_length
+             FROM retirements JOIN chargers USING (charger) WHERE retirements.due_time <= ? OR NOT has_grace_period",
             [time],
         )
     }

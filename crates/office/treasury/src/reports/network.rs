@@ -78,6 +78,8 @@ pub struct StrandedRow {
     pub in_doubt_wh: i64,
     /// Payments without a close.
     pub unclosed_wh: i64,
+    /// Late sales that wait for the treasurer.
+    pub late_wh: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -127,13 +129,17 @@ impl<'a> NetworkReports<'a> {
         Ok(rows.chunk_by(|left, right| left.0 == right.0).map(summarize_day).collect())
     }
 
-    /// Returns the credit at convicted and retired chargers that has not been replaced. Closed accounts are left out.
+    /// Returns the credit at convicted and retired chargers that has not been replaced, except that of closed accounts,
+    /// and the late sales there.
     pub fn list_stranded_credit(self) -> Result<Vec<StrandedRow>> {
         self.treasury.query_rows(
-            "SELECT chargers.name AS charger, driver, member_id, waiting_wh + replaceable_wh AS waiting_wh, in_doubt_wh,
-                    unclosed_wh
-             FROM stranded_credit JOIN chargers USING (charger) JOIN balances USING (driver)
-             LEFT JOIN members USING (driver) WHERE NOT is_closed ORDER BY chargers.name, driver",
+            "SELECT chargers.name AS charger, driver, member_id, sum(waiting_wh) AS waiting_wh,
+                    sum(in_doubt_wh) AS in_doubt_wh, sum(unclosed_wh) AS unclosed_wh, sum(late_wh) AS late_wh
+             FROM (SELECT charger, driver, waiting_wh + replaceable_wh AS waiting_wh, in_doubt_wh, unclosed_wh, 0 AS late_wh
+                   FROM stranded_credit JOIN balances USING (driver) WHERE NOT is_closed
+                   UNION ALL SELECT charger, driver, 0, 0, 0, energy_wh FROM open_late_sales)
+             JOIN chargers USING (charger) LEFT JOIN members USING (driver)
+             GROUP BY charger, driver ORDER BY chargers.name, driver",
             [],
         )
     }

@@ -121,6 +121,8 @@ pub enum Caveat {
     IncompleteRecords { problem: String },
     #[error("{grant_count} grants have no payment; import the bank files again, and see `office unmatched-grants`")]
     UnmatchedGrants { grant_count: u32 },
+    #[error("{sale_count} sales of retired chargers are not booked; accept or reject them, see `office late-sales`")]
+    LateSales { sale_count: u32 },
 }
 
 #[derive(Clone, Copy)]
@@ -227,11 +229,13 @@ impl<'a> Reconciler<'a> {
             self.treasury.query_row("SELECT ledger_time, problem, record_problem FROM status", [])?;
         let age_days = ledger_time.map_or(0, |ledger_time| (time - ledger_time) / DAY_S);
         let grant_count = MissingCredit::new(self.treasury).count_unmatched_grants()?;
+        let sale_count = self.treasury.query_row("SELECT count(*) FROM open_late_sales", [])?;
         let caveats = [
             (age_days > MAX_LEDGER_AGE_DAYS).then_some(Caveat::StaleLedger { age_days }),
             problem.map(|problem| Caveat::IncompleteLedger { problem }),
             record_problem.map(|problem| Caveat::IncompleteRecords { problem }),
             (grant_count > 0).then_some(Caveat::UnmatchedGrants { grant_count }),
+            (sale_count > 0).then_some(Caveat::LateSales { sale_count }),
         ];
         Ok(caveats.into_iter().flatten().collect())
     }

@@ -1,0 +1,175 @@
+//! Sales that reach the office after their charger's retirement.
+
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::money::ClosePeriod;
+use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
+use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
+use cowbridge_office_service::validators::SetAutomaticPlans;
+use cowbridge_office_service::{Actor, Execute};
+use cowbridge_protocol::ChargerId;
+use cowbridge_sync::ReceiptStatus;
+use cowbridge_treasury::Account::{Chargebacks, Losses, Overdrafts, PrepaidCredit, RefundsOwed};
+use cowbridge_treasury::{Caveat, LateSaleState};
+
+use crate::cooperative::Cooperative;
+use crate::retirements::{list_alarm_kinds, schedule_retirement};
+
+/// Member 0 has 100 kWh at C5.
+fn create_cooperative() -> Cooperative {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.buy_credit(0, ChargerId(5), "A", "40.00");
+    cooperative.spread_updates();
+    cooperative
+}
+
+/// Retires C5 behind a closed road.
+fn retire_charger(cooperative: &mut Cooperative) {
+    schedule_retirement(cooperative, "C5", 0);
+    assert_eq!(cooperative.call(RunDuties).retired_chargers, ["C5"]);
+    cooperative.visit_office(1);
+    (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+}
+
+/// Member 0 brings the entries of C5 to another charger, and the courier takes them to the office.
+fn deliver_entries(cooperative: &mut Cooperative) {
+    cooperative.plug_in(0, 0, 0);
+    cooperative.spread_updates_among(0..5);
+}
+
+fn build_decision(sequence: Option<u32>, is_accepted: bool) -> DecideLateSales {
+    DecideLateSales { charger: "C5".into(), sequence, is_accepted }
+}
+
+fn sum_payouts_minor(cooperative: &Cooperative) -> i64 {
+    let payouts = cooperative.call(ListPayouts { period: None }).1;
+    payouts.iter().filter(|payout| payout.charger == "C5").map(|payout| payout.payable_minor).sum()
+}
+
+#[test]
+fn late_sale_waits_for_the_treasurer_and_is_booked_once() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.plug_in(0, 5, 30_000).unwrap().sequence;
+    cooperative.close_session(5, sequence, 20_000);
+    cooperative.plug_in(0, 5, 0);
+    retire_charger(&mut cooperative);
+    deliver_entries(&mut cooperative);
+    assert_eq!(cooperative.phones[0].list_receipts().unwrap()[0].status, ReceiptStatus::Late);
+    cooperative.restart_office();
+
+    let [sale] = &cooperative.call(ListLateSales)[..] else { panic!("one late sale is listed") };
+    assert_eq!((sale.sequence, sale.delivered_wh, sale.is_authorized), (sequence, Some(20_000), true));
+    assert_eq!(cooperative.call(ListStrandedCredit)[0].late_wh, 20_000);
+    assert_eq!(cooperative.reconcile_books().caveats, [Caveat::LateSales { sale_count: 1 }]);
+    assert!(list_alarm_kinds(&cooperative).contains(&"late_sales".into()));
+    cooperative.assert_refusal(ClosePeriod::default(), "office late-sales");
+    cooperative.service.as_ref().unwrap().preview(Actor::Shell, build_decision(None, true)).unwrap();
+    cooperative.call(RunDuties);
+    assert_eq!(sum_payouts_minor(&cooperative), 0);
+
+    cooperative.call(build_decision(None, true));
+    cooperative.assert_refusal(build_decision(None, true), "no late sale that waits");
+    cooperative.assert_refusal(build_decision(Some(sequence), false), "that can be decided");
+    for _ in 0..2 {
+        assert_eq!(sum_payouts_minor(&cooperative), 600);
+        assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit, Losses]), [800, -4_000, 0]);
+        assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 20_000);
+        assert!(cooperative.call(ListStrandedCredit).is_empty());
+        assert!(!list_alarm_kinds(&cooperative).contains(&"late_sales".into()));
+        cooperative.restart_office();
+        cooperative.spread_updates_among(0..5);
+    }
+    cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn member_owes_what_late_sales_and_the_replacement_spend_beyond_the_top_up() {
+    let mut cooperative = create_cooperative();
+    retire_charger(&mut cooperative);
+    (0..3).for_each(|_| cooperative.charge_car(0, 5, 30_000));
+    cooperative.plug_in(0, 5, 0);
+    deliver_entries(&mut cooperative);
+    cooperative.visit_office(0);
+    cooperative.charge_car(0, 4, 100_000);
+    cooperative.spread_updates_among(0..5);
+    assert_eq!(cooperative.call(build_decision(None, true)).len(), 3);
+    assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit, Overdrafts, Losses]), [3_600, 0, 0, 0]);
+    assert_eq!(
+        (cooperative.get_statement(0, None).balance.spent_wh, sum_payouts_minor(&cooperative)),
+        (190_000, 2_700)
+    );
+}
+
+#[test]
+fn rejected_sale_is_not_billed_until_it_is_accepted_by_its_number() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.plug_in(0, 5, 20_000).unwrap().sequence;
+    retire_charger(&mut cooperative);
+    deliver_entries(&mut cooperative);
+    cooperative.call(build_decision(None, false));
+    cooperative.spread_updates_among(0..5);
+    assert_eq!(cooperative.call(ListLateSales)[0].state, LateSaleState::Rejected);
+    assert_eq!((cooperative.get_balances_minor([Chargebacks]), sum_payouts_minor(&cooperative)), ([0], 0));
+    cooperative.call(ClosePeriod::default());
+    let closed_period = cooperative.export_period(1);
+    cooperative.assert_refusal(build_decision(None, true), "no late sale that waits");
+    cooperative.call(build_decision(Some(sequence), true));
+    assert_eq!((cooperative.get_balances_minor([Chargebacks]), sum_payouts_minor(&cooperative)), ([800], 600));
+    assert_eq!(cooperative.export_period(1), closed_period);
+}
+
+#[test]
+fn close_that_follows_the_acceptance_lowers_the_debt_or_refunds_its_repayment() {
+    for is_repaid in [false, true] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.plug_in(0, 5, 30_000).unwrap().sequence;
+        retire_charger(&mut cooperative);
+        deliver_entries(&mut cooperative);
+        cooperative.call(build_decision(None, true));
+        assert_eq!(cooperative.get_balances_minor([Chargebacks]), [1_200]);
+        if is_repaid {
+            cooperative.import_payments("B,M0,12.00");
+        }
+        cooperative.close_session(5, sequence, 20_000);
+        cooperative.spread_updates();
+        let expected_minor = if is_repaid { [0, -400, -4_000, 0] } else { [800, 0, -4_000, 0] };
+        assert_eq!(cooperative.get_balances_minor([Chargebacks, RefundsOwed, PrepaidCredit, Losses]), expected_minor);
+        assert_eq!(sum_payouts_minor(&cooperative), 600);
+    }
+}
+
+#[test]
+fn accepted_sale_that_becomes_final_is_not_booked_again() {
+    let mut final_count = 0;
+    for echo_count in 0..5 {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.plug_in(0, 5, 20_000).unwrap().sequence;
+        cooperative.close_session(5, sequence, 20_000);
+        [5].into_iter().chain(0..echo_count).for_each(|charger| _ = cooperative.plug_in(0, charger, 0));
+        schedule_retirement(&cooperative, "C5", 0);
+        cooperative.call(RunDuties);
+        cooperative.visit_office(1);
+        // A phone of its own keeps each validator from hearing of the others' echoes.
+        for charger in 0..5 {
+            cooperative.clear_relay_cache(0);
+            cooperative.visit_office(0);
+            (0..2).for_each(|_| _ = cooperative.plug_in(0, charger, 0));
+            cooperative.visit_office(0);
+        }
+        cooperative.call(RunDuties);
+        let is_accepted = cooperative.try_call(build_decision(None, true)).is_ok();
+        (0..2).for_each(|_| _ = cooperative.spread_updates());
+        let is_final = cooperative.chargers[0].get_node().get_replica().get_final_length(ChargerId(5)) > sequence;
+        if !is_accepted && !is_final {
+            cooperative.call(build_decision(None, true));
+        }
+        final_count += u32::from(is_accepted && is_final);
+        let [debt_minor, credit_minor] = cooperative.get_balances_minor([Chargebacks, PrepaidCredit]);
+        assert_eq!(
+            (debt_minor + credit_minor, sum_payouts_minor(&cooperative)),
+            (-3_200, 600),
+            "echo_count={echo_count}"
+        );
+    }
+    assert!(final_count > 0, "no sale has become final after its acceptance");
+}

@@ -1,0 +1,96 @@
+//! Sales that a retirement has overtaken. Their credit may have been replaced, so the validators no longer back them, and
+//! only the office's books can take them in.
+
+use std::collections::BTreeMap;
+
+use cowbridge_protocol::{ChargerId, DriverId};
+use serde::Deserialize;
+
+use crate::stopped_log::StoppedLog;
+use crate::{CreditPositions, Office, OfficeError, PendingEntries, PendingSession};
+
+/// A payment in the log of a retired charger that is not final.
+#[derive(Clone, Debug)]
+pub struct LateSale {
+    pub charger: ChargerId,
+    pub session: PendingSession,
+    /// Whether the office has checked the driver's authorization. Without it, the charger's key alone can write the entry.
+    pub is_authorized: bool,
+}
+
+/// A late sale that the treasurer has accepted.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct AcceptedSale {
+    pub charger: ChargerId,
+    pub sequence: u32,
+    pub driver: DriverId,
+    pub paid_wh: u32,
+    /// `None` until the close arrives.
+    pub returned_wh: Option<u32>,
+}
+
+pub(crate) type AcceptedSales = BTreeMap<(DriverId, ChargerId), Vec<AcceptedSale>>;
+
+pub struct LateSales<'a> {
+    office: &'a mut Office,
+}
+
+impl<'a> LateSales<'a> {
+    pub fn new(office: &'a mut Office) -> Self {
+        Self { office }
+    }
+
+    pub fn set_accepted_sales(&mut self, sales: Vec<AcceptedSale>) {
+        self.office.books.accepted_sales.clear();
+        for sale in sales {
+            self.office.books.accepted_sales.entry((sale.driver, sale.charger)).or_default().push(sale);
+        }
+    }
+
+    /// Returns the sales of enrolled drivers, by charger and sequence.
+    pub fn list_late_sales(&mut self) -> Result<Vec<LateSale>, OfficeError> {
+        self.office.catch_up_books()?;
+        let (office, mut sales) = (&*self.office, Vec::new());
+        let replica = office.node.get_replica();
+        for charger in replica.list_log_ids().filter(|&log| self.has_overtaken_entries(log)) {
+            let checked_length = replica.get_checked_state(charger).map_or(0, |state| state.get_length());
+            let sessions = PendingEntries::new(office).list_pending_sales(charger).sessions.into_iter();
+            sales.extend(
+                sessions
+                    .filter(|session| office.registry.members.contains_key(&session.driver))
+                    .map(|session| LateSale { charger, is_authorized: session.sequence < checked_length, session }),
+            );
+        }
+        Ok(sales)
+    }
+
+    /// Returns whether `log` is retired with entries that are not final, and no other entries can take their sequence
+    /// numbers: it has not forked, and a quorum has stopped on the held branch.
+    fn has_overtaken_entries(&self, log: ChargerId) -> bool {
+        let (office, replica) = (&*self.office, self.office.node.get_replica());
+        // The validators' last claims are only in memory. A replacement or a seal shows that they were known.
+        let has_replacement = |driver| office.registry.members[&driver].replaced_wh.contains_key(&log);
+        replica.get_directory().is_retired(log)
+            && replica.get_held_length(log) > office.books.states[log].get_length()
+            && !replica.get_directory().is_contested(log)
+            && !office.node.get_evidence().contains_key(&log)
+            && (replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty())
+                || CreditPositions::new(office).list_drivers_at(log).into_iter().any(has_replacement)
+                || StoppedLog::load(office, log).is_some_and(|log| log.list_decidable_heads().is_some()))
+    }
+}
+
+/// Returns what the driver's accepted sales at `charger` have spent beyond the final entries. A sale that the validators
+/// had backed before they stopped can become final after it was accepted.
+pub(crate) fn sum_late_spending_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
+    let Some(sales) = office.books.accepted_sales.get(&(driver, charger)) else { return 0 };
+    let compute_spending_wh = |sale: &AcceptedSale| {
+        let returned_wh = i64::from(sale.returned_wh.unwrap_or(0));
+        match office.books.states.get(charger.to_index()).filter(|state| sale.sequence < state.get_length()) {
+            None => i64::from(sale.paid_wh) - returned_wh,
+            Some(state) if state.list_open_sessions().iter().any(|open| open.sequence == sale.sequence) => -returned_wh,
+            Some(_) => 0,
+        }
+    };
+    sales.iter().map(compute_spending_wh).sum()
+}

@@ -1,0 +1,140 @@
+//! Sales that a retirement has overtaken, and the treasurer's decisions. A retired charger's key may be stolen, so none is
+//! booked by itself.
+
+use cowbridge_office::{AcceptedSale, LateSale, PendingSession};
+use cowbridge_protocol::{ChargerId, DriverId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, Treasury};
+
+#[derive(Debug, thiserror::Error)]
+pub enum LateSaleError {
+    #[error("charger={0:?} has no late sale that waits for a decision; see `office late-sales`")]
+    NoneOpen(String),
+    #[error(
+        "charger={charger:?} has no late sale with sequence={sequence} that can be decided; see `office late-sales`"
+    )]
+    NotDecidable { charger: String, sequence: u32 },
+    #[error("charger={0:?} is convicted, so its late sales cannot be booked; `office correct-payout` pays its host")]
+    Convicted(String),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LateSaleState {
+    Open,
+    Accepted,
+    Rejected,
+}
+
+impl LateSaleState {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Accepted => "accepted",
+            Self::Rejected => "rejected",
+        }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct LateSaleRow {
+    pub charger: String,
+    pub sequence: u32,
+    pub driver: DriverId,
+    pub member_id: Option<String>,
+    /// By the charger's clock.
+    pub start_time: i64,
+    pub paid_wh: i64,
+    /// `None` until the close arrives.
+    pub delivered_wh: Option<i64>,
+    /// Whether the office has checked the driver's authorization.
+    pub is_authorized: bool,
+    pub state: LateSaleState,
+}
+
+#[derive(Clone, Copy)]
+pub struct LateSaleIndex<'a> {
+    treasury: &'a Treasury,
+}
+
+impl<'a> LateSaleIndex<'a> {
+    pub fn new(treasury: &'a Treasury) -> Self {
+        Self { treasury }
+    }
+
+    /// Adds new sales, and the closes and authorizations of known ones.
+    pub fn store_late_sales(self, sales: Vec<LateSale>) -> Result<()> {
+        for LateSale { charger, session, is_authorized } in sales {
+            let PendingSession { sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, .. } = session;
+            self.treasury.execute(
+                "INSERT INTO late_sales VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, 'open') ON CONFLICT DO UPDATE
+                 SET returned_wh = coalesce(returned_wh, ?6), duration_minutes = coalesce(duration_minutes, ?7),
+                     is_authorized = is_authorized OR ?8
+                 WHERE (driver, start_time, paid_wh) = (?3, ?4, ?5)",
+                (charger, sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, is_authorized),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the sales that have become final without being accepted.
+    pub fn delete_final_sales(self) -> Result<()> {
+        let sql = "DELETE FROM late_sales
+                   WHERE state != 'accepted' AND sequence < (SELECT length FROM cursors WHERE charger = late_sales.charger)";
+        self.treasury.execute(sql, []).map(drop)
+    }
+
+    pub fn list_accepted_sales(self) -> Result<Vec<AcceptedSale>> {
+        self.treasury.query_rows("SELECT * FROM late_sales WHERE state = 'accepted'", [])
+    }
+
+    pub fn list_late_sales(self) -> Result<Vec<LateSaleRow>> {
+        self.treasury.query_rows(
+            "SELECT chargers.name AS charger, sequence, driver, member_id, start_time, paid_wh,
+                    paid_wh - returned_wh AS delivered_wh, is_authorized, state
+             FROM late_sales JOIN chargers USING (charger) LEFT JOIN members USING (driver)
+             ORDER BY chargers.name, sequence",
+            [],
+        )
+    }
+
+    /// Returns the name of each charger with sales that wait for the treasurer, and their number.
+    pub fn count_open_sales(self) -> Result<Vec<(String, u32)>> {
+        self.treasury.query_rows("SELECT name, count(*) FROM open_late_sales GROUP BY name", [])
+    }
+
+    /// Decides the sale at `sequence`, or else all open ones of `charger`, and returns them. A rejected sale can still be
+    /// accepted by its sequence number. The next refresh books the accepted ones.
+    pub fn decide_sales(
+        self,
+        charger: ChargerId,
+        sequence: Option<u32>,
+        is_accepted: bool,
+    ) -> Result<Vec<LateSaleRow>> {
+        let sql = "SELECT name, standing = 'convicted' FROM chargers WHERE charger = ?";
+        let (name, is_convicted): (String, bool) = self.treasury.query_row(sql, [charger])?;
+        if is_accepted && is_convicted {
+            return Err(LateSaleError::Convicted(name).into());
+        }
+        let is_selected = |row: &LateSaleRow| match sequence {
+            Some(sequence) => row.sequence == sequence && row.state != LateSaleState::Accepted,
+            None => row.state == LateSaleState::Open,
+        };
+        let mut rows = self.list_late_sales()?;
+        rows.retain(|row| row.charger == name && is_selected(row));
+        if rows.is_empty() {
+            return Err(match sequence {
+                Some(sequence) => LateSaleError::NotDecidable { charger: name, sequence },
+                None => LateSaleError::NoneOpen(name),
+            }
+            .into());
+        }
+        for row in &mut rows {
+            row.state = if is_accepted { LateSaleState::Accepted } else { LateSaleState::Rejected };
+            let sql = "UPDATE late_sales SET state = ? WHERE charger = ? AND sequence = ?";
+            self.treasury.execute(sql, (row.state.get_name(), charger, row.sequence))?;
+        }
+        Ok(rows)
+    }
+}
