@@ -59,8 +59,7 @@ The cost is a clerk's decision when one payer sends one amount twice on one day,
 
 - Two payments that are equal in every field count as one if nothing shows that the bank
   [reuses references](bank-equal-payments-in-two-files.md). That is exactly how a repeated download looks.
-- Entries that one file lists singly and another as a bare total are not matched by their sum. The total is unmatched, the
-  balances differ, and the clerk merges it.
+- Entries that one file lists singly and another as a bare total are matched only by [the sum of their day](bank-bare-totals.md).
 - A CSV export that is filtered, or mapped by its value date beside camt statements, shows a difference of balances.
 
 ## Test

@@ -1,5 +1,8 @@
 """CSV exports as banks write them: every row is booked rightly, or reported."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, HOST_IBAN, format_reference
 from bank_office import get_uncollected_minor, import_file, save_mapping
@@ -95,3 +98,30 @@ def test_refuses_the_export_of_another_account(cooperative: Cooperative) -> None
     text = f"IBAN;date;amount;text\n{COOPERATIVE_IBAN};{BOOKING_DATE};50;{REFERENCE}\n"
     assert f"is about account={HOST_IBAN}" in get_import_error(cooperative, text.replace(COOPERATIVE_IBAN, HOST_IBAN))
     assert import_file(cooperative, text) == {"credited": 5_000}
+
+
+def test_signed_export_may_have_a_credit_that_undoes_a_debit(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = "".join(f"{BOOKING_DATE};{row}\n" for row in ["-9;Power;Lastschrift", "9;Power;Storno Lastschrift"])
+    assert import_file(cooperative, f"date;amount;text;Art\n{rows}") == {"outgoing": -900, "unmatched": 900}
+
+
+def test_row_that_an_earlier_release_has_dated_in_utc_is_known(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text", "id")
+    text = f"date;amount;text;id\n2020-03-31T22:30:00Z;50;{REFERENCE};T1\n"
+    executable = cooperative.executable
+    cooperative.wrap_executable("export TZ=UTC")
+    import_file(cooperative, text)
+    with closing(sqlite3.connect(cooperative.directory / "office/treasury/treasury.sqlite")) as database, database:
+        database.execute("UPDATE bank_reports SET has_utc_date = 1")
+    cooperative.executable = executable
+    cooperative.wrap_executable("export TZ=Europe/Zurich")
+    assert import_file(cooperative, text + "\n") == {"already_imported": 5_000}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the omitted rows may be fees or reversals")
+def test_export_of_only_the_credits_agrees_with_its_balances(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = "".join(f"{BOOKING_DATE};{amount};{REFERENCE};{balance}\n" for amount, balance in [(50, 150), (20, 165)])
+    import_file(cooperative, f"date;amount;text;Saldo\n{rows}")
+    assert cooperative.run_office("bank", "balance")["differences"] == []

@@ -343,3 +343,18 @@ def test_ranks_the_named_payer_first_and_says_that_candidates_are_omitted(cooper
     [row] = [row for row in rows if row["state"] == "doubtful"]
     assert row["candidate_ids"].split()[0] == format_id("B59")
     assert "more than 48 others" in row["note"]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_bare_total_of_entries_that_another_file_lists_is_not_booked(cooperative: Cooperative, step: int) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = [f"{BOOKING_DATE};{amount};{format_reference(member)}\n" for amount, member in [(40, "M1"), (60, "M2")]]
+    total = format_statement(format_balances(0, 100), format_entry("B1", "100", format_element("Btch/NbOfTxs", "2")))
+    for text in [f"date;amount;text\n{''.join(rows)}", total][::step]:
+        import_file(cooperative, text)
+    assert get_balances(cooperative) == {"bank": 10_000, "uncollected_credit": -10_000}
+    cooperative.run_office("bank", "separate", format_id("B1"))
+    import_file(cooperative, total)
+    assert [row["state"] for row in list_unmatched(cooperative)] == ["unmatched"]
+    cooperative.run_office("bank", "merge", format_id("B1"))
+    assert get_balances(cooperative)["bank"] == 10_000

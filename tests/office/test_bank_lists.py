@@ -145,3 +145,10 @@ def test_archive_may_have_a_web_page(cooperative: Cooperative) -> None:
         archive.writestr("index.html", "<html><br></html>")
         archive.writestr("rows.csv", f"date;amount;text\n{BOOKING_DATE};40;{format_reference('M1')}\n")
     assert cooperative.run_office("bank", "import", "bank.zip")["credited"]["amount_minor"] == 4_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a repeated import")
+def test_equal_undated_lists_of_two_months_that_are_imported_together_both_count(cooperative: Cooperative) -> None:
+    for _ in range(2):
+        cooperative.import_payments(f"{HEADER}\nRENT,M1,50\n")
+    assert get_uncollected_minor(cooperative)[0] + 5_000 * len(list_unmatched(cooperative)) == 10_000

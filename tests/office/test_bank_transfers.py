@@ -158,3 +158,13 @@ def test_return_with_a_wrapped_or_truncated_id_goes_to_its_own_payee(
     for command in ["separate", "return"]:
         cooperative.run_office("bank", command, credit["id"])
     assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Payee 21", "29.00"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office cannot recall a transfer")
+def test_rejected_transfer_that_the_bank_executes_after_its_replacement_is_paid_once(cooperative: Cooperative) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "reject", f"{file_id}-1", "--reason=mistake")
+    create_payment_file(cooperative, "second.xml")
+    cooperative.run_office("bank", "confirm", cooperative.run_office("bank", "files")["rows"][0]["file_id"])
+    import_entries(cooperative, format_payout(f"{file_id}-1"))
+    assert get_balances(cooperative)["bank"] == -900

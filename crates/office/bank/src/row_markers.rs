@@ -10,8 +10,11 @@ const DIRECTION_TITLES: &str = "DIRECTION CDTDBTIND CREDITDEBIT DEBITCREDIT CRED
     CREDITORDEBIT DEBITORCREDIT CRDR DRCR CRDB DBCR DC CD INOUT SOLLHABEN HABENSOLL SH SOLLHABENKENNZEICHEN SHKENNZEICHEN \
     SHKZ RICHTUNG GUTSCHRIFTBELASTUNG BELASTUNGGUTSCHRIFT SENS DAREAVERE SEGNO AFBIJ";
 const CREDIT_WORDS: &str = "CRDT CREDIT CR C IN INCOMING INBOUND GUTSCHRIFT HABEN H EINGANG AVERE ACCREDITO BIJ";
-const DEBIT_WORDS: &str = "DBIT DEBIT DEBITED OUTGOING OUTBOUND WITHDRAWAL CHARGEBACK SOLL BELASTUNG LASTSCHRIFT \
-    RUCKLASTSCHRIFT RUECKLASTSCHRIFT ABBUCHUNG AUSGANG ZAHLUNGSAUSGANG AUSZAHLUNG PRELEVEMENT ADDEBITO";
+/// As a whole cell, each contradicts even a signed amount.
+const DIRECTION_DEBIT_WORDS: &str = "DBIT DEBIT SOLL BELASTUNG";
+/// Kinds of debit. A credit that undoes one may have the same kind.
+const DEBIT_WORDS: &str = "DEBITED OUTGOING OUTBOUND WITHDRAWAL CHARGEBACK RETURNED REFUNDED LASTSCHRIFT RUCKLASTSCHRIFT \
+    RUECKLASTSCHRIFT ABBUCHUNG AUSGANG ZAHLUNGSAUSGANG AUSZAHLUNG STORNO PRELEVEMENT ADDEBITO";
 /// Each marks a debit only as a whole cell.
 const DEBIT_CODES: &str = "S D DR DB DBT OUT AF DARE";
 
@@ -20,9 +23,8 @@ const BOOKED_WORDS: &str = "BOOKED BOOK COMPLETED COMPLETE SETTLED PAID POSTED C
     EXECUTED RECEIVED CREDITED RECONCILED GEBUCHT VERBUCHT AUSGEFUHRT AUSGEFUEHRT ABGESCHLOSSEN BEZAHLT COMPTABILISE \
     EXECUTE TERMINE CONTABILIZZATO ESEGUITO";
 const UNBOOKED_WORDS: &str = "PDNG PENDING UNBOOKED UNPAID SCHEDULED PROCESSING FAILED REJECTED RJCT DECLINED DENIED \
-    CANCELLED CANCELED REVERSED REVERTED RETURNED REFUNDED VOID VOIDED EXPIRED VORGEMERKT VORMERKUNG AUSSTEHEND PENDENT \
-    PROVISORISCH RESERVIERT STORNIERT STORNO ABGELEHNT FEHLGESCHLAGEN ATTENTE ANNULE REJETE REFUSE SOSPESO ANNULLATO \
-    RIFIUTATO STORNATO";
+    CANCELLED CANCELED REVERSED REVERTED VOID VOIDED EXPIRED VORGEMERKT VORMERKUNG AUSSTEHEND PENDENT PROVISORISCH \
+    RESERVIERT STORNIERT ABGELEHNT FEHLGESCHLAGEN ATTENTE ANNULE REJETE REFUSE SOSPESO ANNULLATO RIFIUTATO STORNATO";
 const NEGATIONS: &str = "NOT NO NON NICHT PAS PARTIALLY PARTLY TEILWEISE";
 const TRUE_VALUES: &str = "TRUE YES Y X JA J OUI SI WAHR";
 const FALSE_VALUES: &str = "FALSE NO N NEIN NON FALSCH";
@@ -78,7 +80,9 @@ impl ColumnKind {
         Self {
             marker: markers.into_iter().find_map(|(marker, applies)| applies.then_some(marker)),
             unbooked_values: match flag {
-                _ if is_listed(UNBOOKED_WORDS, flag) => TRUE_VALUES,
+                _ if [UNBOOKED_WORDS, DIRECTION_DEBIT_WORDS, DEBIT_WORDS].iter().any(|list| is_listed(list, flag)) => {
+                    TRUE_VALUES
+                }
                 _ if is_listed(BOOKED_WORDS, flag) => FALSE_VALUES,
                 _ => "",
             },
@@ -126,7 +130,9 @@ impl<'a> MarkerFinder<'a> {
             let is_confirmed = match marker {
                 RowMarker::Direction => text == "+" || is_listed(CREDIT_WORDS, &code),
                 RowMarker::Status if column.may_be_region && code.len() == 2 => true,
-                RowMarker::Status => has_word(BOOKED_WORDS) && !has_word(UNBOOKED_WORDS) && !has_word(NEGATIONS),
+                RowMarker::Status => {
+                    has_word(BOOKED_WORDS) && ![UNBOOKED_WORDS, DEBIT_WORDS, NEGATIONS].into_iter().any(has_word)
+                }
                 RowMarker::Currency => !is_other_currency,
             };
             return (!is_confirmed).then_some(marker);
@@ -136,13 +142,14 @@ impl<'a> MarkerFinder<'a> {
         }
         let is_phrase = words.len() <= MAX_MARKER_WORD_COUNT;
         let is_unbooked = has_word(UNBOOKED_WORDS) || has_word(BOOKED_WORDS) && has_word(NEGATIONS);
-        let may_be_debit = is_phrase && has_word(DEBIT_WORDS) || is_listed(DEBIT_CODES, &code);
+        let may_be_debit =
+            is_phrase && (has_word(DIRECTION_DEBIT_WORDS) || has_word(DEBIT_WORDS)) || is_listed(DEBIT_CODES, &code);
         if is_other_currency && is_known_currency(text) {
             (!column.is_foreign).then_some(RowMarker::Currency)
         } else if is_phrase && is_unbooked || is_listed(column.unbooked_values, &code) {
             Some(RowMarker::Status)
         } else {
-            (is_listed(DEBIT_WORDS, &code) || may_be_debit && !self.has_known_directions)
+            (is_listed(DIRECTION_DEBIT_WORDS, &code) || may_be_debit && !self.has_known_directions)
                 .then_some(RowMarker::Direction)
         }
     }

@@ -9,8 +9,8 @@ use jiff::Timestamp;
 use jiff::tz::{Offset, TimeZone};
 
 use crate::accounting::payments::compute_match_key;
-use crate::banking::PaymentList;
 use crate::banking::PaymentOutcome::{Credited, Doubtful, PossibleStandingOrder};
+use crate::banking::{Duplicates, PaymentList};
 use crate::parties::import::parse_identifier;
 use crate::{CsvImporter, Currency, ImportSummary, NewPayment, Prices, Result, Treasury, TreasuryError};
 
@@ -70,6 +70,7 @@ impl<'a> PaymentImporter<'a> {
             doubtful_count += usize::from(matches!(outcome, Doubtful | PossibleStandingOrder));
             Ok((compute_match_key(&payment.id), matches!(outcome, Credited | Doubtful)))
         })?;
+        Duplicates::new(self.treasury, time).mark_repeated_totals()?;
         let (total_minor, new_minor) = (Some(total_minor), Some(new_minor));
         Ok(ImportSummary { total_minor, new_minor, doubtful_count, ignored_columns, ..summary })
     }

@@ -151,6 +151,35 @@ impl<'a> Duplicates<'a> {
         self.bookings.mark_doubtful(row, &candidate_ids)
     }
 
+    /// Makes the unmatched totals of a day doubtful if the credits that only other statements list add up to them.
+    pub(crate) fn mark_repeated_totals(self) -> Result<()> {
+        let sql = "SELECT * FROM bank_transactions INDEXED BY unmatched_transactions
+                   WHERE state = 'unmatched' AND amount_minor > 0 AND NOT is_manual AND entry_id = id AND order_id = ''
+                   AND (is_batch OR name || iban || referenced_members = '') ORDER BY booking_time";
+        let mut totals: Vec<BankTransactionRow> = self.treasury.query_rows(sql, [])?;
+        for day_totals in totals.chunk_by_mut(|left, right| left.booking_time == right.booking_time) {
+            let sql = "SELECT count(*), coalesce(sum(amount_minor), 0) FROM bank_transactions AS entry
+                       WHERE booking_time = ?1 AND amount_minor > 0 AND entry_id = id AND NOT is_batch AND source != ?2
+                       AND state NOT IN ('doubtful', 'duplicate', 'void')
+                       AND NOT EXISTS (SELECT 1 FROM bank_reports WHERE transaction_id = entry.id AND source = ?2)";
+            let (entry_count, sum_minor): (usize, i64) =
+                self.treasury.query_row(sql, (day_totals[0].booking_time, &day_totals[0].source))?;
+            let has_one_source = day_totals.iter().all(|total| total.source == day_totals[0].source);
+            let total_minor: i64 = day_totals.iter().map(|total| total.amount_minor).sum();
+            if !has_one_source || entry_count <= day_totals.len() || sum_minor != total_minor {
+                continue;
+            }
+            for total in day_totals {
+                self.bookings.remove_booking(total, "possible duplicate")?;
+                // If a clerk separates it, it stays so.
+                (total.is_manual, total.candidate_ids) = (true, String::new());
+                let note = format!("Other files list {entry_count} credits on its day, which it may be the total of.");
+                self.bookings.set_state(total, Doubtful, Some(note))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Records that a doubtful transaction is none of its candidates, and books it.
     pub fn separate_transaction(self, id: &str) -> Result<BankTransactionRow> {
         let mut row = self.transactions.get_transaction(id)?;

@@ -260,10 +260,11 @@ impl<'a> Candidates<'a> {
         }
         let count_reports = |groups: &Vec<&Vec<_>>| groups.iter().map(|group| group.len()).sum::<usize>();
         let mut groups = selections.into_iter().min_by_key(count_reports).unwrap_or_default();
-        // An equal reference raises doubt even if the payers differ. All items of a batch share that of its entry.
+        // An equal reference raises doubt even if the payers differ, unless a whole batch shares it.
         let entry_reference = if new.kind == ReportKind::Item { "" } else { &new.entry_reference };
         let references = [&*new.bank_reference, entry_reference, &new.uetr];
-        groups.extend(references.into_iter().filter_map(|text| self.by_reference.get(&(new.amount_minor, text))));
+        let sharing_groups = references.into_iter().filter_map(|text| self.by_reference.get(&(new.amount_minor, text)));
+        groups.extend(sharing_groups.filter(|group| group.len() <= MAX_CANDIDATE_COUNT));
         let select_days = |group: &'_ Vec<&'a Report>| {
             let find_index = |day| group.partition_point(|report| report.day < day);
             find_index(new.get_earliest_day())..find_index(new.day + self.max_delay_days + 1)

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::matching::Matcher;
 use super::statement_import::{ImportedAmount, StatementImport};
-use super::{AccountHolder, BankAccounts, BankBalances, BankTransactions, BankingError, TransactionState, Transfers};
+use super::{
+    AccountHolder, BankAccounts, BankBalances, BankTransactions, BankingError, Duplicates, TransactionState, Transfers,
+};
 use crate::{Currency, Prices, ProgressTracker, Result, Searcher, Treasury, TreasuryError};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -204,6 +206,7 @@ impl<'a> BankImporter<'a> {
                 .balances
                 .map_or(Ok(()), |values| balances.add_balances(account.as_deref().unwrap_or_default(), values))?;
         }
+        Duplicates::new(self.treasury, time).mark_repeated_totals()?;
         Matcher::new(self.treasury, time).rematch_debits()?;
         file.warnings.extend(balances.list_differences()?.iter().map(ToString::to_string));
         let summary = self.summarize_import(file, amounts)?;
