@@ -159,7 +159,7 @@ pub fn generate_office(directory: &OfficeDirectory, month_count: u32) -> Result<
                 booking_time: Some(time),
                 text: None,
             }));
-            let list = PaymentList::new(&books.treasury, &payments, time)?;
+            let list = PaymentList::new(&books.treasury, &payments, true, time)?;
             payments.iter().try_for_each(|payment| list.record_payment(payment).map(drop))?;
             for (driver, &key) in DriverId::enumerate(&keys) {
                 let first_charger = driver.0 + round % CHARGER_SET_COUNT * PART_COUNT;
