@@ -96,10 +96,12 @@ impl Round<'_> {
         self.evidence.convict(charger, evidence, self.replica, self.store);
     }
 
-    /// Inserts the out-of-order blocks of a log that its tip has reached. One that conflicts with the tip yields a
+    /// Inserts the detached segments and out-of-order blocks of a log that its tip has reached. One that conflicts with the tip yields a
     /// proof.
     pub fn attach_blocks(&mut self, id: ChargerId) {
-        while let Some(block) = self.replica.take_reached_block(id) {
+        while let Some(block) =
+            self.store.take_reached_segment(id, self.replica).or_else(|| self.replica.take_reached_block(id))
+        {
             self.insert_segment(&block);
         }
     }

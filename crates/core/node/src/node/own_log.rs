@@ -22,8 +22,8 @@ impl Node {
 
     /// Returns whether the data directory has own entries that the guard lacks, although the guard is written first.
     pub fn is_guard_outdated(&self) -> bool {
-        let stored_length = self.replica.get_own_log().map_or(0, |id| self.replica.get_held_length(id));
-        stored_length.max(self.store.get_detached_end()) > self.store.get_own_length()
+        let measure_length = |id| self.replica.get_held_length(id).max(self.store.get_detached_end(id));
+        self.replica.get_own_log().map_or(0, measure_length) > self.store.get_own_length()
     }
 
     /// Returns whether this charger once held a revocation of a key of `driver` that its data directory has lost.

@@ -1,5 +1,5 @@
-//! Intact entries of the own log that follow lost ones. They may exist nowhere else, so the node keeps them until
-//! phones have brought the entries before them.
+//! Intact entries that follow lost ones of their log. They may exist nowhere else, so the node keeps them until phones
+//! have brought the entries before them.
 
 use std::collections::BTreeMap;
 
@@ -9,20 +9,21 @@ use super::Store;
 use super::own_guard::MAX_GUARDED_BLOCK_BYTES;
 use crate::Replica;
 
-/// Keyed by start and end. A block has several segments if there are gaps within it.
+/// Keyed by log, start and end. A block has several segments if there are gaps within it.
 #[derive(Default)]
-pub(super) struct DetachedSegments(BTreeMap<(u32, u32), Segment>);
+pub(super) struct DetachedSegments(BTreeMap<(ChargerId, u32, u32), Segment>);
 
 impl DetachedSegments {
     pub fn insert(&mut self, mut segment: Segment) {
-        if let Some((&key, previous)) = self.0.range(..=(segment.get_start(), u32::MAX)).next_back()
+        let id = segment.get_log();
+        if let Some((&key, previous)) = self.0.range((id, 0, 0)..=(id, segment.get_start(), u32::MAX)).next_back()
             && previous.get_block_index() == segment.get_block_index()
             && let Some(merged) = previous.merge(&segment)
         {
             self.0.remove(&key);
             segment = merged;
         }
-        self.0.insert((segment.get_start(), segment.get_end()), segment);
+        self.0.insert((id, segment.get_start(), segment.get_end()), segment);
     }
 
     pub fn measure_bytes(&self) -> usize {
@@ -35,18 +36,14 @@ fn measure_segments<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> usiz
 }
 
 impl Store {
-    pub fn get_detached_end(&self) -> u32 {
-        self.detached_segments.0.values().map(Segment::get_end).max().unwrap_or(0)
+    pub fn get_detached_end(&self, id: ChargerId) -> u32 {
+        self.detached_segments.0.keys().filter(|key| key.0 == id).map(|key| key.2).max().unwrap_or(0)
     }
 
-    /// Inserts the detached segments that the own log `id` has reached.
-    pub(super) fn attach_own_segments(&mut self, id: ChargerId, replica: &mut Replica) {
-        while let Some(entry) = self.detached_segments.0.first_entry()
-            && entry.get().get_start() <= replica.get_held_length(id)
-        {
-            let segment = entry.remove();
-            self.restore_own_segment(&segment, replica);
-        }
+    /// Removes and returns the first detached segment that the tip of log `id` has reached.
+    pub fn take_reached_segment(&mut self, id: ChargerId, replica: &Replica) -> Option<Segment> {
+        let reached = (id, 0, 0)..=(id, replica.get_held_length(id), u32::MAX);
+        self.detached_segments.0.extract_if(reached, |_, _| true).next().map(|(_, segment)| segment)
     }
 
     /// Appends `segment`, or restores its authorizations if phones have brought its entries without them.
@@ -58,13 +55,17 @@ impl Store {
         }
     }
 
-    /// Starts the journal of a new snapshot with the own entries that may exist nowhere else: the detached ones, which
-    /// no snapshot holds, and a second copy of the pending ones if the guard cannot hold them all.
+    /// Starts the journal of a new snapshot with the entries that may exist nowhere else: the detached ones that are
+    /// pending or own, which no snapshot holds, and a second copy of the pending own ones if the guard cannot hold them.
     pub(super) fn journal_unreplicated_entries(&mut self, replica: &Replica) {
-        let Some(log) = replica.get_own_log().map(|id| replica.get_log(id)) else { return };
-        let pending = log.get_chain().list_after(log.get_finalized());
+        let own_log = replica.get_own_log().map(|id| replica.get_log(id));
+        let pending = own_log.map_or(&[][..], |log| log.get_chain().list_after(log.get_finalized()));
         let pending = if measure_segments(pending) > MAX_GUARDED_BLOCK_BYTES { pending } else { &[] };
-        for segment in pending.iter().chain(self.detached_segments.0.values()) {
+        self.detached_segments.0.retain(|&(id, _, end), _| end > replica.get_held_length(id));
+        let detached = self.detached_segments.0.iter().filter(|&(&(id, _, end), _)| {
+            Some(id) == replica.get_own_log() || end > replica.get_log(id).get_ballot().get_finalized()
+        });
+        for segment in pending.iter().chain(detached.map(|(_, segment)| segment)) {
             self.journal.segments.write(segment, 0, 0, true);
         }
     }

@@ -328,10 +328,9 @@ impl Store {
 
     pub(super) fn replay_segments(&mut self, segments: Vec<Segment>, replica: &mut Replica) {
         for segment in segments {
-            let id = segment.get_log();
             if replica.continues_chain(&segment) {
                 replica.extend_chain(segment);
-            } else if Some(id) == replica.get_own_log() && segment.get_start() > replica.get_held_length(id) {
+            } else if segment.get_start() > replica.get_held_length(segment.get_log()) {
                 self.detached_segments.insert(segment);
             }
         }

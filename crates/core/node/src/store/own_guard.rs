@@ -74,7 +74,9 @@ impl Store {
     /// Appends the guarded entries once phones have brought those before them, and restores their authorizations, which
     /// may exist nowhere else. Returns false if phones have brought another history.
     pub fn restore_tail(&mut self, id: ChargerId, replica: &mut Replica) -> bool {
-        self.attach_own_segments(id, replica);
+        while let Some(segment) = self.take_reached_segment(id, replica) {
+            self.restore_own_segment(&segment, replica);
+        }
         let (log, Some(head)) = (replica.get_log(id), self.own_guard.head) else { return true };
         let first_unfinal = log.get_ballot().get_finalized().max(log.get_archived_length());
         if replica.holds_claim(id, &head) && log.get_chain().find_authorized_end(first_unfinal) >= head.length {

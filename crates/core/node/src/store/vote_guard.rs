@@ -61,16 +61,11 @@ impl Store {
         ChargerId::enumerate(&self.vote_guard.ballots).for_each(|(id, guarded)| begin_recovery(replica, id, guarded));
     }
 
-    /// Empties log `id` but for its ballot, so that phones bring it again. The own log's intact entries are kept.
+    /// Empties log `id` but for its ballot, so that phones bring it again. Its unarchived entries become detached.
     pub fn reset_log(&mut self, id: ChargerId, replica: &mut Replica, identity: &Identity) {
         self.update_vote_guard(replica, identity);
-        if Some(id) == replica.get_own_log() {
-            replica
-                .get_log(id)
-                .get_chain()
-                .list_segments()
-                .iter()
-                .for_each(|it| self.detached_segments.insert(it.clone()));
+        for segment in replica.get_log(id).get_chain().list_segments() {
+            self.detached_segments.insert(segment.clone());
         }
         replica.clear_log(id);
         begin_recovery(replica, id, &self.vote_guard.ballots[id]);

@@ -78,6 +78,24 @@ fn damaged_journal_frame_keeps_later_sales() {
 }
 
 #[test]
+fn damaged_journal_frame_keeps_later_sales_of_a_destroyed_charger() {
+    let mut cooperative = Cooperative::default();
+    cooperative.buy_energy(DriverId(1), SELLER, 10).unwrap();
+    cooperative.converge();
+    let receipt = cooperative.buy_energy(DriverId(1), SELLER, 20).unwrap();
+    cooperative.plug_in(DriverId(1), ChargerId(1), 0, usize::MAX);
+    let machine = &mut cooperative.machines[1];
+    machine.data.flip_bit("journal", 8 * 40);
+    machine.restart(0);
+    assert_eq!(machine.get_node().get_replica().get_held_length(SELLER), 0);
+    machine.charger.get_node_mut().commit(cooperative.time).unwrap();
+    machine.restart(0);
+    (0..2).for_each(|_| cooperative.gossip_among(&[1, 2, 3].map(ChargerId)));
+    let payments = cooperative.machines[2].list_final_payments(SELLER);
+    assert_eq!(payments.last(), Some(&(receipt.terms.sequence, DriverId(1), 20)));
+}
+
+#[test]
 fn damaged_snapshot_keeps_pending_sales() {
     for is_header_damaged in [true, false] {
         let mut cooperative = load_settled();
