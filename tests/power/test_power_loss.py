@@ -1,5 +1,7 @@
 """Power cuts, failed syncs and unreadable sectors at a charger, the office and a phone."""
 
+import functools
+import itertools
 import json
 import os
 import resource
@@ -46,6 +48,10 @@ def start_seller(cooperative: Cooperative) -> None:
     """Start C0, whose sessions stay open for a minute."""
     cooperative.start_process("C0", "charger", "--config=C0/charger.toml", "run")
     cooperative.addresses["C0"] = cooperative.wait_for_event("C0", "listening for phones")["address"]
+
+
+def has_reached_index(indexes: Iterator[int], first_index: int, _path: str) -> bool:
+    return next(indexes) >= first_index
 
 
 def list_payment_references(cooperative: Cooperative) -> list[str]:
@@ -248,3 +254,26 @@ def test_phone_keeps_a_receipt_after_a_failed_sync(
     machine.cut_power()
     assert cooperative.run_command("phone", "-d", "phone", "receipts", "--json") == receipts
     assert json.loads(receipts)
+
+
+@pytest.mark.parametrize("command", ["init", "restore"])
+def test_interrupted_wallet_creation_can_be_repeated(
+    cooperative: Cooperative, create_machine: MachineFactory, command: str
+) -> None:
+    cooperative.fund_phone()
+    cooperative.run_command("phone", "backup", "wallet.backup")
+    source = {"init": "office/roster", "restore": "wallet.backup"}[command]
+    machine = create_machine("phones")
+    for failing_index in itertools.count():
+        sync_indexes = itertools.count()
+        machine.should_fail = functools.partial(has_reached_index, sync_indexes, failing_index)
+        phone = ["phone", "-d", f"phones/{failing_index}"]
+        is_complete = try_command(cooperative, *phone, command, source).returncode == 0
+        machine.cut_power()
+        if not is_complete:
+            cooperative.run_command(*phone, command, source)
+        balance = cooperative.run_command(*phone, "balance", "--json")
+        assert ("50000" in balance) == (command == "restore")
+        if is_complete:
+            break
+    assert failing_index > 3

@@ -87,8 +87,16 @@ pub fn write_atomically<T>(
 
 /// Creates `path` for the owner only, and locks it. Fails if it holds anything, so that no key is ever overwritten.
 pub fn create_empty_directory(path: &Path) -> io::Result<FileDisk> {
+    create_directory_with_only(path, &[])
+}
+
+/// Like [`create_empty_directory`], but `path` may hold `allowed_files`.
+pub fn create_directory_with_only(path: &Path, allowed_files: &[&str]) -> io::Result<FileDisk> {
     let disk = FileDisk::open(path)?;
-    if path.read_dir()?.next().is_some() {
+    if !path
+        .read_dir()?
+        .all(|entry| entry.is_ok_and(|entry| allowed_files.iter().any(|&file| entry.file_name() == file)))
+    {
         let message = format!("{} is not empty; refusing to overwrite it", path.display());
         return Err(io::Error::new(io::ErrorKind::DirectoryNotEmpty, message));
     }

@@ -20,8 +20,8 @@ pub use client::{PlugInReport, connect, run_plug_in, run_prepared_plug_in};
 pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 pub use error::RuntimeError;
 pub use files::{
-    FileFormat, FrameReader, GenesisFile, create_empty_directory, read_toml, repeat_if_replaced, write_atomically,
-    write_header, write_value,
+    FileFormat, FrameReader, GenesisFile, create_directory_with_only, create_empty_directory, read_toml,
+    repeat_if_replaced, write_atomically, write_header, write_value,
 };
 pub use listener::{
     ACCEPT_RETRY_DELAY, MAX_CONNECTION_COUNT, accept_connections, bind_listener, bind_port_pair, spawn_connections,

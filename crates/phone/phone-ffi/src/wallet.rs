@@ -31,20 +31,17 @@ fn check_amount(amount_wh: u32) -> Result<(), WalletError> {
 }
 
 impl Wallet {
-    /// A dry run in memory comes first, so that bad input leaves no wallet behind.
+    /// The wallet is built in memory, so that bad input or a crash leaves no wallet behind.
     fn install_wallet(directory: &str, roster: &RosterFile, backup: Option<&[u8]>) -> Result<Self, WalletError> {
         let region = Region::new(roster.build_directory()?);
-        let create_phone = |disk: Box<dyn Disk>| {
-            let mut phone = Phone::create(region.clone(), rand::random::<[u8; 32]>().into(), disk)?;
-            backup.map_or(Ok(()), |backup| phone.restore_wallet(backup)).map(|()| phone)
-        };
-        create_phone(Box::new(MemoryDisk::new())).map_err(WalletError::reject_input)?;
+        let mut phone = Phone::create(region, rand::random::<[u8; 32]>().into(), Box::new(MemoryDisk::new()))?;
+        backup.map_or(Ok(()), |backup| phone.restore_wallet(backup)).map_err(WalletError::reject_input)?;
         let mut disk = FileDisk::open(Path::new(directory))?;
         if Phone::is_installed(&disk)? {
             return Err(WalletError::WalletExists);
         }
         disk.replace(ROSTER_FILE, &roster.encode_file())?;
-        Ok(Self { phone: create_phone(Box::new(disk))?.into() })
+        Ok(Self { phone: phone.install_on(Box::new(disk))?.into() })
     }
 }
 

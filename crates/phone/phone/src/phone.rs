@@ -55,6 +55,15 @@ impl Phone {
         phone.save_wallet().map(|()| phone)
     }
 
+    /// Saves a new wallet, which has had no contact, on an empty `disk`. It takes one atomic write.
+    pub fn install_on(self, disk: Box<dyn Disk>) -> Result<Self, PhoneError> {
+        if Self::is_installed(&*disk)? {
+            return Err(PhoneError::WalletExists);
+        }
+        let mut phone = Self { disk, ..self };
+        phone.save_wallet().map(|()| phone)
+    }
+
     pub fn open(region: Region, disk: Box<dyn Disk>) -> Result<Self, PhoneError> {
         let wallet = load_wallet(&*disk)?.ok_or(PhoneError::NoWallet)?;
         if wallet.network != *region.directory.get_network() {

@@ -1,7 +1,7 @@
 //! The operating system's part of an installation: paths, owners, the access point and services.
 
-use std::fs::{self, Permissions};
-use std::io;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::unix::fs::{PermissionsExt, lchown};
 use std::path::{self, Path, PathBuf};
@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use cowbridge_runtime::{RuntimeError, write_atomically};
+use cowbridge_storage::{sync_file, sync_parent_directory};
 
 use super::file_system::{UNFIT_FOR_SERVICE, UNFIT_FOR_TRIALS};
 use super::{CONFIG_FILE, GENESIS_FILE, Installer};
@@ -110,9 +111,15 @@ impl System {
         }
         let secure_directory = self.root.join(SECURE_DIRECTORY);
         if let Some((user, group)) = owner {
+            let change_owner = |path: &Path| match lchown(path, Some(user), Some(group)).and_then(|()| sync_file(path))
+            {
+                // A running charger has renamed its counter file.
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                result => result,
+            };
             secure_directory
                 .read_dir()
-                .and_then(|mut entries| entries.try_for_each(|entry| lchown(entry?.path(), Some(user), Some(group))))
+                .and_then(|mut entries| entries.try_for_each(|entry| change_owner(&entry?.path())))
                 .map_err(RuntimeError::from_io(&secure_directory))?;
         }
         set_access(&secure_directory, owner, 0o700)?;
@@ -143,7 +150,11 @@ impl System {
                 self.run_systemctl("restart", unit)?;
             }
         }
-        Ok(())
+        // `systemctl` syncs none of the links that it creates.
+        let directory = self.root.join(UNIT_DIRECTORIES[0]);
+        File::open(&directory)
+            .and_then(|handle| Ok(nix::unistd::syncfs(&handle)?))
+            .map_err(RuntimeError::from_io(&directory))
     }
 
     fn run_systemctl(&self, verb: &str, unit: &str) -> Result<(), RuntimeError> {
@@ -164,6 +175,8 @@ fn set_access(path: &Path, owner: Option<(u32, u32)>, mode: u32) -> Result<(), R
     let (user, group) = owner.unzip();
     lchown(path, user, group)
         .and_then(|()| fs::set_permissions(path, Permissions::from_mode(mode)))
+        .and_then(|()| File::open(path)?.sync_all())
+        .and_then(|()| sync_parent_directory(path))
         .map_err(RuntimeError::from_io(path))
 }
 

@@ -9,6 +9,8 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_runtime::{FileFormat, RosterFile};
 use cowbridge_storage::FileDisk;
 
+pub const ROSTER_FILE: &str = "roster";
+
 #[derive(clap::Args)]
 pub struct PhoneDirectory {
     /// The phone's directory
@@ -18,7 +20,7 @@ pub struct PhoneDirectory {
 
 impl PhoneDirectory {
     pub fn get_roster_path(&self) -> PathBuf {
-        self.path.join("roster")
+        self.path.join(ROSTER_FILE)
     }
 
     /// Opens the phone, and locks its directory until it is dropped.

@@ -5,10 +5,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use cowbridge_phone::{BackupFile, Phone, Region};
-use cowbridge_runtime::{FileFormat, RosterFile, create_empty_directory};
-use cowbridge_storage::MemoryDisk;
+use cowbridge_runtime::{FileFormat, PortableFile, RosterFile, create_directory_with_only};
+use cowbridge_storage::{Disk, MemoryDisk};
 
-use super::directory::{PhoneDirectory, find_usable_charger};
+use super::directory::{PhoneDirectory, ROSTER_FILE, find_usable_charger};
+
+/// What `install_wallet` writes before the pointer that makes the wallet exist.
+const INTERRUPTED_INSTALLATION_FILES: [&str; 3] = [".staging", ROSTER_FILE, "wallet.0"];
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -67,16 +70,17 @@ pub fn restore_wallet(directory: &PhoneDirectory, arguments: RestoreArguments) -
     Ok(ExitCode::SUCCESS)
 }
 
-/// Creates a wallet with a fresh key, and applies `configure` to it. A dry run in memory comes first, so that bad input
-/// leaves no directory behind.
+/// Creates a wallet with a fresh key, and applies `configure` to it. It is built in memory, so that bad input leaves no
+/// directory behind, and an interrupted run no wallet.
 fn install_wallet(
     directory: &PhoneDirectory,
     roster: &RosterFile,
     configure: impl Fn(&mut Phone) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (region, seed) = (Region::new(roster.build_directory()?), rand::random::<[u8; 32]>());
-    configure(&mut Phone::create(region.clone(), seed.into(), Box::new(MemoryDisk::default()))?)?;
-    let mut phone = Phone::create(region, seed.into(), Box::new(create_empty_directory(&directory.path)?))?;
+    let mut phone = Phone::create(region, seed.into(), Box::new(MemoryDisk::default()))?;
     configure(&mut phone)?;
-    Ok(roster.write(&directory.get_roster_path())?)
+    let mut disk = create_directory_with_only(&directory.path, &INTERRUPTED_INSTALLATION_FILES)?;
+    disk.replace(ROSTER_FILE, &roster.encode_file())?;
+    Ok(phone.install_on(Box::new(disk)).map(drop)?)
 }
