@@ -47,7 +47,7 @@ pub use phone::Phone;
 pub use plans::{PlanOutlook, PlannedStop};
 pub use receipts::{Delivery, StoredReceipt, UnansweredPayment};
 pub use region::Region;
-pub use relay::DEFAULT_CACHE_BYTES;
+pub use relay::CacheLimits;
 pub use remote_purchase::RemotePurchase;
 pub use sessions::KnownSession;
 pub use usual_chargers::Relocation;

@@ -7,13 +7,11 @@ use std::sync::Arc;
 use cowbridge_protocol::{Directory, RECORD_CHAIN_LENGTH, Record, RecordMap, RecordNumber};
 use cowbridge_sync::RecordSet;
 
-/// About two weeks of a full-size cooperative, like the entries that cite these records.
-const MAX_RECORD_BYTES: usize = 5_000_000;
-/// About 1,400 revocations.
-const MAX_URGENT_RECORD_BYTES: usize = 500_000;
+use crate::CacheLimits;
 
 #[derive(Default)]
 pub(crate) struct RecordCache {
+    pub limits: CacheLimits,
     records: RecordMap,
     /// The first number of each chain in `records`, in order of arrival.
     arrival_order: VecDeque<RecordNumber>,
@@ -32,11 +30,11 @@ struct UrgentRecords {
 }
 
 impl UrgentRecords {
-    fn insert_record(&mut self, record: &Arc<Record>) {
+    fn insert_record(&mut self, record: &Arc<Record>, max_bytes: usize) {
         if self.records.insert(record.value.number, record.clone()).is_none() {
             self.byte_count += record.value.measure_stored_bytes();
         }
-        while self.byte_count > MAX_URGENT_RECORD_BYTES
+        while self.byte_count > max_bytes
             && let Some((_, oldest)) = self.records.pop_first()
         {
             self.byte_count -= oldest.value.measure_stored_bytes();
@@ -86,7 +84,7 @@ impl RecordCache {
             self.byte_count += record.value.measure_stored_bytes();
             self.numbers.insert(number..number + 1);
             if record.value.is_urgent() {
-                self.urgent.insert_record(record);
+                self.urgent.insert_record(record, self.limits.urgent_record_bytes);
             }
         }
         if self.records.count_chains() > self.arrival_order.len() {
@@ -96,7 +94,7 @@ impl RecordCache {
 
     /// Evicts the chains that arrived first. Call it between contacts: a run relies on the records in the summary.
     pub fn evict_records(&mut self) {
-        while self.byte_count > MAX_RECORD_BYTES
+        while self.byte_count > self.limits.record_bytes
             && let Some(first_number) = self.arrival_order.pop_front()
         {
             self.byte_count -=
@@ -151,7 +149,8 @@ mod tests {
 
     #[test]
     fn evicted_records_stay_known() {
-        let cache = create_cache((0..400).step_by(20).map(|number| build_record(number, MAX_RECORD_BYTES / 10)));
+        let body_bytes = CacheLimits::default().record_bytes / 10;
+        let cache = create_cache((0..400).step_by(20).map(|number| build_record(number, body_bytes)));
         assert_eq!(cache.list_records().next().map(|record| record.value.number), Some(260));
         let known = cache.list_known_numbers();
         assert_eq!(known.iter().take(2).cloned().collect::<Vec<_>>(), [0..256, 260..261]);

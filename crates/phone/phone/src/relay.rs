@@ -4,17 +4,43 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, Segment, SegmentWriter, prefetch_value};
-use cowbridge_sync::{KeyPageCache, RequestedHead, StatementCache};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, RecordNumber, Segment, SegmentWriter, prefetch_value};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, RequestedHead, StatementCache};
 
+use crate::Phone;
 use crate::evidence_cache::EvidenceCache;
 use crate::record_cache::RecordCache;
 use crate::relay_store::RelayStore;
 use crate::release_cache::ReleaseCache;
 use crate::visits::Visits;
 
-/// Bounds the segments. With records, statements, evidence and branches the cache stays below 32 MB.
-pub const DEFAULT_CACHE_BYTES: usize = 20_000_000;
+/// With statements, evidence and branches, a cache of the default limits stays below 32 MB.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheLimits {
+    pub segment_bytes: usize,
+    /// By default about two weeks of a full-size cooperative, like the entries that cite these records.
+    pub record_bytes: usize,
+    /// By default about 1,400 revocations.
+    pub urgent_record_bytes: usize,
+}
+
+impl CacheLimits {
+    /// Returns limits that have the same ratio to `window_bytes` as the default ones have to the default window.
+    pub fn from_window(window_bytes: u32) -> Self {
+        let window_bytes = window_bytes as usize;
+        Self {
+            segment_bytes: 10 * window_bytes,
+            record_bytes: 5 * window_bytes / 2,
+            urgent_record_bytes: window_bytes / 4,
+        }
+    }
+}
+
+impl Default for CacheLimits {
+    fn default() -> Self {
+        Self::from_window(DEFAULT_WINDOW_BYTES)
+    }
+}
 
 /// Several days of all but the busiest logs. Votes on earlier entries are long over.
 const AUTHORIZED_ENTRY_COUNT: u32 = 3 * BLOCK_LENGTH;
@@ -47,7 +73,29 @@ fn measure_segment(segment: &Segment) -> usize {
     SegmentWriter::measure(segment, 0, 0, true)
 }
 
+impl Phone {
+    /// For runs that scale a cooperative down. The limits are not stored, and apply from the next contact on.
+    pub fn set_cache_limits(&mut self, limits: CacheLimits) {
+        self.relay.records.limits = limits;
+    }
+
+    /// Returns whether the loaded part of the relay cache holds the record `number`.
+    pub fn has_cached_record(&self, number: RecordNumber) -> bool {
+        self.relay.records.get_record(number).is_some()
+    }
+}
+
 impl Relay {
+    pub fn get_limits(&self) -> CacheLimits {
+        self.records.limits
+    }
+
+    /// A phone requests entries older than all its own only below half of the limit, which eviction never reaches. So it does
+    /// not fetch again what it has evicted.
+    pub fn has_free_segment_cache(&self) -> bool {
+        self.chain_bytes < self.get_limits().segment_bytes / 2
+    }
+
     pub fn get_chain(&self, log: ChargerId) -> &Chain {
         self.chains.get(log.to_index()).unwrap_or_else(|| &EMPTY_CHAIN)
     }
@@ -76,7 +124,7 @@ impl Relay {
     /// Makes room for `incoming_bytes`, first by dropping authorizations. Then each log gives up its oldest blocks in
     /// proportion to its size; what a lagging charger lacks goes last.
     pub fn evict_segments(&mut self, incoming_bytes: usize, directory: &Directory) {
-        let target_bytes = DEFAULT_CACHE_BYTES.saturating_sub(incoming_bytes);
+        let target_bytes = self.get_limits().segment_bytes.saturating_sub(incoming_bytes);
         if self.chain_bytes <= target_bytes {
             return;
         }

@@ -7,15 +7,12 @@ use cowbridge_sync::{
     Sender, StatementQueue, Summary, trace_branch,
 };
 
-use crate::relay::{DEFAULT_CACHE_BYTES, Relay};
+use crate::relay::Relay;
 use crate::upload_plan::{Recipient, UploadPlan, plan_out_of_order_blocks, plan_upload};
 use crate::visits::Visit;
 
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
 const MIN_ENTRY_BYTES: usize = 6;
-/// A phone requests entries older than all its own only below this size of its cache, which eviction never reaches. So it
-/// does not fetch again what it has evicted.
-const MAX_HISTORY_CACHE_BYTES: usize = DEFAULT_CACHE_BYTES / 2;
 /// Enough for the frame with the charger's `End`, and the header of the phone's summary.
 const MIN_DOWNLOAD_BYTES: usize = 32;
 /// A tampered charger can request heads that do not exist, so a request ends after this many contacts on average.
@@ -290,7 +287,7 @@ impl Relay {
         };
         // A new phone is no use to such a charger until it reaches as far back. Each request doubles what it has of a log, so
         // that busy and quiet logs go back equally far in time.
-        let has_free_cache = lagging.is_none() && self.chain_bytes < MAX_HISTORY_CACHE_BYTES;
+        let has_free_cache = lagging.is_none() && self.has_free_segment_cache();
         let find_history = |log: ChargerId| {
             let chain = self.get_chain(log);
             let end = chain.get_run_start();

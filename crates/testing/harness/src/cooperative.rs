@@ -24,6 +24,8 @@ pub struct Cooperative {
     /// Not enrolled: it only relays.
     pub courier: Phone,
     pub time: i64,
+    /// Of the contacts that [`Self::plan_plug_in`] plans.
+    pub window_bytes: u32,
 }
 
 /// What the phone saw of one contact.
@@ -117,6 +119,7 @@ impl Cooperative {
             phone_disks,
             courier: founding.create_phone(DriverId(DRIVER_COUNT), &MemoryDisk::new()),
             time: 0,
+            window_bytes: DEFAULT_WINDOW_BYTES,
         }
     }
 
@@ -129,7 +132,7 @@ impl Cooperative {
     /// Advances the clock by a minute.
     pub fn plan_plug_in(&mut self, requested_wh: u32) -> PlugIn {
         self.time += 60;
-        build_plug_in(self.time, requested_wh)
+        PlugIn { window_bytes: self.window_bytes, ..build_plug_in(self.time, requested_wh) }
     }
 
     pub fn plug_in(&mut self, driver: DriverId, charger: ChargerId, requested_wh: u32, byte_limit: usize) -> Exchange {

@@ -1,7 +1,7 @@
 //! A driver in a replay: their phone, and what they do with it.
 
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_phone::{Phone, PlugIn};
+use cowbridge_phone::{CacheLimits, Phone, PlugIn};
 use cowbridge_protocol::{Receipt, ReceiptTerms, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{Contact, Fault, FaultKind, OnlineContact, TripPlan};
 use cowbridge_storage::Disk;
@@ -30,6 +30,17 @@ pub(crate) struct DriverState {
     backup: Option<Vec<u8>>,
     /// Top-ups bought without a phone, as (index in the scenario, amount in Wh).
     deferred_topups: Vec<(usize, u32)>,
+}
+
+/// The number of chargers for which the default window and the default cache limits are chosen.
+const FULL_CHARGER_COUNT: usize = 1_800;
+
+/// Scales the cache down as far as both the window and the roster are, or a small run would never evict anything.
+fn scale_cache(phone: &mut Phone, window_bytes: u32) {
+    let default_bytes = cowbridge_sync::DEFAULT_WINDOW_BYTES as usize;
+    let roster_window_bytes = phone.get_directory().get_roster().chargers.len() * default_bytes / FULL_CHARGER_COUNT;
+    let scaled_bytes = roster_window_bytes.max(window_bytes as usize).min(default_bytes);
+    phone.set_cache_limits(CacheLimits::from_window(scaled_bytes as u32));
 }
 
 impl Driver {
@@ -109,6 +120,7 @@ impl Driver {
             garbler.forges_payments = is_forging;
             garbler
         });
+        scale_cache(phone, window_bytes);
         let plug_in = PlugIn { time, requested_wh, connector, window_bytes };
         let exchange = run_garbled_contact(phone, plug_in, radio, garbler, metrics)?;
         (row.bytes_up, row.bytes_down, row.round_trips) =
@@ -148,6 +160,7 @@ impl Driver {
         let Some(phone) = self.phone.as_mut().filter(|phone| phone.get_driver().is_some()) else { return Ok(()) };
         let create_garbler = || Garbler::new(phone.get_public_key().0).into();
         let garbler = is_garbling.then(|| &mut **self.garbler.get_or_insert_with(create_garbler));
+        scale_cache(phone, window_bytes);
         let plug_in = PlugIn { time, requested_wh: 0, connector: 0, window_bytes };
         let exchange = run_garbled_contact(phone, plug_in, radio, garbler, &mut counters)?;
         counters.add(if exchange.outcome.is_synced { "contacts.complete" } else { "contacts.incomplete" }, 1);
