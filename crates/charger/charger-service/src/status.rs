@@ -29,6 +29,12 @@ pub struct ChargerStatus {
     /// Logs whose data is behind the rollback guard. The charger neither votes on them nor reports them final.
     pub recovering_log_count: usize,
     pub record_count: u32,
+    /// Office records that it lacks although it holds later ones.
+    #[serde(default)]
+    pub skipped_record_count: u64,
+    /// The logs that wait for entries or for a record.
+    #[serde(default)]
+    pub lacking: Vec<LackingLog>,
     pub open_session_count: usize,
     pub convicted: Vec<String>,
     /// The valleys whose newest plan this charger does not follow. Their logs stall here once they switch.
@@ -40,6 +46,14 @@ pub struct ChargerStatus {
     pub contacts: Option<ContactStatus>,
     /// `None` unless it is running with stations.
     pub stations: Option<cowbridge_stations::Status>,
+}
+
+/// See [`cowbridge_node::IncompleteLog`].
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct LackingLog {
+    pub charger: String,
+    pub missing_entry_count: u32,
+    pub missing_record: Option<u64>,
 }
 
 /// A trusted charger that is not known to have accepted some entries that are pending here.
@@ -76,6 +90,11 @@ impl ChargerStatus {
             unaccepted_entry_count: member.unaccepted_entry_count,
             statement_time: member.statement_time,
         };
+        let describe_log = |log: cowbridge_node::IncompleteLog| LackingLog {
+            charger: get_name(log.log),
+            missing_entry_count: log.missing_entry_count,
+            missing_record: log.missing_record,
+        };
         let awaited = node.members.iter().filter(|member| is_running && member.unaccepted_entry_count > 0);
         Self {
             charger: get_name(charger.get_id()),
@@ -95,6 +114,8 @@ impl ChargerStatus {
             missing_entry_count: node.missing_entry_count,
             recovering_log_count: node.recovering_log_count,
             record_count: node.record_count,
+            skipped_record_count: charger.get_node().count_skipped_records(),
+            lacking: charger.get_node().list_incomplete_logs().into_iter().map(describe_log).collect(),
             open_session_count: charger.list_open_sessions().count(),
             convicted: node.convicted.iter().copied().map(get_name).collect(),
             refused_plans: charger

@@ -77,7 +77,9 @@ impl SaleExchange {
                     Ok(receipt) => {
                         // If this charger is destroyed next, the receipt is worth something only with the entries
                         // before it.
-                        link.try_send(&Message::Segments(charger.node.encode_untaken_entries()), 256);
+                        for list in charger.node.encode_unreplicated_entries(link.count_remaining_bytes() / 2) {
+                            link.try_send(&Message::Segments(list), 256);
+                        }
                         Message::Receipt(receipt)
                     }
                     Err(refusal) => Message::Refusal(refusal),

@@ -28,7 +28,9 @@ mod store;
 pub use consensus::{LastClaims, PlanStatus};
 pub use error::{NodeError, Unavailable};
 pub use monitor::{ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
-pub use node::{Contact, Disks, Durable, Event, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox};
+pub use node::{
+    Contact, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox,
+};
 pub use releases::InstalledBuild;
 pub use replica::{
     ARCHIVE_FILE, AccountReporter, AppliedEntry, DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, Network, Notice, NoticeKind,

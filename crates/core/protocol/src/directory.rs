@@ -201,6 +201,10 @@ impl Directory {
         self.public_records.values()
     }
 
+    pub fn get_public_record(&self, number: RecordNumber) -> Option<&Arc<Record>> {
+        self.public_records.get(&number)
+    }
+
     /// Returns the record that enrolled a charger that is not in the genesis roster.
     pub fn get_enrolment(&self, charger: ChargerId) -> Option<&Arc<Record>> {
         self.public_records.get(&self.joined.find_enrolment(charger)?.record)

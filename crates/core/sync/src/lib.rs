@@ -16,6 +16,7 @@ mod account;
 mod branch;
 mod charger_set;
 mod evidence;
+mod history;
 mod key_pages;
 mod link;
 mod message;
@@ -40,6 +41,10 @@ pub use account::{
 pub use branch::{MAX_REQUESTED_HEAD_COUNT, RequestedHead, trace_branch};
 pub use charger_set::ChargerSet;
 pub use evidence::{EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
+pub use history::{
+    MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, RecordRanges, RecordRequest, Shortfall, compute_public_digest,
+    list_public_numbers,
+};
 pub use key_pages::{
     KeyDelivery, KeyPageCache, KeyPageOrder, KeyPosition, MAX_KEY_POSITION_COUNT, SignedKeyPage, measure_key_page,
 };

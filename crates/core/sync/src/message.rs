@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountQuery, AccountReport, Customer, EvidencePosition, Item, KeyDelivery, KeyPosition, Offer, OrderResult,
-    Payment, Refusal, ReleaseInventory, Salt, WireSummary,
+    Payment, RecordRequest, Refusal, ReleaseInventory, Salt, Shortfall, WireSummary,
 };
 
 pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
@@ -93,6 +93,10 @@ pub enum Message {
     /// A charger sends it instead of `End` to exchange release pieces. The phone's ends its upload of them.
     ReleaseInventory(ReleaseInventory),
     ReleasePiece(Arc<ReleasePiece>),
+    /// Precedes the summary of either end, unless it would be empty.
+    Shortfall(Shortfall),
+    /// Precedes the phone's summary, unless it would be empty.
+    RecordRequest(RecordRequest),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -129,7 +133,12 @@ impl Message {
             | Self::Orders(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
-            Self::Begin { .. } | Self::ReceiptStatuses(_) | Self::Summary(_) | Self::KeyPositions(_) => Item::Summary,
+            Self::Begin { .. }
+            | Self::ReceiptStatuses(_)
+            | Self::Summary(_)
+            | Self::KeyPositions(_)
+            | Self::Shortfall(_)
+            | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,
             Self::Segments(_) => Item::Segments,

@@ -12,6 +12,7 @@ pub struct Share {
 
 impl Share {
     pub const ALL: Self = Self::new(1, 1);
+    pub const HALF: Self = Self::new(1, 2);
     const NONE: Self = Self::new(0, 1);
 
     const fn new(numerator: usize, denominator: usize) -> Self {
@@ -36,6 +37,8 @@ pub struct Limits {
     pub key_pages: Share,
     /// The same, for a bandwidth-limited charger. It needs only its own, but may be the only route to another charger.
     pub relayed_key_pages: Share,
+    /// A phone's report of a shortfall, and its request for further records.
+    pub history_requests: Share,
     /// One log, until all others have had their turn.
     pub log: Share,
 }
@@ -46,6 +49,7 @@ pub const LIMITS: Limits = Limits {
     urgent_records: Share::new(1, 8),
     key_pages: Share::new(1, 3),
     relayed_key_pages: Share::new(1, 512),
+    history_requests: Share::new(1, 16),
     log: Share::new(1, 8),
 };
 

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    ChargerId, Evidence, FlightRecorder, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature, Statement,
-    StatementEncoder, WireSegment,
+    ChargerId, Directory, Evidence, FlightRecorder, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature,
+    Statement, StatementEncoder, WireSegment,
 };
 
 use crate::policy::Share;
-use crate::{Link, Message, Piece, RecordSet, pack_records};
+use crate::{Link, Message, Piece, RecordSet, list_public_numbers, pack_records};
 
 /// Large enough for batched signature checks, small enough that a cut loses little and no lock is held for long.
 const BATCH_BYTES: usize = 32 * 1_024;
@@ -140,6 +140,15 @@ impl<'a> Sender<'a> {
                 peer_records.extend(sent);
             }
         }
+    }
+
+    /// Sends the public records of `directory` that are not in `peer_records`, up to `budget_bytes`, and adds them to it.
+    pub fn send_public_records(&mut self, directory: &Directory, peer_records: &mut RecordSet, budget_bytes: usize) {
+        let numbers = Vec::from_iter(list_public_numbers(directory).filter(|number| !peer_records.contains(number)));
+        // A phone may have applied a record that it no longer caches, so no run relies on another record.
+        let mut sent = RecordSet::new();
+        self.send_records(numbers, |number| directory.get_public_record(number), &mut sent, budget_bytes);
+        peer_records.extend(sent);
     }
 
     /// Sends `segment.narrow(start, authorized_start)` if it fits.

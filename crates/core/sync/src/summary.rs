@@ -24,6 +24,8 @@ pub const MAX_OUT_OF_ORDER_LEAD: u32 = 1_024;
 pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
 /// The tag of [`Summary::defers_records`] among the extensions.
 const DEFERS_RECORDS_TAG: u32 = 1;
+/// The tag of [`Summary::public_digest`].
+const PUBLIC_DIGEST_TAG: u32 = 2;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -38,6 +40,12 @@ impl Salt {
         let mix =
             |state: u128, half: &[u8; 16]| state.wrapping_add(u128::from_le_bytes(*half)).wrapping_mul(multiplier);
         (halves.iter().fold(0, mix) >> 120) as u8
+    }
+
+    /// Returns a salt whose choices are independent of this one's.
+    pub fn derive_salt(&self, purpose: &str) -> Self {
+        let hash = blake3::Hasher::new().update(&self.0).update(purpose.as_bytes()).finalize();
+        Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// Makes a pseudorandom one of `items` the first.
@@ -87,6 +95,8 @@ pub struct Summary {
     /// From a low-traffic charger: it finalizes entries without the records that they cite, and its own log waits for
     /// none. Entries are then worth more to it than records that are not urgent.
     pub defers_records: bool,
+    /// From a charger. See [`compute_public_digest`](crate::compute_public_digest).
+    pub public_digest: Option<[u8; 8]>,
     /// From a phone: where, in 256ths of all valleys, those start that it prefers when it cannot carry all.
     pub partition: u8,
     /// From a phone, most urgent first.
@@ -118,13 +128,13 @@ pub struct WireSummary {
     pub extensions: Extensions,
 }
 
-fn encode_runs(set: &RecordSet) -> Vec<(u64, u64)> {
+pub(crate) fn encode_runs(set: &RecordSet) -> Vec<(u64, u64)> {
     let mut end = 0;
     let encode_run = |run: &Range<u64>| (run.start - std::mem::replace(&mut end, run.end), run.end - run.start);
     set.iter().take(MAX_RECORD_RUN_COUNT).map(encode_run).collect()
 }
 
-fn decode_runs(runs: &[(u64, u64)]) -> Result<RecordSet, DecodeError> {
+pub(crate) fn decode_runs(runs: &[(u64, u64)]) -> Result<RecordSet, DecodeError> {
     require_range(runs.len() <= MAX_RECORD_RUN_COUNT, "record_run_count", runs.len())?;
     let (mut set, mut end) = (RecordSet::new(), 0_u64);
     for &(gap, length) in runs {
@@ -175,6 +185,13 @@ impl Summary {
 
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
+        let mut extensions = self.extensions.clone();
+        if self.defers_records {
+            extensions = extensions.with_field(DEFERS_RECORDS_TAG, &()).expect("the own extensions are short");
+        }
+        if let Some(digest) = &self.public_digest {
+            extensions = extensions.with_field(PUBLIC_DIGEST_TAG, digest).expect("the own extensions are short");
+        }
         Box::new(WireSummary {
             logs: encode_logs(&self.logs, reference),
             records: encode_runs(&self.records),
@@ -186,10 +203,7 @@ impl Summary {
             out_of_order_blocks: self.out_of_order_blocks.clone(),
             is_low_traffic: self.is_low_traffic,
             partition: self.partition,
-            extensions: match self.defers_records {
-                true => self.extensions.with_field(DEFERS_RECORDS_TAG, &()).expect("the own extensions are short"),
-                false => self.extensions.clone(),
-            },
+            extensions,
             needs: self.needs.clone(),
             needed_records: encode_runs(&self.needed_records),
         })
@@ -216,6 +230,7 @@ impl Summary {
             out_of_order_blocks: wire.out_of_order_blocks,
             is_low_traffic: wire.is_low_traffic,
             defers_records: wire.extensions.read_field::<()>(DEFERS_RECORDS_TAG).is_some(),
+            public_digest: wire.extensions.read_field(PUBLIC_DIGEST_TAG),
             partition: wire.partition,
             extensions: wire.extensions,
             needs: wire.needs,

@@ -117,11 +117,13 @@ impl PhoneContact {
     fn handle_message(&mut self, phone: &mut Phone, message: Message) -> Result<(), ContactError> {
         match (&mut self.sale, message) {
             (_, Message::Hello(hello)) if self.outcome.peer.is_none() => self.handle_hello(phone, hello)?,
-            // The entries that a receipt depends on.
             (Some(sale), Message::Segments(bytes)) if sale.is_awaiting_receipt() => {
-                self.gossip.receive_segments(phone, &bytes)?;
+                self.gossip.receive_receipted_segments(phone, bytes)?;
             }
             (Some(sale), message) if sale.expects_message(&message) => {
+                if let Message::Receipt(receipt) = &message {
+                    self.gossip.store_receipted_entries(phone, receipt)?;
+                }
                 let was_sending = sale.is_sending();
                 sale.handle_message(phone, &mut self.link, &mut self.outcome, message)?;
                 self.outcome.is_sale_done = sale.is_done();

@@ -52,7 +52,8 @@ impl Phone {
     }
 
     pub(crate) fn keep_record(&mut self, record: Arc<Record>) {
-        if self.relay.records.get_record(record.value.number).is_none() {
+        // The directory and the cache are stored apart, and an earlier release caches kinds that it cannot apply.
+        if self.region.directory.get_public_record(record.value.number).is_none() {
             match self.region.directory.apply_record(&record) {
                 Some(PublicRecord::ReplaceCharger { .. }) => self.adopt_successors(),
                 Some(public) if public.get_enrolment().is_some() => {
@@ -61,8 +62,8 @@ impl Phone {
                 }
                 _ => {}
             }
-            self.relay.records.insert_record(&record, &self.region.directory);
         }
+        self.relay.records.insert_record(&record, &self.region.directory);
     }
 
     pub(crate) fn receive_evidence(

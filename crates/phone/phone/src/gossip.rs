@@ -2,9 +2,11 @@
 
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
-    ContactError, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt, Summary,
+    ContactError, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt, Shortfall, Summary,
     check_invalid_signature_count, tolerate_unknown_charger,
 };
+
+use serde_bytes::ByteBuf;
 
 use crate::Phone;
 use crate::upload_plan::Recipient;
@@ -31,6 +33,9 @@ pub(crate) struct PhoneGossip {
     disputed_receipts: Vec<Receipt>,
     /// See [`Summary::keys`].
     peer_keys: Vec<KeyPosition>,
+    peer_shortfall: Shortfall,
+    /// The lists of segments that have come ahead of a receipt.
+    receipted_lists: Vec<ByteBuf>,
     unverified_statements: StatementBatch,
     invalid_signature_count: usize,
 }
@@ -47,6 +52,8 @@ impl PhoneGossip {
             queries: Vec::new(),
             disputed_receipts: Vec::new(),
             peer_keys: Vec::new(),
+            peer_shortfall: Shortfall::default(),
+            receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
             invalid_signature_count: 0,
         }
@@ -78,7 +85,20 @@ impl PhoneGossip {
         })
     }
 
-    pub fn receive_segments(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<(), ContactError> {
+    /// Takes entries that the awaited receipt depends on.
+    pub fn receive_receipted_segments(&mut self, phone: &mut Phone, bytes: Vec<u8>) -> Result<(), ContactError> {
+        self.receive_segments(phone, &bytes).map(|()| self.receipted_lists.push(bytes.into()))
+    }
+
+    /// Makes those entries durable. It must precede the storing of `receipt`.
+    pub fn store_receipted_entries(&mut self, phone: &mut Phone, receipt: &Receipt) -> Result<(), ContactError> {
+        if !self.receipted_lists.is_empty() {
+            phone.store_receipted_entries(receipt.terms.get_entry_id(), std::mem::take(&mut self.receipted_lists))?;
+        }
+        Ok(())
+    }
+
+    fn receive_segments(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<(), ContactError> {
         self.invalid_signature_count += phone.receive_segments(bytes, self.time)?;
         Ok(check_invalid_signature_count(self.invalid_signature_count)?)
     }
@@ -98,17 +118,23 @@ impl PhoneGossip {
         match (self.phase, message) {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::KeyPositions(keys)) => self.peer_keys = KeyPosition::check_limits(keys)?,
+            (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,
             (Phase::Summary, Message::Summary(wire)) => {
                 phone.finish_loading_relay()?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
                 let summary = Summary { keys: std::mem::take(&mut self.peer_keys), ..summary };
+                phone.restore_receipted_entries(&summary, time)?;
                 let mut receipts = std::mem::take(&mut self.disputed_receipts);
                 receipts.extend(self.select_unmatched_receipts(phone, &summary));
                 receipts.truncate(MAX_RECEIPT_QUERY_COUNT);
                 let receipts = (!receipts.is_empty()).then_some(Message::Receipts(receipts));
                 phone.relay.prefetch_tips();
-                phone.relay.evict_segments(link.get_window_bytes(), &phone.region.directory);
-                let peer = Recipient { charger: self.charger, summary: &summary, salt: &self.salt };
+                let peer = Recipient {
+                    charger: self.charger,
+                    summary: &summary,
+                    salt: &self.salt,
+                    shortfall: &self.peer_shortfall,
+                };
                 phone.relay.upload(link, &phone.region.directory, peer, receipts.as_slice(), time)?;
                 self.phase = Phase::Download;
             }

@@ -15,7 +15,7 @@ impl Relay {
         &mut self,
         sender: &mut Sender,
         directory: &Directory,
-        Recipient { charger, summary, salt }: Recipient,
+        Recipient { charger, summary, salt, .. }: Recipient,
         is_bandwidth_limited: bool,
     ) {
         self.key_pages.evict_replaced_keys(directory);
@@ -45,9 +45,7 @@ impl Relay {
 impl Phone {
     pub(crate) fn receive_key_delivery(&mut self, delivery: KeyDelivery) -> Result<(), VerifyError> {
         let KeyDelivery { record, pages } = delivery.verify(&self.region.directory)?;
-        self.keep_record(record.clone());
-        // Release 0.2.0 has cached the record without applying it.
-        self.region.directory.apply_record(&record);
+        self.keep_record(record);
         pages.into_iter().for_each(|page| self.relay.key_pages.insert_page(page, &self.region.directory));
         Ok(())
     }

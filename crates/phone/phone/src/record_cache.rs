@@ -51,6 +51,14 @@ impl RecordCache {
         &self.numbers
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_evicted_end(&self) -> RecordNumber {
+        self.evicted_end
+    }
+
     pub fn get_urgent_record(&self, number: RecordNumber) -> Option<&Arc<Record>> {
         self.urgent.records.get(&number)
     }
@@ -92,10 +100,24 @@ impl RecordCache {
         }
     }
 
-    /// Evicts the chains that arrived first. Call it between contacts: a run relies on the records in the summary.
+    /// Returns the number below which half of the cached records lie.
+    fn find_median_number(&self) -> RecordNumber {
+        let mut skipped_count = self.numbers.iter().map(|run| run.end - run.start).sum::<u64>() / 2;
+        let median = self.numbers.iter().find_map(|run| {
+            let number = run.start.saturating_add(skipped_count);
+            skipped_count = skipped_count.saturating_sub(run.end - run.start);
+            run.contains(&number).then_some(number)
+        });
+        median.unwrap_or(0)
+    }
+
+    /// Evicts the chains that arrived first, but none of the newer half by number, which old records must not displace. Call
+    /// it between contacts: a run relies on the records in the summary.
     pub fn evict_records(&mut self) {
         while self.byte_count > self.limits.record_bytes
-            && let Some(first_number) = self.arrival_order.pop_front()
+            && let median_number = self.find_median_number()
+            && let Some(index) = self.arrival_order.iter().position(|&first_number| first_number <= median_number)
+            && let Some(first_number) = self.arrival_order.remove(index)
         {
             self.byte_count -=
                 self.records.list_chain(first_number).map(|record| record.value.measure_stored_bytes()).sum::<usize>();
@@ -107,7 +129,7 @@ impl RecordCache {
     }
 
     /// Returns the cached records, and all that are as old as an evicted one. Fetching those again would evict newer
-    /// ones, and spend a quarter of every download on doing so, so the phone does it only for a charger that lags.
+    /// ones, and spend a quarter of every download on doing so, so the phone does it only for a charger that lacks them.
     pub fn list_known_numbers(&self) -> RecordSet {
         let mut numbers = self.numbers.clone();
         numbers.extend(Some(0..self.evicted_end).filter(|evicted| !evicted.is_empty()));

@@ -122,12 +122,13 @@ impl Relay {
     }
 
     /// Makes room for `incoming_bytes`, first by dropping authorizations. Then each log gives up its oldest blocks in
-    /// proportion to its size; what a lagging charger lacks goes last.
-    pub fn evict_segments(&mut self, incoming_bytes: usize, directory: &Directory) {
+    /// proportion to its size; what a lagging charger lacks goes last. Returns the chains as they were, if it has changed them.
+    pub fn evict_segments(&mut self, incoming_bytes: usize, directory: &Directory) -> Option<Vec<Arc<Chain>>> {
         let target_bytes = self.get_limits().segment_bytes.saturating_sub(incoming_bytes);
         if self.chain_bytes <= target_bytes {
-            return;
+            return None;
         }
+        let old_chains = self.chains.clone();
         // They are three quarters of the bytes, and history is what lets a visitor help a charger that is weeks behind.
         for chain in &mut self.chains {
             let length = chain.get_end().saturating_sub(AUTHORIZED_ENTRY_COUNT);
@@ -151,8 +152,9 @@ impl Relay {
             }
             // The slack spares the next few contacts this pass.
             if self.chain_bytes <= target_bytes - target_bytes / 16 {
-                return;
+                break;
             }
         }
+        Some(old_chains)
     }
 }

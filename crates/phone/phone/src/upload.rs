@@ -3,10 +3,11 @@
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, RecordNumber, Valleys};
 use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
-    ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordSet, RequestedHead, Salt,
-    Sender, StatementQueue, Summary, trace_branch,
+    ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordRequest, RecordSet,
+    RequestedHead, Salt, Sender, StatementQueue, Summary, trace_branch,
 };
 
+use crate::history::request_public_records;
 use crate::relay::Relay;
 use crate::upload_plan::{Recipient, UploadPlan, plan_out_of_order_blocks, plan_upload};
 use crate::visits::Visit;
@@ -19,7 +20,7 @@ const MIN_DOWNLOAD_BYTES: usize = 32;
 const HEAD_REQUEST_CONTACT_COUNT: u8 = 16;
 
 /// Returns all logs from a random valley on, so that valleys arrive whole and phones differ.
-fn order_logs<'a>(valleys: &'a Valleys, salt: &Salt) -> impl Iterator<Item = ChargerId> + use<'a> {
+fn order_logs<'a>(valleys: &'a Valleys, salt: &Salt) -> impl Iterator<Item = ChargerId> + Clone + use<'a> {
     let valley_count = valleys.list_valleys().len();
     valleys
         .list_valleys()
@@ -28,6 +29,16 @@ fn order_logs<'a>(valleys: &'a Valleys, salt: &Salt) -> impl Iterator<Item = Cha
         .take(valley_count)
         .flat_map(|(_, valley)| &valley.logs)
         .copied()
+}
+
+/// Returns the first `needs`, as far as they could arrive within `window_bytes`.
+fn limit_needs(needs: Vec<Need>, window_bytes: usize) -> impl Iterator<Item = Need> {
+    let mut total_bytes = 0;
+    needs.into_iter().take_while(move |need| {
+        let fits = total_bytes < window_bytes;
+        total_bytes = total_bytes.saturating_add(128 + need.entry_count as usize * MIN_ENTRY_BYTES);
+        fits
+    })
 }
 
 impl Relay {
@@ -40,14 +51,20 @@ impl Relay {
         opening_messages: &[Message],
         time: i64,
     ) -> Result<(), ContactError> {
-        let (Recipient { charger, summary, salt }, window_bytes) = (recipient, link.get_window_bytes());
+        let (Recipient { charger, summary, salt, .. }, window_bytes) = (recipient, link.get_window_bytes());
         self.statements.merge_interest(&summary.statements, time);
         self.merge_requested_heads(&summary.requested_heads, salt);
+        let old_chains = self.evict_segments(window_bytes, directory);
         let mut own_summary = self.summarize(directory, recipient, window_bytes, time);
+        let mut request = self.request_records(directory, recipient, &own_summary);
+        let report = self.report_shortfall(recipient, order_logs(directory.get_valleys(), salt));
+        // The oldest blocks may have been fetched for this very charger, so the upload still has them.
+        let kept_chains = old_chains.map(|chains| std::mem::replace(&mut self.chains, chains));
         let is_bandwidth_limited = self.is_bandwidth_limited(summary, window_bytes);
         if is_bandwidth_limited {
             // The upload will leave no bytes with which the charger could answer these.
             (own_summary.needs, own_summary.statements, own_summary.requested_heads) = Default::default();
+            request = request_public_records(directory, summary);
         }
         let own_summary = Message::Summary(own_summary.encode(Some(summary)));
         let policy = UploadPolicy::select(summary, is_bandwidth_limited, self.needs_prefix(summary, time));
@@ -60,10 +77,16 @@ impl Relay {
         sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         self.exchange_keys(&mut sender, directory, recipient, is_bandwidth_limited);
+        let request = (request != RecordRequest::default()).then_some(Message::RecordRequest(request));
+        let report = report.filter(|_| !is_bandwidth_limited).map(Message::Shortfall);
+        sender.limit_bytes(LIMITS.history_requests.scale_bytes(window_bytes), |sender| {
+            request.iter().chain(&report).for_each(|message| _ = sender.send_message(message));
+        });
         let lacking: RecordSet = summary.records.gaps(&(0..RecordNumber::MAX)).collect();
         let (mut records, budget_bytes) = (summary.records.clone(), LIMITS.urgent_records.scale_bytes(window_bytes));
         let read_urgent = |number| self.records.get_urgent_record(number);
         sender.send_records(self.records.list_urgent_numbers(&lacking), read_urgent, &mut records, budget_bytes);
+        sender.send_public_records(directory, &mut records, budget_bytes);
         let (missing, read_record) = (self.records.get_numbers() & &lacking, |number| self.records.get_record(number));
         let (deferred_start, deferred_bytes) =
             self.records.find_newest_suffix(&missing, policy.deferred_records.scale_bytes(window_bytes));
@@ -121,6 +144,7 @@ impl Relay {
             send_rest(&mut sender);
         }
         sender.finish();
+        kept_chains.into_iter().for_each(|chains| self.chains = chains);
         let sent_counts = lengths.iter().zip(&summary.logs).map(|(length, position)| length - position.end);
         // Other visitors close a busy charger's small lag long before this phone returns.
         let needs_help = (summary.is_low_traffic || summary.is_far_behind(window_bytes))
@@ -208,13 +232,8 @@ impl Relay {
         (segments, (!is_known(&claim)).then_some(RequestedHead { claim, ..*requested }))
     }
 
-    fn summarize(
-        &mut self,
-        directory: &Directory,
-        Recipient { charger, summary, salt }: Recipient,
-        window_bytes: usize,
-        time: i64,
-    ) -> Summary {
+    fn summarize(&mut self, directory: &Directory, recipient: Recipient, window_bytes: usize, time: i64) -> Summary {
+        let Recipient { charger, summary, salt, .. } = recipient;
         let describe_log = |(log, peer): (ChargerId, &LogPosition)| {
             let chain = self.get_chain(log);
             let (start, end) = (chain.get_run_start(), chain.get_end());
@@ -239,7 +258,7 @@ impl Relay {
         );
         let order =
             charger.into_iter().chain(order_logs(directory.get_valleys(), salt).filter(|&log| Some(log) != charger));
-        let needs = self.list_needs(&served, lagging, summary, order, window_bytes);
+        let needs = self.list_needs(&served, lagging, recipient, order, window_bytes);
         Summary {
             logs,
             records: self.records.list_known_numbers(),
@@ -262,18 +281,19 @@ impl Relay {
         &self,
         served: &[&Visit],
         lagging: Option<&Visit>,
-        summary: &Summary,
-        logs: impl Iterator<Item = ChargerId>,
+        recipient: Recipient,
+        logs: impl Iterator<Item = ChargerId> + Clone,
         window_bytes: usize,
     ) -> Vec<Need> {
+        let summary = recipient.summary;
         let find_need = |log: ChargerId| {
             let (chain, length) = (self.get_chain(log), served.iter().map(|visit| visit.get_length(log)).min()?);
             let start = chain.find_contiguous_end(length);
             let next_start = chain.find_gap_end(start);
             // Without being asked, a charger continues from the tip as far as the budget allows.
-            let end = next_start
-                .or((lagging.is_some() || start > chain.get_end()).then_some(u32::MAX))?
-                .min(summary.get_log(log).end);
+            let continues_tip = start == chain.get_end() && start > 0;
+            let end =
+                next_start.or((lagging.is_some() || !continues_tip).then_some(u32::MAX))?.min(summary.get_log(log).end);
             (start < end).then(|| Need { log, start, entry_count: end - start })
         };
         // Spare budget closes the gaps that short downloads have left, for the quiet charger that the driver visits by
@@ -301,30 +321,40 @@ impl Relay {
         // A recovering charger sells again once it has its own log.
         let own_log = lagging.and_then(|visit| visit.charger);
         let (mut needs, mut history) = (Vec::new(), Vec::new());
-        for log in own_log.into_iter().chain(logs.filter(|&log| Some(log) != own_log)) {
+        for log in own_log.into_iter().chain(logs.clone().filter(|&log| Some(log) != own_log)) {
             match find_need(log).or_else(|| find_gap(log)) {
                 Some(need) => needs.push(need),
                 None => history.extend(find_history(log)),
             }
         }
-        let mut total_bytes = 0;
-        let fits_window = |need: &Need| {
-            let fits = total_bytes < window_bytes;
-            total_bytes = total_bytes.saturating_add(128 + need.entry_count as usize * MIN_ENTRY_BYTES);
-            fits
-        };
-        needs.into_iter().chain(history).take_while(fits_window).collect()
+        // A request that exceeds the window would keep all later ones out, so each kind has its own limit.
+        let mut is_listed = vec![false; summary.logs.len()];
+        let is_first = |need: &Need| !std::mem::replace(&mut is_listed[need.log], true);
+        let samples = self.list_sample_needs(recipient, logs, window_bytes);
+        let kinds = [needs, self.list_shortfall_needs(recipient, window_bytes).collect(), [samples, history].concat()];
+        kinds.into_iter().flat_map(|needs| limit_needs(needs, window_bytes)).filter(is_first).collect()
     }
 
+    /// Lists what the `served` chargers lacked and the peer holds. It omits the evicted records beyond all that a charger
+    /// held at an earlier visit: they were probably signed later, and have reached it long ago.
     fn list_needed_records(&self, served: &[&Visit], is_urgent: bool, summary: &Summary) -> RecordSet {
-        let known = if is_urgent { self.records.get_numbers().clone() } else { self.records.list_known_numbers() };
-        let available = Vec::from_iter(summary.records.iter().flat_map(|run| known.gaps(run)));
+        let available = Vec::from_iter(summary.records.iter().flat_map(|run| self.records.get_numbers().gaps(run)));
+        let list_missing = |visit: &&Visit| {
+            let is_latest = self.visits.get_latest().is_some_and(|latest| latest.charger == visit.charger);
+            let mut missing = Vec::from_iter(visit.list_missing_records());
+            if let Some(last) =
+                missing.last_mut().filter(|last| last.end == RecordNumber::MAX && !is_urgent && !is_latest)
+            {
+                last.start = last.start.max(self.records.get_evicted_end());
+            }
+            missing.into_iter().filter(|run| !run.is_empty())
+        };
         // Most of what the chargers lacked is cached by now, so only the rest is inserted into a set.
         let clip_run = |run: std::ops::Range<RecordNumber>| {
             let overlapping = available[available.partition_point(|other| other.end <= run.start)..].iter();
             let overlapping = overlapping.take_while(move |other| other.start < run.end);
             overlapping.map(move |other| other.start.max(run.start)..other.end.min(run.end))
         };
-        served.iter().flat_map(|visit| visit.list_missing_records()).flat_map(clip_run).collect()
+        served.iter().flat_map(list_missing).flat_map(clip_run).collect()
     }
 }

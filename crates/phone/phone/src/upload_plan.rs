@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, prefetch_chains};
 use cowbridge_protocol::{ChargerId, Segment, ValleyIndex, Valleys};
-use cowbridge_sync::{MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Summary};
+use cowbridge_sync::{MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Shortfall, Summary};
 
 /// The other end of a contact.
 #[derive(Clone, Copy)]
@@ -14,6 +14,8 @@ pub(crate) struct Recipient<'a> {
     pub charger: Option<ChargerId>,
     pub summary: &'a Summary,
     pub salt: &'a Salt,
+    /// What it asks the phone to fetch for another charger.
+    pub shortfall: &'a Shortfall,
 }
 
 /// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that.
@@ -90,7 +92,7 @@ pub(crate) fn plan_upload(
 /// A low-traffic charger gets the others in the same order from every phone. It then keeps as many valleys current as its
 /// windows allow, instead of lagging in all. A busier one gets them from a random valley on, or all phones would bring the
 /// same ones into an area that has been cut off.
-fn order_valleys(valleys: &Valleys, Recipient { charger, summary, salt }: Recipient) -> Vec<ValleyIndex> {
+fn order_valleys(valleys: &Valleys, Recipient { charger, summary, salt, .. }: Recipient) -> Vec<ValleyIndex> {
     let mut order = Vec::from_iter(valleys.list_valleys().map(|(valley, _)| valley));
     let own_valley = charger.and_then(|log| valleys.find_valley(log)).filter(|_| summary.is_low_traffic);
     let first_index = own_valley.map_or_else(|| salt.select_index(order.len()), usize::from);

@@ -8,6 +8,7 @@ use cowbridge_sync::{RecordSet, Salt};
 use serde::{Deserialize, Serialize};
 
 const MAX_VISIT_COUNT: usize = 8;
+const VISIT_WEIGHT: u32 = 256;
 /// A tampered charger can claim any lag. One visit decays to this weight in 20 contacts, and then matters ever less.
 const CERTAIN_DRAW_WEIGHT: usize = 64;
 
@@ -43,7 +44,7 @@ pub(crate) struct Visit {
     pub records: EncodedRecordSet,
     /// Entries that it lacked although its quorum had accepted them.
     pub lag_entry_count: u32,
-    /// Recent visits, decayed: 256 each.
+    /// Recent visits, decayed: [`VISIT_WEIGHT`] each.
     pub weight: u32,
 }
 
@@ -53,6 +54,16 @@ pub(crate) struct Visits(pub Vec<Visit>);
 impl Visit {
     pub fn get_length(&self, log: ChargerId) -> u32 {
         self.lengths.get_length(log.to_index())
+    }
+
+    /// Returns whether the visit is about ten contacts old at most, or the charger is a usual one.
+    pub fn is_recent(&self) -> bool {
+        self.weight >= VISIT_WEIGHT / 2
+    }
+
+    /// Returns one more than the highest record number that the charger held.
+    pub fn find_record_end(&self) -> RecordNumber {
+        self.records.decode_runs().last().map_or(0, |run| run.end)
     }
 
     /// Lists the record numbers that the charger lacked, in ascending order.
@@ -74,7 +85,11 @@ impl Visits {
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);
         let (lengths, records) = (CompactLengths::from(lengths), records.into());
-        self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + 256 });
+        self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + VISIT_WEIGHT });
+    }
+
+    pub fn get_latest(&self) -> Option<&Visit> {
+        self.0.last()
     }
 
     pub fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {

@@ -10,8 +10,8 @@ use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::*;
 use cowbridge_sync::{
-    Customer, KeyDelivery, LinkBinding, LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordSet, Refusal,
-    ReleaseInventory, Summary, pack_records,
+    Customer, KeyDelivery, LinkBinding, LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordRanges,
+    RecordRequest, RecordSet, Refusal, ReleaseInventory, Shortfall, Summary, pack_records,
 };
 use serde_json::{Value, json};
 
@@ -226,6 +226,11 @@ fn build_vectors() -> Vec<Value> {
     );
     let piece = Message::ReleasePiece(tree.list_pieces().nth(1).unwrap().into());
     vectors.add_vector("message: release piece", "piece 1 of 16,387 times the byte 7", encode(&piece));
+    let records = RecordRanges::new(&RecordSet::from_iter([3..5, 9..10]));
+    let shortfall = Shortfall { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
+    vectors.add_vector("message: shortfall", &shortfall, encode(&Message::Shortfall(shortfall.clone())));
+    let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
+    vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
     vectors.0
 }
 

@@ -56,6 +56,20 @@ fn print_ledger(status: &ChargerStatus) {
     println!("Sessions:   {} open", status.open_session_count);
     println!("Ledger:     {} of {} entries final", status.final_entry_count, status.held_entry_count);
     println!("Behind by:  {} entries", status.missing_entry_count);
+    if status.skipped_record_count > 0 {
+        println!("Lacking:    {} office records before the newest that it holds", status.skipped_record_count);
+    }
+    for log in status.lacking.iter().take(MAX_AWAITED_COUNT) {
+        if let Some(number) = log.missing_record {
+            println!("Lacking:    office record {number}, which the log of {} cites", log.charger);
+        }
+        if log.missing_entry_count > 0 {
+            println!("Lacking:    {} entries of {}", log.missing_entry_count, log.charger);
+        }
+    }
+    if let Some(count @ 1..) = status.lacking.len().checked_sub(MAX_AWAITED_COUNT) {
+        println!("Lacking:    entries or records for {count} more logs, which --json lists");
+    }
     if status.recovering_log_count > 0 {
         println!("Recovering: {} logs; `charger import` is faster than phones", status.recovering_log_count);
     }

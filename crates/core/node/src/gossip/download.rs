@@ -3,20 +3,36 @@
 use std::sync::Arc;
 
 use cowbridge_ledger::ChainAccess;
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Evidence};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Evidence};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS, Share};
 use cowbridge_sync::{
-    KeyPageOrder, LogPosition, Message, Piece, RecordSet, RequestedHead, Salt, Sender, StatementQueue, Summary,
-    trace_branch,
+    KeyPageOrder, LogPosition, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementQueue,
+    Summary, trace_branch,
 };
 
 use super::Offer;
-use super::download_plan::{Inventory, LogOffer, ValleyOffer, plan_download, plan_requested_entries};
+use super::download_plan::{
+    Inventory, LogOffer, ValleyOffer, plan_download, plan_idle_entries, plan_requested_entries,
+};
 
 /// [`Summary::records`] and [`Summary::needed_records`] of a phone, after the part of its download that has been sent.
 struct PhoneRecords {
     known: RecordSet,
     needed: RecordSet,
+}
+
+/// A decoded [`RecordRequest`].
+#[derive(Default)]
+pub(crate) struct RequestedRecords {
+    optional: RecordSet,
+    applied_public: Option<RecordSet>,
+}
+
+impl RequestedRecords {
+    pub fn decode(request: &RecordRequest) -> Result<Self, DecodeError> {
+        let applied_public = request.public_records.as_ref().map(|records| records.decode_set()).transpose()?;
+        Ok(Self { optional: request.optional_records.decode_set()?, applied_public })
+    }
 }
 
 impl Offer<'_> {
@@ -25,6 +41,7 @@ impl Offer<'_> {
         &self,
         mut sender: Sender,
         phone: &mut Summary,
+        requested: RequestedRecords,
         mut evidence: Vec<(ChargerId, Arc<Evidence>)>,
         salt: &Salt,
         time: i64,
@@ -47,6 +64,12 @@ impl Offer<'_> {
         let mut records = PhoneRecords { known: phone.records.clone(), needed: phone.needed_records.clone() };
         let (urgent, budget_bytes) = (self.replica.list_urgent_records(), sender.allot_bytes(policy.urgent_records));
         sender.send_records(urgent, |number| self.replica.borrow_record(number), &mut records.known, budget_bytes);
+        if let Some(mut applied) = requested.applied_public {
+            applied.extend(records.known.iter().flat_map(|run| phone.records.gaps(run)));
+            let (old_applied, budget_bytes) = (applied.clone(), sender.allot_bytes(policy.urgent_records));
+            sender.send_public_records(self.replica.get_directory(), &mut applied, budget_bytes);
+            records.known.extend(applied.iter().flat_map(|run| old_applied.gaps(run)));
+        }
         self.send_records(&mut sender, phone, &mut records, salt, [policy.latest_records, policy.requested_records]);
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);
         phone
@@ -78,7 +101,23 @@ impl Offer<'_> {
         }
         sender.send_evidence(&mut evidence, usize::MAX);
         statements.send_rest(&mut sender);
+        self.send_remaining_records(&mut sender, phone, records, requested.optional);
+        for piece in plan_idle_entries(&inventory, phone, &groups) {
+            let max_bytes = sender.allot_bytes(policy.requested_log);
+            self.send_entries(&mut sender, &piece, max_bytes);
+        }
         sender.finish();
+    }
+
+    /// Spends the spare bytes on the needed records that have exceeded their share, and then on the `optional` ones.
+    fn send_remaining_records(&self, sender: &mut Sender, phone: &Summary, records: PhoneRecords, optional: RecordSet) {
+        let sent = RecordSet::from_iter(records.known.iter().flat_map(|run| phone.records.gaps(run)));
+        let runs = [&records.needed, &optional].map(|numbers| numbers.intersection(self.replica.get_held_records()));
+        let runs = Vec::from_iter(runs.into_iter().flatten().flat_map(|run| Vec::from_iter(sent.gaps(&run))));
+        // A phone lists evicted records as known, so no run relies on another record.
+        let (read_record, budget_bytes) =
+            (|number| self.replica.borrow_record(number), sender.allot_bytes(Share::HALF));
+        sender.send_records(runs.into_iter().flatten(), read_record, &mut RecordSet::new(), budget_bytes);
     }
 
     /// Records the start of each piece that went whole in `sent_starts`, which is indexed by log.

@@ -174,6 +174,18 @@ pub(super) fn plan_requested_entries(inventory: &Inventory, phone: &Summary, sen
     phone.needs.iter().filter_map(plan_need).collect()
 }
 
+/// Plans what continues the phone's tips of the logs that are in no piece of `groups`, and in no request. Such a log has
+/// had no recent arrival, and the tip is too far behind for [`plan_download`].
+pub(super) fn plan_idle_entries(inventory: &Inventory, phone: &Summary, groups: &[Vec<Piece>]) -> Vec<Piece> {
+    let mut is_planned = vec![false; inventory.logs.len()];
+    for log in groups.iter().flatten().map(|piece| piece.log).chain(phone.needs.iter().map(|need| need.log)) {
+        is_planned.get_mut(log.to_index()).into_iter().for_each(|is_planned| *is_planned = true);
+    }
+    let offers = ChargerId::enumerate(&inventory.logs)
+        .filter(|&(log, offer)| !is_planned[log] && offer.phone.start < offer.phone.end && offer.phone.end < offer.end);
+    offers.flat_map(|(log, offer)| offer.plan_pieces(log, offer.phone.end, false)).flatten().collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

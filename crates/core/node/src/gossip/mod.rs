@@ -6,16 +6,23 @@ mod contact_rate;
 mod download;
 mod download_plan;
 mod priority;
+mod shortfalls;
 mod summary;
 
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, SegmentWriter};
-use cowbridge_sync::Summary;
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, SegmentWriter, Side};
+use cowbridge_sync::{Salt, Shortfall, Summary};
 
 use self::arrivals::Arrivals;
 use self::contact_rate::ContactRate;
+pub(crate) use self::download::RequestedRecords;
+use self::shortfalls::Shortfalls;
 use crate::Replica;
 use crate::consensus::Consensus;
 use crate::evidence::EvidenceStore;
+use crate::replica::LANE_COUNT;
+
+/// With one more block, a list of segments still fits into a message.
+const MAX_LIST_BYTES: usize = 64 * 1_024;
 
 pub(crate) struct Gossip {
     arrivals: Arrivals,
@@ -23,6 +30,7 @@ pub(crate) struct Gossip {
     /// Phones have reported holding the own entries below this length.
     taken_length: u32,
     contact_count: u64,
+    shortfalls: Shortfalls,
     pub key_pages: cowbridge_sync::KeyPageCache,
 }
 
@@ -42,6 +50,7 @@ impl Gossip {
             contact_rate: ContactRate::new(replica),
             taken_length,
             contact_count: 0,
+            shortfalls: Shortfalls::default(),
             key_pages: Default::default(),
         }
     }
@@ -57,6 +66,15 @@ impl Gossip {
 
     pub fn record_arrivals(&mut self, replica: &Replica, time: i64) {
         self.arrivals.record(replica, time);
+    }
+
+    pub fn receive_shortfall(&mut self, report: Shortfall, replica: &Replica, time: i64) -> Result<(), DecodeError> {
+        self.shortfalls.insert_report(report, replica, &self.arrivals, time)
+    }
+
+    /// Returns what to ask the visitor to fetch for another charger.
+    pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<Shortfall> {
+        self.shortfalls.select_shortfall(salt, time).cloned()
     }
 
     fn find_first_untaken(&self, id: ChargerId, replica: &Replica) -> u32 {
@@ -82,5 +100,38 @@ impl Gossip {
             }
         }
         writer.take_bytes()
+    }
+}
+
+impl Offer<'_> {
+    /// Returns the length of the log `id` that a blocking set has echoed or accepted, so that an honest charger holds it.
+    pub fn find_replicated_length(&self, id: ChargerId) -> u32 {
+        let echoed_length = self.consensus.find_committee(id, self.replica).map_or(0, |committee| {
+            let index = committee.get_log_index(id, self.replica.get_directory().get_valleys());
+            let terms = self.replica.collect_terms(committee.get_valley(), index / LANE_COUNT);
+            let get_echoed =
+                |member| committee.get_claimed_lengths(member, Side::Echoed, index / LANE_COUNT, self.replica);
+            committee.get_succession().find_blocking_lengths(&terms, get_echoed)[index % LANE_COUNT]
+        });
+        echoed_length.max(self.replica.get_log(id).get_claimed_accepted())
+    }
+
+    /// See [`Node::encode_unreplicated_entries`](crate::Node::encode_unreplicated_entries).
+    pub fn encode_unreplicated_entries(&self, max_bytes: usize) -> Vec<Vec<u8>> {
+        let Some(id) = self.replica.get_own_log() else { return Vec::new() };
+        let start = self.find_replicated_length(id).min(self.gossip.find_first_untaken(id, self.replica));
+        let (mut lists, mut writer, mut byte_count) = (Vec::new(), SegmentWriter::default(), 0);
+        for segment in self.replica.read_segments(id, start, u32::MAX) {
+            if writer.count_bytes() >= MAX_LIST_BYTES {
+                byte_count += writer.count_bytes();
+                lists.push(writer.take_bytes());
+            }
+            writer.write(&segment, start, 0, writer.count_bytes() == 0);
+            if byte_count + writer.count_bytes() > max_bytes {
+                return vec![self.gossip.encode_untaken_entries(self.replica)];
+            }
+        }
+        lists.push(writer.take_bytes());
+        lists
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use cowbridge_protocol::ChargerId;
-use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary};
+use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary, compute_public_digest};
 
 use super::Offer;
 use super::priority::{can_defer_records, list_priority_logs};
@@ -94,6 +94,7 @@ impl Offer<'_> {
             out_of_order_blocks: self.replica.get_out_of_order_blocks().list_runs(),
             is_low_traffic,
             defers_records: is_low_traffic && can_defer_records(self.replica),
+            public_digest: compute_public_digest(self.replica.get_directory()),
             ..Summary::default()
         }
     }

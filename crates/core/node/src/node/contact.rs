@@ -11,6 +11,7 @@ use cowbridge_sync::{
 
 use super::{Durable, Node, Outbox};
 use crate::evidence::EvidenceChecker;
+use crate::gossip::RequestedRecords;
 
 const MAX_ACCUSATION_COUNT: usize = 64;
 
@@ -47,6 +48,8 @@ pub struct Contact {
     accusations: Vec<Accusation>,
     /// See [`Summary::keys`].
     phone_keys: Vec<KeyPosition>,
+    requested_records: RequestedRecords,
+    has_shortfall_report: bool,
     unverified_statements: StatementBatch,
     /// Each receipt can cost a replay of its log, so the limit is per contact.
     receipt_count: usize,
@@ -69,6 +72,8 @@ impl Contact {
             known_convictions: Vec::new(),
             accusations: Vec::new(),
             phone_keys: Vec::new(),
+            requested_records: RequestedRecords::default(),
+            has_shortfall_report: false,
             unverified_statements: StatementBatch::default(),
             receipt_count: 0,
             invalid_signature_count: 0,
@@ -146,6 +151,7 @@ impl Contact {
                 node.get_offer().send_download(
                     sender,
                     summary,
+                    std::mem::take(&mut self.requested_records),
                     std::mem::take(&mut self.unsent_evidence),
                     &self.salt,
                     time,
@@ -211,6 +217,11 @@ impl Contact {
                 if !keys.is_empty() {
                     self.link.send(&Message::KeyPositions(keys))?;
                 }
+                if let Some(shortfall) = node.gossip.select_shortfall(&self.salt, time) {
+                    // It must not take the bytes of a short window.
+                    let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
+                    self.link.try_send(&Message::Shortfall(shortfall), reserved_bytes);
+                }
                 let summary = node.summarize(&self.salt, time);
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
@@ -231,6 +242,13 @@ impl Contact {
                 receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
             }
             (Phase::Upload(_), Message::KeyPositions(keys)) => self.phone_keys = KeyPosition::check_limits(keys)?,
+            (Phase::Upload(_), Message::Shortfall(report)) if !self.has_shortfall_report => {
+                self.has_shortfall_report = true;
+                node.gossip.receive_shortfall(report, &node.replica, time)?;
+            }
+            (Phase::Upload(_), Message::RecordRequest(request)) => {
+                self.requested_records = RequestedRecords::decode(&request)?
+            }
             (Phase::Upload(_), Message::KeyDelivery(delivery)) => node.receive_key_delivery(delivery, time)?,
             (Phase::Upload(_), Message::Segments(bytes)) => {
                 self.invalid_signature_count += node.receive_segments(&bytes)?

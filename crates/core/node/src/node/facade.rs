@@ -46,6 +46,12 @@ impl Node {
         self.gossip.encode_untaken_entries(&self.replica)
     }
 
+    /// Returns lists of segments with the own entries that no other honest charger is known to hold. If those exceed
+    /// `max_bytes`, it returns [`Self::encode_untaken_entries`].
+    pub fn encode_unreplicated_entries(&self, max_bytes: usize) -> Vec<Vec<u8>> {
+        self.get_offer().encode_unreplicated_entries(max_bytes)
+    }
+
     /// A receipt without a valid signature stays pending. Any other answer would tell a phone whether it has guessed
     /// the driver and the amount of an entry.
     pub fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {

@@ -3,6 +3,7 @@
 mod contact;
 mod facade;
 mod key_exchange;
+mod missing_data;
 mod outbox;
 mod own_log;
 mod release_files;
@@ -18,6 +19,7 @@ use cowbridge_sync::{Peer, Salt, Summary};
 
 pub use self::contact::{Contact, Event};
 pub use self::key_exchange::KeyAbsence;
+pub use self::missing_data::IncompleteLog;
 pub use self::outbox::{Durable, Outbox};
 use self::reporting::Reporting;
 pub use self::status::{LogStatus, MemberStatus, NodeStatus};

@@ -84,6 +84,11 @@ impl Replica {
         &self.records.held
     }
 
+    /// Returns whether the node still offers the record `number` to every phone.
+    pub(crate) fn is_recent_record(&self, number: RecordNumber) -> bool {
+        self.records.in_memory.get_record(number).is_some()
+    }
+
     /// Lists the urgent records among the recent arrivals, newest first.
     pub(crate) fn list_urgent_records(&self) -> impl Iterator<Item = RecordNumber> {
         self.records.urgent.iter().rev().copied()

@@ -14,10 +14,7 @@ pub fn check_durability(run: &Run, findings: &mut Findings) {
     for (plug_in, is_relayed) in run.record.plug_ins.iter().zip(run.mark_relayed_plug_ins()) {
         let Some(receipt) = plug_in.get_receipt() else { continue };
         let held_length = held_lengths[plug_in.charger];
-        // Only the download brings the preceding entries that other phones have taken, and those phones may be lost.
-        let has_prefix = !plug_in.is_cut || receipt.sequence <= held_length;
-        let has_surviving_copy =
-            run.is_survivor[plug_in.charger] || (is_relayed && has_prefix) || receipt.sequence < held_length;
+        let has_surviving_copy = run.is_survivor[plug_in.charger] || is_relayed || receipt.sequence < held_length;
         let entry = run.find_entry(plug_in.charger, receipt.sequence);
         let is_recorded = entry.iter().any(|row| {
             row.entry_hash == receipt.entry_hash

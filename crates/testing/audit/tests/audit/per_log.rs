@@ -153,13 +153,13 @@ fn requires_a_destroyed_chargers_receipt_whose_phone_reaches_another_charger() {
 }
 
 #[test]
-fn cut_contact_excuses_a_receipt_only_behind_an_entry_that_no_charger_holds() {
-    for (is_cut, sequence, expected) in [(true, 1, true), (true, 0, false), (false, 1, false)] {
+fn cut_contact_excuses_no_receipt() {
+    for (is_cut, sequence) in [(true, 1), (true, 0), (false, 1)] {
         let (mut scenario, mut record) = build_run();
         scenario.contacts[4].driver = 0;
         let outcome = Outcome::Receipt(Receipt { sequence, ..*record.plug_ins[4].get_receipt().unwrap() });
         record.plug_ins[4] = PlugIn { driver: 0, is_cut, outcome, ..record.plug_ins[4] };
-        assert_eq!(check_record(&scenario, &record).passed, expected, "is_cut={is_cut} sequence={sequence}");
+        assert!(!check_record(&scenario, &record).passed, "is_cut={is_cut} sequence={sequence}");
     }
 }
 

@@ -179,5 +179,5 @@ fn receipt_leaves_with_entries_whose_download_was_cut() {
         phone.exchange(charger, &[phone.build_customer(DriverId(0), false), Message::Payment(payment)]).unwrap();
     let [.., Message::Segments(bytes), Message::Receipt(_)] = &answers[..] else { panic!("{answers:?}") };
     let segment = SegmentReader::new(founding.get_directory()).read_single(bytes).unwrap();
-    assert_eq!((segment.get_start(), segment.get_end()), (1, 3));
+    assert_eq!((segment.get_start(), segment.get_end()), (0, 3));
 }

@@ -170,7 +170,8 @@ fn charger_that_claims_to_hold_nothing_does_not_direct_downloads_indefinitely() 
     let mut list_need_starts = |charger, end| {
         let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
         let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, charger, phone, plug_in).unwrap();
-        let summary = Summary { logs: vec![LogPosition { end, ..LogPosition::default() }; 4], ..Summary::default() };
+        let logs = [0, 0, 0, end].map(|end| LogPosition { end, ..LogPosition::default() }).into();
+        let summary = Summary { logs, ..Summary::default() };
         let answer = charger.exchange(phone, &[Message::Summary(summary.encode(None))]).unwrap().pop();
         // As after an eviction, the phone holds only the last block.
         charger.exchange(phone, &sign_blocks(cooperative.founding)[8..]).unwrap();

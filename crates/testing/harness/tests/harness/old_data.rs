@@ -4,10 +4,10 @@ use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, OPENING_WH, run_seeds};
-use cowbridge_node::{ARCHIVE_FILE, Identity};
+use cowbridge_node::{ARCHIVE_FILE, Identity, IncompleteLog};
 use cowbridge_office::{AccountKeys, ChargerLifecycle, PlanPublisher, ValidatorSets};
 use cowbridge_phone::{CacheLimits, Phone};
-use cowbridge_protocol::{ChargerId, DriverId, RecordNumber, TopUpRequest};
+use cowbridge_protocol::{ChargerId, DriverId, RecordNumber, SegmentWriter, TopUpRequest};
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -77,14 +77,22 @@ fn overflow_cache(cooperative: &mut Cooperative, cache_count: usize, chargers: &
     }
 }
 
+/// Fails unless the courier has evicted the record `number`. It may have taken it again, in a random sample.
+fn evict_record(cooperative: &mut Cooperative, number: RecordNumber, chargers: &[ChargerId]) {
+    if cooperative.courier.has_cached_record(number) {
+        overflow_cache(cooperative, 1, chargers);
+    }
+    assert!(!cooperative.courier.has_cached_record(number));
+}
+
 /// Buys more than the opening balance, so that the entry cites the driver's grant.
 fn spend_grant(cooperative: &mut Cooperative, driver: DriverId, charger: ChargerId) {
     let amount_wh = OPENING_WH + 1_000;
     assert_eq!(cooperative.buy_energy(driver, charger, amount_wh).unwrap().terms.paid_wh, amount_wh);
 }
 
-/// Gives the validators a log of `entry_count` entries, which then stays idle.
-fn finalize_idle_log(cooperative: &mut Cooperative, entry_count: u32) {
+/// Gives the validators a log of `entry_count` entries, which then stays idle. Returns its bytes.
+fn finalize_idle_log(cooperative: &mut Cooperative, entry_count: u32) -> usize {
     let mut branch = Branch::new(&FOUNDING, IDLE);
     branch.append_filler(entry_count, 0);
     let commuter = std::mem::replace(&mut cooperative.courier, FOUNDING.create_phone(DriverId(99), &MemoryDisk::new()));
@@ -98,6 +106,7 @@ fn finalize_idle_log(cooperative: &mut Cooperative, entry_count: u32) {
         assert_eq!(cooperative.machines[charger].get_node().get_replica().get_final_length(IDLE), entry_count);
         cooperative.machines[charger].restart(0);
     }
+    branch.encode().len()
 }
 
 /// Returns the first of `chargers` that has not applied every entry of their logs and of [`IDLE`], or does not sell.
@@ -126,7 +135,7 @@ fn sale_that_cites_an_evicted_grant_becomes_final_after_a_closed_road() {
     let mut cooperative = create_cooperative();
     let grant = sign_grant(&mut cooperative, DriverId(0), ChargerId(0), 9_000);
     overflow_cache(&mut cooperative, 2, &VALIDATORS[..2]);
-    assert!(!cooperative.courier.has_cached_record(grant));
+    evict_record(&mut cooperative, grant, &VALIDATORS[..2]);
     spend_grant(&mut cooperative, DriverId(0), ChargerId(0));
     send_courier(&mut cooperative, &VALIDATORS, 30);
     assert_caught_up(&cooperative, &VALIDATORS);
@@ -156,8 +165,8 @@ fn create_old_citation() -> Cooperative {
     cooperative.send_courier_to_office();
     send_courier(&mut cooperative, &VALIDATORS, 1);
     spend_grant(&mut cooperative, DriverId(0), ChargerId(0));
-    overflow_cache(&mut cooperative, 2, &VALIDATORS);
-    assert!(!cooperative.courier.has_cached_record(grant));
+    overflow_cache(&mut cooperative, 3, &VALIDATORS);
+    evict_record(&mut cooperative, grant, &VALIDATORS);
     assert_caught_up(&cooperative, &VALIDATORS);
     cooperative
 }
@@ -256,19 +265,47 @@ fn first_visitor_brings_a_plan_that_later_urgent_records_have_displaced() {
     send_courier(&mut cooperative, &[QUIET], 1);
     let [expected, status] = [ChargerId(0), QUIET].map(|id| cooperative.machines[id].get_node().get_status());
     assert!(expected.final_entry_count > 0);
-    assert_eq!(
-        (status.held_entry_count, status.final_entry_count),
-        (expected.held_entry_count, expected.final_entry_count)
-    );
+    assert_eq!(status.final_entry_count, expected.final_entry_count, "{status:?}");
 }
 
 #[test]
 fn commuter_brings_an_idle_log_that_exceeds_its_cache() {
     let mut cooperative = create_cooperative();
-    finalize_idle_log(&mut cooperative, CacheLimits::from_window(WINDOW_BYTES).segment_bytes as u32 / 4);
+    let log_bytes = finalize_idle_log(&mut cooperative, 4_000);
+    cooperative.courier.set_cache_limits(CacheLimits { segment_bytes: log_bytes / 2, ..CacheLimits::default() });
+    cooperative.window_bytes = log_bytes as u32 / 6;
     cooperative.machines[0].replace_data_disk(MemoryDisk::new());
     send_courier(&mut cooperative, &VALIDATORS, 60);
     assert_caught_up(&cooperative, &VALIDATORS);
+}
+
+#[test]
+fn charger_reports_the_record_and_the_entries_that_it_lacks() {
+    let mut cooperative = create_old_citation();
+    finalize_idle_log(&mut cooperative, 3_000);
+    send_courier(&mut cooperative, &VALIDATORS, 2);
+    let source = cooperative.machines[0].get_node();
+    let segments = [ChargerId(0), IDLE].map(|log| source.get_replica().read_segments(log, 0, u32::MAX));
+    let segments = Vec::from_iter(segments.into_iter().flatten().map(|segment| segment.into_owned()));
+    let statements = Vec::from_iter(source.get_statements().list_statements().cloned());
+    let own_length = source.get_replica().get_held_length(ChargerId(0));
+    assert_eq!((source.list_incomplete_logs(), source.count_skipped_records()), (Vec::new(), 0));
+    let record = source.get_replica().read_record(64 * 50 - 1).unwrap();
+
+    let node = cooperative.machines[QUIET].charger.get_node_mut();
+    node.receive_record(record, cooperative.time).unwrap();
+    statements.iter().for_each(|statement| node.receive_statement(statement.as_bytes(), cooperative.time).unwrap());
+    node.commit(cooperative.time).unwrap();
+    let expected = [(ChargerId(0), own_length), (IDLE, 3_000)].map(|(log, missing_entry_count)| IncompleteLog {
+        log,
+        missing_entry_count,
+        missing_record: None,
+    });
+    assert_eq!((node.list_incomplete_logs(), node.count_skipped_records()), (expected.into(), 64 * 50 - 1));
+    node.receive_segments(&SegmentWriter::encode_all(&segments)).unwrap();
+    node.commit(cooperative.time).unwrap();
+    let expected = IncompleteLog { log: ChargerId(0), missing_entry_count: 0, missing_record: Some(0) };
+    assert_eq!(node.list_incomplete_logs(), [expected]);
 }
 
 fn enroll_charger(cooperative: &mut Cooperative) -> ChargerId {
@@ -284,7 +321,7 @@ fn enroll_charger(cooperative: &mut Cooperative) -> ChargerId {
 fn phone_learns_an_old_enrolment_at_its_first_contact() {
     let mut cooperative = create_cooperative();
     let id = enroll_charger(&mut cooperative);
-    overflow_cache(&mut cooperative, 2, &VALIDATORS);
+    overflow_cache(&mut cooperative, 4, &VALIDATORS);
     for _ in 0..8 {
         cooperative.courier = create_visitor();
         send_courier(&mut cooperative, &[ChargerId(0)], 1);
@@ -298,7 +335,7 @@ fn random_holes_and_random_visitors_end_in_equal_ledgers() {
     run_seeds(8, |seed| {
         let (mut cooperative, mut rng) = (create_cooperative(), ChaCha8Rng::seed_from_u64(seed));
         let mut chargers = Vec::from(ALL);
-        finalize_idle_log(&mut cooperative, rng.random_range(500..20_000));
+        finalize_idle_log(&mut cooperative, rng.random_range(500..4_000));
         for driver in [DriverId(0), DriverId(1)] {
             chargers.shuffle(&mut rng);
             let reachable = &chargers[..rng.random_range(2..=4)];

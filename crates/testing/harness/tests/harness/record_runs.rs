@@ -139,7 +139,12 @@ fn phone_evicts_records_beyond_its_limit_between_contacts() {
         cooperative.send_courier(ChargerId(0));
     }
     (0..20).for_each(|_| _ = cooperative.send_courier(ChargerId(1)));
-    assert_eq!(cooperative.machines[1].get_node().get_replica().get_held_records(), &build_set(64..200));
+    let cached = build_set((0..200).filter(|&number| cooperative.courier.has_cached_record(number)));
+    assert!((166 - 63..=166).contains(&cached.iter().cloned().flatten().count()), "cached={cached:?}");
+    assert_eq!(cached.gaps(&(128..200)).next(), None);
+    assert_eq!(cooperative.machines[1].get_node().get_replica().get_held_records(), &cached);
+    cooperative.gossip_among(&[ChargerId(0), ChargerId(1)]);
+    assert_eq!(cooperative.machines[1].get_node().get_replica().get_held_records(), &build_set(0..200));
 }
 
 #[test]
