@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, HOST_IBAN, format_reference
-from bank_office import get_uncollected_minor, import_file, save_mapping
+from bank_office import get_uncollected_minor, import_file, import_rows, save_mapping
 from cooperative import Cooperative
 
 pytest_plugins = ["office_fixtures"]
@@ -125,3 +125,10 @@ def test_export_of_only_the_credits_agrees_with_its_balances(cooperative: Cooper
     rows = "".join(f"{BOOKING_DATE};{amount};{REFERENCE};{balance}\n" for amount, balance in [(50, 150), (20, 165)])
     import_file(cooperative, f"date;amount;text;Saldo\n{rows}")
     assert cooperative.run_office("bank", "balance")["differences"] == []
+
+
+def test_tables_of_the_bank_can_be_saved(cooperative: Cooperative) -> None:
+    import_rows(cooperative, "7;Unknown payer;")
+    for command, expected in [("references", f"M1,{REFERENCE}"), ("unmatched", "Unknown payer")]:
+        cooperative.run_office("bank", command, "--csv=table.csv")
+        assert expected in (cooperative.directory / "table.csv").read_text()

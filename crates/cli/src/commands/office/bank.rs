@@ -20,6 +20,7 @@ use jiff::civil::Date;
 
 use super::Client;
 use super::output::{Output, Table};
+use super::report::CsvOption;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,13 +38,13 @@ pub enum Command {
         file: PathBuf,
     },
     /// List the transactions that wait for a clerk
-    Unmatched(PageArguments),
+    Unmatched(TableArguments),
     /// List transactions in any state, newest first
     Transactions {
         /// An ID, reference, IBAN or member ID
         text: Option<String>,
         #[command(flatten)]
-        page: PageArguments,
+        table: TableArguments,
     },
     #[command(flatten)]
     Decision(super::bank_decisions::Command),
@@ -57,9 +58,9 @@ pub enum Command {
         file: PathBuf,
     },
     /// List each member's structured payment reference
-    References,
+    References(CsvOption),
     /// List what is owed, per payee
-    Transfers,
+    Transfers(CsvOption),
     /// Write a pain.001 file with all payouts and refunds that are owed
     Pay {
         output: PathBuf,
@@ -68,9 +69,13 @@ pub enum Command {
         execution_date: Option<Date>,
     },
     /// List payment files
-    Files(PageArguments),
+    Files(TableArguments),
     /// List the transfers of a payment file, with their states
-    File { file_id: String },
+    File {
+        file_id: String,
+        #[command(flatten)]
+        csv: CsvOption,
+    },
     /// Write a payment file again
     ExportFile { file_id: String, output: PathBuf },
 }
@@ -89,6 +94,20 @@ impl PageArguments {
 
     pub fn format_page(&self, table: &Table, has_more: bool) -> String {
         table.format_text() + &if has_more { format!("\nMore rows: --page {}", self.page + 1) } else { String::new() }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct TableArguments {
+    #[command(flatten)]
+    page: PageArguments,
+    #[command(flatten)]
+    csv: CsvOption,
+}
+
+impl TableArguments {
+    fn emit_page(&self, table: &Table, has_more: bool) -> anyhow::Result<String> {
+        self.csv.emit_table(table).map(|_| self.page.format_page(table, has_more))
     }
 }
 
@@ -122,18 +141,18 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             client.call(SaveBankMapping { name: name.clone(), mapping })?;
             Output::new(&name, format!("Saved the mapping {name}"))
         }
-        Command::Unmatched(page) => describe_transactions(
+        Command::Unmatched(table) => describe_transactions(
             client,
-            &client.call(ListUnmatchedTransactions { page_index: page.get_page_index() })?,
-            &page,
+            &client.call(ListUnmatchedTransactions { page_index: table.page.get_page_index() })?,
+            &table,
         )?,
-        Command::Transactions { text, page } => {
-            let search = SearchPayments { text: text.unwrap_or_default(), page_index: page.get_page_index() };
-            describe_transactions(client, &client.call(search)?.0, &page)?
+        Command::Transactions { text, table } => {
+            let search = SearchPayments { text: text.unwrap_or_default(), page_index: table.page.get_page_index() };
+            describe_transactions(client, &client.call(search)?.0, &table)?
         }
         Command::Decision(command) => super::bank_decisions::run_command(client, command)?,
         Command::Balance => describe_balance(client)?,
-        Command::File { file_id } => describe_payment_file(client, file_id)?,
+        Command::File { file_id, csv } => describe_payment_file(client, file_id, &csv)?,
         Command::SetAccount(AccountArguments { iban, member, payee, qr, town, country, bic }) => {
             let cooperative = if qr { AccountHolder::CooperativeQr } else { AccountHolder::Cooperative };
             let holder = member.map(AccountHolder::Member).or(payee.map(AccountHolder::Host)).unwrap_or(cooperative);
@@ -144,17 +163,22 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::ImportAccounts { file } => {
             super::import::describe_import(client, &client.call(ImportBankAccounts(InputFile::read(&file)?))?)?
         }
-        Command::References => {
+        Command::References(csv) => {
             let members = client.call(ListPaymentInstructions)?;
             let rows =
                 members.iter().map(|(member_id, instructions)| vec![member_id.clone(), instructions.reference.clone()]);
-            Output::new(&members, Table { columns: &["member_id", "reference"], rows: rows.collect() }.format_text())
+            Output::new(
+                &members,
+                csv.emit_table(&Table { columns: &["member_id", "reference"], rows: rows.collect() })?,
+            )
         }
-        Command::Transfers => list_transfers(client)?,
+        Command::Transfers(csv) => list_transfers(client, &csv)?,
         Command::Pay { output, execution_date } => create_payment_file(client, &output, execution_date)?,
-        Command::Files(page) => {
-            let (files, currency) =
-                (client.call(ListPaymentFiles { page_index: page.get_page_index() })?, client.call(GetCurrency)?);
+        Command::Files(arguments) => {
+            let (files, currency) = (
+                client.call(ListPaymentFiles { page_index: arguments.page.get_page_index() })?,
+                client.call(GetCurrency)?,
+            );
             let format_row = |file: &PaymentFile| {
                 vec![
                     file.file_id.clone(),
@@ -167,7 +191,7 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
                 columns: &["file_id", "transfers", "total", "states"],
                 rows: files.rows.iter().map(format_row).collect(),
             };
-            Output::new(&files, page.format_page(&table, files.has_more))
+            Output::new(&files, arguments.emit_page(&table, files.has_more)?)
         }
         Command::ExportFile { file_id, output } => {
             write_payment_file(client, &file_id, &output)?;
@@ -204,7 +228,7 @@ fn describe_balance(client: &Client) -> anyhow::Result<Output> {
     Ok(Output::new(&balance, text))
 }
 
-fn describe_payment_file(client: &Client, file_id: String) -> anyhow::Result<Output> {
+fn describe_payment_file(client: &Client, file_id: String, csv: &CsvOption) -> anyhow::Result<Output> {
     let (transfers, currency) = (client.call(ListTransfers { order_id: file_id.clone() })?, client.call(GetCurrency)?);
     anyhow::ensure!(!transfers.is_empty(), "no payment file has file_id={file_id}");
     let format_row = |Transfer { end_to_end_id, name, iban, amount_minor, state, reason, .. }| {
@@ -213,13 +237,13 @@ fn describe_payment_file(client: &Client, file_id: String) -> anyhow::Result<Out
     };
     let (columns, rows) =
         (&["id", "payee", "iban", "amount", "state", "reason"], transfers.iter().cloned().map(format_row));
-    Ok(Output::new(&transfers, Table { columns, rows: rows.collect() }.format_text()))
+    Ok(Output::new(&transfers, csv.emit_table(&Table { columns, rows: rows.collect() })?))
 }
 
 fn describe_transactions(
     client: &Client,
     transactions: &Paged<BankTransactionRow>,
-    page: &PageArguments,
+    arguments: &TableArguments,
 ) -> anyhow::Result<Output> {
     let currency = client.call(GetCurrency)?;
     let format_row =
@@ -229,10 +253,10 @@ fn describe_transactions(
         };
     let columns = &["id", "amount", "payer", "reference", "text", "state", "member", "reason"];
     let table = Table { columns, rows: transactions.rows.iter().cloned().map(format_row).collect() };
-    Ok(Output::new(transactions, page.format_page(&table, transactions.has_more)))
+    Ok(Output::new(transactions, arguments.emit_page(&table, transactions.has_more)?))
 }
 
-fn list_transfers(client: &Client) -> anyhow::Result<Output> {
+fn list_transfers(client: &Client, csv: &CsvOption) -> anyhow::Result<Output> {
     let (transfers, currency) = (client.call(PlanTransfers)?, client.call(GetCurrency)?);
     let format_row = |transfer: &PlannedTransfer| {
         let PlannedTransfer { destination, account, amount_minor, text, .. } = transfer;
@@ -249,7 +273,7 @@ fn list_transfers(client: &Client) -> anyhow::Result<Output> {
         columns: &["payee", "iban", "amount", "text", "problem"],
         rows: transfers.iter().map(format_row).collect(),
     };
-    Ok(Output::new(&transfers, table.format_text()))
+    Ok(Output::new(&transfers, csv.emit_table(&table)?))
 }
 
 fn create_payment_file(client: &Client, output: &Path, execution_date: Option<Date>) -> anyhow::Result<Output> {

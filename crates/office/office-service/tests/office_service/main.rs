@@ -2,6 +2,7 @@ mod allowance_plan;
 mod balances;
 mod bank_histories;
 mod books;
+mod clerk_histories;
 mod cooperative;
 mod delivery;
 mod enrolment;

@@ -58,11 +58,11 @@ fn convert_to_date(day: i64) -> Date {
     date(2027, 1, 1) + day.days()
 }
 
-fn format_element(path: &str, text: impl ToString) -> String {
+pub fn format_element(path: &str, text: impl ToString) -> String {
     path.rsplit('/').fold(text.to_string(), |text, name| format!("<{name}>{text}</{name}>"))
 }
 
-fn format_amount(amount_minor: i64) -> String {
+pub fn format_amount(amount_minor: i64) -> String {
     let direction = format_element("CdtDbtInd", if amount_minor < 0 { "DBIT" } else { "CRDT" });
     format!("<Amt Ccy='CHF'>{}</Amt>{direction}", format_decimal(amount_minor.abs(), 2))
 }
