@@ -89,6 +89,11 @@ impl EchoRule {
         self.planned_set.count_members() - self.get_vote_threshold() + self.fault_count as usize + 1
     }
 
+    /// Returns the planned set with the stop threshold.
+    pub fn build_stop_set(&self) -> QuorumSet {
+        QuorumSet { threshold: self.get_stop_threshold() as u32, ..self.planned_set.clone() }
+    }
+
     /// Returns, per lane, the greatest length that `validator_count` validators reach.
     pub(crate) fn find_reached_lengths<const N: usize>(
         &self,

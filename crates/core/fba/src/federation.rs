@@ -271,6 +271,11 @@ impl Federation {
         })
     }
 
+    /// Returns the set that must have stopped a log before [`Self::find_stopped_value`] can bound it.
+    pub fn build_stop_set(&self) -> QuorumSet {
+        self.echo_rule.as_ref().map_or_else(|| QuorumSet::clone(&self.own_set), |rule| rule.build_stop_set())
+    }
+
     /// Returns the greatest value that is reached by so many nodes that one of them has honestly echoed or accepted
     /// whatever is ever decided.
     pub fn find_stopped_value(&self, get_value: impl Fn(NodeIndex) -> u32) -> u32 {

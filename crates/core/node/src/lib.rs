@@ -27,7 +27,7 @@ mod store;
 
 pub use consensus::{LastClaims, PlanStatus};
 pub use error::{NodeError, Unavailable};
-pub use monitor::{ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
+pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
 pub use node::{
     Contact, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox,
 };

@@ -224,6 +224,11 @@ impl ValidatorPlans {
         self.last_announcement_request
     }
 
+    /// Returns whether a log can wait for its first plan. Otherwise it begins under the founding set.
+    pub fn are_first_plans_deferred(&self) -> bool {
+        self.are_first_plans_deferred
+    }
+
     pub fn is_annulled(&self, valley: &str) -> bool {
         self.annulled_valleys.contains(valley)
     }

@@ -125,6 +125,7 @@ impl Command for PublishPlan {
         }
         let sets = sets.iter().map(|(&valley, set)| (valley, set)).collect();
         let plans = ValidatorSets::new(office).draft_plans(&sets, !plan.valley_sets.is_empty())?;
+        ValidatorPlanner::new(office).require_usable_plans(&plans)?;
         let changed_valleys = plans.iter().map(|plan| plan.valley.clone()).collect();
         if !context.is_dry_run {
             PlanPublisher::new(office).publish_plans(plans, context.time)?;

@@ -104,6 +104,7 @@ fn find_weakening_alarm(row: &ValleyValidators) -> Option<Alarm> {
         ("retired", &row.retired),
         ("retiring", &row.retiring),
         ("not installed", &row.unissued),
+        ("outdated release", &row.outdated),
         ("silent", &row.silent),
     ];
     let failures = groups.iter().flat_map(|(cause, names)| names.iter().map(move |name| format!("{name} ({cause})")));
@@ -112,6 +113,14 @@ fn find_weakening_alarm(row: &ValleyValidators) -> Option<Alarm> {
         kind: AlarmKind::ValidatorsWeakened,
         subject: row.valley.clone(),
         message,
+    })
+}
+
+fn list_replacement_alarms(row: &ValleyValidators) -> impl Iterator<Item = Alarm> {
+    row.unreplaceable.iter().map(|charger| Alarm {
+        kind: AlarmKind::ValidatorsWeakened,
+        subject: charger.clone(),
+        message: format!("The credit at {charger} cannot be replaced while so few validators of its log are running"),
     })
 }
 
@@ -167,6 +176,7 @@ impl<'a> AlarmMonitor<'a> {
         alarms.extend(self.list_finality(time).into_iter().filter_map(ValleyFinality::find_alarm));
         for row in ValidatorSets::new(self.office).list_validators() {
             alarms.extend(find_weakening_alarm(&row));
+            alarms.extend(list_replacement_alarms(&row));
             alarms.extend(find_tolerance_alarm(&row, PendingLogs::new(self.office).has_started_log(&row.valley)));
         }
         alarms

@@ -6,7 +6,7 @@ use cowbridge_node::Node;
 use cowbridge_protocol::{ChargerId, KeyChanges, KeyId, LedgerFormat, PrivateRecord, PublicRecord};
 use serde::{Deserialize, Serialize};
 
-use crate::{Office, OfficeError, PendingLogs};
+use crate::{NeededSets, Office, OfficeError, PendingLogs};
 
 /// Retirements and convictions wait until the last change is this old. Each change costs every phone a download.
 const BATCH_INTERVAL_MINUTES: u32 = 7 * 24 * 60;
@@ -30,8 +30,10 @@ impl LedgerKeyStatus {
     pub fn read(office: &Office) -> Option<Self> {
         let directory = office.node.get_replica().get_directory();
         let change = get_changes(&office.node).list_current_changes().max_by_key(|change| change.generation)?;
-        let waiting_chargers =
-            office.node.list_key_recipients(change.id).filter(|&it| !PendingLogs::new(office).is_unissued(it));
+        let waiting_chargers = office
+            .node
+            .list_key_recipients(change.id)
+            .filter(|&it| office.node.is_in_good_standing(it) && !PendingLogs::new(office).is_unissued(it));
         Some(Self {
             change_time: directory.get_roster().start_time + 60 * i64::from(change.minute),
             excluded_chargers: change.excluded_chargers.iter().map(|&it| directory.format_charger(it)).collect(),
@@ -78,14 +80,21 @@ impl<'a> LedgerKeyChanger<'a> {
         if is_due { self.sign_change(time) } else { Ok(false) }
     }
 
-    /// Changes the key if a retired or convicted charger holds it, at most once per batch interval.
+    /// Changes the key if a retired or convicted charger holds it, at most once per batch interval. A retired validator
+    /// keeps it while a log needs that validator.
     pub fn sign_batched_change(&mut self, time: i64) -> Result<bool, OfficeError> {
         let (changes, minute) = (get_changes(&self.office.node), self.count_minutes(time));
-        let is_due = changes.list_current_changes().all(|it| it.minute.abs_diff(minute) >= BATCH_INTERVAL_MINUTES)
-            && self
-                .collect_untrusted_chargers()
-                .into_iter()
-                .any(|charger| !changes.is_excluded(charger) && !PendingLogs::new(self.office).is_unissued(charger));
+        let mut holders = self.collect_untrusted_chargers();
+        holders.retain(|&charger| !changes.is_excluded(charger) && !PendingLogs::new(self.office).is_unissued(charger));
+        let is_recent = changes.list_current_changes().any(|it| it.minute.abs_diff(minute) < BATCH_INTERVAL_MINUTES);
+        if is_recent || holders.is_empty() {
+            return Ok(false);
+        }
+        let needed_validators = self.collect_needed_validators();
+        // Release 0.3.0 neither requests nor relays a key for a retired charger.
+        let format = self.office.node.get_replica().get_directory().get_active_format();
+        let is_due = !holders.is_subset(&needed_validators)
+            && (needed_validators.is_empty() || format > LedgerFormat::VERSION_3);
         if is_due { self.sign_change(time) } else { Ok(false) }
     }
 
@@ -119,12 +128,20 @@ impl<'a> LedgerKeyChanger<'a> {
         chargers.filter(|&charger| !node.is_in_good_standing(charger) || registry.is_stolen(charger)).collect()
     }
 
+    /// Returns the retired validators whose exclusion would leave a log without slack.
+    fn collect_needed_validators(&self) -> BTreeSet<ChargerId> {
+        let list_validators =
+            |status| Vec::from_iter(NeededSets::new(self.office, &status).list_needed_retired_validators());
+        self.office.node.list_plan_statuses().flat_map(list_validators).collect()
+    }
+
     fn sign_change(&mut self, time: i64) -> Result<bool, OfficeError> {
         let node = &self.office.node;
         if !node.get_replica().get_directory().can_write_format(LedgerFormat::VERSION_3) {
             return Ok(false);
         }
-        let (excluded_chargers, minute) = (self.collect_untrusted_chargers(), self.count_minutes(time));
+        let excluded_chargers = &self.collect_untrusted_chargers() - &self.collect_needed_validators();
+        let minute = self.count_minutes(time);
         let change = get_changes(node).draft_change(excluded_chargers, minute, &node.get_identity().secret_key);
         self.office.sign_public(&PublicRecord::ChangeLedgerKey(change), time).map(|_| true)
     }

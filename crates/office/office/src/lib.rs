@@ -59,7 +59,7 @@ pub use planning::{
     AutomaticPlan, ForcedStart, Installation, LogStarter, PlanReason, PlannerRoster, PlanningTask, Proposal,
     ValidatorPlanner,
 };
-use planning::{Partitions, PendingLogs};
+use planning::{NeededSets, Partitions, PendingLogs, Voters};
 pub use recovery::{Conflict, RecordRecovery, RecordStatus};
 pub use registry::{IssuedGrant, Member, Registry};
 pub use release_publisher::{ReleaseContents, ReleasePublisher};

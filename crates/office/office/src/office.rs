@@ -64,6 +64,7 @@ impl Office {
         // Release 0.3.0 took them from any visitor.
         guard.known.remove(FOUNDING_NUMBERS);
         node.set_guarded_data(guard.encode());
+        node.resume_finality_monitor(time);
         let (registry, books) = (Registry::new(node.get_replica().get_openings()), Books::default());
         let mut office = Self {
             node,

@@ -8,7 +8,10 @@ use cowbridge_protocol::{ChargerId, Closure, LedgerFormat, PublicRecord, RecordN
 use cowbridge_slices::REGIONAL_BYZANTINE_TOLERANCE;
 use serde::{Deserialize, Serialize};
 
-use crate::{Destinations, Fleet, LogStarter, Office, OfficeError, PendingLogs, RecordStatus};
+use crate::{
+    CreditPositions, Destinations, Fleet, LogStarter, NeededSets, Office, OfficeError, PendingLogs, RecordStatus,
+    Voters,
+};
 
 /// The validators of one valley's logs. All chargers are given by name.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -17,9 +20,10 @@ pub struct ValleyValidators {
     /// The record of the newest plan, or `None` for the configured set.
     pub plan: Option<RecordNumber>,
     pub validator_count: usize,
-    /// The validators that may fail without blocking the set.
+    /// The validators that may fail without blocking the set, or the replacement of credit under it.
     pub planned_slack: usize,
-    /// The same after the convicted, retired, silent and unissued ones. `None` if those block the set.
+    /// The same after those that are listed below, and the least of all plans that a log still needs. `None` if the
+    /// newest set is blocked.
     pub remaining_slack: Option<usize>,
     /// The Byzantine validators that the set was planned to tolerate.
     #[serde(rename = "tolerated_liars")]
@@ -35,6 +39,10 @@ pub struct ValleyValidators {
     pub silent: Vec<String>,
     pub retiring: Vec<String>,
     pub unissued: Vec<String>,
+    /// Those whose release cannot read the active format.
+    pub outdated: Vec<String>,
+    /// The convicted and retired chargers whose credit waits, because too few validators of their logs run.
+    pub unreplaceable: Vec<String>,
     /// Whether half of the slack is lost or about to be retired, or half of the tolerated Byzantine validators are convicted.
     pub needs_new_plan: bool,
     pub has_earlier_open_plan: bool,
@@ -103,6 +111,11 @@ impl<'a> ValidatorSets<'a> {
         EchoRule::with_full_tolerance(set).filter(|_| format >= LedgerFormat::VERSION_3)
     }
 
+    /// Returns the stop set that a plan of `set` would have.
+    pub(crate) fn draft_stop_set(self, set: QuorumSet) -> QuorumSet {
+        self.select_echo_rule(&set).map_or(set, |rule| rule.build_stop_set())
+    }
+
     /// Omits the valleys in which no charger has been issued.
     pub fn list_validators(self) -> Vec<ValleyValidators> {
         self.list_installed_valleys().into_iter().map(|status| self.describe_validators(status)).collect()
@@ -117,17 +130,15 @@ impl<'a> ValidatorSets<'a> {
     }
 
     /// See [`ValleyValidators::needs_new_plan`].
-    pub(crate) fn is_weakened(self, set: &QuorumSet, is_silent: &impl Fn(ChargerId) -> bool) -> bool {
+    pub(crate) fn is_weakened(self, status: &PlanStatus, is_silent: &impl Fn(ChargerId) -> bool) -> bool {
+        let set = &status.quorum_set;
         let planned_slack = set.count_blocking_nodes(&|_| false) - 1;
-        let is_lost = |id| {
-            is_silent(id)
-                || !Destinations::new(self.office).can_hold_credit(id)
-                || PendingLogs::new(self.office).is_unissued(id)
-        };
+        let is_lost = |id| is_silent(id) || !Voters::new(self.office).is_eligible(id);
         let convicted_count =
             set.collect_nodes().iter().filter(|id| self.office.node.get_evidence().contains_key(id)).count();
         let remaining_slack = set.count_blocking_nodes(&is_lost).checked_sub(1);
         remaining_slack.is_none_or(|slack| slack < planned_slack && 2 * slack <= planned_slack)
+            || !status.stop_set.is_satisfied_by(&|id| !is_lost(id))
             || 2 * convicted_count >= compute_byzantine_tolerance(set).max(1)
     }
 
@@ -139,6 +150,16 @@ impl<'a> ValidatorSets<'a> {
         counts.fold(founding_count, usize::max).min(REGIONAL_BYZANTINE_TOLERANCE)
     }
 
+    /// Returns whether an open account has credit at the stopped `log` that is neither replaced nor in doubt.
+    fn has_waiting_credit(self, log: ChargerId) -> bool {
+        let positions = CreditPositions::new(self.office);
+        positions.list_drivers_at(log).into_iter().any(|driver| {
+            let doubt_wh = self.office.books.doubts_wh.get(&(driver, log)).copied().unwrap_or(0);
+            !self.office.registry.members[&driver].is_closed
+                && positions.get_position(driver, log).sum_credit_wh() > doubt_wh
+        })
+    }
+
     fn describe_validators(self, status: PlanStatus) -> ValleyValidators {
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
@@ -146,10 +167,13 @@ impl<'a> ValidatorSets<'a> {
         let (convicted, retired): (Vec<_>, Vec<_>) =
             stopped.iter().partition(|id| self.office.node.get_evidence().contains_key(id));
         let silent = Vec::from_iter(usable.iter().copied().filter(|id| status.silent_validators.contains(id)));
-        let planned_slack = set.count_blocking_nodes(&|_| false) - 1;
-        let is_lost =
-            |id| stopped.contains(&id) || silent.contains(&id) || PendingLogs::new(self.office).is_unissued(id);
-        let remaining_slack = set.count_blocking_nodes(&is_lost).checked_sub(1);
+        let planned_slack =
+            set.count_blocking_nodes(&|_| false).min(status.stop_set.count_blocking_nodes(&|_| false)) - 1;
+        let needed_sets = NeededSets::new(self.office, &status);
+        let remaining_slack = needed_sets.find_remaining_slack();
+        let unreplaceable = Vec::from_iter(
+            needed_sets.list_unbounded_logs().iter().copied().filter(|&log| self.has_waiting_credit(log)),
+        );
         let byzantine_tolerance = compute_byzantine_tolerance(set);
         let list_names = |ids: &[ChargerId]| ids.iter().map(|&id| directory.format_charger(id)).collect();
         ValleyValidators {
@@ -157,7 +181,7 @@ impl<'a> ValidatorSets<'a> {
             has_reduced_tolerance: byzantine_tolerance < self.find_expected_tolerance(&status.valley).max(1),
             is_awaiting_first_plan: PendingLogs::new(self.office).is_awaiting_first_plan(&status),
             unstarted: list_names(&PendingLogs::new(self.office).list_inherited_logs(&status.valley)),
-            valley: status.valley,
+            valley: status.valley.clone(),
             plan: if let PlanId::Published(number) = status.plan { Some(number) } else { None },
             validator_count: usable.len() + stopped.len(),
             planned_slack,
@@ -171,7 +195,11 @@ impl<'a> ValidatorSets<'a> {
             unissued: list_names(&Vec::from_iter(
                 usable.iter().copied().filter(|&id| PendingLogs::new(self.office).is_unissued(id)),
             )),
-            needs_new_plan: self.is_weakened(set, &|id| silent.contains(&id)),
+            outdated: list_names(&Vec::from_iter(
+                usable.iter().copied().filter(|&id| Voters::new(self.office).is_outdated(id)),
+            )),
+            unreplaceable: list_names(&unreplaceable),
+            needs_new_plan: self.is_weakened(&status, &|id| silent.contains(&id)),
             has_earlier_open_plan: status.has_earlier_open_plan,
             unswitched: list_names(&status.unswitched_logs),
         }

@@ -4,9 +4,9 @@ use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_protocol::ChargerId;
 
 use super::Committee;
-use crate::Replica;
 use crate::evidence::EvidenceStore;
 use crate::replica::LANE_COUNT;
+use crate::{AbsentValidators, Replica};
 
 #[derive(Clone, Debug)]
 pub struct PlanStatus {
@@ -15,6 +15,8 @@ pub struct PlanStatus {
     pub plan: PlanId,
     /// This node's set under `plan`.
     pub quorum_set: QuorumSet,
+    /// See [`Federation::build_stop_set`](cowbridge_fba::Federation::build_stop_set).
+    pub stop_set: QuorumSet,
     pub has_echo_rule: bool,
     /// Whether the office has published a newer plan than `plan`.
     pub has_refused_plan: bool,
@@ -24,8 +26,9 @@ pub struct PlanStatus {
     /// Whether a quorum of `plan` claims to have accepted all that is final here, so that no node needs the earlier
     /// validators to catch up.
     pub is_handed_over: bool,
-    /// Those that have not backed entries which the office has held for a week. Empty at a charger.
+    /// The silent ones of `absent_validators` that are in `quorum_set`.
     pub silent_validators: Vec<ChargerId>,
+    pub absent_validators: AbsentValidators,
 }
 
 impl PlanStatus {
@@ -33,7 +36,7 @@ impl PlanStatus {
         committee: &Committee,
         replica: &Replica,
         evidence: &EvidenceStore,
-        silent_validators: Vec<ChargerId>,
+        absent_validators: AbsentValidators,
     ) -> Self {
         let (index, succession) = (committee.get_valley(), committee.get_succession());
         let (valley, plan) = (replica.get_directory().get_valleys().get_valley(index), succession.get_newest().plan);
@@ -58,12 +61,14 @@ impl PlanStatus {
             valley: valley.name.clone(),
             plan,
             quorum_set: quorum_set.clone(),
+            stop_set: federation.build_stop_set(),
             has_echo_rule: federation.get_echo_rule().is_some(),
             has_refused_plan: committee.get_validators().has_refused_plan(),
             has_earlier_open_plan,
             unswitched_logs: valley.logs.iter().copied().filter(is_unswitched).collect(),
             is_handed_over,
-            silent_validators,
+            silent_validators: quorum_set.collect_nodes().intersection(&absent_validators.silent).copied().collect(),
+            absent_validators,
         }
     }
 }

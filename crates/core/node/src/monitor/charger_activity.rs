@@ -21,7 +21,7 @@ pub struct ChargerActivity {
     log_length: u32,
     /// The greatest counter of its statements: minutes since the founding, by the charger's clock.
     pub statement_minute: Option<u32>,
-    /// When either last grew.
+    /// When either last grew by a signature that was recent.
     pub signature_time: i64,
     /// When another charger's signature first arrived more than four days after `signature_time`. So an office that
     /// hears nothing suspects nobody.
@@ -30,39 +30,55 @@ pub struct ChargerActivity {
     pub return_time: Option<i64>,
 }
 
-/// It has no row for a charger that has signed nothing.
+impl ChargerActivity {
+    /// Returns the row of a charger of which no recent signature is known at `time`.
+    fn new_overdue(time: i64) -> Self {
+        let (signature_time, overdue_time) = (time - MAX_SIGNATURE_GAP_S - 1, Some(time));
+        Self { log_length: 0, statement_minute: None, signature_time, overdue_time, return_time: None }
+    }
+
+    pub fn has_signed(&self) -> bool {
+        self.log_length > 0 || self.statement_minute.is_some()
+    }
+}
+
+/// A signature whose date was far from its arrival. Either it is old, or its charger's clock is wrong.
+#[derive(Clone, Copy)]
+struct MisdatedSignature {
+    arrival_time: i64,
+    delay_s: i64,
+}
+
+/// A charger that has signed nothing has a row only if the office may have missed its signatures.
 #[derive(Default, Deserialize, Serialize)]
-pub(super) struct ActivityTable(BTreeMap<ChargerId, ChargerActivity>);
+pub(super) struct ActivityTable {
+    rows: BTreeMap<ChargerId, ChargerActivity>,
+    /// Whether the table was out of date at the start, as after a restore. A first signature can then be of any age.
+    #[serde(skip)]
+    pub has_missed_signatures: bool,
+    #[serde(skip)]
+    misdated_signatures: BTreeMap<ChargerId, MisdatedSignature>,
+}
 
 impl ActivityTable {
+    /// If the table has missed signatures, takes each charger without a row for overdue.
+    pub fn add_missing_rows(&mut self, replica: &Replica, time: i64) {
+        for (id, _) in replica.get_directory().list_chargers().filter(|_| self.has_missed_signatures) {
+            self.rows.entry(id).or_insert(ChargerActivity::new_overdue(time));
+        }
+    }
+
     pub fn record_signatures(&mut self, replica: &Replica, statements: &StatementCache, time: i64) {
         let mut has_new_signature = false;
+        self.add_missing_rows(replica, time);
         for (id, _) in replica.get_directory().list_chargers() {
-            let previous = self.0.get(&id);
-            let old_position = previous.map_or((0, None), |activity| (activity.log_length, activity.statement_minute));
-            // A repair can shorten the log, and a restart drops the statements.
             let counter = statements.get_statement(id, Scope::Primary).map(|statement| statement.counter);
-            let (log_length, statement_minute) =
-                (old_position.0.max(replica.get_held_length(id)), old_position.1.max(counter));
-            if (log_length, statement_minute) != old_position {
-                let return_time = previous.and_then(|activity| match activity.overdue_time {
-                    Some(overdue_time) if time - overdue_time >= MIN_ABSENCE_S => Some(time),
-                    _ => activity.return_time,
-                });
-                let activity = ChargerActivity {
-                    log_length,
-                    statement_minute,
-                    signature_time: time,
-                    overdue_time: None,
-                    return_time,
-                };
-                self.0.insert(id, activity);
-                has_new_signature = true;
-            }
+            has_new_signature |= self.record_position(id, counter, replica, time);
         }
-        for activity in self.0.values_mut() {
+        for activity in self.rows.values_mut() {
             // The clock can be set back.
-            activity.signature_time = activity.signature_time.min(time);
+            let max_age_s = if activity.overdue_time.is_some() { MAX_SIGNATURE_GAP_S + 1 } else { 0 };
+            activity.signature_time = activity.signature_time.min(time - max_age_s);
             activity.return_time = activity.return_time.filter(|&return_time| return_time <= time);
             if has_new_signature {
                 let is_overdue = time - activity.signature_time > MAX_SIGNATURE_GAP_S;
@@ -71,7 +87,61 @@ impl ActivityTable {
         }
     }
 
+    /// Returns whether charger `id` has a new signature, recent or not. `counter` is that of its newest statement.
+    fn record_position(&mut self, id: ChargerId, counter: Option<u32>, replica: &Replica, time: i64) -> bool {
+        let (previous, log) = (self.rows.get(&id).copied(), replica.get_log(id));
+        let old_position = previous.map_or((0, None), |activity| (activity.log_length, activity.statement_minute));
+        let is_absent = previous.is_some_and(|activity| time - activity.signature_time > MAX_SIGNATURE_GAP_S);
+        // Only a checked entry has a date. A repair can shorten the log, and a restart drops the statements.
+        let length = if is_absent { log.get_checked() } else { log.get_held() };
+        let (log_length, statement_minute) = (old_position.0.max(length), old_position.1.max(counter));
+        if (log_length, statement_minute) == old_position {
+            return false;
+        }
+        let minutes = [
+            (log_length > old_position.0).then(|| log.get_state().get_minute()),
+            statement_minute.filter(|_| statement_minute > old_position.1),
+        ];
+        let start_time = replica.get_directory().get_roster().start_time;
+        let delays_s = minutes.into_iter().flatten().map(|minute| time - start_time - 60 * i64::from(minute));
+        let delay_s = delays_s.min_by_key(|delay_s| delay_s.abs()).unwrap_or_default();
+        let activity = match previous {
+            Some(activity) if is_absent && !self.confirm_return(id, delay_s, time) => {
+                ChargerActivity { log_length, statement_minute, ..activity }
+            }
+            _ => {
+                let return_time = previous.filter(ChargerActivity::has_signed).and_then(|it| match it.overdue_time {
+                    Some(overdue_time) if time - overdue_time >= MIN_ABSENCE_S => Some(time),
+                    _ => it.return_time,
+                });
+                ChargerActivity { log_length, statement_minute, signature_time: time, overdue_time: None, return_time }
+            }
+        };
+        self.rows.insert(id, activity);
+        true
+    }
+
+    /// Returns whether a signature that arrives `delay_s` after its date shows that the absent charger `id` runs. A late
+    /// phone and a restored office's download bring old signatures too. Under a wrong clock further ones keep arriving,
+    /// and their delay does not fall, as it does in a download.
+    fn confirm_return(&mut self, id: ChargerId, delay_s: i64, time: i64) -> bool {
+        if delay_s.abs() <= MAX_SIGNATURE_GAP_S {
+            self.misdated_signatures.remove(&id);
+            return true;
+        }
+        let signature = MisdatedSignature { arrival_time: time, delay_s };
+        let first = self.misdated_signatures.entry(id).or_insert(signature);
+        if delay_s < first.delay_s - MAX_SIGNATURE_GAP_S || time < first.arrival_time {
+            *first = signature;
+        }
+        time - first.arrival_time > MAX_SIGNATURE_GAP_S
+    }
+
+    pub fn find_last_signature_time(&self) -> Option<i64> {
+        self.rows.values().filter(|activity| activity.has_signed()).map(|activity| activity.signature_time).max()
+    }
+
     pub fn get_rows(&self) -> &BTreeMap<ChargerId, ChargerActivity> {
-        &self.0
+        &self.rows
     }
 }

@@ -7,7 +7,7 @@ mod charger_activity;
 mod pending_entries;
 mod validator_lags;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{ChargerId, Side};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
@@ -45,6 +45,15 @@ pub struct PendingEntry {
     pub awaited_validators: Vec<ChargerId>,
 }
 
+/// The validators of one valley, under any plan that is in use, whose votes the office lacks. Empty at a charger.
+#[derive(Clone, Debug, Default)]
+pub struct AbsentValidators {
+    /// They have not backed entries which the office has held for a week of traffic.
+    pub silent: BTreeSet<ChargerId>,
+    /// They owe a vote and their signatures are overdue, or the office has yet to learn anything about validators.
+    pub unconfirmed: BTreeSet<ChargerId>,
+}
+
 #[derive(Default, Deserialize, Serialize)]
 pub(crate) struct FinalityMonitor {
     pending_entries: PendingEntries,
@@ -71,16 +80,24 @@ fn get_greatest_claims(
 /// Returns the validators for which the first entry of `log` that is not final waits.
 fn list_awaited_validators(committee: &Committee, replica: &Replica, log: ChargerId) -> Vec<ChargerId> {
     let (succession, final_plan) = (committee.get_succession(), replica.get_final_plan(log));
-    let deciding_plan = succession.list_plans().iter().find(|plan| plan.is_open && plan.plan >= final_plan);
-    let set = deciding_plan.unwrap_or(succession.get_newest()).federation.get_own_set();
     let index = committee.get_log_index(log, replica.get_directory().get_valleys());
-    let has_reached = |validator, phase: usize| {
-        get_greatest_claims(committee, validator, &PHASES[phase..], index / LANE_COUNT, replica)[index % LANE_COUNT]
+    let has_reached = |validator, side| {
+        let sides = &PHASES[PHASES.iter().position(|&other| other == side).unwrap_or_default()..];
+        get_greatest_claims(committee, validator, sides, index / LANE_COUNT, replica)[index % LANE_COUNT]
             > replica.get_final_length(log)
     };
-    let phase = (0..PHASES.len()).find(|&phase| !set.is_satisfied_by(&|validator| has_reached(validator, phase)));
-    let phase = phase.unwrap_or(PHASES.len() - 1);
-    set.collect_nodes().into_iter().filter(|&validator| !has_reached(validator, phase)).collect()
+    // A closed plan votes, and each later plan that has closed it ratifies. The first open plan then accepts.
+    let (closed_plans, open_plans) = succession.split_plans();
+    let open_plan = open_plans.iter().find(|plan| plan.plan >= final_plan).unwrap_or(succession.get_newest());
+    let voting_plan = succession.find_plan(final_plan).unwrap_or(open_plan);
+    let ratifiers = closed_plans.iter().filter(|plan| plan.is_ratifier && plan.plan > final_plan).chain([open_plan]);
+    let mut steps = [(voting_plan, Side::Echoed), (voting_plan, voting_plan.federation.get_vote_side())]
+        .into_iter()
+        .chain(ratifiers.filter(|_| !voting_plan.is_open).map(|plan| (plan, Side::Ratified)));
+    let (plan, side) = steps
+        .find(|&(plan, side)| !plan.federation.get_own_set().is_satisfied_by(&|id| has_reached(id, side)))
+        .unwrap_or((open_plan, Side::Accepted));
+    plan.federation.get_own_set().collect_nodes().into_iter().filter(|&id| !has_reached(id, side)).collect()
 }
 
 impl FinalityMonitor {
@@ -92,10 +109,20 @@ impl FinalityMonitor {
         }
     }
 
+    /// `time` is that of the start.
+    pub fn resume(&mut self, replica: &Replica, time: i64) {
+        let last_time = self.get_last_contact_time().unwrap_or(replica.get_directory().get_roster().start_time);
+        self.activities.has_missed_signatures = (time - last_time).abs() > MAX_SIGNATURE_GAP_S;
+        self.activities.add_missing_rows(replica, time);
+    }
+
     pub fn record_contact(&mut self, consensus: &Consensus, replica: &Replica, evidence: &EvidenceStore, time: i64) {
         self.pending_entries.record_arrivals(replica, time);
-        self.lags.record_contact(consensus.list_committees(), replica, evidence, time);
+        if let Some(signature_time) = self.activities.find_last_signature_time() {
+            self.lags.skip_idle_time(signature_time, time);
+        }
         self.activities.record_signatures(replica, consensus.get_statements(), time);
+        self.lags.record_contact(consensus.list_committees(), replica, evidence, &self.activities, time);
         self.has_unsaved_contact = true;
     }
 
@@ -119,8 +146,19 @@ impl FinalityMonitor {
         self.activities.get_rows()
     }
 
-    pub fn list_silent_validators(&self, committee: &Committee, replica: &Replica) -> Vec<ChargerId> {
-        self.lags.list_silent_validators(committee, replica)
+    pub fn find_absent_validators(&self, committee: &Committee, replica: &Replica) -> AbsentValidators {
+        let is_overdue =
+            |id: &ChargerId| self.activities.get_rows().get(id).is_some_and(|it| it.overdue_time.is_some());
+        let unconfirmed = match self.lags.list_lagging_validators(committee, replica) {
+            Some(validators) => validators.into_iter().filter(is_overdue).collect(),
+            None if self.activities.has_missed_signatures
+                && replica.list_log_ids().any(|log| replica.get_held_length(log) > 0) =>
+            {
+                committee.list_members().map(|(id, _)| id).collect()
+            }
+            None => BTreeSet::new(),
+        };
+        AbsentValidators { silent: self.lags.collect_silent_validators(committee, replica), unconfirmed }
     }
 
     pub fn get_status(&self, committee: &Committee, replica: &Replica, evidence: &EvidenceStore) -> FinalityStatus {

@@ -1,11 +1,13 @@
 //! For how long each validator has failed to back entries that it could back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use cowbridge_fba::PlanFederation;
 use cowbridge_protocol::{ChargerId, Side};
 use serde::{Deserialize, Serialize};
 
-use super::get_greatest_claims;
+use super::charger_activity::ActivityTable;
+use super::{MAX_SIGNATURE_GAP_S, get_greatest_claims};
 use crate::Replica;
 use crate::consensus::Committee;
 use crate::evidence::EvidenceStore;
@@ -17,6 +19,7 @@ const SILENCE_S: i64 = 7 * 86_400;
 const CONFIRMING_CONTACT_COUNT: usize = 3;
 
 /// At `start_time` the valley had `target_count` entries to back, and the validator has not backed as many since.
+/// A period without traffic postpones `start_time`.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 struct Lag {
     target_count: u64,
@@ -25,7 +28,7 @@ struct Lag {
 
 #[derive(Default, Deserialize, Serialize)]
 pub(super) struct ValidatorLags {
-    /// By valley name, for the validators of its newest plan that lag.
+    /// By valley name, for the validators that lag, of any plan that is in use.
     lags: BTreeMap<String, BTreeMap<ChargerId, Lag>>,
     /// The latest, oldest first.
     contact_times: VecDeque<i64>,
@@ -51,8 +54,28 @@ fn list_backable_lengths(committee: &Committee, replica: &Replica, evidence: &Ev
     lengths.map(get_backable_length).collect()
 }
 
+fn collect_validators(plans: &[PlanFederation]) -> BTreeSet<ChargerId> {
+    plans.iter().flat_map(|plan| plan.federation.get_own_set().collect_nodes()).collect()
+}
+
 impl ValidatorLags {
-    pub fn record_contact(&mut self, committees: &[Committee], replica: &Replica, evidence: &EvidenceStore, time: i64) {
+    /// Stops all lags for as much of the period before `time` as is over four days after `last_signature_time`. While
+    /// no phone visits any charger, a validator cannot vote.
+    pub fn skip_idle_time(&mut self, last_signature_time: i64, time: i64) {
+        let Some(last_contact_time) = self.get_last_contact_time() else { return };
+        let idle_s = (time - last_contact_time.max(last_signature_time + MAX_SIGNATURE_GAP_S)).max(0);
+        let start_times = self.lags.values_mut().flat_map(BTreeMap::values_mut).map(|lag| &mut lag.start_time);
+        start_times.chain(&mut self.contact_times).for_each(|earlier_time| *earlier_time += idle_s);
+    }
+
+    pub fn record_contact(
+        &mut self,
+        committees: &[Committee],
+        replica: &Replica,
+        evidence: &EvidenceStore,
+        activities: &ActivityTable,
+        time: i64,
+    ) {
         self.contact_times.push_back(time);
         self.contact_times.drain(..self.contact_times.len().saturating_sub(CONFIRMING_CONTACT_COUNT));
         for committee in committees {
@@ -78,7 +101,14 @@ impl ValidatorLags {
                 };
                 (backed_count < target_count).then_some((validator, lag))
             };
-            *lags = committee.get_federation().get_own_set().collect_nodes().into_iter().filter_map(find_lag).collect();
+            let (closed_plans, open_plans) = committee.get_succession().split_plans();
+            let open_validators = collect_validators(open_plans);
+            // The validators of a closed plan owe no statement. One that lagged at the closure does so until it signs.
+            let is_unheard = |id: &ChargerId| activities.get_rows().get(id).is_none_or(|it| it.signature_time < time);
+            let former_validators = &collect_validators(closed_plans) - &open_validators;
+            let kept_lags =
+                former_validators.into_iter().filter(is_unheard).filter_map(|id| Some((id, *lags.get(&id)?)));
+            *lags = open_validators.into_iter().filter_map(find_lag).chain(kept_lags).collect();
         }
     }
 
@@ -86,19 +116,25 @@ impl ValidatorLags {
         self.contact_times.back().copied()
     }
 
-    /// Judges as of the latest contacts: the time without any says nothing about validators.
-    pub fn list_silent_validators(&self, committee: &Committee, replica: &Replica) -> Vec<ChargerId> {
-        let valley = replica.get_directory().get_valleys().get_valley(committee.get_valley());
-        let (set, lags) = (committee.get_federation().get_own_set(), self.lags.get(&valley.name));
-        let list_overdue = |time: Option<&i64>| {
-            let is_overdue = |validator: &ChargerId| {
-                let lag = lags.and_then(|lags| lags.get(validator));
-                lag.zip(time).is_some_and(|(lag, time)| time - lag.start_time > SILENCE_S)
-            };
-            Vec::from_iter(set.collect_nodes().into_iter().filter(is_overdue))
+    /// Lists the validators of any plan of `committee` that lag, or `None` before the first contact.
+    pub fn list_lagging_validators(&self, committee: &Committee, replica: &Replica) -> Option<Vec<ChargerId>> {
+        self.find_lags(committee, replica).map(|lags| lags.keys().copied().collect())
+    }
+
+    fn find_lags(&self, committee: &Committee, replica: &Replica) -> Option<&BTreeMap<ChargerId, Lag>> {
+        self.lags.get(&replica.get_directory().get_valleys().get_valley(committee.get_valley()).name)
+    }
+
+    /// Covers every plan of `committee`. It judges as of the latest contacts: the time without any says nothing about
+    /// validators.
+    pub fn collect_silent_validators(&self, committee: &Committee, replica: &Replica) -> BTreeSet<ChargerId> {
+        let collect_overdue = |time: Option<&i64>| {
+            let lags = self.find_lags(committee, replica).into_iter().flatten();
+            let overdue = lags.filter(|(_, lag)| time.is_some_and(|time| time - lag.start_time > SILENCE_S));
+            BTreeSet::from_iter(overdue.map(|(&validator, _)| validator))
         };
-        let overdue = list_overdue(self.contact_times.back());
+        let (set, overdue) = (committee.get_federation().get_own_set(), collect_overdue(self.contact_times.back()));
         let has_quorum = set.is_satisfied_by(&|validator| !overdue.contains(&validator));
-        if has_quorum { overdue } else { list_overdue(self.contact_times.front()) }
+        if has_quorum { overdue } else { collect_overdue(self.contact_times.front()) }
     }
 }

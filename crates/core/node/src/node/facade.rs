@@ -89,8 +89,8 @@ impl Node {
 
     pub fn list_plan_statuses(&self) -> impl Iterator<Item = PlanStatus> {
         self.consensus.list_committees().iter().map(|committee| {
-            let silent_validators = self.monitor.list_silent_validators(committee, &self.replica);
-            PlanStatus::new(committee, &self.replica, &self.evidence, silent_validators)
+            let absent_validators = self.monitor.find_absent_validators(committee, &self.replica);
+            PlanStatus::new(committee, &self.replica, &self.evidence, absent_validators)
         })
     }
 
@@ -105,7 +105,12 @@ impl Node {
         self.monitor.get_last_contact_time()
     }
 
-    /// Has a row for each charger whose signature the office held at a contact. Empty at a charger.
+    /// For the office, at its start at `time`: notes whether it may have missed signatures since its last contact.
+    pub fn resume_finality_monitor(&mut self, time: i64) {
+        self.monitor.resume(&self.replica, time);
+    }
+
+    /// Has a row for each charger whose signature the office held at a contact, or may have missed. Empty at a charger.
     pub fn get_charger_activities(&self) -> &BTreeMap<ChargerId, ChargerActivity> {
         self.monitor.get_charger_activities()
     }

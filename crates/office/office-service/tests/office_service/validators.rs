@@ -226,8 +226,10 @@ fn silent_validators_are_replaced_beyond_the_founding_slack() {
     assert_eq!(finalize_sale(&mut cooperative, ALL_CHARGERS), []);
     assert_eq!(get_validators(&cooperative).planned_slack, 2);
     for running_count in (2..CHARGER_COUNT).rev() {
-        assert_eq!(finalize_sale(&mut cooperative, 0..running_count), [], "a short silence changes nothing");
-        cooperative.advance_time(8 * DAY_S);
+        for _ in 0..2 {
+            assert_eq!(finalize_sale(&mut cooperative, 0..running_count), [], "a short silence changes nothing");
+            cooperative.advance_time(4 * DAY_S);
+        }
         finalize_sale(&mut cooperative, 0..running_count);
         let row = get_validators(&cooperative);
         assert_eq!((row.needs_new_plan, row.has_reduced_tolerance), (false, running_count < 4), "{row:?}");
@@ -249,7 +251,9 @@ fn validators_change_before_a_retirement_that_they_cannot_spare() {
     let first_report = cooperative.call(RunDuties);
     assert!(first_report.retired_chargers.is_empty());
     assert_eq!(list_reasons(&[first_report]), [PlanReason::LostSlack]);
-    assert!(run_rounds(&mut cooperative, 0..4).iter().any(|report| report.retired_chargers == ["C3"]));
+    let reports = run_rounds(&mut cooperative, 0..4);
+    assert!(reports.iter().all(|report| report.retired_chargers.is_empty()), "the logs of C4 and C5 need C3");
+    assert!(run_rounds(&mut cooperative, ALL_CHARGERS).iter().any(|report| report.retired_chargers == ["C3"]));
     assert_eq!(finalize_sale(&mut cooperative, 0..3), []);
 }
 
@@ -326,5 +330,31 @@ fn without_automatic_plans_the_treasurer_drops_a_convicted_validator() {
     cooperative.spread_updates();
     for row in cooperative.call(ListValidators) {
         assert!(row.plan.is_some() && row.convicted.is_empty() && !row.has_earlier_open_plan, "{row:?}");
+    }
+}
+
+#[test]
+fn manual_plan_is_refused_if_its_validators_cannot_decide() {
+    for (cause, expected_text) in [
+        (None, "C4 (not installed), C5 (not installed)"),
+        (Some(RetirementCause::Stolen), "C4 (stolen), C5 (stolen)"),
+        (Some(RetirementCause::Destroyed), "C4 (retiring), C5 (retiring)"),
+    ] {
+        let installed_count = if cause.is_some() { CHARGER_COUNT } else { 4 };
+        let mut cooperative = create_cooperative(installed_count);
+        finalize_sale(&mut cooperative, 0..installed_count);
+        for (charger, cause) in ["C4", "C5"].into_iter().filter_map(|name| Some((name.into(), cause?))) {
+            cooperative.call(ScheduleRetirement { charger, cause, grace_days: 30 });
+        }
+        let build_request = |validators: [&str; 4]| {
+            let path = cooperative.get_path("plan.json");
+            let plan = serde_json::json!({ "V": { "threshold": 3, "validators": validators, "innerQuorumSets": [] } });
+            fs::write(&path, plan.to_string()).unwrap();
+            PublishPlan { slices: Some(path), ..PublishPlan::default() }
+        };
+        cooperative.assert_refusal(build_request(["C0", "C1", "C4", "C5"]), expected_text);
+        cooperative.call(build_request(["C0", "C1", "C2", "C3"]));
+        assert_eq!(get_validators(&cooperative).validator_count, 4);
+        finalize_sale(&mut cooperative, 0..4);
     }
 }

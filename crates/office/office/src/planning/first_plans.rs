@@ -14,7 +14,7 @@ use super::liveness::has_signed;
 use crate::guard::DirectoryId;
 use crate::{
     ChargerLifecycle, Fleet, Office, OfficeError, Partitions, PlanPublisher, RecordStatus, ValidatorPlanner,
-    ValidatorSets,
+    ValidatorSets, Voters,
 };
 
 /// What [`crate::LogStarter::force_start`] has done.
@@ -78,6 +78,22 @@ impl<'a> PendingLogs<'a> {
             .any(|log| !self.is_pending(log) && self.office.node.is_in_good_standing(log))
     }
 
+    /// Returns whether the newest plan has no quorum among the validators that may vote again. A retiring one that
+    /// `is_silent` does not.
+    fn is_set_lost(self, status: &PlanStatus, is_silent: impl Fn(ChargerId) -> bool) -> bool {
+        let voters = Voters::new(self.office);
+        !status.quorum_set.is_satisfied_by(&|id| {
+            self.office.node.is_in_good_standing(id)
+                && (self.is_unissued(id) || voters.is_eligible(id) || voters.can_vote(id) && !is_silent(id))
+        })
+    }
+
+    /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost.
+    pub fn needs_other_plan(self, status: &PlanStatus) -> bool {
+        self.list_pending_logs().any(|(log, valley)| valley == status.valley && self.may_start_log(log))
+            && self.is_set_lost(status, |id| status.silent_validators.contains(&id))
+    }
+
     /// Returns whether the founding set of the valley is annulled or cannot be running, and it has no other.
     pub fn is_awaiting_first_plan(self, status: &PlanStatus) -> bool {
         if status.plan != PlanId::Founding {
@@ -131,6 +147,7 @@ impl<'a> LogStarter<'a> {
 
     /// Returns the plan under which a log of `valley` can start now. Only its validators can ever hand the log over, so
     /// a copy of the published plan with the most slack takes the place of a valley's own plan that is unfit.
+    /// If all are blocked, the log waits.
     pub(crate) fn choose_first_plan(&mut self, valley: &str, time: i64) -> Result<Option<PlanId>, OfficeError> {
         let statuses = Vec::from_iter(self.office.node.list_plan_statuses());
         let is_annulled = self.office.node.get_replica().get_directory().get_plans().is_annulled(valley);
@@ -147,9 +164,17 @@ impl<'a> LogStarter<'a> {
         let candidates = ValidatorPlanner::new(self.office).collect_candidates(&liveness);
         let count_blockers =
             |status: &PlanStatus| status.quorum_set.count_blocking_nodes(&|id| !candidates.contains(&id));
-        let is_blocked =
-            |status: &PlanStatus| !status.quorum_set.is_satisfied_by(&|id| self.office.node.is_in_good_standing(id));
-        let published = statuses.iter().filter(|status| status.plan != PlanId::Founding && !is_blocked(status));
+        let pending_logs = PendingLogs::new(self.office);
+        let is_blocked = |status: &PlanStatus| {
+            let has_failed = |id| !self.office.node.is_in_good_standing(id) || liveness.is_lost(id, status);
+            pending_logs.is_set_lost(status, |_| false)
+                || !status.quorum_set.is_satisfied_by(&|id| !has_failed(id) || pending_logs.is_unissued(id))
+        };
+        let is_usable = |status: &PlanStatus| {
+            let can_decide = |id| Voters::new(self.office).is_eligible(id) && !liveness.is_lost(id, status);
+            status.quorum_set.is_satisfied_by(&can_decide)
+        };
+        let published = statuses.iter().filter(|status| status.plan != PlanId::Founding && is_usable(status));
         // Nothing keeps the plan of a valley fit before its first charger is issued.
         let may_be_outdated =
             self.office.get_validator_policy().is_automatic && !PendingLogs::new(self.office).has_started_log(valley);
@@ -158,7 +183,10 @@ impl<'a> LogStarter<'a> {
                 is_blocked(own) || may_be_outdated && count_blockers(source) >= (2 * count_blockers(own)).max(1)
             })
         });
-        let Some(source) = source else { return Ok(own_status.map(|status| status.plan)) };
+        let Some(source) = source else {
+            let can_wait = self.office.node.get_replica().get_directory().get_plans().are_first_plans_deferred();
+            return Ok(own_status.filter(|own| !(can_wait && is_blocked(own))).map(|status| status.plan));
+        };
         let plan = ValidatorSets::new(self.office).draft_plan(valley, &source.quorum_set, false)?;
         Ok(Some(PlanId::Published(PlanPublisher::new(self.office).sign_plan(plan, time)?)))
     }

@@ -77,7 +77,7 @@ impl LivenessMonitor {
 
         let (mut running, mut failed) = (BTreeSet::new(), BTreeSet::new());
         for (id, _) in directory.list_chargers() {
-            // Until the first contact after an upgrade or a restore, no charger has an activity.
+            // A first signature has no row until the next commit. One that may be old has an overdue row from the start.
             let is_heard = activities.get(&id).map_or_else(|| has_signed(node, id), |it| it.overdue_time.is_none());
             if silent.contains(&id) || !node.is_in_good_standing(id) {
                 failed.insert(id);
@@ -108,8 +108,9 @@ impl LivenessMonitor {
     }
 }
 
-/// Returns whether the office holds an entry or a statement of `charger`.
+/// Returns whether the office has held an entry or a statement of `charger`.
 pub(crate) fn has_signed(node: &Node, charger: ChargerId) -> bool {
     node.get_replica().get_held_length(charger) > 0
         || node.get_statements().get_statement(charger, Scope::Primary).is_some()
+        || node.get_charger_activities().get(&charger).is_some_and(ChargerActivity::has_signed)
 }

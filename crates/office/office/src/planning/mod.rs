@@ -5,6 +5,7 @@
 
 mod first_plans;
 mod liveness;
+mod needed_sets;
 mod partitions;
 mod roster;
 mod task;
@@ -13,7 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
-use cowbridge_protocol::{ChargerId, PrivateRecord, RecordNumber, Statement, ValidatorPlan, ValidatorPolicy};
+use cowbridge_protocol::{
+    ChargerId, LedgerFormat, PrivateRecord, RecordNumber, Scope, Statement, ValidatorPlan, ValidatorPolicy,
+};
 use cowbridge_scenario::DAY_S;
 use cowbridge_slices::DEFAULT_VALLEY_TOLERANCE;
 use serde::{Deserialize, Serialize};
@@ -22,12 +25,13 @@ pub(crate) use self::first_plans::PendingLogs;
 pub use self::first_plans::{ForcedStart, LogStarter};
 pub(crate) use self::liveness::has_signed;
 use self::liveness::{Liveness, LivenessMonitor};
+pub(crate) use self::needed_sets::{NeededSets, Voters};
 pub(crate) use self::partitions::Partitions;
 use self::partitions::has_representative_sessions;
 pub use self::roster::PlannerRoster;
 use self::task::ValleyState;
 pub use self::task::{PlanReason, PlanningTask, Proposal};
-use crate::{Destinations, Office, OfficeError, PlanPublisher, ValidatorSets};
+use crate::{Destinations, Fleet, Office, OfficeError, PlanPublisher, ValidatorSets};
 
 /// A first plan waits this long for two thirds of the issued chargers to be heard of.
 const FIRST_PLAN_TIMEOUT_S: i64 = 2 * DAY_S;
@@ -101,8 +105,9 @@ impl<'a> ValidatorPlanner<'a> {
     }
 
     /// A charger whose set does not contain the office's stalls at a switch. So the office changes nothing by itself
-    /// while more signers declare such a set than Byzantine nodes can be.
-    fn can_plan_automatically(&self) -> bool {
+    /// while more signers declare such a set than Byzantine nodes can be. A restart drops the statements, so each of the
+    /// `running_validators` counts as such a signer until its statement is back.
+    fn can_plan_automatically(&self, running_validators: &BTreeSet<ChargerId>) -> bool {
         let (directory, policy) = (self.office.node.get_replica().get_directory(), self.office.node.get_policy());
         let follows_plans = |statement: &Statement| {
             let section = statement.list_sections().next()?;
@@ -112,8 +117,11 @@ impl<'a> ValidatorPlanner<'a> {
             Some(section.decode_quorum_set().ok()?.replace_sets(&is_office_set, office_set).is_some())
         };
         self.office.get_validator_policy().is_automatic && {
-            let statements = self.office.node.get_statements().list_statements();
-            let verdicts = Vec::from_iter(statements.filter_map(|statement| follows_plans(statement)));
+            let find_verdict = |(id, _)| match self.office.node.get_statements().get_statement(id, Scope::Primary) {
+                Some(statement) => follows_plans(statement),
+                None => running_validators.contains(&id).then_some(false),
+            };
+            let verdicts = Vec::from_iter(directory.list_chargers().filter_map(find_verdict));
             3 * verdicts.iter().filter(|follows| !**follows).count() <= verdicts.len()
         }
     }
@@ -126,12 +134,19 @@ impl<'a> ValidatorPlanner<'a> {
     }
 
     fn collect_candidates(&self, liveness: &Liveness) -> BTreeSet<ChargerId> {
-        // A restore can lose the retirement notice of a stolen charger.
-        let is_retiring = |id| self.office.books.retiring_chargers.contains(&id) || self.office.registry.is_stolen(id);
-        liveness.running.iter().copied().filter(|&id| !is_retiring(id)).collect()
+        let replica = self.office.node.get_replica();
+        // Release 0.1.0 puts no report into its entries. Later ones omit it only from an entry that selects a key.
+        let is_unreported = |id| {
+            replica.get_directory().get_active_format() > LedgerFormat::BASE
+                && replica.get_checked_state(id).is_some_and(|state| state.get_length() > 0)
+                && replica.get_selected_key(id).is_none()
+                && Fleet::new(self.office).find_charger_report(id).is_none()
+        };
+        let candidates = liveness.running.iter().copied();
+        candidates.filter(|&id| Voters::new(self.office).is_eligible(id) && !is_unreported(id)).collect()
     }
 
-    /// Returns the roster, in which only running chargers without a retirement notice are candidates.
+    /// Returns the roster, in which only running chargers that can vote and have no retirement notice are candidates.
     pub fn build_planner_roster(&mut self) -> PlannerRoster {
         let liveness = self.assess_chargers(&ValidatorSets::new(self.office).list_installed_valleys());
         PlannerRoster::new(self.office.node.get_replica().get_directory(), self.collect_candidates(&liveness))
@@ -144,6 +159,8 @@ impl<'a> ValidatorPlanner<'a> {
         let liveness = self.assess_chargers(&statuses);
         self.office.planning.weakening_times =
             Partitions::new(self.office).list_weakening_times(&statuses, &liveness, time);
+        let started = statuses.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status));
+        let validators = BTreeSet::from_iter(started.flat_map(|status| status.quorum_set.collect_nodes()));
         let valleys = statuses.into_iter().filter_map(|status| self.describe_valley(status, &liveness, time));
         let inputs = (self.collect_candidates(&liveness), Vec::from_iter(valleys));
         let is_change = std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs;
@@ -152,7 +169,7 @@ impl<'a> ValidatorPlanner<'a> {
         if !(is_change || is_review) || candidates.is_empty() || valleys.is_empty() {
             return None;
         }
-        if !self.can_plan_automatically() {
+        if !self.can_plan_automatically(&(&validators & &liveness.running)) {
             self.office.planning.last_inputs = Default::default();
             return None;
         }
@@ -177,7 +194,8 @@ impl<'a> ValidatorPlanner<'a> {
             let (running_count, issued_count) = count_running_and_issued(valley);
             3 * running_count > 2 * issued_count
         };
-        let urgent_reason = if PendingLogs::new(self.office).is_awaiting_first_plan(&status) {
+        let pending_logs = PendingLogs::new(self.office);
+        let urgent_reason = if pending_logs.is_awaiting_first_plan(&status) || pending_logs.needs_other_plan(&status) {
             let waiting_time_s = time - self.estimate_request_time(plans.find_announcement_request()?);
             let (running_count, issued_count) = count_running_and_issued(None);
             let is_minority = 3 * running_count < issued_count && !plans.is_annulled(&status.valley);
@@ -254,7 +272,7 @@ impl<'a> ValidatorPlanner<'a> {
         let current_plans = BTreeMap::from_iter(self.office.node.list_plan_statuses().map(|it| (it.valley, it.plan)));
         sets.retain(|set| {
             current_plans.get(&set.valley) == Some(&set.replaced_plan)
-                && set.quorum_set.validators.iter().all(|&id| Destinations::new(self.office).can_hold_credit(id))
+                && set.quorum_set.validators.iter().all(|&id| Voters::new(self.office).is_eligible(id))
                 && self.office.node.get_policy().plan_consent.allows_plan(&set.quorum_set)
         });
         let plans = sets
@@ -265,32 +283,49 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(sets.into_iter().map(|set| AutomaticPlan { valley: set.valley, reason: set.reason }).collect())
     }
 
-    /// Lists the valleys in which a running charger's log would be blocked without `charger` and the other retiring
-    /// ones, and is not blocked with them.
-    pub fn list_dependent_valleys(&mut self, charger: ChargerId) -> Vec<String> {
-        let Liveness { failed, .. } = self.assess_chargers(&ValidatorSets::new(self.office).list_installed_valleys());
-        let (replica, directory) = (self.office.node.get_replica(), self.office.node.get_replica().get_directory());
-        let is_available = |id| !failed.contains(&id) && !PendingLogs::new(self.office).is_unissued(id);
-        let is_remaining = |id| id != charger && is_available(id) && Destinations::new(self.office).can_hold_credit(id);
-        let logs = directory.list_chargers().filter(|&(log, _)| is_remaining(log));
-        let mut terms = BTreeSet::from_iter(logs.map(|(log, info)| (&info.valley, replica.get_final_plan(log))));
-        // A log may switch to any later plan, which then has to decide its next switch.
-        for (valley, final_plan) in terms.clone() {
-            let plans = directory.get_plans().list_plans(valley).map(|(number, _)| PlanId::Published(number));
-            terms.extend(plans.filter(|&plan| plan > final_plan).map(|plan| (valley, plan)));
-        }
-        let is_dependent = |&(valley, plan): &(&String, PlanId)| {
-            let set = match plan {
-                PlanId::Founding => Some(QuorumSet::clone(&self.office.node.get_policy().get_rule(valley).quorum_set)),
-                PlanId::Published(_) => directory.get_plans().find_plan(plan).map(ValidatorPlan::build_quorum_set),
-            };
-            set.is_some_and(|set| {
-                set.collect_nodes().contains(&charger)
-                    && is_available(charger)
-                    && set.is_satisfied_by(&is_available)
-                    && !set.is_satisfied_by(&is_remaining)
-            })
+    /// Fails if one of `plans` names a stolen charger, or could not decide in a valley that has a charger installed.
+    /// Every log would switch to it, and only its own validators could hand them over again.
+    pub fn require_usable_plans(&mut self, plans: &[ValidatorPlan]) -> Result<(), OfficeError> {
+        let statuses = ValidatorSets::new(self.office).list_installed_valleys();
+        let Liveness { failed, .. } = self.assess_chargers(&statuses);
+        let office = &*self.office;
+        let find_failure = |id| match id {
+            _ if office.registry.is_stolen(id) => Some("stolen"),
+            _ if PendingLogs::new(office).is_unissued(id) => Some("not installed"),
+            _ if Voters::new(office).is_outdated(id) => Some("outdated release"),
+            _ if !Voters::new(office).is_eligible(id) => Some("retiring"),
+            _ if failed.contains(&id) || statuses.iter().any(|it| it.absent_validators.silent.contains(&id)) => {
+                Some("silent")
+            }
+            _ => None,
         };
-        Vec::from_iter(BTreeSet::from_iter(terms.into_iter().filter(is_dependent).map(|(valley, _)| valley.clone())))
+        for plan in plans {
+            let is_installed = statuses.iter().any(|status| status.valley == plan.valley);
+            let stop_set = ValidatorSets::new(office).draft_stop_set(plan.build_quorum_set());
+            let is_blocked = [plan.build_quorum_set(), stop_set]
+                .iter()
+                .any(|set| !set.is_satisfied_by(&|id| find_failure(id).is_none()));
+            if is_installed && is_blocked || plan.validators.iter().any(|&id| office.registry.is_stolen(id)) {
+                let directory = office.node.get_replica().get_directory();
+                let format_failure = |&id| Some(format!("{} ({})", directory.format_charger(id), find_failure(id)?));
+                let failures = Vec::from_iter(plan.validators.iter().filter_map(format_failure)).join(", ");
+                let reason = format!("it relies on validators that cannot vote: {failures}");
+                return Err(OfficeError::InvalidPlan { valley: plan.valley.clone(), reason });
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too. The last
+    /// chargers of a cooperative are free to go: no plan could relieve them.
+    pub fn list_dependent_valleys(&mut self, charger: ChargerId) -> Vec<String> {
+        let office = &*self.office;
+        let is_remaining = |id| id != charger && Destinations::new(office).can_hold_credit(id);
+        if !office.list_chargers_in_good_standing().any(is_remaining) {
+            return Vec::new();
+        }
+        let statuses = office.node.list_plan_statuses();
+        let dependent = statuses.filter(|status| NeededSets::new(office, status).needs_validator(charger));
+        Vec::from_iter(BTreeSet::from_iter(dependent.map(|status| status.valley)))
     }
 }

@@ -47,7 +47,7 @@ impl<'a> Partitions<'a> {
     ) -> BTreeMap<String, i64> {
         let weakened = statuses.iter().filter(|status| {
             self.can_switch_valley(status, liveness)
-                && ValidatorSets::new(self.office).is_weakened(&status.quorum_set, &|id| liveness.is_lost(id, status))
+                && ValidatorSets::new(self.office).is_weakened(status, &|id| liveness.is_lost(id, status))
         });
         let get_start_time =
             |valley| self.office.planning.weakening_times.get(valley).map_or(time, |&start| start.min(time));
@@ -56,9 +56,10 @@ impl<'a> Partitions<'a> {
 
     /// Returns how long a weakened set stands before it is replaced.
     pub(super) fn choose_replacement_delay_s(self, status: &PlanStatus, liveness: &Liveness, time: i64) -> i64 {
-        let set = &status.quorum_set;
-        let chargers = set.collect_nodes().into_iter().chain(self.list_valley_chargers(&status.valley));
-        if !ValidatorSets::new(self.office).is_weakened(set, &|_| false) && !liveness.has_current_quorum(status, time) {
+        let chargers = status.quorum_set.collect_nodes().into_iter().chain(self.list_valley_chargers(&status.valley));
+        if !ValidatorSets::new(self.office).is_weakened(status, &|_| false)
+            && !liveness.has_current_quorum(status, time)
+        {
             // The office itself may be cut off.
             STALE_QUORUM_TIMEOUT_S
         } else if liveness.count_returns(chargers, time - RETURN_TIMEOUT_S) > 0 {

@@ -56,7 +56,7 @@ fn validator_whose_clock_was_years_ahead_is_silent_like_any_other() {
     sell_after_days(&mut cooperative, 0, &[0, 1, 2].map(ChargerId));
     let plug_in = PlugIn { time: 3_000 * DAY_S, ..cooperative.plan_plug_in(0) };
     run_contact(&mut cooperative.courier, &mut cooperative.machines[3].charger, plug_in, usize::MAX);
-    [0, 8].into_iter().for_each(|day_count| sell_after_days(&mut cooperative, day_count, &[0, 1, 2].map(ChargerId)));
+    [0, 4, 4].into_iter().for_each(|day_count| sell_after_days(&mut cooperative, day_count, &[0, 1, 2].map(ChargerId)));
     assert_eq!(list_silent_validators(&cooperative), ["charger-3"]);
     assert_eq!(list_messages(&cooperative, FinalityStalled), [""; 0]);
 }

@@ -13,11 +13,11 @@ use cowbridge_protocol::{ChargerId, DriverId, ValidatorPolicy};
 
 pub const DAY_S: i64 = 86_400;
 
-static ONE_VALLEY: LazyLock<Founding> = LazyLock::new(|| Founding::new(7));
+pub static ONE_VALLEY: LazyLock<Founding> = LazyLock::new(|| Founding::new(7));
 static TWO_VALLEYS: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[5, 2]));
 
 /// Every valley has `set`, and the office plans by itself.
-fn create_cooperative(founding: &'static Founding, set: QuorumSet) -> Cooperative {
+pub fn create_cooperative(founding: &'static Founding, set: QuorumSet) -> Cooperative {
     let (mut cooperative, policy) = (Cooperative::new(founding), QuorumPolicy::from(set));
     for machine in &mut cooperative.machines {
         machine.policy = policy.clone();
@@ -55,7 +55,7 @@ pub fn plan_validators(cooperative: &mut Cooperative) -> Vec<(String, PlanReason
 }
 
 /// Like [`sell_daily`], but the office plans after each day. Returns its plans.
-fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: Range<u32>) -> Vec<(String, PlanReason)> {
+pub fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: Range<u32>) -> Vec<(String, PlanReason)> {
     let run_day = |_| {
         sell_daily(cooperative, 1, reachable.clone());
         plan_validators(cooperative)
@@ -63,7 +63,7 @@ fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: Range<u3
     (0..day_count).flat_map(run_day).collect()
 }
 
-fn sell_with_clock_at(cooperative: &mut Cooperative, charger: usize, time: i64) {
+pub fn sell_with_clock_at(cooperative: &mut Cooperative, charger: usize, time: i64) {
     let plug_in = PlugIn { time, ..cooperative.plan_plug_in(100) };
     let machine = &mut cooperative.machines[charger];
     run_contact(&mut cooperative.phones[1], &mut machine.charger, plug_in, usize::MAX).outcome.sale.unwrap().unwrap();
@@ -71,7 +71,7 @@ fn sell_with_clock_at(cooperative: &mut Cooperative, charger: usize, time: i64) 
     cooperative.plug_in(DriverId(1), ChargerId(0), 0, usize::MAX);
 }
 
-fn list_candidates(cooperative: &mut Cooperative) -> Vec<ChargerId> {
+pub fn list_candidates(cooperative: &mut Cooperative) -> Vec<ChargerId> {
     let traffic = ValidatorPlanner::new(&mut cooperative.office).build_planner_roster().build_traffic(&[]);
     ChargerId::range(0..cooperative.machines.len() as u32)
         .filter(|id| !traffic.excluded_chargers.contains(id))

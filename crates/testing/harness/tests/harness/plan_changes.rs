@@ -230,7 +230,7 @@ fn citing_a_plan_twice_is_invalid_and_citing_that_of_another_valley_is_pending()
 fn office_warns_of_a_silent_validator_and_refuses_unsafe_plans() {
     let mut cooperative = create_cooperative();
     cooperative.converge();
-    for (elapsed_s, expects_warning) in [(86_400, false), (8 * 86_400, true)] {
+    for (elapsed_s, expects_warning) in [(86_400, false), (4 * 86_400, false), (4 * 86_400, true)] {
         cooperative.time += elapsed_s;
         cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
         gossip(&mut cooperative, &[&OLD[..3]]);

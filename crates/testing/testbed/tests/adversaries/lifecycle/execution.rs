@@ -10,8 +10,8 @@ use cowbridge_fba::{PlanId, QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, UniformDraft};
 use cowbridge_node::{Disks, Identity, Node, provision_identity};
 use cowbridge_office::{
-    Balances, ChargerLifecycle, DutyKind, DutyOutcome, LedgerDuty, LogStarter, MemoryLease, Office, PlanPublisher,
-    RecordRecovery, ValidatorSets, list_duties,
+    Balances, ChargerLifecycle, DutyKind, DutyOutcome, LogStarter, MemoryLease, Office, PlanPublisher, RecordRecovery,
+    ValidatorSets, list_duties,
 };
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder};
 use cowbridge_scenario::DAY_S;
@@ -42,8 +42,6 @@ struct Execution {
     policy: QuorumPolicy,
     idle_twin: Machine,
     is_rollout: bool,
-    /// See [`can_spare_retired_chargers`].
-    changes_keys: bool,
     unissued_chargers: BTreeSet<ChargerId>,
     data_backups: BTreeMap<ChargerId, MemoryDisk>,
     office_data: MemoryDisk,
@@ -80,22 +78,8 @@ fn build_founding_set() -> QuorumSet {
     QuorumSet::new_flat(3, ChargerId::range(0..4))
 }
 
-/// A key change ends the votes of a retired validator. A script, unlike `office retire`, also retires one that a set
-/// cannot do without, and then keeps the founding key.
-fn can_spare_retired_chargers(script: &Script) -> bool {
-    let is_faulty = |&&charger: &&ChargerId| {
-        charger == TAMPERED
-            || script.actions.iter().any(|action| matches!(*action, Action::Retire(id) if id == charger))
-    };
-    build_founding_set().validators.iter().filter(is_faulty).count() <= 1
-        && script.actions.iter().all(|action| match action {
-            Action::PublishPlan { validators, .. } => validators.iter().filter(is_faulty).count() <= 1,
-            _ => true,
-        })
-}
-
 impl Execution {
-    fn new(script @ &Script { is_regional, is_rollout, .. }: &Script) -> anyhow::Result<Self> {
+    fn new(&Script { is_regional, is_rollout, .. }: &Script) -> anyhow::Result<Self> {
         let founding: &Founding = if is_rollout { &ROLLOUT_FOUNDING } else { &FOUNDING };
         let (mut cooperative, mut policy) = (Cooperative::new(founding), QuorumPolicy::from(build_founding_set()));
         for valley in (0..VALLEYS.len()).filter(|_| is_regional) {
@@ -108,7 +92,6 @@ impl Execution {
             cooperative,
             idle_twin: provision(TAMPERED),
             is_rollout,
-            changes_keys: can_spare_retired_chargers(script),
             unissued_chargers: ChargerId::range(0..CHARGER_COUNT).filter(|_| is_rollout).collect(),
             policy,
             data_backups: BTreeMap::new(),
@@ -225,7 +208,6 @@ impl Execution {
         let (office, time) = (&mut self.cooperative.office, self.cooperative.time);
         for duty in list_duties(office.find_hold(false).is_some()) {
             if let DutyKind::Ledger(duty) = duty.kind
-                && (self.changes_keys || !matches!(duty, LedgerDuty::BatchedKeyChange))
                 && let DutyOutcome::Replacements(replacements) = office.run_duty(duty, time)?
             {
                 self.metrics.add("replacements", replacements.len() as u64);

@@ -1,0 +1,139 @@
+//! Which validators each log still needs. Retirements, key changes, plans and the slack all follow from this.
+//!
+//! A blocked log has no safe rescue: its validators look like cut-off ones, which may have finalized another branch. So
+//! the office removes no validator that a log needs, and names no set that cannot decide.
+
+use std::collections::BTreeSet;
+
+use cowbridge_fba::{PlanId, QuorumSet};
+use cowbridge_node::PlanStatus;
+use cowbridge_protocol::ChargerId;
+
+use crate::{Destinations, Fleet, Office, PendingLogs};
+
+/// Tells which chargers can vote, as far as records, evidence and reports show.
+#[derive(Clone, Copy)]
+pub(crate) struct Voters<'a> {
+    office: &'a Office,
+}
+
+impl<'a> Voters<'a> {
+    pub fn new(office: &'a Office) -> Self {
+        Self { office }
+    }
+
+    /// Returns whether `charger` has reported a release that cannot read the active format.
+    pub fn is_outdated(self, charger: ChargerId) -> bool {
+        let active_format = self.office.node.get_replica().get_directory().get_active_format();
+        Fleet::new(self.office).find_charger_report(charger).is_some_and(|(report, _)| report.format < active_format)
+    }
+
+    /// Returns whether `charger` votes if it runs. A retired one does, until a key change excludes it.
+    pub fn can_vote(self, charger: ChargerId) -> bool {
+        !self.office.node.get_evidence().contains_key(&charger)
+            && !self.office.registry.is_stolen(charger)
+            && !self.office.node.get_replica().get_directory().get_key_changes().is_excluded(charger)
+            && !self.is_outdated(charger)
+            && !PendingLogs::new(self.office).is_unissued(charger)
+    }
+
+    /// Returns whether `charger` can vote, and is neither retired nor about to be.
+    pub fn is_eligible(self, charger: ChargerId) -> bool {
+        Destinations::new(self.office).can_hold_credit(charger) && self.can_vote(charger)
+    }
+}
+
+/// The sets that the logs of one valley need.
+pub(crate) struct NeededSets<'a> {
+    office: &'a Office,
+    status: &'a PlanStatus,
+    /// Only those that can still be satisfied, if the silent validators return.
+    sets: BTreeSet<QuorumSet>,
+    /// The stopped logs whose validators are too few to bound them, as long as the silent ones stay away.
+    unbounded_logs: Vec<ChargerId>,
+}
+
+impl<'a> NeededSets<'a> {
+    /// A log needs its plan until its switch is final, or until it is stopped and sealed. That holds for silent, retiring
+    /// and unissued chargers too. It may switch to any later plan, and those that close its own must ratify it.
+    ///
+    /// It needs a quorum for its entries, and the stop set for the replacement of its credit.
+    pub fn new(office: &'a Office, status: &'a PlanStatus) -> Self {
+        let (node, replica) = (&office.node, office.node.get_replica());
+        let mut needs = Self { office, status, sets: BTreeSet::new(), unbounded_logs: Vec::new() };
+        let logs = replica.get_directory().list_chargers().filter(|(_, info)| info.valley == status.valley);
+        let mut visited_terms = BTreeSet::<(PlanId, bool)>::new();
+        for (log, _) in logs {
+            let (plan, is_stopped) = (replica.get_final_plan(log), !node.is_in_good_standing(log));
+            let is_sealed = replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty());
+            let Some(succession) = node.find_succession(log).filter(|_| !is_sealed) else { continue };
+            let Some(federation) = succession.find_plan(plan).map(|own| &own.federation) else { continue };
+            if is_stopped && !federation.build_stop_set().is_satisfied_by(&|id| needs.is_voting(id)) {
+                needs.unbounded_logs.push(log);
+            }
+            if !visited_terms.insert((plan, is_stopped)) {
+                continue;
+            }
+            for later in succession.list_plans().iter().filter(|later| later.plan >= plan) {
+                let quorum_set = (!is_stopped).then(|| later.federation.get_own_set().clone());
+                let sets = quorum_set.into_iter().chain([later.federation.build_stop_set()]);
+                let sets = Vec::from_iter(sets.filter(|set| set.is_satisfied_by(&|id| needs.may_vote(id))));
+                if sets.is_empty() && later.plan == plan {
+                    break;
+                }
+                needs.sets.extend(sets);
+            }
+        }
+        needs
+    }
+
+    fn is_silent(&self, id: ChargerId) -> bool {
+        self.status.absent_validators.silent.contains(&id)
+    }
+
+    fn is_voting(&self, id: ChargerId) -> bool {
+        Voters::new(self.office).can_vote(id) && !self.is_silent(id)
+    }
+
+    /// A silent validator may be behind a closed road, unless it has been retired.
+    fn may_vote(&self, id: ChargerId) -> bool {
+        Voters::new(self.office).can_vote(id) && (self.office.node.is_in_good_standing(id) || !self.is_silent(id))
+    }
+
+    fn is_remaining(&self, id: ChargerId) -> bool {
+        Voters::new(self.office).is_eligible(id) && !self.is_silent(id)
+    }
+
+    /// Only such a validator justifies the removal of another.
+    fn is_confirmed(&self, id: ChargerId) -> bool {
+        self.is_remaining(id) && !self.status.absent_validators.unconfirmed.contains(&id)
+    }
+
+    /// Returns whether a set cannot do without `charger` and the other retiring validators. A silent charger is never
+    /// needed: its retirement would wait for those that wait for the seal of its log.
+    pub fn needs_validator(&self, charger: ChargerId) -> bool {
+        let is_blocked_without = |set: &QuorumSet| !set.is_satisfied_by(&|id| id != charger && self.is_confirmed(id));
+        self.is_voting(charger)
+            && self.sets.iter().any(|set| set.collect_nodes().contains(&charger) && is_blocked_without(set))
+    }
+
+    /// Lists the retired validators that still vote in a set which has no slack without them.
+    pub fn list_needed_retired_validators(&self) -> impl Iterator<Item = ChargerId> {
+        let sets = self.sets.iter().filter(|set| set.count_blocking_nodes(&|id| !self.is_confirmed(id)) <= 1);
+        let is_retired = |id| self.office.node.get_replica().get_directory().is_retired(id);
+        sets.flat_map(QuorumSet::collect_nodes).filter(move |&id| is_retired(id) && self.is_voting(id))
+    }
+
+    /// Returns how many further validators may fail before a log or the replacement of its credit is blocked, or `None`
+    /// if the newest plan is blocked already.
+    pub fn find_remaining_slack(&self) -> Option<usize> {
+        let is_running = |id| self.is_voting(id) && self.office.node.is_in_good_standing(id);
+        let sets = self.sets.iter().chain([&self.status.quorum_set, &self.status.stop_set]);
+        let slack = sets.map(|set| set.count_blocking_nodes(&|id| !self.is_remaining(id)).saturating_sub(1)).min();
+        slack.filter(|_| self.status.quorum_set.is_satisfied_by(&is_running))
+    }
+
+    pub fn list_unbounded_logs(&self) -> &[ChargerId] {
+        &self.unbounded_logs
+    }
+}

@@ -1,0 +1,217 @@
+//! The validators that a log still needs, in retirements, key changes, first plans, the slack and alarms.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Cooperative, Founding};
+use cowbridge_office::{
+    AlarmMonitor, ChargerLifecycle, DutyKind, Installation, LedgerKeyChanger, LedgerKeyStatus, PlanPublisher,
+    Replacements, ValidatorPlanner, ValidatorSets, ValleyValidators, list_duties,
+};
+use cowbridge_protocol::{ChargerId, DriverId};
+
+use crate::automatic_plans::{DAY_S, create_cooperative, plan_validators};
+use crate::liveness::{create_small_set, restart_office};
+
+/// Each day sells at the first of `reachable`, lets them gossip, and runs the office's duties except planning.
+fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: &[u32]) {
+    let chargers = Vec::from_iter(reachable.iter().copied().map(ChargerId));
+    for _ in 0..day_count {
+        cooperative.time += DAY_S;
+        cooperative.buy_energy(DriverId(0), chargers[0], 100).unwrap();
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&chargers);
+        cooperative.send_courier_to_office();
+        for duty in list_duties(false) {
+            if let DutyKind::Ledger(duty) = duty.kind {
+                cooperative.office.run_duty(duty, cooperative.time).unwrap();
+            }
+        }
+    }
+}
+
+fn publish_plan(cooperative: &mut Cooperative, valley: &str, threshold: u32, validators: &[u32]) {
+    let set = QuorumSet::new_flat(threshold, validators.iter().copied().map(ChargerId));
+    let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[(valley, &set)].into(), true).unwrap();
+    PlanPublisher::new(&mut cooperative.office).publish_plans(plans, cooperative.time).unwrap();
+}
+
+fn set_retiring_chargers(cooperative: &mut Cooperative, chargers: Range<u32>) {
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(ChargerId::range(chargers).collect());
+}
+
+fn retire_charger(cooperative: &mut Cooperative, charger: u32) {
+    ChargerLifecycle::new(&mut cooperative.office).retire_charger(ChargerId(charger), cooperative.time).unwrap();
+}
+
+fn is_needed(cooperative: &mut Cooperative, charger: u32) -> bool {
+    !ValidatorPlanner::new(&mut cooperative.office).list_dependent_valleys(ChargerId(charger)).is_empty()
+}
+
+fn get_validators(cooperative: &Cooperative) -> ValleyValidators {
+    ValidatorSets::new(&cooperative.office).list_validators().remove(0)
+}
+
+fn list_excluded_chargers(cooperative: &Cooperative) -> Vec<String> {
+    LedgerKeyStatus::read(&cooperative.office).map(|status| status.excluded_chargers).unwrap_or_default()
+}
+
+#[test]
+fn retirement_waits_for_the_log_of_a_charger_behind_a_closed_road() {
+    let (mut cooperative, data) = create_small_set();
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+    run_days(&mut cooperative, 9, &[0, 1, 2, 4, 5, 6]);
+    plan_validators(&mut cooperative);
+    publish_plan(&mut cooperative, "valley", 3, &[0, 4, 5, 6]);
+    set_retiring_chargers(&mut cooperative, 2..3);
+    run_days(&mut cooperative, 12, &[0, 1, 2, 4, 5, 6]);
+    assert!(is_needed(&mut cooperative, 2));
+    assert_eq!(get_validators(&cooperative).remaining_slack, Some(0));
+    restart_office(&mut cooperative, &data);
+    assert!(is_needed(&mut cooperative, 2), "a restart changes nothing");
+    run_days(&mut cooperative, 2, &[0, 1, 2, 3, 4, 5, 6]);
+    assert!(!is_needed(&mut cooperative, 2));
+    assert_eq!(get_validators(&cooperative).remaining_slack, Some(1));
+}
+
+/// The plan drops charger 3 before it is silent.
+#[test]
+fn retirement_waits_until_the_log_of_a_destroyed_charger_is_sealed() {
+    let (mut cooperative, _) = create_small_set();
+    let running = [0, 1, 2, 4, 5, 6];
+    run_days(&mut cooperative, 1, &[3, 0, 1, 2]);
+    set_retiring_chargers(&mut cooperative, 2..4);
+    publish_plan(&mut cooperative, "valley", 3, &[0, 4, 5, 6]);
+    run_days(&mut cooperative, 9, &running);
+    assert_eq!([2, 3].map(|charger| is_needed(&mut cooperative, charger)), [true, false]);
+    retire_charger(&mut cooperative, 3);
+    assert!(is_needed(&mut cooperative, 2));
+    run_days(&mut cooperative, 4, &running);
+    assert!(!is_needed(&mut cooperative, 2));
+    assert_eq!(Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap(), []);
+}
+
+/// In this cooperative, as in one of release 0.2.0, every log of the roster begins under the founding set.
+#[test]
+fn retirement_waits_for_an_unissued_log_under_the_founding_set() {
+    let (mut cooperative, _) = create_small_set();
+    ValidatorPlanner::new(&mut cooperative.office)
+        .set_installation(Installation { unissued_chargers: [ChargerId(6)].into(), has_planned_sets: true });
+    publish_plan(&mut cooperative, "valley", 3, &[0, 1, 4, 5]);
+    set_retiring_chargers(&mut cooperative, 2..4);
+    run_days(&mut cooperative, 3, &[0, 1, 2, 3, 4, 5]);
+    assert!(is_needed(&mut cooperative, 3));
+}
+
+#[test]
+fn last_chargers_of_a_cooperative_can_be_retired() {
+    let mut cooperative = Cooperative::default();
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+    set_retiring_chargers(&mut cooperative, 0..4);
+    assert!(!is_needed(&mut cooperative, 3));
+}
+
+#[test]
+fn key_change_spares_a_retired_validator_while_a_log_needs_it() {
+    for has_theft in [false, true] {
+        let (mut cooperative, _) = create_small_set();
+        run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+        publish_plan(&mut cooperative, "valley", 3, &[0, 1, 4, 5]);
+        retire_charger(&mut cooperative, 3);
+        if has_theft {
+            LedgerKeyChanger::new(&mut cooperative.office).report_theft(ChargerId(6), cooperative.time).unwrap();
+        }
+        // Charger 2 is cut off with its log, and charger 1 is destroyed afterwards.
+        run_days(&mut cooperative, 10, &[0, 1, 3, 4, 5]);
+        assert_eq!(list_excluded_chargers(&cooperative), has_theft.then_some("charger-6").as_slice());
+        run_days(&mut cooperative, 3, &[2, 0, 3, 4, 5]);
+        assert_eq!(cooperative.machines[0].list_final_payments(ChargerId(2)).len(), 3, "has_theft={has_theft}");
+        if !has_theft {
+            run_days(&mut cooperative, 1, &[6]);
+        }
+        retire_charger(&mut cooperative, 6);
+        run_days(&mut cooperative, 12, &[0, 2, 3, 4, 5]);
+        assert!(list_excluded_chargers(&cooperative).contains(&"charger-3".into()), "has_theft={has_theft}");
+    }
+}
+
+#[test]
+fn key_change_excludes_a_retired_validator_once_it_is_silent() {
+    let mut cooperative = Cooperative::default();
+    retire_charger(&mut cooperative, 3);
+    run_days(&mut cooperative, 9, &[0, 1, 2]);
+    assert_eq!(list_excluded_chargers(&cooperative), ["charger-3"]);
+}
+
+#[test]
+fn stolen_and_retiring_validators_are_no_slack() {
+    for is_stolen in [false, true] {
+        let mut cooperative = Cooperative::default();
+        match is_stolen {
+            true => LedgerKeyChanger::new(&mut cooperative.office).report_theft(ChargerId(3), 0).unwrap(),
+            false => set_retiring_chargers(&mut cooperative, 3..4),
+        }
+        assert_eq!(get_validators(&cooperative).remaining_slack, Some(0), "is_stolen={is_stolen}");
+    }
+}
+
+#[test]
+fn credit_is_replaced_after_as_many_losses_as_the_slack_shows() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(9));
+    for excess_count in [0, 1] {
+        let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+        let chargers = Vec::from_iter(0..9);
+        publish_plan(&mut cooperative, "valley", 6, &chargers);
+        run_days(&mut cooperative, 3, &chargers);
+        let row = get_validators(&cooperative);
+        assert_eq!(row.byzantine_tolerance, 2);
+        let (running, destroyed) = chargers.split_at(9 - row.remaining_slack.unwrap() - excess_count);
+        destroyed.iter().for_each(|&charger| retire_charger(&mut cooperative, charger));
+        run_days(&mut cooperative, 9, running);
+        let credits = Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap();
+        let alarms = AlarmMonitor::new(&cooperative.office).list_alarms(cooperative.time);
+        let has_alarm = alarms.iter().any(|alarm| alarm.message.contains("The credit at charger-8 cannot be replaced"));
+        assert_eq!((credits.is_empty(), has_alarm), (excess_count == 0, excess_count > 0), "{alarms:?}");
+    }
+}
+
+/// Charger 0 is the only validator of the pilot valley. The founding validators 2 and 3 are never installed.
+#[test]
+fn new_log_does_not_start_under_destroyed_validators() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 2]).defer_first_plans());
+    // Charger 4 joins the pilot valley, and 6 is the first of its own.
+    for charger in [4, 6] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        cooperative.hold_all_keys();
+        ChargerId::range(0..2).for_each(|charger| cooperative.issue_key(charger));
+        publish_plan(&mut cooperative, "valley-0", 1, &[0]);
+        run_days(&mut cooperative, 1, &[0, 1]);
+        run_days(&mut cooperative, 10, &[1]);
+        set_retiring_chargers(&mut cooperative, 0..1);
+        cooperative.issue_key(ChargerId(charger));
+        for _ in 0..5 {
+            run_days(&mut cooperative, 1, &[charger, 1]);
+            plan_validators(&mut cooperative);
+        }
+        let payments = cooperative.machines[ChargerId(charger)].list_final_payments(ChargerId(charger));
+        assert_eq!(payments.len(), 5, "charger={charger}");
+    }
+}
+
+#[test]
+fn stall_under_a_closed_plan_names_the_validators_that_are_down() {
+    let (mut cooperative, _) = create_small_set();
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+    publish_plan(&mut cooperative, "valley", 3, &[0, 4, 5, 6]);
+    run_days(&mut cooperative, 2, &[0, 1, 2, 4, 5, 6]);
+    assert_eq!(PlanPublisher::new(&mut cooperative.office).close_plans(true, cooperative.time).unwrap(), ["valley"]);
+    for (reachable, expected_names) in [
+        (&[3, 0, 4, 5, 6][..], &["charger-1", "charger-2"][..]),
+        (&[3, 0, 1], &["charger-4", "charger-5", "charger-6"]),
+    ] {
+        run_days(&mut cooperative, 1, reachable);
+        let entry = AlarmMonitor::new(&cooperative.office).list_finality(cooperative.time).remove(0).oldest_entry;
+        assert_eq!(entry.unwrap().awaited_validators, expected_names);
+    }
+}
