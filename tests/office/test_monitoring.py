@@ -30,6 +30,14 @@ def test_stall_is_shown_everywhere_and_survives_a_restart(
     assert cooperative.run_office("fleet")["chargers"][0]["free_disk_mib"] > 0
     cooperative.stop_process("office")
 
+    # Time without traffic makes no validator silent.
+    shift_clock(monkeypatch, 84 * 3_600)
+    cooperative.start_office()
+    cooperative.plug_in("phone", "C0", "--kwh=1")
+    for name in ["C1", "C0", "office"]:
+        cooperative.plug_in("phone", name)
+    cooperative.stop_process("office")
+
     shift_clock(monkeypatch, 8 * 86_400)
     console = cooperative.start_office(f"--metrics-listen={ANY_PORT}")
     message = "Finality has stalled in Upper: entry 0 of C0 has waited 8 days for "
