@@ -5,7 +5,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::DAY_S;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fleet, Office, PendingLogs, ValidatorSets, ValleyValidators};
+use crate::{Fleet, Office, Partitions, PendingLogs, ValidatorSets, ValleyValidators};
 
 /// Entries normally become final within three days of their arrival at the office.
 const MAX_PENDING_AGE_S: i64 = 5 * DAY_S;
@@ -174,7 +174,9 @@ impl<'a> AlarmMonitor<'a> {
     pub fn list_alarms(self, time: i64) -> Vec<Alarm> {
         let mut alarms = Vec::from_iter(self.find_isolation_alarm(time));
         alarms.extend(self.list_finality(time).into_iter().filter_map(ValleyFinality::find_alarm));
-        for row in ValidatorSets::new(self.office).list_validators() {
+        let rows = ValidatorSets::new(self.office).list_validators();
+        alarms.extend(self.find_cut_off_alarm(&rows));
+        for row in rows {
             alarms.extend(find_weakening_alarm(&row));
             alarms.extend(list_replacement_alarms(&row));
             alarms.extend(find_tolerance_alarm(&row, PendingLogs::new(self.office).has_started_log(&row.valley)));
@@ -182,6 +184,14 @@ impl<'a> AlarmMonitor<'a> {
         alarms
             .extend(self.office.list_chargers_in_good_standing().flat_map(|charger| self.list_charger_alarms(charger)));
         alarms
+    }
+
+    fn find_cut_off_alarm(self, rows: &[ValleyValidators]) -> Option<Alarm> {
+        rows.iter().find(|row| !row.cut_off.is_empty())?;
+        let valley = Partitions::new(self.office).find_only_heard_valley()?;
+        let message =
+            format!("The office gets updates only from {valley}, which may be cut off from the other valleys");
+        Some(Alarm { kind: AlarmKind::NoUpdates, subject: valley.into(), message })
     }
 
     /// Without contacts, entries can wait at the chargers while none waits at the office.

@@ -9,8 +9,8 @@ use cowbridge_slices::REGIONAL_BYZANTINE_TOLERANCE;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CreditPositions, Destinations, Fleet, LogStarter, NeededSets, Office, OfficeError, PendingLogs, RecordStatus,
-    Voters,
+    CreditPositions, Destinations, Fleet, LogStarter, NeededSets, Office, OfficeError, Partitions, PendingLogs,
+    RecordStatus, Voters,
 };
 
 /// The validators of one valley's logs. All chargers are given by name.
@@ -37,6 +37,8 @@ pub struct ValleyValidators {
     pub convicted: Vec<String>,
     pub retired: Vec<String>,
     pub silent: Vec<String>,
+    /// Those whose votes are missing while the office hears only one other valley. They do not count as `silent`.
+    pub cut_off: Vec<String>,
     pub retiring: Vec<String>,
     pub unissued: Vec<String>,
     /// Those whose release cannot read the active format.
@@ -166,7 +168,9 @@ impl<'a> ValidatorSets<'a> {
             set.collect_nodes().into_iter().partition(|&id| self.office.node.is_in_good_standing(id));
         let (convicted, retired): (Vec<_>, Vec<_>) =
             stopped.iter().partition(|id| self.office.node.get_evidence().contains_key(id));
-        let silent = Vec::from_iter(usable.iter().copied().filter(|id| status.silent_validators.contains(id)));
+        let cut_off_validators = Partitions::new(self.office).collect_cut_off_validators(&status);
+        let absent = usable.iter().copied().filter(|id| status.silent_validators.contains(id));
+        let (cut_off, silent): (Vec<_>, Vec<_>) = absent.partition(|id| cut_off_validators.contains(id));
         let planned_slack =
             set.count_blocking_nodes(&|_| false).min(status.stop_set.count_blocking_nodes(&|_| false)) - 1;
         let needed_sets = NeededSets::new(self.office, &status);
@@ -189,6 +193,7 @@ impl<'a> ValidatorSets<'a> {
             convicted: list_names(&convicted),
             retired: list_names(&retired),
             silent: list_names(&silent),
+            cut_off: list_names(&cut_off),
             retiring: list_names(&Vec::from_iter(
                 usable.iter().copied().filter(|&id| !Destinations::new(self.office).can_hold_credit(id)),
             )),

@@ -55,14 +55,25 @@ pub(super) struct ActivityTable {
     rows: BTreeMap<ChargerId, ChargerActivity>,
     /// Whether the table was out of date at the start, as after a restore. A first signature can then be of any age.
     #[serde(skip)]
-    pub has_missed_signatures: bool,
+    has_missed_signatures: bool,
     #[serde(skip)]
     misdated_signatures: BTreeMap<ChargerId, MisdatedSignature>,
 }
 
 impl ActivityTable {
+    /// Takes every charger for overdue, until a recent signature of it arrives.
+    pub fn mark_outdated(&mut self, replica: &Replica, time: i64) {
+        self.has_missed_signatures = true;
+        self.rows.values_mut().for_each(|activity| _ = activity.overdue_time.get_or_insert(time));
+        self.add_missing_rows(replica, time);
+    }
+
+    pub fn has_missed_signatures(&self) -> bool {
+        self.has_missed_signatures
+    }
+
     /// If the table has missed signatures, takes each charger without a row for overdue.
-    pub fn add_missing_rows(&mut self, replica: &Replica, time: i64) {
+    fn add_missing_rows(&mut self, replica: &Replica, time: i64) {
         for (id, _) in replica.get_directory().list_chargers().filter(|_| self.has_missed_signatures) {
             self.rows.entry(id).or_insert(ChargerActivity::new_overdue(time));
         }

@@ -112,8 +112,9 @@ impl FinalityMonitor {
     /// `time` is that of the start.
     pub fn resume(&mut self, replica: &Replica, time: i64) {
         let last_time = self.get_last_contact_time().unwrap_or(replica.get_directory().get_roster().start_time);
-        self.activities.has_missed_signatures = (time - last_time).abs() > MAX_SIGNATURE_GAP_S;
-        self.activities.add_missing_rows(replica, time);
+        if (time - last_time).abs() > MAX_SIGNATURE_GAP_S {
+            self.activities.mark_outdated(replica, time);
+        }
     }
 
     pub fn record_contact(&mut self, consensus: &Consensus, replica: &Replica, evidence: &EvidenceStore, time: i64) {
@@ -151,7 +152,7 @@ impl FinalityMonitor {
             |id: &ChargerId| self.activities.get_rows().get(id).is_some_and(|it| it.overdue_time.is_some());
         let unconfirmed = match self.lags.list_lagging_validators(committee, replica) {
             Some(validators) => validators.into_iter().filter(is_overdue).collect(),
-            None if self.activities.has_missed_signatures
+            None if self.activities.has_missed_signatures()
                 && replica.list_log_ids().any(|log| replica.get_held_length(log) > 0) =>
             {
                 committee.list_members().map(|(id, _)| id).collect()

@@ -9,7 +9,7 @@ use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::ChargerId;
 
-use crate::{Destinations, Fleet, Office, PendingLogs};
+use crate::{Destinations, Fleet, Office, Partitions, PendingLogs};
 
 /// Tells which chargers can vote, as far as records, evidence and reports show.
 #[derive(Clone, Copy)]
@@ -49,6 +49,9 @@ pub(crate) struct NeededSets<'a> {
     status: &'a PlanStatus,
     /// Only those that can still be satisfied, if the silent validators return.
     sets: BTreeSet<QuorumSet>,
+    /// The quorum sets that only the return of a retired, silent validator can satisfy.
+    blocked_sets: BTreeSet<QuorumSet>,
+    cut_off_validators: BTreeSet<ChargerId>,
     /// The stopped logs whose validators are too few to bound them, as long as the silent ones stay away.
     unbounded_logs: Vec<ChargerId>,
 }
@@ -60,7 +63,9 @@ impl<'a> NeededSets<'a> {
     /// It needs a quorum for its entries, and the stop set for the replacement of its credit.
     pub fn new(office: &'a Office, status: &'a PlanStatus) -> Self {
         let (node, replica) = (&office.node, office.node.get_replica());
-        let mut needs = Self { office, status, sets: BTreeSet::new(), unbounded_logs: Vec::new() };
+        let (sets, blocked_sets) = Default::default();
+        let cut_off_validators = Partitions::new(office).collect_cut_off_validators(status);
+        let mut needs = Self { office, status, sets, blocked_sets, cut_off_validators, unbounded_logs: Vec::new() };
         let logs = replica.get_directory().list_chargers().filter(|(_, info)| info.valley == status.valley);
         let mut visited_terms = BTreeSet::<(PlanId, bool)>::new();
         for (log, _) in logs {
@@ -76,10 +81,14 @@ impl<'a> NeededSets<'a> {
             }
             for later in succession.list_plans().iter().filter(|later| later.plan >= plan) {
                 let quorum_set = (!is_stopped).then(|| later.federation.get_own_set().clone());
-                let sets = quorum_set.into_iter().chain([later.federation.build_stop_set()]);
+                let sets = quorum_set.iter().cloned().chain([later.federation.build_stop_set()]);
                 let sets = Vec::from_iter(sets.filter(|set| set.is_satisfied_by(&|id| needs.may_vote(id))));
-                if sets.is_empty() && later.plan == plan {
-                    break;
+                if sets.is_empty() {
+                    let can_vote = |id| Voters::new(office).can_vote(id);
+                    needs.blocked_sets.extend(quorum_set.filter(|set| set.is_satisfied_by(&can_vote)));
+                    if later.plan == plan {
+                        break;
+                    }
                 }
                 needs.sets.extend(sets);
             }
@@ -91,13 +100,14 @@ impl<'a> NeededSets<'a> {
         self.status.absent_validators.silent.contains(&id)
     }
 
+    /// A validator that the office cannot hear because of its own isolation is taken to vote.
     fn is_voting(&self, id: ChargerId) -> bool {
-        Voters::new(self.office).can_vote(id) && !self.is_silent(id)
+        Voters::new(self.office).can_vote(id) && (!self.is_silent(id) || self.cut_off_validators.contains(&id))
     }
 
     /// A silent validator may be behind a closed road, unless it has been retired.
     fn may_vote(&self, id: ChargerId) -> bool {
-        Voters::new(self.office).can_vote(id) && (self.office.node.is_in_good_standing(id) || !self.is_silent(id))
+        self.is_voting(id) || Voters::new(self.office).can_vote(id) && self.office.node.is_in_good_standing(id)
     }
 
     fn is_remaining(&self, id: ChargerId) -> bool {
@@ -117,17 +127,20 @@ impl<'a> NeededSets<'a> {
             && self.sets.iter().any(|set| set.collect_nodes().contains(&charger) && is_blocked_without(set))
     }
 
-    /// Lists the retired validators that still vote in a set which has no slack without them.
+    /// Lists the retired validators that still vote in a set which has no slack without them, and the silent ones
+    /// whose return would unblock a log.
     pub fn list_needed_retired_validators(&self) -> impl Iterator<Item = ChargerId> {
         let sets = self.sets.iter().filter(|set| set.count_blocking_nodes(&|id| !self.is_confirmed(id)) <= 1);
         let is_retired = |id| self.office.node.get_replica().get_directory().is_retired(id);
-        sets.flat_map(QuorumSet::collect_nodes).filter(move |&id| is_retired(id) && self.is_voting(id))
+        let voting = sets.flat_map(QuorumSet::collect_nodes).filter(|&id| self.is_voting(id));
+        let awaited = self.blocked_sets.iter().flat_map(QuorumSet::collect_nodes);
+        voting.chain(awaited.filter(|&id| Voters::new(self.office).can_vote(id))).filter(move |&id| is_retired(id))
     }
 
     /// Returns how many further validators may fail before a log or the replacement of its credit is blocked, or `None`
     /// if the newest plan is blocked already.
     pub fn find_remaining_slack(&self) -> Option<usize> {
-        let is_running = |id| self.is_voting(id) && self.office.node.is_in_good_standing(id);
+        let is_running = |id| self.is_voting(id) && !self.is_silent(id) && self.office.node.is_in_good_standing(id);
         let sets = self.sets.iter().chain([&self.status.quorum_set, &self.status.stop_set]);
         let slack = sets.map(|set| set.count_blocking_nodes(&|id| !self.is_remaining(id)).saturating_sub(1)).min();
         slack.filter(|_| self.status.quorum_set.is_satisfied_by(&is_running))

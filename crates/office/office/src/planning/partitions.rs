@@ -1,6 +1,6 @@
 //! Keeps a closed road from causing plans that cost more than they gain. See `journal/automatic-plans.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::ChargerId;
@@ -30,6 +30,32 @@ impl<'a> Partitions<'a> {
     pub(super) fn list_valley_chargers(self, valley: &str) -> Vec<ChargerId> {
         let chargers = self.office.node.get_replica().get_directory().list_chargers();
         chargers.filter(|(_, info)| info.valley == valley).map(|(id, _)| id).collect()
+    }
+
+    /// Returns the one valley that the office still hears, if it has lost two or more others. One closed road is then
+    /// likelier than a failure of all those chargers.
+    pub fn find_only_heard_valley(self) -> Option<&'a str> {
+        let (node, mut is_heard_by_valley) = (&self.office.node, BTreeMap::<&str, bool>::new());
+        for (id, info) in node.get_replica().get_directory().list_chargers() {
+            let activity = node.get_charger_activities().get(&id).filter(|activity| activity.has_signed());
+            if let Some(activity) = activity.filter(|_| node.is_in_good_standing(id)) {
+                *is_heard_by_valley.entry(&info.valley).or_default() |= activity.overdue_time.is_none();
+            }
+        }
+        let heard = Vec::from_iter(is_heard_by_valley.iter().filter(|(_, is_heard)| **is_heard));
+        (heard.len() == 1 && is_heard_by_valley.len() > 2).then(|| *heard[0].0)
+    }
+
+    /// Returns the validators that are silent because the office hears only one valley, if they block the newest set.
+    pub fn collect_cut_off_validators(self, status: &PlanStatus) -> BTreeSet<ChargerId> {
+        let (directory, silent) = (self.office.node.get_replica().get_directory(), &status.absent_validators.silent);
+        let is_blocked = !status.quorum_set.is_satisfied_by(&|id| !silent.contains(&id));
+        let Some(valley) = is_blocked.then(|| self.find_only_heard_valley()).flatten() else { return BTreeSet::new() };
+        silent
+            .iter()
+            .copied()
+            .filter(|&id| directory.get_charger(id).is_some_and(|info| info.valley != valley))
+            .collect()
     }
 
     /// A plan takes effect only once it has reached the valley's chargers, and the current set has decided their switch.

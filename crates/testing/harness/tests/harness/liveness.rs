@@ -43,6 +43,7 @@ fn restored_or_upgraded_office_does_not_plan_with_dead_chargers() {
         let (mut cooperative, mut data) = create_small_set();
         let empty_backup = data.copy_contents();
         sell_daily(&mut cooperative, 1, 0..7);
+        cooperative.office.get_node_mut().save_finality_monitor(cooperative.time).unwrap();
         let old_backup = data.copy_contents();
         sell_daily(&mut cooperative, 2, 0..7);
         sell_daily(&mut cooperative, 10, 0..4);
@@ -55,6 +56,7 @@ fn restored_or_upgraded_office_does_not_plan_with_dead_chargers() {
             _ => data = old_backup,
         }
         open_office(&mut cooperative, &data);
+        assert_eq!(list_candidates(&mut cooperative), [], "loss={loss}");
         assert_eq!(plan_validators(&mut cooperative), [], "loss={loss}");
         assert_eq!(run_days(&mut cooperative, 6, 0..4), [], "loss={loss}");
         assert_eq!(run_days(&mut cooperative, 1, 0..7), [("valley".into(), MoreTolerance)], "loss={loss}");

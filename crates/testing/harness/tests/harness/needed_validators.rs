@@ -215,3 +215,30 @@ fn stall_under_a_closed_plan_names_the_validators_that_are_down() {
         assert_eq!(entry.unwrap().awaited_validators, expected_names);
     }
 }
+
+#[test]
+fn key_change_spares_a_retired_validator_behind_a_closed_road_that_a_log_cannot_do_without() {
+    let (mut cooperative, _) = create_small_set();
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+    publish_plan(&mut cooperative, "valley", 3, &[0, 1, 4, 5]);
+    run_days(&mut cooperative, 2, &[0, 1, 2, 3, 4, 5]);
+    retire_charger(&mut cooperative, 3);
+    LedgerKeyChanger::new(&mut cooperative.office).report_theft(ChargerId(2), cooperative.time).unwrap();
+    run_days(&mut cooperative, 12, &[0, 1, 4, 5]);
+    run_days(&mut cooperative, 3, &[6, 0, 1, 3, 4, 5]);
+    assert_eq!(cooperative.machines[0].list_final_payments(ChargerId(6)).len(), 3);
+}
+
+#[test]
+fn office_that_hears_only_its_own_valley_blames_and_retires_no_validator() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[2, 2, 2]));
+    let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(4, ChargerId::range(0..6)));
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3, 4, 5]);
+    set_retiring_chargers(&mut cooperative, 3..4);
+    run_days(&mut cooperative, 10, &[0, 1]);
+    let alarms = AlarmMonitor::new(&cooperative.office).list_alarms(cooperative.time);
+    assert!(alarms.iter().all(|alarm| !alarm.message.contains("silent")), "{alarms:?}");
+    assert!(alarms.iter().any(|alarm| alarm.message.contains("updates only from valley-0")), "{alarms:?}");
+    assert_eq!(get_validators(&cooperative).remaining_slack, None);
+    assert!(is_needed(&mut cooperative, 3));
+}
