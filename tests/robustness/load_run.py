@@ -292,6 +292,9 @@ class LoadRun:
             if result.returncode == 0:
                 history.final_proofs[name] = json.loads(result.stdout)["charger"]
         deployment.run_office("run-duties")
+        # The books are compared with the final ledger, so the treasurer rejects what a retirement has overtaken.
+        for name in {sale["charger"] for sale in deployment.run_office("late-sales") if sale["state"] == "open"}:
+            deployment.require_command("office", "late-sales", "reject", name)
         deployment.record_reconciliation()
         history.final_stranded_credits = deployment.run_office("stranded")
         for driver in {phone.driver for phone in self.phones}:
