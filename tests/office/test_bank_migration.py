@@ -1,8 +1,12 @@
 """The bank transactions and payment files of release 0.2.0."""
 
+import fcntl
 import gzip
+import os
+import socket
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 from bank_files import format_details, format_entry
 from bank_office import get_balances, get_uncollected_minor, import_file
@@ -12,13 +16,31 @@ from record_old_bank_books import FIXTURE_PATH, OLD_DATE, STATEMENT, format_old_
 pytest_plugins = ["office_fixtures"]
 
 
-def test_knows_old_transactions_and_corrects_old_bookings(cooperative: Cooperative) -> None:
+def install_old_database(cooperative: Cooperative) -> Path:
     path = cooperative.directory / "office/treasury/treasury.sqlite"
     path.unlink()
     with closing(sqlite3.connect(path)) as database:
         database.executescript(gzip.decompress(FIXTURE_PATH.read_bytes()).decode())
         database.executescript("UPDATE status SET ledger_time = NULL; PRAGMA user_version = 2")
+    return path
 
+
+def test_report_does_not_migrate_under_a_running_server(cooperative: Cooperative) -> None:
+    path = install_old_database(cooperative)
+    lock = os.open(cooperative.directory / "office/secure", os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind(str(path.with_name("socket")))
+        server.listen()
+        assert "stop `office serve`" in cooperative.get_office_error("statement", "M1")
+    with closing(sqlite3.connect(path)) as database:
+        assert database.execute("PRAGMA user_version").fetchone() == (2,)
+    os.close(lock)
+    assert cooperative.run_office("statement", "M1")["member"]["member_id"] == "M1"
+
+
+def test_knows_old_transactions_and_corrects_old_bookings(cooperative: Cooperative) -> None:
+    install_old_database(cooperative)
     expected = {"bank": 8_100, "suspense": -2_300, "uncollected_credit": -6_500, "host_costs": 700}
     assert get_balances(cooperative) == expected
     assert list(import_file(cooperative, STATEMENT)) == ["already_imported"]

@@ -166,11 +166,14 @@ impl Command for Block {
 
     fn run(self, context: &mut Context) -> anyhow::Result<AccountChange> {
         let change = context.books.describe_account(&self.member, context.time)?;
-        // An account that is blocked already gets no new record.
+        // An account that is blocked already may get no new record.
         Invitations::new(&context.books.treasury)
             .delete_invitation(&Members::new(&context.books.treasury).get_member(&self.member)?.format_key())?;
         if !context.is_dry_run {
-            AccountKeys::new(&mut context.books.office).block_account(change.driver, context.time)?;
+            match context.books.may_lack_records()? {
+                true => AccountKeys::new(&mut context.books.office).sign_block(change.driver, context.time)?,
+                false => AccountKeys::new(&mut context.books.office).block_account(change.driver, context.time)?,
+            }
         }
         Ok(change)
     }

@@ -105,12 +105,19 @@ impl Command for RevokeAllowances {
 
     fn run(self, context: &mut Context) -> anyhow::Result<AllowanceReport> {
         let balances = AllowanceIssuer::new(&mut context.books.office).list_allowance_balances()?;
+        let may_lack_records = context.books.may_lack_records()?;
         let caps_wh = match self.chargers.as_slice() {
+            [] if may_lack_records => {
+                let chargers = context.books.office.get_node().get_replica().get_directory().list_chargers();
+                chargers.map(|(charger, _)| (charger, 0)).collect()
+            }
             [] => balances.iter().filter(|row| row.cap_wh > 0).map(|row| (row.charger, 0)).collect(),
             names => assign_cap(context, names, 0)?,
         };
         AllowanceIssuer::new(&mut context.books.office).sign_allowances(&caps_wh, 0, context.time)?;
-        if self.chargers.is_empty() {
+        if self.chargers.is_empty() && may_lack_records {
+            AllowanceIssuer::new(&mut context.books.office).revoke_reserve_and_budget(context.time)?;
+        } else if self.chargers.is_empty() {
             Settlements::new(&mut context.books.office).set_reserve_percent(0, context.time)?;
             AllowancePlanner::new(&mut context.books.office).end_allowance_budget(context.time)?;
         }

@@ -9,6 +9,7 @@ use cowbridge_runtime::read_toml;
 use serde::Deserialize;
 
 use crate::OfficeDirectory;
+use crate::backup::is_descendant;
 
 pub const APP_CONFIG_FILE: &str = "app.toml";
 
@@ -61,6 +62,21 @@ impl AppConfig {
 }
 
 impl OfficeDirectory {
+    /// Returns the paths of the app's certificate and key. An invalid `app.toml` names none, and stops no backup.
+    pub(crate) fn list_tls_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let config = self.read_app_config().ok().flatten();
+        config.into_iter().flat_map(|config| [config.certificate_file, config.key_file]).flatten()
+    }
+
+    /// Returns those of [`Self::list_tls_paths`] that are readable and in this directory, with relative paths.
+    pub(crate) fn read_tls_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
+        let read_file = |path: PathBuf| {
+            let file = path.strip_prefix(&self.path).ok().filter(|file| is_descendant(file))?;
+            Some((file.into(), std::fs::read(&path).ok()?))
+        };
+        self.list_tls_paths().filter_map(read_file).collect()
+    }
+
     /// Returns `None` if the office does not serve the app.
     pub fn read_app_config(&self) -> anyhow::Result<Option<AppConfig>> {
         let path = self.path.join(APP_CONFIG_FILE);

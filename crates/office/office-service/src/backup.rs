@@ -3,7 +3,7 @@
 //! A backup holds no rollback guard.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use cowbridge_protocol::Hash;
@@ -12,12 +12,11 @@ use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{DATA_DIRECTORY, DATABASE_FILE, GENESIS_FILE, ROSTER_FILE, TREASURY_DIRECTORY};
-use crate::key_backup::encrypt_keys;
-use crate::{Command, Context, OfficeDirectory};
+use crate::key_backup::Secrets;
+use crate::{Command, Context};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest";
 pub(crate) const KEY_FILE: &str = "key.age";
-const MIRROR_FILE: &str = "mirror-location";
 const MIN_PASSPHRASE_LENGTH: usize = 12;
 
 /// Written last, so an interrupted backup has none.
@@ -34,32 +33,20 @@ impl PortableFile for Manifest {
     const VERSION: u16 = 1;
 }
 
-#[derive(Deserialize, Serialize)]
-struct MirrorLocation(Option<PathBuf>);
-
-impl PortableFile for MirrorLocation {
-    const KIND: &'static str = "mirror";
-    const VERSION: u16 = 1;
-}
-
-impl OfficeDirectory {
-    pub fn read_mirror_directory(&self) -> anyhow::Result<Option<PathBuf>> {
-        let path = self.path.join(MIRROR_FILE);
-        Ok(if path.try_exists()? { MirrorLocation::read(&path)?.0 } else { None })
-    }
-
-    pub(crate) fn read_mirror_database_path(&self) -> anyhow::Result<Option<PathBuf>> {
-        Ok(self.read_mirror_directory()?.map(|directory| directory.join(get_database_file())))
-    }
-
-    pub(crate) fn write_mirror_directory(&self, directory: Option<&Path>) -> anyhow::Result<()> {
-        Ok(MirrorLocation(directory.map(std::path::absolute).transpose()?).write(&self.path.join(MIRROR_FILE))?)
+impl Manifest {
+    pub fn has_database(&self) -> bool {
+        self.files.iter().any(|(file, _)| *file == get_database_file())
     }
 }
 
 /// Returns the database's path relative to an office or a backup.
 pub(crate) fn get_database_file() -> PathBuf {
     Path::new(TREASURY_DIRECTORY).join(DATABASE_FILE)
+}
+
+/// Returns whether the relative path `file` stays inside its directory.
+pub(crate) fn is_descendant(file: &Path) -> bool {
+    file.components().all(|component| matches!(component, Component::Normal(_)))
 }
 
 pub(crate) fn hash_file(path: &Path) -> anyhow::Result<Hash> {
@@ -104,8 +91,15 @@ impl BackUp {
         // Opening a directory syncs its files.
         FileDisk::open(&target.join(TREASURY_DIRECTORY))?;
         let identity = context.books.office.get_node().get_identity();
-        let unissued_keys = context.directory.read_unissued_keys(&context.books.office)?;
-        let key = encrypt_keys(identity, &unissued_keys, self.passphrase)?;
+        let secrets = Secrets {
+            identity: identity.clone(),
+            unissued_keys: context.directory.read_unissued_keys(&context.books.office)?,
+            tls_files: context.directory.read_tls_files(),
+        };
+        let key = secrets.encrypt_secrets(self.passphrase)?;
+        if is_mirror {
+            context.directory.get_mirror_at(target).write_owner()?;
+        }
         write_atomically(&target.join(KEY_FILE), |output| output.write_all(&key))?;
         let files = files.into_iter().chain([KEY_FILE.into()]).chain((!is_mirror).then(get_database_file));
         let files =
@@ -127,27 +121,21 @@ impl Command for BackUp {
 pub struct SetMirror(pub Option<BackUp>);
 
 impl Command for SetMirror {
-    type Output = ();
+    /// The previous mirror, if it could not be marked as stopped. A restore could take it for current.
+    type Output = Option<PathBuf>;
     const NEEDS_MIRROR: bool = false;
 
-    fn run(self, context: &mut Context) -> anyhow::Result<()> {
+    fn run(self, context: &mut Context) -> anyhow::Result<Option<PathBuf>> {
         let (previous, next) =
-            (context.directory.read_mirror_directory()?, self.0.as_ref().map(|backup| backup.output_directory.clone()));
-        // The previous mirror may be unreachable, and then has not shown that this office is current.
-        if !context.books.get_mirror_path().is_some_and(|path| context.books.treasury.is_mirrored_to(&path)) {
-            context.books.office.note_missing_mirror()?;
-        }
+            (context.directory.read_mirror()?, self.0.as_ref().map(|backup| backup.output_directory.clone()));
+        // The new mirror may take the path of an unreachable one, and must not be marked in its place.
+        let is_reachable = previous.as_ref().is_some_and(|mirror| mirror.path.join(TREASURY_DIRECTORY).exists());
         self.0.map(|backup| backup.write_backup(context, true)).transpose()?;
-        if let Some(Err(error)) = previous.as_deref().map(convert_to_backup) {
-            tracing::warn!(%error, "the previous mirror is unreachable; delete it if it comes back");
-        }
-        context.directory.write_mirror_directory(next.as_deref())
+        let write_location = || context.directory.write_mirror_directory(next.as_deref());
+        let is_marked = match &previous {
+            Some(mirror) if is_reachable => mirror.stop_mirror(write_location)?,
+            _ => write_location().map(|()| false)?,
+        };
+        Ok(previous.filter(|_| !is_marked).map(|mirror| mirror.path))
     }
-}
-
-/// Makes a mirror that is no longer kept current an ordinary backup, so that a restore does not take it for complete.
-fn convert_to_backup(directory: &Path) -> anyhow::Result<()> {
-    let mut manifest = Manifest::read(&directory.join(MANIFEST_FILE))?;
-    manifest.files.push((get_database_file(), hash_file(&directory.join(get_database_file()))?));
-    Ok(manifest.write(&directory.join(MANIFEST_FILE))?)
 }

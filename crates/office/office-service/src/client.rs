@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use cowbridge_runtime::{CONTACT_TIMEOUT, get_unix_time};
+use cowbridge_treasury::Treasury;
 
 use crate::imports::MAX_IMPORT_BYTES;
 use crate::request::Dispatcher;
@@ -27,10 +28,17 @@ pub struct OfficeClient {
 
 impl Execute for OfficeClient {
     fn execute(&self, request: Request) -> Response {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         if request.action.is_query() {
+            // Another command may be migrating the database. A daemon keeps the lock.
+            while self.directory.is_migration_locked()
+                && self.connect_to_daemon()?.is_none()
+                && Instant::now() < deadline
+            {
+                thread::sleep(LOCK_RETRY_DELAY);
+            }
             return Ok(request.action.dispatch(self)?);
         }
-        let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
             if let Some(stream) = self.connect_to_daemon()? {
                 return send_request(stream, &request)?;
@@ -66,6 +74,13 @@ impl OfficeClient {
             Err(error) if matches!(error.kind(), NotFound | ConnectionRefused | InvalidInput) => Ok(None),
             result => result.map(Some).with_context(|| format!("cannot connect to {}", socket_path.display())),
         }
+    }
+}
+
+impl OfficeDirectory {
+    fn is_migration_locked(&self) -> bool {
+        matches!(Treasury::needs_migration(&self.get_database_path()), Ok(true))
+            && self.lock_secure_directory().is_err_and(|error| is_locked(&error))
     }
 }
 

@@ -75,7 +75,7 @@ impl OfficeDirectory {
         })
     }
 
-    /// Opens the treasury database. It takes no lock.
+    /// Opens the treasury database. It takes no lock, and needs the office's unless the database has been migrated.
     pub(crate) fn open_treasury(&self) -> anyhow::Result<Treasury> {
         self.require_office()?;
         let path = self.get_database_path();
@@ -88,7 +88,12 @@ impl OfficeDirectory {
     }
 
     pub(crate) fn run_query<Q: Query>(&self, query: Q, time: i64) -> anyhow::Result<Q::Output> {
+        // A server of an earlier release would go on writing rows of its own schema.
+        let lock = Treasury::needs_migration(&self.get_database_path())?.then(|| self.lock_secure_directory());
+        let lock =
+            lock.transpose().context("the treasury database is from an earlier release, and must be migrated")?;
         let treasury = self.open_treasury()?;
+        drop(lock);
         treasury.read_atomically(|| Ok(query.run(&treasury, time)))?
     }
 
@@ -98,14 +103,14 @@ impl OfficeDirectory {
 
     pub(crate) fn open_bookkeeper(&self, time: i64) -> anyhow::Result<Bookkeeper> {
         let mut books = Bookkeeper::open(self.open_office(time)?, self.open_treasury()?, time)?;
-        books.set_mirror_path(self.read_mirror_database_path()?);
+        books.replace_mirror(self.read_mirror()?);
         load_checkpoint(self, &mut books)?;
         let (metadata, is_restored) =
             (self.path.join(SECURE_DIRECTORY).metadata()?, RestoreHold::new(&books.treasury).has_been_held()?);
         let office_key = &books.office.get_node().get_identity().secret_key;
         let directory_id = office_key.derive("directory", &(metadata.ino(), metadata.created().ok()));
         LogStarter::new(&mut books.office).bind_directory(directory_id, !is_restored);
-        if books.get_mirror_path().is_none() {
+        if books.mirror.is_none() {
             books.office.note_missing_mirror()?;
         }
         Ok(books)

@@ -33,7 +33,16 @@ impl From<anyhow::Error> for ServiceError {
                 ErrorKind::NotFound
             }
             (_, Some(TreasuryError::Banking(UnknownTransaction(_) | UnknownPaymentFile(_)))) => ErrorKind::NotFound,
-            (_, Some(Database(_) | Row(_) | Mirror { .. } | Office(OfficeError::Node(_)))) => ErrorKind::Internal,
+            (
+                _,
+                Some(
+                    Database(_)
+                    | TreasuryError::CommittedToMirror(_)
+                    | Row(_)
+                    | Mirror { .. }
+                    | Office(OfficeError::Node(_)),
+                ),
+            ) => ErrorKind::Internal,
             _ if error.chain().any(|cause| cause.is::<std::io::Error>()) => ErrorKind::Internal,
             _ => ErrorKind::Refused,
         };

@@ -1,9 +1,11 @@
-//! The office's keys and the unissued keys of chargers in a backup: a file in the `age` format, under a passphrase.
+//! The keys in a backup: a file in the `age` format, under a passphrase.
+
+use std::path::PathBuf;
 
 use age::scrypt;
 use anyhow::Context as _;
 use cowbridge_node::Identity;
-use cowbridge_protocol::codec::{Reader, decode, encode};
+use cowbridge_protocol::codec::{Reader, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::UnissuedKey;
@@ -30,24 +32,33 @@ impl Command for GetPassphrase {
     }
 }
 
-pub(crate) fn encrypt_keys(
-    identity: &Identity,
-    unissued_keys: &[UnissuedKey],
-    passphrase: Option<String>,
-) -> anyhow::Result<Vec<u8>> {
-    let work_factor = if passphrase.is_some() { CHOSEN_WORK_FACTOR } else { DERIVED_WORK_FACTOR };
-    let mut recipient = scrypt::Recipient::new(passphrase.unwrap_or_else(|| derive_passphrase(identity)).into());
-    recipient.set_work_factor(work_factor);
-    Ok(age::encrypt(&recipient, &encode(&(identity, unissued_keys)))?)
+pub(crate) struct Secrets {
+    pub identity: Identity,
+    pub unissued_keys: Vec<UnissuedKey>,
+    /// The app's certificate and key, with paths relative to the office's directory.
+    pub tls_files: Vec<(PathBuf, Vec<u8>)>,
 }
 
-pub(crate) fn decrypt_keys(bytes: &[u8], passphrase: &str) -> anyhow::Result<(Identity, Vec<UnissuedKey>)> {
-    let mut key = scrypt::Identity::new(passphrase.into());
-    // The default limit depends on the machine's speed.
-    key.set_max_work_factor(CHOSEN_WORK_FACTOR);
-    let bytes = age::decrypt(&key, bytes).context("the passphrase does not open the backup's key")?;
-    let mut reader = Reader::new(&bytes);
-    let identity = reader.read_value()?;
-    // Before release 0.3.0 the file ended here.
-    Ok((identity, if reader.is_empty() { Vec::new() } else { decode(reader.get_rest())? }))
+impl Secrets {
+    pub fn encrypt_secrets(&self, passphrase: Option<String>) -> anyhow::Result<Vec<u8>> {
+        let work_factor = if passphrase.is_some() { CHOSEN_WORK_FACTOR } else { DERIVED_WORK_FACTOR };
+        let mut recipient =
+            scrypt::Recipient::new(passphrase.unwrap_or_else(|| derive_passphrase(&self.identity)).into());
+        recipient.set_work_factor(work_factor);
+        Ok(age::encrypt(&recipient, &encode(&(&self.identity, &self.unissued_keys, &self.tls_files)))?)
+    }
+
+    pub fn decrypt_secrets(bytes: &[u8], passphrase: &str) -> anyhow::Result<Self> {
+        let mut key = scrypt::Identity::new(passphrase.into());
+        // The default limit depends on the machine's speed.
+        key.set_max_work_factor(CHOSEN_WORK_FACTOR);
+        let bytes = age::decrypt(&key, bytes).context("the passphrase does not open the backup's key")?;
+        let mut reader = Reader::new(&bytes);
+        // The file of an earlier release ends after the first or the second field.
+        Ok(Self {
+            identity: reader.read_value()?,
+            unissued_keys: if reader.is_empty() { Vec::new() } else { reader.read_value()? },
+            tls_files: if reader.is_empty() { Vec::new() } else { reader.read_value()? },
+        })
+    }
 }

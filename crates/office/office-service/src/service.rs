@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use cowbridge_runtime::get_unix_time;
 use cowbridge_treasury::{AuditLog, Overviews, Progress, ProgressTracker, Treasury, TreasuryError};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard, RwLock};
@@ -16,6 +16,7 @@ use crate::audit_log::{build_record, summarize_value};
 use crate::bookkeeper::{Scheduler, Worker};
 use crate::collection_queue::CollectionQueue;
 use crate::duties::DutyFailure;
+use crate::failed_commands::{disclose_signed_records, require_free_space};
 use crate::health::HealthReport;
 use crate::member_account::TreasuryReaders;
 use crate::request::Dispatcher;
@@ -274,24 +275,32 @@ impl Dispatcher for Invocation<'_> {
         if is_read_only {
             return command.run(&mut Context::new(service, &mut books, actor, is_dry_run, time));
         }
-        let previous_mirror_path = books.get_mirror_path();
-        if !C::NEEDS_MIRROR {
-            books.set_mirror_path(None);
+        let previous_mirror = if C::NEEDS_MIRROR { None } else { books.suspend_mirror(time)? };
+        if C::NEEDS_MIRROR && !is_dry_run {
+            require_free_space(directory, &books)?;
         }
+        let mut has_signed = false;
         let result = books.run_transaction(is_dry_run, time, |books| {
             let last_entry = Overviews::new(&books.treasury).get_last_journal_entry()?;
+            let signed_number = books.office.get_next_record_number();
             let output =
-                run_audited_command(command, action_name, &mut Context::new(service, books, actor, is_dry_run, time))?;
+                run_audited_command(command, action_name, &mut Context::new(service, books, actor, is_dry_run, time));
+            has_signed = books.office.get_next_record_number() != signed_number;
+            let output = output?;
             ensure!(
                 !requires_booking || Overviews::new(&books.treasury).get_last_journal_entry()? > last_entry,
                 TreasuryError::NothingToBook
             );
             Ok(output)
         });
+        let mut result = result.map_err(|error| if has_signed { disclose_signed_records(error) } else { error });
         if !C::NEEDS_MIRROR {
             // If the read fails, later transactions must still require the previous mirror.
-            books.set_mirror_path(previous_mirror_path);
-            books.set_mirror_path(directory.read_mirror_database_path()?);
+            books.replace_mirror(previous_mirror.clone());
+            books.replace_mirror(directory.read_mirror()?);
+            if books.mirror != previous_mirror {
+                result = result.context("the change of the mirror has taken effect, but is not in the audit log");
+            }
         }
         service.has_updates.fetch_or(*actor != Actor::Daemon && !is_dry_run, Ordering::Relaxed);
         result

@@ -166,12 +166,17 @@ impl<'a> AccountKeys<'a> {
 
     /// Revokes the driver's key wherever the record arrives. Only [`Self::replace_key`] undoes it.
     pub fn block_account(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
-        if self.office.get_member(driver)?.key.is_some() {
-            let record = PrivateRecord::DriverKey { driver, key: None };
+        if self.office.get_member(driver)?.key.is_some() { self.sign_block(driver, time) } else { Ok(()) }
+    }
+
+    /// Like [`Self::block_account`], but it also signs for a blocked account, which a lost record may have unblocked.
+    pub fn sign_block(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
+        if !self.office.get_member(driver)?.is_closed {
+            let member_hash = AccountReader::new(self.office).find_member_hash(driver);
             self.office.sign_with_annex(
-                &record,
+                &PrivateRecord::DriverKey { driver, key: None },
                 Vec::new(),
-                AccountReader::new(self.office).find_member_hash(driver),
+                member_hash,
                 time,
             )?;
         }

@@ -92,6 +92,12 @@ impl<'a> AllowanceIssuer<'a> {
         Self { office }
     }
 
+    /// Signs even if no known record has set a reserve or a budget, so that it also overrides a lost one.
+    pub fn revoke_reserve_and_budget(&mut self, time: i64) -> Result<(), OfficeError> {
+        self.office.sign_private(&PrivateRecord::RepaymentPolicy { reserve_percent: 0 }, time)?;
+        self.office.sign_private(&PrivateRecord::AllowanceBudget(None), time).map(drop)
+    }
+
     /// Replaces the allowance of each charger in `caps_wh`. A cap of 0 revokes it.
     pub fn sign_allowances(
         &mut self,

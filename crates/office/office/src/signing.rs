@@ -66,6 +66,11 @@ impl Office {
         self.signing.lease = Some(Box::new(lease));
     }
 
+    /// It changes with each signature.
+    pub fn get_next_record_number(&self) -> RecordNumber {
+        self.guard.next_number
+    }
+
     /// Returns whether the lease shows that no copy has continued from this guard.
     pub(crate) fn has_lease(&self) -> bool {
         let number = self.guard.next_number;

@@ -30,6 +30,11 @@ pub enum TreasuryError {
     NoTransaction,
     #[error("cannot write to the mirror {path}: {reason}; reconnect it, or run `office mirror --stop`")]
     Mirror { path: PathBuf, reason: String },
+    #[error(
+        "the change is saved in the mirror only, and takes effect as soon as the office's own disk works; check the result \
+         before you repeat the command. `office bank export-file` then writes a payment file that it has created"
+    )]
+    CommittedToMirror(#[source] rusqlite::Error),
     #[error("{0}; whatever could count credit twice waits for `office resume`")]
     Held(String),
     #[error(

@@ -124,18 +124,15 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             Output::new(&json!({ "backup": path }), format!("Wrote {}. {}", path.display(), passphrase.describe_key()))
         }
         Command::Mirror { output_directory: Some(path), passphrase, .. } => {
-            client.call(SetMirror(Some(BackUp {
+            let unmarked_mirror = client.call(SetMirror(Some(BackUp {
                 output_directory: path.clone(),
                 passphrase: passphrase.read_passphrase()?,
             })))?;
-            Output::new(
-                &json!({ "mirror": path }),
-                format!("Mirroring to {}. {}", path.display(), passphrase.describe_key()),
-            )
+            let text = format!("Mirroring to {}. {}", path.display(), passphrase.describe_key());
+            describe_mirror(Some(path), unmarked_mirror, text)
         }
         Command::Mirror { output_directory: None, .. } => {
-            client.call(SetMirror(None))?;
-            Output::new(&json!({ "mirror": null }), "The office has no mirror".into())
+            describe_mirror(None, client.call(SetMirror(None))?, "The office has no mirror".into())
         }
         Command::Passphrase => {
             let passphrase = client.call(GetPassphrase)?;
@@ -198,18 +195,55 @@ pub fn describe_held_payments(count: usize) -> String {
     }
 }
 
+fn describe_mirror(mirror: Option<PathBuf>, unmarked_mirror: Option<PathBuf>, mut text: String) -> Output {
+    if let Some(path) = &unmarked_mirror {
+        text += &format!(
+            "\nThe previous mirror at {} is unreachable, so it is not marked as stopped, and a restore could take it for \
+             current. Take a backup now, and delete that mirror if it comes back.",
+            path.display()
+        );
+    }
+    Output::new(&json!({ "mirror": mirror, "unmarked_mirror": unmarked_mirror }), text)
+}
+
 fn describe_restore(report: &RestoreReport) -> Output {
-    let mut lines = vec![format!(
-        "Restored the ledger of {}. Run `office serve` until phones have brought the rest.",
-        format_time(report.time)
-    )];
+    let ledger = match report.is_ledger_restored {
+        true => format!("Restored the ledger of {}.", format_time(report.time)),
+        false => "No backup has a newer intact ledger than the office.".into(),
+    };
+    let mut lines = vec![format!("{ledger} Run `office serve` until phones have brought the rest.")];
     lines
         .extend(report.is_key_restored.then(|| "Restored the office's key. Never start the old machine again.".into()));
     lines.push(match (report.is_treasury_restored, report.is_held) {
-        (false, _) => "Kept the treasury database, which is at least as new as the backup's.".into(),
+        (false, false) => "Kept the treasury database, which is at least as new as the backup's.".into(),
+        (false, true) => format!("Kept the treasury database, which is on hold after a restore. {HOLD_ADVICE}"),
         (true, false) => "Restored the treasury database and all records from the mirror.".into(),
         (true, true) => format!("Restored the backup's treasury database. {HOLD_ADVICE}"),
     });
+    if let Some(time) = report.last_change_time.filter(|_| report.are_payouts_held && !report.is_held) {
+        lines.push(format!(
+            "Its last change was at {}. If the office has worked since, the mirror was stale: enter those changes again, \
+             and book each later transfer with `office lost-transfer`. Payment files wait for `office confirm-payouts`.",
+            format_time(time)
+        ));
+    }
+    lines.extend(report.diverged_sources.iter().map(|path| {
+        format!(
+            "Left out the treasury database of {}, which has another, earlier history. To use it instead, move the \
+             office's `treasury` directory away and name only that one.",
+            path.display()
+        )
+    }));
+    lines.extend(report.damaged_files.iter().map(|path| format!("Left out {}, which is damaged.", path.display())));
+    lines.extend(report.missing_files.iter().map(|path| {
+        format!("Before `office serve`, provide {}, or move app.toml away to start without the app.", path.display())
+    }));
+    lines.extend(report.mirror_owner.iter().map(|path| {
+        format!(
+            "This copy has no mirror: the mirror stays with the office in {}. Use only one of the two.",
+            path.display()
+        )
+    }));
     let RevokedAccess { invitation_count, staff } = &report.revoked_access;
     if *invitation_count > 0 {
         lines.push(format!(

@@ -8,7 +8,6 @@ mod retirement;
 mod scheduler;
 mod top_ups;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
@@ -24,6 +23,7 @@ pub use self::retirement::{MemberCredit, RetirementCause, RetirementNotice};
 pub use self::scheduler::OfficeHandle;
 pub(crate) use self::scheduler::{Scheduler, Worker};
 pub use self::top_ups::{Collection, DeskTopUp, TopUps};
+use crate::mirror::Mirror;
 
 /// The office's records are the truth about credit. They are signed first and the database follows, so that a crash in
 /// between, or an old database, is repaired by the next transaction.
@@ -31,8 +31,8 @@ pub struct Bookkeeper {
     pub office: OfficeHandle,
     pub treasury: Treasury,
     pub progress: ProgressTracker,
-    /// While this is set, no transaction commits without the database at this path.
-    mirror_path: Option<PathBuf>,
+    /// While this is set, no transaction commits without the mirror.
+    pub(crate) mirror: Option<Mirror>,
     position: IndexPosition,
     /// Why the last refresh failed, until it has been stored outside the transaction that the failure rolls back.
     refresh_problem: Option<String>,
@@ -51,7 +51,7 @@ struct IndexPosition {
 impl Bookkeeper {
     pub fn open(office: Office, treasury: Treasury, time: i64) -> Result<Self> {
         let (office, (progress, position)) = (OfficeHandle::new(office), Default::default());
-        let mut books = Self { office, treasury, progress, mirror_path: None, position, refresh_problem: None };
+        let mut books = Self { office, treasury, progress, mirror: None, position, refresh_problem: None };
         books.load_database(time)?;
         Ok(books)
     }
@@ -112,13 +112,7 @@ impl Bookkeeper {
     /// Puts every record that the office holds into the database and its mirror. Call it before any can leave.
     pub fn commit_records(&mut self, time: i64) -> Result<()> {
         if !self.treasury.is_in_transaction() {
-            match &self.mirror_path {
-                None => self.treasury.detach_mirror(),
-                Some(path) if !self.treasury.is_mirrored_to(path) && self.treasury.attach_mirror(path)? => {
-                    self.load_database(time)?
-                }
-                Some(_) => {}
-            }
+            self.attach_mirror(time)?;
         }
         self.store_new_records(time)?;
         self.office.commit()?;
@@ -133,14 +127,27 @@ impl Bookkeeper {
         }
     }
 
-    pub(crate) fn get_mirror_path(&self) -> Option<PathBuf> {
-        self.mirror_path.clone()
+    fn attach_mirror(&mut self, time: i64) -> Result<()> {
+        match &self.mirror {
+            None => self.treasury.detach_mirror(),
+            Some(mirror) if mirror.attach_to(&mut self.treasury)? => self.load_database(time)?,
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Lets transactions run without the mirror, and returns it. A reachable one first repairs a rollback of the office.
+    pub(crate) fn suspend_mirror(&mut self, time: i64) -> Result<Option<Mirror>> {
+        if self.mirror.is_none() || self.attach_mirror(time).is_err() {
+            self.office.note_missing_mirror()?;
+        }
+        Ok(self.replace_mirror(None))
     }
 
     /// The next transaction attaches or detaches the mirror.
-    pub fn set_mirror_path(&mut self, path: Option<PathBuf>) {
-        self.mirror_path = path;
+    pub(crate) fn replace_mirror(&mut self, mirror: Option<Mirror>) -> Option<Mirror> {
         self.office.forget_stored_records();
+        std::mem::replace(&mut self.mirror, mirror)
     }
 
     fn store_new_records(&mut self, time: i64) -> Result<()> {

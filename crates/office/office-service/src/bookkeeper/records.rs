@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use cowbridge_office::{AccountReader, RecordRecovery, RecordStatus};
-use cowbridge_protocol::{PrivateRecord, TopUpRequest};
+use cowbridge_protocol::{PrivateRecord, PublicRecord, TopUpRequest};
 use cowbridge_treasury::{
     BalanceIndex, Grants, PhoneLinks, RecordIndex, RestoreHold, Result, ReturnedGrants, TreasuryError,
 };
@@ -57,6 +57,11 @@ impl Bookkeeper {
                     driver,
                     member.is_closed || member.key_record == Some(number),
                 )?;
+            } else if let Some(PublicRecord::ReplaceCharger { charger, successor }) =
+                office.get_node().get_replica().read_record(number).and_then(|record| record.value.read_public())
+                && charger == successor
+            {
+                RestoreHold::new(treasury).cancel_restored_retirement(charger)?;
             }
         }
         (position.record_count, position.unstored_records) = (applied.len(), Arc::default());
@@ -93,6 +98,12 @@ impl Bookkeeper {
         let stale_copy_hold = payment_hold.is_stale_copy.then(|| self.office.find_hold(false)).flatten();
         let hold = stale_copy_hold.or_else(|| self.office.find_hold(payment_hold.is_active()));
         hold.map_or(Ok(()), |hold| Err(TreasuryError::Held(hold.to_string())))
+    }
+
+    /// Returns whether a record that this office lacks may still arrive, even after `resume`. A revocation must then be
+    /// signed although the known records make it redundant.
+    pub(crate) fn may_lack_records(&self) -> Result<bool> {
+        Ok(RestoreHold::new(&self.treasury).has_been_held()? || self.require_all_records().is_err())
     }
 
     /// Takes and books the records that a wallet has sent along. Call it before looking up the wallet's key.

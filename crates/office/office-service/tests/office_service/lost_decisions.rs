@@ -1,7 +1,9 @@
 //! Each kind of decision that a clerk makes after the last backup, followed by the loss of the office's disk.
 
-use cowbridge_office_service::accounts::{Block, Collect, RotateKey};
+use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone, RotateKey};
+use cowbridge_office_service::allowance::{ListAllowances, RevokeAllowances, SignAllowances};
 use cowbridge_office_service::bank::{CreatePaymentFile, ImportBankFile, SetBankAccount};
+use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportMembers;
@@ -9,6 +11,7 @@ use cowbridge_office_service::invitations::{CreateInvitation, ListInvitations, R
 use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundPayment, SetOrganization, VoidPayment};
 use cowbridge_office_service::reports::{GetMember, ListMakeGoods, ListUnmatchedGrants};
 use cowbridge_office_service::restore::{ConfirmPayouts, MatchGrant, RecordLostTransfer, Resume};
+use cowbridge_office_service::retirement::CancelRetirement;
 use cowbridge_office_service::{Actor, Collection, ErrorKind, Execute};
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey};
 use cowbridge_treasury::Account::*;
@@ -315,4 +318,118 @@ fn wallet_gets_ten_key_records_in_thirty_days() {
     cooperative.assert_refusal(build_rotation(9), "10 key records");
     cooperative.advance_time(30 * DAY_S);
     cooperative.call(build_rotation(9));
+}
+
+/// Imports a statement with one entry. `details` is the content of its `TxDtls`.
+fn import_entry(cooperative: &Cooperative, id: &str, amount_minor: i64, details: &str) {
+    let (amount, direction) = (amount_minor.abs() as f64 / 100.0, if amount_minor < 0 { "DBIT" } else { "CRDT" });
+    let date = &cooperative.format_dated_payment("")[1..];
+    let statement = format!(
+        r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>
+        <GrpHdr><MsgId>{id}</MsgId><CreDtTm>{date}T00:00:00</CreDtTm></GrpHdr>
+        <Stmt><Id>{id}</Id><Acct><Id><IBAN>{IBAN}</IBAN></Id></Acct><Ntry><Amt Ccy="CHF">{amount:.2}</Amt>
+        <CdtDbtInd>{direction}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts><BookgDt><Dt>{date}</Dt></BookgDt>
+        <AcctSvcrRef>{id}</AcctSvcrRef><NtryDtls><TxDtls>{details}</TxDtls></NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>"#
+    );
+    cooperative.call(ImportBankFile { file: build_file(&statement), mapping: None });
+}
+
+#[test]
+fn lost_refunds_to_the_accounts_of_payers_are_not_paid_again() {
+    // Which of the payments of 40.00 and 30.00 the lost file has refunded, and what is left to pay.
+    for (lost_minor, expected_minor) in [(4_000, Some(3_000)), (3_000, Some(4_000)), (7_000, None)] {
+        let mut cooperative = create_cooperative();
+        for (index, amount_minor) in [4_000, 3_000].into_iter().enumerate() {
+            let details = format!(
+                "<RltdPties><DbtrAcct><Id><IBAN>{}</IBAN></Id></DbtrAcct></RltdPties>\
+                 <RmtInf><Strd><CdtrRefInf><Ref>RF51M1</Ref></CdtrRefInf></Strd></RmtInf>",
+                crate::simulated_bank::format_iban(index + 10)
+            );
+            import_entry(&cooperative, &format!("B{index}"), amount_minor, &details);
+        }
+        cooperative.back_up_office();
+        cooperative.restore_office("office", &["backup"]);
+        let (file_id, holder) = ("LOST".into(), AccountHolder::Member("M1".into()));
+        cooperative.call(RecordLostTransfer { file_id, holder, amount_minor: lost_minor });
+        cooperative.call(Resume::default());
+        for payment in cooperative.get_statement(1, None).payments {
+            cooperative.call(RefundPayment { reference: payment.reference });
+        }
+        cooperative.call(ConfirmPayouts);
+        assert_eq!(cooperative.try_call(build_payment_request()).ok().map(|file| file.total_minor), expected_minor);
+    }
+}
+
+/// Blocks M0, backs up, and gives the account to the phone of M1.
+fn replace_blocked_phone_after_backup(cooperative: &mut Cooperative) {
+    cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.back_up_office();
+    cooperative.advance_time(40 * DAY_S);
+    let answer = cooperative.call(ReplacePhone { member: "M0".into(), request: cooperative.build_request(1, &[]) });
+    cooperative.phones[1].apply_update(&answer.update).unwrap();
+    cooperative.plug_in(1, 0, 0);
+    cooperative.spread_updates();
+}
+
+#[test]
+fn block_during_the_hold_overrides_a_lost_replacement_of_the_phone() {
+    let mut cooperative = create_cooperative();
+    replace_blocked_phone_after_backup(&mut cooperative);
+    cooperative.advance_time(DAY_S);
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert!(cooperative.plug_in(1, 0, 1_000).is_none());
+}
+
+#[test]
+fn returned_block_starts_the_waiting_time_of_a_closure_again() {
+    let mut cooperative = create_cooperative();
+    replace_blocked_phone_after_backup(&mut cooperative);
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    let closure: CloseAccount = serde_json::from_value(json!({ "member": "M0", "waiting_days": 30 })).unwrap();
+    cooperative.assert_refusal(closure, "30");
+}
+
+#[test]
+fn revocation_during_the_hold_overrides_a_lost_allowance() {
+    let mut cooperative = create_cooperative();
+    cooperative.back_up_office();
+    cooperative.call(SignAllowances {
+        cap_wh: 500_000,
+        driver_limit_wh: None,
+        reserve_percent: None,
+        chargers: Vec::new(),
+    });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(RevokeAllowances { chargers: Vec::new() });
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.call(ListAllowances).chargers.iter().map(|(_, balance)| balance.cap_wh).max(), Some(0));
+}
+
+#[test]
+fn returned_withdrawal_of_a_replacement_cancels_the_retirement() {
+    let mut cooperative = create_cooperative();
+    let request = cooperative.build_enrolment("C5-2", "machine").request;
+    cooperative.call(ReplaceCharger {
+        charger: "C5".into(),
+        successor: None,
+        request,
+        grace_days: 30,
+        is_only_office: true,
+    });
+    cooperative.back_up_office();
+    cooperative.call(CancelRetirement { charger: "C5".into() });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.spread_updates();
+    cooperative.assert_refusal(CancelRetirement { charger: "C5".into() }, "retirement");
 }

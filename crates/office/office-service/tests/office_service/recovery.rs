@@ -227,7 +227,7 @@ fn theft_changes_the_ledger_key_while_final_entries_are_missing() {
 }
 
 /// Stops the office, because it locks its mirror.
-fn execute_on_mirror(cooperative: &mut Cooperative, sql: &str) {
+pub fn execute_on_mirror(cooperative: &mut Cooperative, sql: &str) {
     cooperative.service = None;
     let mirror = rusqlite::Connection::open(cooperative.get_path("mirror/treasury/treasury.sqlite")).unwrap();
     mirror.execute_batch(sql).unwrap();

@@ -1,11 +1,13 @@
 //! Restores that are repeated, done out of order, or not done at all because nobody knows of the rollback.
 
+use std::sync::atomic::Ordering;
+
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::money::{ClosePeriod, VoidPayment};
 use cowbridge_office_service::prices::SetPrice;
 use cowbridge_office_service::reports::ListUnmatchedGrants;
-use cowbridge_office_service::restore::{ConfirmPayouts, GetPayoutHold, MatchGrant, Resume};
+use cowbridge_office_service::restore::{ConfirmPayouts, GetPayoutHold, ListHeldPayments, MatchGrant, Resume};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::DAY_S;
@@ -171,4 +173,36 @@ fn grant_that_returns_after_resume_holds_a_payment_with_another_reference() {
     cooperative.call(MatchGrant { record, reference: "RENAMED".into() });
     cooperative.call(Resume::default());
     assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, PrepaidCredit]), [800, 0, -800]);
+}
+
+/// Restores the backup, and runs the first command with a clock that is wrong by `clock_error_s`.
+fn restore_with_wrong_clock(cooperative: &mut Cooperative, clock_error_s: i64) {
+    cooperative.restore_on_new_machine();
+    cooperative.office_clock_error_s.store(clock_error_s, Ordering::Relaxed);
+    cooperative.import_names("Member");
+    cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
+}
+
+#[test]
+fn clock_from_before_the_backup_shows_no_payment_to_be_new() {
+    let mut cooperative = create_cooperative();
+    cooperative.advance_time(DAY_S);
+    let row = cooperative.format_dated_payment("OLD,M0,4.00");
+    cooperative.advance_time(DAY_S);
+    restore_with_wrong_clock(&mut cooperative, -365 * DAY_S);
+    cooperative.import_dated_payments(&row);
+    assert_eq!(cooperative.call(ListHeldPayments).len(), 1);
+    cooperative.advance_time(2 * DAY_S);
+    cooperative.import_dated_payment("NEW,M1,4.00");
+    assert_eq!([0, 1].map(|member| collect_by_phone(&mut cooperative, member).amount_wh), [0, 10_000]);
+}
+
+#[test]
+fn resume_corrects_a_restore_time_in_the_future() {
+    let mut cooperative = create_cooperative();
+    restore_with_wrong_clock(&mut cooperative, 365 * DAY_S);
+    cooperative.call(Resume::default());
+    cooperative.advance_time(30 * DAY_S);
+    cooperative.import_dated_payment("NEW,M0,4.00");
+    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 10_000);
 }

@@ -106,6 +106,27 @@ fn describe_payable(payable: &Payable) -> String {
     }
 }
 
+/// A lost transfer names its member but no account, and must cancel that member's refunds to any account. If it leaves
+/// a rest that could belong to several accounts, the treasurer chooses one.
+fn offset_overpaid_refunds(groups: &mut BTreeMap<Destination, Vec<Payable>>) {
+    let sum_minor = |payables: &[Payable]| payables.iter().map(|payable| payable.amount_minor).sum::<i64>();
+    let is_overpaid = |destination: &Destination, payables: &mut Vec<Payable>| {
+        matches!(destination.holder, Some(AccountHolder::Member(_))) && sum_minor(payables) < 0
+    };
+    for (overpaid, mut payables) in Vec::from_iter(groups.extract_if(.., is_overpaid)) {
+        let owed = groups.iter().filter(|(other, refunds)| other.holder == overpaid.holder && sum_minor(refunds) > 0);
+        let equal = owed.clone().find(|(_, refunds)| sum_minor(refunds) == -sum_minor(&payables));
+        let targets =
+            equal.map_or_else(|| owed.map(|(other, _)| other.clone()).collect(), |(other, _)| vec![other.clone()]);
+        payables.extend(targets.iter().filter_map(|target| groups.remove(target)).flatten());
+        let destination = match targets.as_slice() {
+            [target] => target.clone(),
+            _ => Destination { payer_iban: None, ..overpaid },
+        };
+        groups.entry(destination).or_default().append(&mut payables);
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct PaymentFiles<'a> {
     treasury: &'a Treasury,
@@ -185,6 +206,7 @@ impl<'a> PaymentFiles<'a> {
         for payable in Payouts::new(self.treasury).list_payables()? {
             groups.entry(self.get_destination(&payable)?).or_default().push(payable);
         }
+        offset_overpaid_refunds(&mut groups);
         let mut transfers = Vec::new();
         for (destination, payables) in groups {
             let blocking_debit_id =

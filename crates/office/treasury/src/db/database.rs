@@ -9,6 +9,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, Params, Transaction, TransactionBehavior};
 use serde::de::DeserializeOwned;
 
+use crate::db::history::{BEGIN_BRANCH_SQL, read_schema_version};
 use crate::db::migration::SCHEMA_VERSION;
 use crate::db::mirror::Mirror;
 use crate::{Migration, Result, TreasuryError};
@@ -26,6 +27,8 @@ pub struct Treasury {
     depth: Cell<u32>,
     /// The connection's count of changed rows when the outermost transaction began.
     initial_change_count: Cell<u64>,
+    /// Identifies the commits of this connection. `None` before the first, and after a failed one.
+    branch_id: Cell<Option<i64>>,
     /// The write-ahead log, until this connection has made it durable.
     unsynced_log_path: Cell<Option<PathBuf>>,
 }
@@ -50,7 +53,14 @@ impl Treasury {
         let mut log_path = path.canonicalize()?.into_os_string();
         log_path.push("-wal");
         let unsynced_log_path = Cell::new(Some(log_path.into()));
-        Ok(Self { connection, mirror: None, depth: 0.into(), initial_change_count: 0.into(), unsynced_log_path })
+        Ok(Self {
+            connection,
+            mirror: None,
+            depth: 0.into(),
+            initial_change_count: 0.into(),
+            branch_id: None.into(),
+            unsynced_log_path,
+        })
     }
 
     /// Precedes the connection's first write. SQLite recovers the log from the page cache, even if its fsync has failed,
@@ -70,11 +80,17 @@ impl Treasury {
     pub fn create(path: &Path) -> Result<Self> {
         std::fs::File::create_new(path)?;
         let treasury = Self::connect(path)?;
-        treasury.write_atomically(|| Migration::new(&treasury).create_schema())?;
+        treasury.change_schema(|| Migration::new(&treasury).create_schema())?;
         Ok(treasury)
     }
 
-    /// Opens an existing database, and migrates it if it is from an earlier release.
+    /// Returns whether [`Self::open`] would migrate the database at `path`.
+    pub fn needs_migration(path: &Path) -> Result<bool> {
+        Ok(path.try_exists()? && (1..SCHEMA_VERSION).contains(&read_schema_version(&Self::connect(path)?.connection)?))
+    }
+
+    /// Opens an existing database, and migrates it if it is from an earlier release. No process of that release may
+    /// have it open then.
     pub fn open(path: &Path) -> Result<Self> {
         if !path.try_exists()? {
             return Err(TreasuryError::Missing(path.into()));
@@ -120,6 +136,11 @@ impl Treasury {
         result.and_then(|value| end_result.map(|()| value))
     }
 
+    /// Like [`Self::write_atomically`], but it does not count as a commit, so copies compare alike before and after it.
+    pub(super) fn change_schema(&self, write: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.write_atomically(|| write().map(|()| self.initial_change_count.set(self.connection.total_changes())))
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.depth.get() > 0
     }
@@ -155,11 +176,19 @@ impl Treasury {
 
     /// The mirror commits first, so no reader sees a change that the mirror lacks.
     fn commit_transaction(&self) -> Result<()> {
-        if self.connection.total_changes() != self.initial_change_count.get() {
+        let has_changes = self.connection.total_changes() != self.initial_change_count.get();
+        let branch_id = self.branch_id.take().map_or_else(|| self.query_row("SELECT random()", []), Ok)?;
+        if has_changes {
             self.execute("UPDATE status SET commit_count = commit_count + 1", [])?;
+            self.execute(BEGIN_BRANCH_SQL, [branch_id])?;
         }
         self.mirror.iter().try_for_each(Mirror::commit)?;
-        Ok(self.connection.execute_batch("COMMIT")?)
+        self.connection.execute_batch("COMMIT").map_err(|error| match has_changes && self.mirror.is_some() {
+            true => TreasuryError::CommittedToMirror(error),
+            false => error.into(),
+        })?;
+        self.branch_id.set(Some(branch_id));
+        Ok(())
     }
 
     /// A rollback fails if SQLite has already rolled back, or the mirror has already committed. That disables the

@@ -34,7 +34,7 @@ impl<'a> Migration<'a> {
         if !(1..SCHEMA_VERSION).contains(&self.read_schema_version()?) {
             return Ok(());
         }
-        self.treasury.write_atomically(|| {
+        self.treasury.change_schema(|| {
             let stored_version = self.read_schema_version()?;
             match stored_version {
                 1 => self.migrate_from_version_1()?,

@@ -1,6 +1,8 @@
 //! A second database that runs every write of the first, and commits before it.
 
 use std::cell::Cell;
+use std::cmp::Ordering;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use rusqlite::Connection;
 use rusqlite::backup::Backup;
 
 use crate::db::database::open_connection;
+use crate::db::history::{DatabaseVersion, compare_histories};
 use crate::db::migration::SCHEMA_VERSION;
 use crate::{Migration, Result, Treasury, TreasuryError};
 
@@ -16,6 +19,8 @@ const COPY_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub(crate) struct Mirror {
     connection: Connection,
     path: PathBuf,
+    /// That of the open file.
+    file_id: Option<(u64, u64)>,
     /// After one failure the two databases may differ, so every later write fails too.
     has_failed: Cell<bool>,
 }
@@ -31,53 +36,22 @@ impl Mirror {
         Err(TreasuryError::Mirror { path: self.path.clone(), reason })
     }
 
+    /// Writes to a file that has been deleted or replaced succeed.
+    fn is_at_path(&self) -> bool {
+        self.file_id.is_some() && find_file_id(&self.path) == self.file_id
+    }
+
     pub fn commit(&self) -> Result<()> {
-        // Writes to a deleted file succeed.
-        self.write(|mirror| match self.path.exists() {
+        self.write(|mirror| match self.is_at_path() {
             true => mirror.execute_batch("COMMIT"),
             false => Err(rusqlite::Error::InvalidPath(self.path.clone())),
         })
     }
 }
 
-fn read_schema_version(connection: &Connection) -> rusqlite::Result<u32> {
-    connection.pragma_query_value(None, "user_version", |row| row.get(0))
-}
-
-/// Schema version 1 had no count.
-fn read_commit_count(connection: &Connection) -> rusqlite::Result<i64> {
-    match read_schema_version(connection)? {
-        1 => Ok(0),
-        _ => connection.query_row("SELECT commit_count FROM status", [], |row| row.get(0)),
-    }
-}
-
-/// Orders copies of the database. Commit counts show which of two is the newer only if no restore separates them.
-#[derive(Clone, Copy)]
-pub struct DatabaseVersion {
-    pub commit_count: i64,
-    /// When this copy's history last continued from an older state.
-    pub restore_time: Option<i64>,
-}
-
-/// Schema versions 1 and 2 did not store it.
-fn read_restore_time(connection: &Connection) -> rusqlite::Result<Option<i64>> {
-    match read_schema_version(connection)? {
-        ..=2 => Ok(None),
-        _ => connection.query_row("SELECT restore_time FROM status", [], |row| row.get(0)),
-    }
-}
-
-/// Checks the structure of the database at `path` without migrating it.
-pub fn check_database(path: &Path) -> Result<DatabaseVersion> {
-    let connection = open_connection(path)?;
-    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0))?.as_str() {
-        "ok" => Ok(DatabaseVersion {
-            commit_count: read_commit_count(&connection)?,
-            restore_time: read_restore_time(&connection)?,
-        }),
-        reason => Err(TreasuryError::Damaged { path: path.into(), reason: reason.into() }),
-    }
+/// Returns the device and the inode.
+fn find_file_id(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
 impl Treasury {
@@ -87,46 +61,56 @@ impl Treasury {
 
     /// Returns whether writes reach the mirror at `path`.
     pub fn is_mirrored_to(&self, path: &Path) -> bool {
-        self.mirror.as_ref().is_some_and(|mirror| mirror.path == path && !mirror.has_failed.get() && path.exists())
+        self.mirror
+            .as_ref()
+            .is_some_and(|mirror| mirror.path == path && !mirror.has_failed.get() && mirror.is_at_path())
     }
 
-    /// Starts to mirror to the existing database at `path`, and locks it. The older of the two becomes a copy of the
-    /// newer. Returns whether that was this one.
-    pub fn attach_mirror(&mut self, path: &Path) -> Result<bool> {
+    /// Starts to mirror to the existing database at `path`, and locks it. The two must have one history, and the older
+    /// becomes a copy of the newer. Returns whether that was this one. `take_ownership` precedes any change, and is told
+    /// whether the mirror has commits that this database lacks.
+    pub fn attach_mirror(&mut self, path: &Path, take_ownership: &dyn Fn(bool) -> Result<()>) -> Result<bool> {
         assert!(!self.is_in_transaction(), "a mirror is attached between transactions");
+        let file_id = find_file_id(path);
         self.mirror = None;
-        let mut connect = || {
-            let mut mirror = open_connection(path)?;
-            let [own_count, mirror_count] = [read_commit_count(&self.connection)?, read_commit_count(&mirror)?];
-            // A restored copy differs from an equally new mirror only by its hold, which the mirror makes unnecessary.
-            let is_held = |connection: &Connection| {
-                connection.prepare("SELECT 1 FROM status WHERE held_payment_id NOT NULL")?.exists([])
-            };
-            // The migration of this database was a commit that a mirror of an earlier schema version has not made.
-            let is_unmigrated = read_schema_version(&mirror)? < read_schema_version(&self.connection)?;
-            let own_count = own_count - i64::from(is_unmigrated);
-            let is_replaced = mirror_count > own_count
-                || mirror_count == own_count && is_held(&self.connection)? != is_held(&mirror)?;
-            if is_replaced || is_unmigrated || own_count > mirror_count {
-                let (source, target) =
-                    if is_replaced { (&mirror, &mut self.connection) } else { (&self.connection, &mut mirror) };
-                Backup::new(source, target)?.run_to_completion(i32::MAX, COPY_RETRY_DELAY, None)?;
-            }
-            // A write-ahead log needs shared memory, which a network file system lacks.
-            mirror.pragma_update(None, "journal_mode", "truncate")?;
-            mirror.pragma_update(None, "locking_mode", "exclusive")?;
-            mirror.execute_batch("BEGIN EXCLUSIVE; COMMIT")?;
-            Ok((mirror, is_replaced))
-        };
-        let (connection, is_replaced) = connect()
-            .map_err(|error: rusqlite::Error| TreasuryError::Mirror { path: path.into(), reason: error.to_string() })?;
+        let (connection, is_replaced) = self.connect_mirror(path, take_ownership).map_err(|error| match error {
+            TreasuryError::Database(error) => TreasuryError::Mirror { path: path.into(), reason: error.to_string() },
+            error => error,
+        })?;
         if Migration::new(self).read_schema_version()? < SCHEMA_VERSION {
             drop(connection);
             Migration::new(self).migrate_schema()?;
-            return self.attach_mirror(path).map(|_| true);
+            return self.attach_mirror(path, take_ownership).map(|_| true);
         }
-        self.mirror = Some(Mirror { connection, path: path.into(), has_failed: false.into() });
+        self.mirror = Some(Mirror { connection, path: path.into(), file_id, has_failed: false.into() });
         Ok(is_replaced)
+    }
+
+    fn connect_mirror(
+        &mut self,
+        path: &Path,
+        take_ownership: &dyn Fn(bool) -> Result<()>,
+    ) -> Result<(Connection, bool)> {
+        let mut mirror = open_connection(path)?;
+        let Some(order) = compare_histories(&self.connection, &mirror)? else {
+            let reason = "it has another history than the office's treasury database, which lacks some of its changes; \
+                          keep it, and run `office mirror` with an empty directory";
+            return Err(TreasuryError::Mirror { path: path.into(), reason: reason.into() });
+        };
+        take_ownership(order.is_lt())?;
+        let (own, mirrored) = (DatabaseVersion::read_from(&self.connection)?, DatabaseVersion::read_from(&mirror)?);
+        // A restored copy differs from an equally new mirror only by its hold, which the mirror makes unnecessary.
+        let is_replaced = order.is_lt() || order == Ordering::Equal && own.is_held != mirrored.is_held;
+        if is_replaced || order.is_gt() || mirrored.schema_version < own.schema_version {
+            let (source, target) =
+                if is_replaced { (&mirror, &mut self.connection) } else { (&self.connection, &mut mirror) };
+            Backup::new(source, target)?.run_to_completion(i32::MAX, COPY_RETRY_DELAY, None)?;
+        }
+        // A write-ahead log needs shared memory, which a network file system lacks.
+        mirror.pragma_update(None, "journal_mode", "truncate")?;
+        mirror.pragma_update(None, "locking_mode", "exclusive")?;
+        mirror.execute_batch("BEGIN EXCLUSIVE; COMMIT")?;
+        Ok((mirror, is_replaced))
     }
 
     pub fn detach_mirror(&mut self) {
@@ -159,7 +143,7 @@ mod tests {
             create_version_2_database(&path, 1);
             create_version_2_database(&mirror_path, mirror_member_count);
             let mut treasury = Treasury::open(&path).unwrap();
-            assert_eq!(treasury.attach_mirror(&mirror_path).unwrap(), mirror_member_count == 2);
+            assert_eq!(treasury.attach_mirror(&mirror_path, &|_| Ok(())).unwrap(), mirror_member_count == 2);
             treasury.execute("UPDATE status SET are_payouts_held = 1", []).unwrap();
             drop(treasury);
             for treasury in [path, mirror_path].map(|path| Treasury::open(&path).unwrap()) {
@@ -170,5 +154,23 @@ mod tests {
                 assert!(treasury.query_row::<bool>("SELECT are_payouts_held FROM status", []).unwrap());
             }
         }
+    }
+
+    #[test]
+    fn failed_commit_after_that_of_the_mirror_says_that_it_takes_effect() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, mirror_path] = ["own", "mirror"].map(|name| directory.path().join(name));
+        let mut treasury = Treasury::create(&path).unwrap();
+        treasury.copy_to(&mirror_path).unwrap();
+        treasury.attach_mirror(&mirror_path, &|_| Ok(())).unwrap();
+        // A deferred violation on this connection alone fails only its COMMIT.
+        let sql = "CREATE TEMP TABLE parent (id INTEGER PRIMARY KEY);
+                   CREATE TEMP TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+                   CREATE TEMP TRIGGER fail_commit AFTER INSERT ON members BEGIN INSERT INTO child VALUES (1); END";
+        treasury.connection.execute_batch(sql).unwrap();
+        let error = treasury.execute("INSERT INTO members (member_id, name) VALUES ('M', 'Name')", []).unwrap_err();
+        assert!(error.to_string().contains("takes effect"), "{error}");
+        assert!(treasury.attach_mirror(&mirror_path, &|_| Ok(())).unwrap());
+        assert_eq!(treasury.query_row::<u32>("SELECT count(*) FROM members", []).unwrap(), 1);
     }
 }

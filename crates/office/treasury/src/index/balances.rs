@@ -24,10 +24,11 @@ impl<'a> BalanceIndex<'a> {
         if self.treasury.execute(sql, (driver, opening_wh))? > 0 {
             OpeningBalances::new(self.treasury).book_opening_balance(driver, opening_wh, time)?;
         }
+        // After a restore, a key and the block that ends it can return together.
         let block_time = member.key.is_none().then_some(*NetworkReports::new(self.treasury).bound_time(time)?.end());
         self.treasury.execute(
-            "UPDATE balances SET block_time = iif(?1 IS NULL, NULL, coalesce(block_time, ?1)), is_closed = ?2,
-                 key_record = ?4
+            "UPDATE balances SET block_time = iif(?1 IS NULL OR key_record != ?4, ?1, coalesce(block_time, ?1)),
+                 is_closed = ?2, key_record = ?4
              WHERE driver = ?3",
             (block_time, member.is_closed, driver, member.key_record),
         )?;

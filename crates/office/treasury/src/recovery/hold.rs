@@ -3,12 +3,13 @@
 use std::collections::HashSet;
 
 use cowbridge_office::{Hold, Office, RecordStatus};
-use cowbridge_protocol::{DriverId, RecordNumber};
+use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::{Payment, PaymentKind};
+use crate::db::history::LAST_CHANGE_TIME_SQL;
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{
     COLLECTION_TIMEOUT_S, DAY_S, Grants, HeldPayments, LostTransfers, MissingCredit, Payments, Result, ReturnedGrants,
@@ -21,15 +22,22 @@ const BEGIN_HOLD_SQL: &str = "
     DELETE FROM invitations;
     DELETE FROM new_drivers;
     DELETE FROM released_payments;
-    UPDATE status SET are_payouts_held = 1, restore_time = NULL,
+    DELETE FROM restored_retirements;
+    INSERT INTO restored_retirements SELECT charger, due_time FROM retirements;
+    UPDATE status SET are_payouts_held = 1, restore_time = NULL, restore_count = restore_count + 1,
         held_payment_id = (SELECT coalesce(max(id), 0) FROM payments), held_tariff_id = (SELECT max(id) FROM tariffs),
         reserved_statement_number = (SELECT (number / 1000000 + 2) * 1000000 FROM last_statement);";
 
 /// Statement numbers continue from the Unix time in milliseconds. No office issues 1,000 per second, so that is above
-/// the numbers of any earlier restore, even of one that this copy knows nothing of.
+/// the numbers of any earlier restore, even of one that this copy knows nothing of. A time from before
+/// the backup is replaced once the clock has been corrected.
 const SET_RESTORE_TIME_SQL: &str = "
     UPDATE status SET restore_time = ?1, reserved_statement_number = max(reserved_statement_number, ?1 * 1000)
-    WHERE restore_time IS NULL AND held_payment_id IS NOT NULL";
+    WHERE restore_time IS NULL AND held_payment_id IS NOT NULL OR restore_time < min_restore_time AND ?1 >= min_restore_time";
+
+fn build_hold_sql() -> String {
+    format!("{BEGIN_HOLD_SQL} UPDATE status SET min_restore_time = ({LAST_CHANGE_TIME_SQL})")
+}
 
 /// For this long after a restore, a lost grant counts as on its way back.
 pub(crate) const GRANT_RETURN_TIMEOUT_S: i64 = 7 * DAY_S;
@@ -69,6 +77,8 @@ pub struct PaymentHold {
     /// Whether records that the office does not know to be missing are still expected.
     pub(crate) awaits_unknown_records: bool,
     pub restore_time: Option<i64>,
+    /// Whether `restore_time` is before the backup, so that it shows no payment to be new.
+    is_clock_behind: bool,
     pub is_stale_copy: bool,
 }
 
@@ -89,7 +99,7 @@ impl PaymentHold {
 
     /// Returns the days from the day of the restore to that of the payment's booking, if it has a date.
     fn count_days_after_restore(&self, payment: &Payment) -> Option<i64> {
-        let time = self.restore_time.filter(|_| payment.is_dated)?;
+        let time = self.restore_time.filter(|_| payment.is_dated && !self.is_clock_behind)?;
         let offset_s = TimeZone::system().to_offset(Timestamp::from_second(time).unwrap_or_default()).seconds();
         Some(payment.time.div_euclid(DAY_S) - (time + i64::from(offset_s)).div_euclid(DAY_S))
     }
@@ -133,7 +143,7 @@ impl<'a> RestoreHold<'a> {
         };
         let problem = TreasuryError::Held(Hold::Restored.to_string()).to_string();
         self.treasury.write_uncounted(|connection| {
-            connection.execute_batch(BEGIN_HOLD_SQL)?;
+            connection.execute_batch(&build_hold_sql())?;
             connection.execute("UPDATE staff SET role = NULL", [])?;
             connection.execute("UPDATE status SET is_stale_copy = 0, record_problem = ?", [problem]).map(drop)
         })?;
@@ -143,7 +153,7 @@ impl<'a> RestoreHold<'a> {
     /// Begins the hold in a running office that has found itself to be a stale copy. No treasurer may know of that yet,
     /// so clerks stay logged in, and can credit the payments of a member whom they name.
     pub fn hold_stale_copy(self) -> Result<()> {
-        self.treasury.execute_batch(BEGIN_HOLD_SQL)?;
+        self.treasury.execute_batch(&build_hold_sql())?;
         self.treasury.execute("UPDATE status SET is_stale_copy = 1", []).map(drop)
     }
 
@@ -155,6 +165,12 @@ impl<'a> RestoreHold<'a> {
         Ok(())
     }
 
+    /// Cancels the charger's retirement, unless the treasurer has scheduled it since the restore.
+    pub fn cancel_restored_retirement(self, charger: ChargerId) -> Result<()> {
+        let sql = "DELETE FROM retirements WHERE charger = ? AND (charger, due_time) IN restored_retirements";
+        self.treasury.execute(sql, [charger]).map(drop)
+    }
+
     /// Returns whether this database has ever continued from a state that may lack changes.
     pub fn has_been_held(self) -> Result<bool> {
         self.load_payment_hold().map(|hold| hold.is_active() || hold.restore_time.is_some())
@@ -163,6 +179,7 @@ impl<'a> RestoreHold<'a> {
     pub fn load_payment_hold(self) -> Result<PaymentHold> {
         self.treasury.query_row(
             "SELECT held_payment_id, resumed_payment_id, restore_time, is_stale_copy,
+                    coalesce(restore_time < min_restore_time, 0) AS is_clock_behind,
                     coalesce(held_payment_id, restore_time) IS NOT NULL OR EXISTS (SELECT 1 FROM lost_transfers) AS has_begun,
                     EXISTS (SELECT 1 FROM awaited_records WHERE record < ?1) AS awaits_records,
                     EXISTS (SELECT 1 FROM awaited_records WHERE record = ?1) AS awaits_unknown_records FROM status",
@@ -210,6 +227,9 @@ impl<'a> RestoreHold<'a> {
     /// passes it on to the office. The released payments go on waiting for records that are known to be missing.
     /// The index must be current.
     pub fn end_hold(self, office: &Office, writes_off_unmatched: bool, time: i64) -> Result<Resumption> {
+        // The restore was not in the future, so the clock was ahead then.
+        let sql = "UPDATE status SET restore_time = ?1 WHERE ?1 < restore_time AND ?1 >= coalesce(min_restore_time, refresh_time, 0)";
+        self.treasury.execute(sql, [time])?;
         let hold = self.load_payment_hold()?;
         ReturnedGrants::new(self.treasury).match_returned_grants(office, true, time)?;
         LostTransfers::new(self.treasury).require_lost_transfers()?;

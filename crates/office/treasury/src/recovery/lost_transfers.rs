@@ -86,6 +86,11 @@ impl<'a> LostTransfers<'a> {
         self.treasury.query_row("SELECT are_payouts_held FROM status", [])
     }
 
+    /// Holds payment files until [`Self::confirm_payouts`].
+    pub fn hold_payouts(self) -> Result<()> {
+        self.treasury.execute("UPDATE status SET are_payouts_held = 1", []).map(drop)
+    }
+
     /// Whatever orders a transfer must call it first.
     pub fn require_confirmed_payouts(self) -> Result<()> {
         if self.are_payouts_held()? { Err(TreasuryError::PayoutsHeld) } else { self.require_lost_transfers() }

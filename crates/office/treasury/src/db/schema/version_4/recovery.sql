@@ -2,3 +2,13 @@
 
 -- Release 0.3.0 took the founding records from any visitor.
 DELETE FROM records WHERE record BETWEEN 4294959102 AND 4294967295;
+
+-- The history of this copy: each row begins a series of commits by one connection, which has a random ID.
+CREATE TABLE branches (first_commit_count INTEGER PRIMARY KEY, id INTEGER NOT NULL) STRICT;
+-- How often this history has continued from a state that may lack changes.
+ALTER TABLE status ADD COLUMN restore_count INTEGER NOT NULL DEFAULT 0;
+UPDATE status SET restore_count = coalesce(held_payment_id, restore_time) IS NOT NULL;
+-- The time of the last change before the hold. An earlier restore_time comes from a wrong clock.
+ALTER TABLE status ADD COLUMN min_restore_time INTEGER;
+-- The retirements that were scheduled when the last hold began. The lost office may have cancelled them.
+CREATE TABLE restored_retirements (charger INTEGER PRIMARY KEY, due_time INTEGER NOT NULL) STRICT;

@@ -1,0 +1,200 @@
+//! Which office directory may write to a mirror, and whether the mirror is still in use.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, bail, ensure};
+use cowbridge_runtime::{FileFormat, PortableFile};
+use cowbridge_storage::sync_parent_directory;
+use cowbridge_treasury::{Treasury, TreasuryError};
+use serde::{Deserialize, Serialize};
+
+use crate::OfficeDirectory;
+use crate::backup::{MANIFEST_FILE, Manifest, get_database_file};
+use crate::directory::SECURE_DIRECTORY;
+
+/// The name of the manifest in a mirror that has been stopped. A rename needs no free space.
+pub(crate) const STOPPED_MANIFEST_FILE: &str = "stopped-manifest";
+const LOCATION_FILE: &str = "mirror-location";
+/// In the mirror, and with the same contents in the office, where a copy of the directory inherits it.
+const OWNER_FILE: &str = "mirror-owner";
+
+#[derive(Deserialize, Serialize)]
+struct MirrorLocation(Option<PathBuf>);
+
+impl PortableFile for MirrorLocation {
+    const KIND: &'static str = "mirror";
+    const VERSION: u16 = 1;
+}
+
+/// An office directory, as distinct from its copies and restores.
+#[derive(Deserialize, PartialEq, Serialize)]
+struct MirrorOwner {
+    path: PathBuf,
+    /// The inode and the creation time of the secure directory.
+    id: (u64, Option<SystemTime>),
+}
+
+impl PortableFile for MirrorOwner {
+    const KIND: &'static str = "owner";
+    const VERSION: u16 = 1;
+}
+
+impl MirrorOwner {
+    fn identify_directory(path: &Path) -> std::io::Result<Self> {
+        let metadata = path.join(SECURE_DIRECTORY).metadata()?;
+        Ok(Self { path: path.canonicalize()?, id: (metadata.ino(), metadata.created().ok()) })
+    }
+
+    /// Releases up to 0.3.0 did not write the file.
+    fn read_from(directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = directory.join(OWNER_FILE);
+        Ok(path.try_exists()?.then(|| Self::read(&path)).transpose()?)
+    }
+
+    fn is_directory(&self, path: &Path) -> bool {
+        Self::identify_directory(path).is_ok_and(|directory| directory.id == self.id)
+    }
+}
+
+/// A mirror as one office directory sees it.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Mirror {
+    pub office_path: PathBuf,
+    pub path: PathBuf,
+}
+
+impl Mirror {
+    /// Returns whether this office directory is the last one that has attached the mirror.
+    fn is_owned(&self) -> bool {
+        matches!(MirrorOwner::read_from(&self.path), Ok(Some(owner)) if owner.is_directory(&self.office_path))
+    }
+
+    /// Returns the owner's path, if that is another office directory and still exists on this machine.
+    pub fn find_other_owner(&self) -> Option<PathBuf> {
+        let owner = MirrorOwner::read_from(&self.path).ok()??;
+        (!owner.is_directory(&self.office_path) && owner.is_directory(&owner.path)).then_some(owner.path)
+    }
+
+    pub fn write_owner(&self) -> anyhow::Result<()> {
+        let owner = MirrorOwner::identify_directory(&self.office_path)?;
+        for directory in [&self.path, &self.office_path] {
+            if !matches!(MirrorOwner::read_from(directory), Ok(Some(stored)) if stored == owner) {
+                owner.write(&directory.join(OWNER_FILE))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless `restore` would take the directory for a mirror in use, and no other office on this machine owns it.
+    fn require_availability(&self) -> anyhow::Result<()> {
+        let is_stopped = self.path.join(STOPPED_MANIFEST_FILE).exists()
+            || Manifest::read(&self.path.join(MANIFEST_FILE))?.has_database();
+        ensure!(!is_stopped, "it has been stopped, so it needs `office mirror` with an empty directory");
+        match self.find_other_owner() {
+            Some(path) => bail!("it belongs to the office in {}, and this one is a copy", path.display()),
+            None => Ok(()),
+        }
+    }
+
+    /// Commits that only the mirror has are this office's own if it has made them, or is a copy of the one that has.
+    fn take_ownership(&self, has_newer_commits: bool) -> anyhow::Result<()> {
+        if has_newer_commits && !self.is_owned() {
+            ensure!(
+                MirrorOwner::read_from(&self.path)? == MirrorOwner::read_from(&self.office_path)?,
+                "another office has taken it over and changed it. If that one is in use, never start this one again. \
+                 `office restore` with the mirror takes its changes, and `office mirror` with an empty directory does not"
+            );
+        }
+        self.write_owner()
+    }
+
+    /// Makes the writes of `treasury` reach the mirror. Returns whether the mirror's database has replaced it.
+    pub fn attach_to(&self, treasury: &mut Treasury) -> Result<bool, TreasuryError> {
+        let path = self.path.join(get_database_file());
+        if treasury.is_mirrored_to(&path) {
+            return Ok(false);
+        }
+        treasury.detach_mirror();
+        let convert_error =
+            |error: anyhow::Error| TreasuryError::Mirror { path: path.clone(), reason: format!("{error:#}") };
+        self.require_availability().map_err(convert_error)?;
+        treasury
+            .attach_mirror(&path, &|has_newer_commits| self.take_ownership(has_newer_commits).map_err(convert_error))
+    }
+
+    /// Returns whether a restore could take the directory for a current mirror, and no other office keeps it so.
+    fn needs_stop_mark(&self) -> bool {
+        let is_foreign = matches!(MirrorOwner::read_from(&self.path), Ok(Some(_))) && !self.is_owned();
+        !is_foreign && !self.path.join(STOPPED_MANIFEST_FILE).exists()
+    }
+
+    /// Marks the mirror as stopped, and then calls `unlink_mirror`. The other order could leave a stale mirror that passes
+    /// as current. Returns false if the mark is needed and could not be written.
+    pub fn stop_mirror(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
+        if !self.needs_stop_mark() {
+            return unlink_mirror().map(|()| true);
+        }
+        let rename_manifest = |source: &str, target: &str| {
+            fs::rename(self.path.join(source), self.path.join(target))?;
+            sync_parent_directory(&self.path.join(target))
+        };
+        let is_marked = rename_manifest(MANIFEST_FILE, STOPPED_MANIFEST_FILE).is_ok();
+        // If the mark stays, the office refuses changes until the command is repeated.
+        unlink_mirror().inspect_err(|_| _ = rename_manifest(STOPPED_MANIFEST_FILE, MANIFEST_FILE))?;
+        Ok(is_marked)
+    }
+}
+
+impl OfficeDirectory {
+    pub fn read_mirror_directory(&self) -> anyhow::Result<Option<PathBuf>> {
+        let path = self.path.join(LOCATION_FILE);
+        Ok(if path.try_exists()? { MirrorLocation::read(&path)?.0 } else { None })
+    }
+
+    /// Returns whether this office's last `office mirror` has ended its use of the mirror at `path`.
+    pub(crate) fn has_left_mirror(&self, path: &Path) -> bool {
+        match MirrorLocation::read(&self.path.join(LOCATION_FILE)) {
+            Ok(MirrorLocation(None)) => true,
+            // A location that does not exist may be the same disk at its earlier mount point.
+            Ok(MirrorLocation(Some(location))) => {
+                location.canonicalize().is_ok_and(|location| Some(location) != path.canonicalize().ok())
+            }
+            Err(_) => false,
+        }
+    }
+
+    pub(crate) fn get_mirror_at(&self, path: &Path) -> Mirror {
+        Mirror { office_path: self.path.clone(), path: path.into() }
+    }
+
+    pub(crate) fn read_mirror(&self) -> anyhow::Result<Option<Mirror>> {
+        Ok(self.read_mirror_directory()?.map(|path| self.get_mirror_at(&path)))
+    }
+
+    pub(crate) fn write_mirror_directory(&self, directory: Option<&Path>) -> anyhow::Result<()> {
+        let location = MirrorLocation(directory.map(std::path::absolute).transpose()?);
+        location.write(&self.path.join(LOCATION_FILE)).context("cannot store the mirror's location")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mirror_is_marked_while_it_is_unlinked_and_not_after_a_failure() {
+        let directory = tempfile::tempdir().unwrap();
+        let mirror = Mirror { office_path: directory.path().join("office"), path: directory.path().into() };
+        fs::write(mirror.path.join(MANIFEST_FILE), "manifest").unwrap();
+        let list_manifests = || [MANIFEST_FILE, STOPPED_MANIFEST_FILE].map(|name| mirror.path.join(name).exists());
+        let result = mirror.stop_mirror(|| {
+            assert_eq!(list_manifests(), [false, true]);
+            bail!("the disk is full")
+        });
+        assert!(result.is_err());
+        assert_eq!(list_manifests(), [true, false]);
+    }
+}

@@ -1,0 +1,145 @@
+//! Restores the files of an office other than its treasury database. What is intact and at least as new stays.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use cowbridge_fba::QuorumPolicy;
+use cowbridge_node::{Disks, Identity, Network, provision_identity};
+use cowbridge_office::{Office, RecordRecovery};
+use cowbridge_phone::RosterFile;
+use cowbridge_protocol::ChargerId;
+use cowbridge_runtime::{FileFormat, GenesisFile, QuorumConfig, read_toml};
+use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
+
+use crate::backup::{KEY_FILE, copy_file, get_database_file};
+use crate::directory::{CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, ROSTER_FILE, SECURE_DIRECTORY};
+use crate::restore_sources::{Source, find_intact_file};
+
+/// Moves the file or directory `name` from `office_path` to `replaced_directory`, if it exists.
+pub(crate) fn move_aside(office_path: &Path, name: impl AsRef<Path>, replaced_directory: &Path) -> std::io::Result<()> {
+    match office_path.join(&name).exists() {
+        true => fs::rename(office_path.join(&name), replaced_directory.join(&name)),
+        false => Ok(()),
+    }
+}
+
+/// Creating it changes no file.
+pub(crate) struct FileRestore<'a> {
+    office_path: &'a Path,
+    /// From the newest to the oldest.
+    sources: &'a [Source<'a>],
+    identity: &'a Identity,
+    genesis: GenesisFile,
+    policy: QuorumPolicy,
+    /// The office's own copies of these are absent or do not parse.
+    unusable_files: Vec<&'static str>,
+}
+
+impl<'a> FileRestore<'a> {
+    pub fn new(office_path: &'a Path, sources: &'a [Source<'a>], identity: &'a Identity) -> anyhow::Result<Self> {
+        let mut unusable_files = Vec::new();
+        let mut find_replacement = |name| {
+            unusable_files.push(name);
+            find_intact_file(sources, Path::new(name)).with_context(|| {
+                format!("{name} is damaged or missing in the office and in every backup; nothing was restored")
+            })
+        };
+        let read_genesis = |path: &Path| -> anyhow::Result<(GenesisFile, Network)> {
+            let genesis = GenesisFile::read(path)?;
+            Ok(genesis.unseal_network(identity).map(|network| (genesis, network))?)
+        };
+        let (genesis, network) = read_genesis(&office_path.join(GENESIS_FILE))
+            .or_else(|_| read_genesis(&find_replacement(GENESIS_FILE)?))?;
+        let read_policy =
+            |path: &Path| anyhow::Ok(read_toml::<QuorumConfig>(path)?.resolve_policy(&network.directory, path)?);
+        let policy =
+            read_policy(&office_path.join(CONFIG_FILE)).or_else(|_| read_policy(&find_replacement(CONFIG_FILE)?))?;
+        Ok(Self { office_path, sources, identity, genesis, policy, unusable_files })
+    }
+
+    fn open_office(&self, data: impl Disk + 'static, secure: impl Disk + 'static) -> anyhow::Result<Office> {
+        let disks = Disks { data: Box::new(data), secure: Box::new(secure) };
+        Ok(Office::open(self.genesis.unseal_network(self.identity)?, self.policy.clone(), disks, 0)?)
+    }
+
+    /// Opens a data directory without the office's rollback guard.
+    fn open_ledger(&self, data: FileDisk) -> anyhow::Result<Office> {
+        let mut secure = MemoryDisk::new();
+        provision_identity(&mut secure, self.identity)?;
+        self.open_office(data, secure)
+    }
+
+    fn inspect_ledger(&self, directory: &Path) -> anyhow::Result<Office> {
+        self.open_ledger(FileDisk::open_read_only(&directory.join(DATA_DIRECTORY))?)
+    }
+
+    /// Returns whether the office can start with its secure directory.
+    pub fn has_intact_guards(&self) -> bool {
+        FileDisk::open_read_only(&self.office_path.join(SECURE_DIRECTORY))
+            .is_ok_and(|secure| self.open_office(MemoryDisk::new(), secure).is_ok())
+    }
+
+    /// Takes the ledger with the most entries, and adds the records that only the office's own has. A backup that was
+    /// taken after a restore can have fewer than an older one. Returns the source, unless the own ledger stays.
+    pub fn restore_ledger(&self, replaced_directory: &Path) -> anyhow::Result<Option<&'a Source<'a>>> {
+        let measure_ledger = |office: &Office| {
+            let replica = office.get_node().get_replica();
+            let lengths =
+                (0..replica.count_logs()).map(|log| replica.get_held_length(ChargerId::from_index(log as usize)));
+            let record_count: u64 = replica.get_held_records().iter().map(|run| run.end - run.start).sum();
+            (lengths.map(u64::from).sum::<u64>(), record_count)
+        };
+        let intact_sources = self.sources.iter().rev().filter(|source| source.has_intact_ledger());
+        let sizes = intact_sources.map(|source| Ok((measure_ledger(&self.inspect_ledger(source.path)?), source)));
+        let largest = sizes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max_by_key(|&(size, _)| size);
+        let mut own_records = Vec::new();
+        if let Ok(mut own) = self.inspect_ledger(self.office_path) {
+            own.get_node_mut().scrub_whole_archive();
+            if largest.is_none_or(|(size, _)| size <= measure_ledger(&own)) {
+                return Ok(None);
+            }
+            let numbers = own.get_node().get_replica().get_held_records().iter().cloned().flatten();
+            own_records.extend(numbers.filter_map(|number| own.read_signed_record(number)));
+        }
+        let (staging_directory, source) = (replaced_directory.join("ledger"), largest.map(|(_, source)| source));
+        FileDisk::open(&staging_directory)?;
+        for (source, file) in
+            source.iter().flat_map(|source| source.list_intact_files().map(move |file| (source, file)))
+        {
+            if let Ok(name) = file.strip_prefix(DATA_DIRECTORY) {
+                copy_file(&source.path.join(file), &staging_directory.join(name))?;
+            }
+        }
+        if !own_records.is_empty() {
+            let mut office = self.open_ledger(FileDisk::open(&staging_directory)?)?;
+            own_records
+                .retain(|record| !office.get_node().get_replica().get_held_records().contains(&record.value.number));
+            RecordRecovery::new(&mut office).restore_records(own_records.into_iter(), 0)?;
+        }
+        move_aside(self.office_path, DATA_DIRECTORY, replaced_directory)?;
+        fs::rename(staging_directory, self.office_path.join(DATA_DIRECTORY))?;
+        Ok(source)
+    }
+
+    /// Copies the settings files that the office lacks or cannot read.
+    pub fn restore_settings(&self, replaced_directory: &Path) -> anyhow::Result<()> {
+        self.unusable_files.iter().try_for_each(|name| move_aside(self.office_path, name, replaced_directory))?;
+        // An older source may have a file that has been deleted on purpose.
+        let files = self.sources[0].manifest.files.iter().map(|(file, _)| file.clone());
+        for file in files.chain(self.unusable_files.iter().map(PathBuf::from)) {
+            let is_setting =
+                !file.starts_with(DATA_DIRECTORY) && file != Path::new(KEY_FILE) && file != get_database_file();
+            let target = self.office_path.join(&file);
+            if let Some(source) = find_intact_file(self.sources, &file).filter(|_| is_setting && !target.exists()) {
+                copy_file(&source, &target)?;
+            }
+        }
+        let roster_path = self.office_path.join(ROSTER_FILE);
+        if RosterFile::read(&roster_path).is_err() {
+            move_aside(self.office_path, ROSTER_FILE, replaced_directory)?;
+            self.genesis.extract_roster().write(&roster_path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! The backups and mirrors that a restore is given, and the choice among them and the office's own files.
+
+use std::cmp::Ordering;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use cowbridge_runtime::FileFormat;
+use cowbridge_treasury::DatabaseCopy;
+use itertools::Itertools;
+use jiff::Timestamp;
+
+use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file, is_descendant};
+use crate::directory::DATA_DIRECTORY;
+use crate::mirror::STOPPED_MANIFEST_FILE;
+
+pub(crate) struct Source<'a> {
+    pub path: &'a Path,
+    pub manifest: Manifest,
+    pub database: DatabaseCopy,
+    /// Whether it is a mirror that no office has marked as stopped.
+    pub is_mirror: bool,
+    /// Relative to `path`. They do not have the manifest's hash.
+    pub damaged_files: Vec<PathBuf>,
+}
+
+impl<'a> Source<'a> {
+    /// Fails if the manifest or the database is damaged. Any other file may be intact elsewhere.
+    pub fn open(path: &'a Path) -> anyhow::Result<Self> {
+        let is_stopped = path.join(STOPPED_MANIFEST_FILE).exists();
+        let manifest = Manifest::read(&path.join(if is_stopped { STOPPED_MANIFEST_FILE } else { MANIFEST_FILE }))
+            .context("this is not a complete backup")?;
+        let (database_path, mut damaged_files) = (path.join(get_database_file()), Vec::new());
+        // Only a mirror has a rollback journal. Release 0.3.0 could hash the database of one that stayed in use.
+        let has_journal = database_path.with_extension("sqlite-journal").exists();
+        for (file, hash) in &manifest.files {
+            let is_inside = is_descendant(file);
+            let (file_path, is_database) = (path.join(file), *file == get_database_file());
+            let is_intact =
+                is_inside && (is_database && has_journal || hash_file(&file_path).is_ok_and(|it| it == *hash));
+            ensure!(is_intact || is_inside && !is_database, "{} is damaged; nothing was restored", file_path.display());
+            damaged_files.extend((!is_intact).then(|| file.clone()));
+        }
+        let database = DatabaseCopy::open(&database_path)
+            .with_context(|| format!("the database in {} is damaged, or in use by a running office", path.display()))?;
+        Ok(Self { path, is_mirror: !is_stopped && !manifest.has_database(), manifest, database, damaged_files })
+    }
+
+    pub fn list_intact_files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.manifest.files.iter().map(|(file, _)| file).filter(|file| !self.damaged_files.contains(file))
+    }
+
+    pub fn has_intact_ledger(&self) -> bool {
+        !self.damaged_files.iter().any(|file| file.starts_with(DATA_DIRECTORY))
+    }
+}
+
+/// Returns the path of the newest intact copy of `file`. `sources` are sorted from the newest to the oldest.
+pub(crate) fn find_intact_file(sources: &[Source], file: &Path) -> Option<PathBuf> {
+    let source = sources.iter().find(|source| source.list_intact_files().contains(&file.to_owned()))?;
+    Some(source.path.join(file))
+}
+
+/// Returns the source whose database replaces the office's `own`, or `None` if that supersedes them all.
+pub(crate) fn choose_database<'a>(
+    sources: &'a [Source<'a>],
+    own: Option<&DatabaseCopy>,
+) -> anyhow::Result<Option<&'a Source<'a>>> {
+    let copies = || sources.iter().map(|source| &source.database).chain(own);
+    let is_newest =
+        |copy: &DatabaseCopy| copies().map(|other| copy.can_supersede(other)).fold_ok(true, |all, it| all && it);
+    let mut newest = None;
+    for source in sources.iter().sorted_by_key(|source| source.is_mirror) {
+        newest = is_newest(&source.database)?.then_some(source).or(newest);
+    }
+    match (own, newest) {
+        // A restored backup differs from an equally new mirror only by its hold, which the mirror makes unnecessary.
+        (Some(own), Some(source)) if source.database.compare_history(own)? == Some(Ordering::Equal) => {
+            Ok((source.is_mirror && own.is_held() && !source.database.is_held()).then_some(source))
+        }
+        (_, Some(source)) => Ok(Some(source)),
+        (Some(own), None) if is_newest(own)? => Ok(None),
+        _ => {
+            let names = sources.iter().map(|source| source.path.display().to_string());
+            let mut descriptions = names.chain(["the office's own".into()]).zip(copies()).map(|(name, copy)| {
+                let time = Timestamp::from_second(copy.find_last_change_time().unwrap_or(0)).unwrap_or_default();
+                format!("{name} (last changed at {time})")
+            });
+            bail!(
+                "these treasury databases have different histories, and none is clearly the newest: {}; nothing was \
+                 restored. Name only the right one, and move the office's `treasury` directory away unless it is right",
+                descriptions.join(", ")
+            )
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Mirrors that are replaced, moved, stopped, abandoned or shared with a copy of the office.
+
+use std::fs;
+
+use cowbridge_office_service::OfficeDirectory;
+use cowbridge_office_service::backup::{BackUp, SetMirror};
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::key_backup::GetPassphrase;
+use cowbridge_office_service::money::VoidPayment;
+use cowbridge_office_service::restore::{
+    ConfirmPayouts, GetPayoutHold, Restore, RestoreReport, Resume, restore_office,
+};
+use cowbridge_protocol::ChargerId;
+use cowbridge_treasury::Account::{Bank, Cash, PrepaidCredit};
+
+use crate::cooperative::{Cooperative, copy_directory};
+use crate::recovery::execute_on_mirror;
+
+/// Returns a cooperative with a backup, and a mirror that has the later payment A of 1.00.
+fn create_cooperative() -> Cooperative {
+    let cooperative = Cooperative::new(1);
+    cooperative.back_up_office();
+    cooperative.start_mirror();
+    cooperative.import_payments("A,M0,1.00");
+    cooperative
+}
+
+fn rename_directory(cooperative: &Cooperative, source: &str, target: &str) {
+    fs::rename(cooperative.get_path(source), cooperative.get_path(target)).unwrap();
+}
+
+/// Stops the office, and restores `sources` into the directory `name`.
+pub fn restore_into(cooperative: &mut Cooperative, name: &str, sources: &[&str]) -> anyhow::Result<RestoreReport> {
+    let (passphrase, sources) =
+        (Some(cooperative.call(GetPassphrase)), sources.iter().map(|name| cooperative.get_path(name)).collect());
+    cooperative.service = None;
+    restore_office(
+        &OfficeDirectory { path: cooperative.get_path(name) },
+        &Restore { sources, passphrase, ..Restore::default() },
+    )
+}
+
+/// Leaves the mirror `abandoned` with many commits, and an office from the backup with the payment NEW of 500.00.
+fn abandon_mirror(cooperative: &mut Cooperative) {
+    (0..30).for_each(|index| _ = cooperative.import_payments(&format!("P{index},M0,1.00")));
+    cooperative.restore_office("office", &["backup"]);
+    rename_directory(cooperative, "mirror", "abandoned");
+    cooperative.call(Resume::default());
+    cooperative.call(ConfirmPayouts);
+    cooperative.import_payments("NEW,M0,500.00");
+}
+
+#[test]
+fn mirror_at_the_path_of_a_lost_one_is_restorable() {
+    let mut cooperative = create_cooperative();
+    fs::remove_dir_all(cooperative.get_path("mirror")).unwrap();
+    cooperative.start_mirror();
+    cooperative.import_payments("B,M0,2.00");
+    assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
+#[test]
+fn mirror_that_is_moved_under_a_running_office_stays_current() {
+    let mut cooperative = create_cooperative();
+    copy_directory(&cooperative.get_path("mirror"), &cooperative.get_path("new-disk"));
+    rename_directory(&cooperative, "mirror", "old-disk");
+    rename_directory(&cooperative, "new-disk", "mirror");
+    cooperative.import_payments("B,M0,2.00");
+    cooperative.restore_office("office", &["mirror"]);
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
+#[test]
+fn abandoned_mirror_does_not_overwrite_the_treasury() {
+    let mut cooperative = create_cooperative();
+    abandon_mirror(&mut cooperative);
+    cooperative.start_mirror();
+    rename_directory(&cooperative, "mirror", "spare-disk");
+    rename_directory(&cooperative, "abandoned", "mirror");
+    cooperative.restart_office();
+    cooperative.assert_refusal(VoidPayment { reference: "NEW".into() }, "another history");
+    cooperative.call(SetMirror(None));
+    assert_eq!(cooperative.get_balances_minor([Bank]), [50_000]);
+}
+
+#[test]
+fn restore_prefers_no_abandoned_mirror_to_the_treasury_or_a_later_backup() {
+    for lost_path in ["office/data", "office"] {
+        let mut cooperative = create_cooperative();
+        abandon_mirror(&mut cooperative);
+        cooperative.back_up_office();
+        cooperative.restore_office(lost_path, &["backup", "abandoned"]);
+        cooperative.call(Resume::default());
+        assert_eq!(cooperative.get_balances_minor([Bank]), [50_000], "lost_path={lost_path}");
+    }
+}
+
+#[test]
+fn restore_refuses_to_choose_between_a_trial_and_the_office_that_went_on() {
+    let mut cooperative = create_cooperative();
+    restore_into(&mut cooperative, "trial", &["backup"]).unwrap();
+    cooperative.service = Some(cooperative.open_service("trial"));
+    cooperative.import_payments("TRIAL,M0,9.00");
+    cooperative.back_up_office();
+    cooperative.restart_office();
+    cooperative.import_payments("B,M0,2.00");
+    let error = restore_into(&mut cooperative, "new", &["backup", "mirror"]).unwrap_err();
+    assert!(error.to_string().contains("different histories"), "{error}");
+}
+
+#[test]
+fn restore_from_a_mirror_that_was_stopped_while_unreachable_holds_payment_files() {
+    let mut cooperative = create_cooperative();
+    rename_directory(&cooperative, "mirror", "unplugged");
+    cooperative.call(SetMirror(None));
+    cooperative.import_payments("B,M0,2.00");
+    rename_directory(&cooperative, "unplugged", "mirror");
+    cooperative.restore_office("office", &["backup", "mirror"]);
+    cooperative.call(RunDuties);
+    assert!(cooperative.call(GetPayoutHold));
+}
+
+#[test]
+fn office_that_has_stopped_its_unreachable_mirror_restores_it_as_a_backup() {
+    let mut cooperative = create_cooperative();
+    rename_directory(&cooperative, "mirror", "unplugged");
+    assert_eq!(serde_json::json!(cooperative.call(SetMirror(None))), serde_json::json!(cooperative.get_path("mirror")));
+    assert!(cooperative.restore_office("office/treasury", &["unplugged"]).is_held);
+}
+
+#[test]
+fn stop_needs_no_free_space_in_the_mirror() {
+    let mut cooperative = create_cooperative();
+    let measure_files = |cooperative: &Cooperative| {
+        let entries =
+            cooperative.get_path("mirror").read_dir().unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+        entries.filter(|metadata| metadata.is_file()).map(|metadata| metadata.len()).sum::<u64>()
+    };
+    let byte_count = measure_files(&cooperative);
+    cooperative.call(SetMirror(None));
+    assert_eq!(measure_files(&cooperative), byte_count);
+    assert!(cooperative.restore_office("office", &["mirror"]).is_held);
+}
+
+#[test]
+fn trial_restore_leaves_the_mirror_to_its_office() {
+    let mut cooperative = create_cooperative();
+    restore_into(&mut cooperative, "trial", &["mirror"]).unwrap();
+    cooperative.service = Some(cooperative.open_service("trial"));
+    cooperative.call(VoidPayment { reference: "A".into() });
+    cooperative.restart_office();
+    cooperative.import_payments("B,M0,2.00");
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
+#[test]
+fn office_takes_no_changes_from_a_restore_on_another_machine() {
+    let mut cooperative = create_cooperative();
+    let passphrase = Some(cooperative.call(GetPassphrase));
+    cooperative.service = None;
+    rename_directory(&cooperative, "office", "hidden");
+    let request = Restore { sources: vec![cooperative.get_path("mirror")], passphrase, ..Restore::default() };
+    restore_office(&cooperative.get_directory(), &request).unwrap();
+    cooperative.restart_office();
+    cooperative.call(VoidPayment { reference: "A".into() });
+    cooperative.service = None;
+    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+    rename_directory(&cooperative, "hidden", "office");
+    cooperative.restart_office();
+    cooperative.assert_refusal(ConfirmPayouts, "another office has taken it over");
+    cooperative.call(SetMirror(None));
+    assert_eq!(cooperative.get_balances_minor([Bank]), [100]);
+}
+
+#[test]
+fn copy_of_the_office_neither_writes_nor_stops_the_mirror() {
+    let mut cooperative = create_cooperative();
+    cooperative.service = None;
+    copy_directory(&cooperative.get_path("office"), &cooperative.get_path("copy"));
+    cooperative.service = Some(cooperative.open_service("copy"));
+    cooperative.assert_refusal(VoidPayment { reference: "A".into() }, "this one is a copy");
+    cooperative.call(SetMirror(None));
+    cooperative.call(VoidPayment { reference: "A".into() });
+    cooperative.restart_office();
+    cooperative.import_payments("B,M0,2.00");
+    assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
+#[test]
+fn mirror_repairs_an_office_that_is_replaced_by_its_earlier_copy() {
+    let mut cooperative = create_cooperative();
+    cooperative.service = None;
+    copy_directory(&cooperative.get_path("office"), &cooperative.get_path("copy"));
+    cooperative.restart_office();
+    cooperative.import_payments("B,M0,2.00");
+    cooperative.service = None;
+    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+    rename_directory(&cooperative, "copy", "office");
+    cooperative.restart_office();
+    cooperative.call(SetMirror(Some(BackUp { output_directory: cooperative.get_path("second"), passphrase: None })));
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
+#[test]
+fn damaged_file_of_a_mirror_leaves_its_treasury_restorable() {
+    for (file, sources) in
+        [("genesis", &["backup", "mirror"][..]), ("roster", &["mirror"]), ("data/journal", &["mirror"])]
+    {
+        let mut cooperative = create_cooperative();
+        fs::write(cooperative.get_path("mirror").join(file), "damaged").unwrap();
+        assert!(!cooperative.restore_office("office", sources).is_held, "file={file}");
+        assert_eq!(cooperative.get_balances_minor([Bank]), [100], "file={file}");
+        let [restored, original] =
+            ["office", "backup"].map(|name| fs::read(cooperative.get_path(name).join("roster")).unwrap());
+        assert_eq!(restored, original, "file={file}");
+    }
+}
+
+#[test]
+fn top_up_that_fails_after_its_signature_says_so_and_can_be_repeated() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.start_mirror();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let sql = "CREATE TRIGGER fail_grant BEFORE INSERT ON grants BEGIN SELECT raise(ABORT, 'the disk is full'); END";
+    execute_on_mirror(&mut cooperative, sql);
+    let message = cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap_err().message;
+    assert!(message.contains("take effect although it has failed"), "{message}");
+    execute_on_mirror(&mut cooperative, "DROP TRIGGER fail_grant");
+    assert!(cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap().is_repeated);
+    assert_eq!(cooperative.get_balances_minor([Cash, PrepaidCredit]), [200, -200]);
+}

@@ -1,0 +1,13 @@
+# A failed command took effect without saying so
+
+**Who found it.** An independent test of restores, by a model.
+
+**How it showed.** On a full disk, a failed desk top-up gave its credit, and a failed `bank pay` later appeared in the books with no file.
+
+**Cause.** A signature cannot be taken back, and the mirror commits before the office's own database.
+
+**Fix.** No command begins with less than 1 MiB free on either disk. If one still fails after a signature or after the mirror's commit, its error says what takes effect, and what to do. Discarding signed records was not tried: a large batch is on disk before the transaction ends, and the rest would need the office to be reopened under running contacts.
+
+**Cost.** Two `statvfs` calls for each command.
+
+**Tests.** `top_up_that_fails_after_its_signature_says_so_and_can_be_repeated`, `failed_commit_after_that_of_the_mirror_says_that_it_takes_effect`, `disk_with_less_than_min_free_bytes_is_refused`.
