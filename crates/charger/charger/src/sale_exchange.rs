@@ -29,6 +29,13 @@ pub(crate) struct SaleExchange {
     customer: Option<(DriverId, Option<u16>)>,
 }
 
+/// If this charger is destroyed next, a receipt is worth something only with the entries up to its own.
+fn send_receipted_entries(charger: &Charger, link: &mut Outbox, create_message: fn(Vec<u8>) -> Message) {
+    for list in charger.node.encode_unreplicated_entries(link.count_remaining_bytes() / 2) {
+        link.try_send(&create_message(list), 256);
+    }
+}
+
 impl SaleExchange {
     /// Returns the driver who has authenticated.
     pub fn get_driver(&self) -> Option<DriverId> {
@@ -66,7 +73,11 @@ impl SaleExchange {
                     && customer.lacks_receipt
                     && let Some(receipt) = charger.reissue_refused_customers_receipt(&customer, is_signer)
                 {
+                    send_receipted_entries(charger, link, Message::ReissuedSegments);
                     link.send(&Message::Receipt(receipt))?;
+                }
+                if offer.as_ref().is_ok_and(|offer| offer.last_receipt.is_some()) {
+                    send_receipted_entries(charger, link, Message::ReissuedSegments);
                 }
                 offer.map_or_else(Message::Refusal, Message::Offer)
             }
@@ -75,11 +86,7 @@ impl SaleExchange {
                 let payment = Authorization::from_message(&message).expect("the guard has checked it");
                 match charger.take_payment((driver, connector), payment, is_connector_available, time)? {
                     Ok(receipt) => {
-                        // If this charger is destroyed next, the receipt is worth something only with the entries
-                        // before it.
-                        for list in charger.node.encode_unreplicated_entries(link.count_remaining_bytes() / 2) {
-                            link.try_send(&Message::Segments(list), 256);
-                        }
+                        send_receipted_entries(charger, link, Message::Segments);
                         Message::Receipt(receipt)
                     }
                     Err(refusal) => Message::Refusal(refusal),

@@ -97,6 +97,8 @@ pub enum Message {
     Shortfall(Shortfall),
     /// Precedes the phone's summary, unless it would be empty.
     RecordRequest(RecordRequest),
+    /// Like the `Segments` before a receipt, for a lost one. It precedes the `Offer` or `Receipt` that holds it.
+    ReissuedSegments(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -141,7 +143,7 @@ impl Message {
             | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,
-            Self::Segments(_) => Item::Segments,
+            Self::Segments(_) | Self::ReissuedSegments(_) => Item::Segments,
             Self::ReleaseInventory(_) | Self::ReleasePiece(_) => Item::Releases,
         }
     }

@@ -2,7 +2,7 @@
 
 use cowbridge_protocol::{Receipt, VerifyError};
 use cowbridge_sync::{
-    ContactError, Greeting, Hello, Link, LinkBinding, Message, Peer, Refusal, SessionStatus, StopRequest,
+    ContactError, Greeting, Hello, Link, LinkBinding, Message, Offer, Peer, Refusal, SessionStatus, StopRequest,
 };
 
 use crate::Phone;
@@ -120,8 +120,13 @@ impl PhoneContact {
             (Some(sale), Message::Segments(bytes)) if sale.is_awaiting_receipt() => {
                 self.gossip.receive_receipted_segments(phone, bytes)?;
             }
+            (Some(sale), Message::ReissuedSegments(bytes)) if sale.is_sending() => {
+                self.gossip.receive_receipted_segments(phone, bytes)?;
+            }
             (Some(sale), message) if sale.expects_message(&message) => {
-                if let Message::Receipt(receipt) = &message {
+                if let Message::Receipt(receipt) | Message::Offer(Offer { last_receipt: Some((receipt, _)), .. }) =
+                    &message
+                {
                     self.gossip.store_receipted_entries(phone, receipt)?;
                 }
                 let was_sending = sale.is_sending();

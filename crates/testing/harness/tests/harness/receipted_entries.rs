@@ -71,3 +71,18 @@ fn phone_deletes_the_entries_of_a_final_receipt() {
     cooperative.plug_in(PAYER, SURVIVORS[0], 0, usize::MAX);
     assert_eq!(measure_file(), 0);
 }
+
+#[test]
+fn lost_receipt_is_reissued_with_its_entry() {
+    let mut attempts = (0..).step_by(20).map(|byte_limit| {
+        let mut cooperative = Cooperative::default();
+        assert!(cooperative.plug_in(PAYER, SELLER, 1_000, byte_limit).outcome.sale.is_none());
+        cooperative
+    });
+    let mut cooperative =
+        attempts.find(|cooperative| cooperative.machines[SELLER].charger.list_open_sessions().count() > 0).unwrap();
+    let receipt = cooperative.plug_in(PAYER, SELLER, 1_000, usize::MAX).outcome.sale.unwrap().unwrap();
+    assert_eq!(cooperative.machines[SELLER].charger.list_open_sessions().count(), 1);
+    restart_payer(&mut cooperative);
+    assert_payer_delivers(cooperative, &receipt);
+}
