@@ -82,6 +82,19 @@ def test_service_checks_the_current_role_at_the_confirmation(cooperative: Cooper
     expect(page.get_by_label("Password")).to_be_visible()
 
 
+def test_session_of_a_disabled_account_stays_ended_once_it_is_enabled(cooperative: Cooperative, page: Page) -> None:
+    console = cooperative.start_office()
+    account = add_account(cooperative, console, "viewer")
+    log_in(page, account, "viewer")
+    expect(page.locator("h1")).to_have_text("Today")
+    cooperative.run_office("staff", "disable", "viewer")
+    cooperative.run_office("staff", "set-role", "viewer", "treasurer")
+    page.reload()
+    expect(page.get_by_label("Password")).to_be_visible()
+    log_in(page, account, "viewer")
+    expect(page.locator("h1")).to_have_text("Today")
+
+
 def test_another_site_can_change_nothing(cooperative: Cooperative, browser: Browser) -> None:
     console, page = cooperative.start_office(), browser.new_page()
     form = (

@@ -13,7 +13,7 @@ CHALLENGE_BYTE_COUNT = 40
 @pytest.mark.parametrize("address_count", [1, 250])
 def test_idle_connections_give_way(cooperative: Cooperative, address_count: int) -> None:
     cooperative.enable_app()
-    # This leaves 384 connections.
+    # This leaves 256 connections.
     cooperative.wrap_executable("ulimit -n 1024")
     cooperative.start_office()
     address = cooperative.wait_for_event("office", "serving the app")["address"]

@@ -9,15 +9,15 @@ use std::sync::mpsc::{Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use cowbridge_charger::Charger;
+use cowbridge_charger::{Charger, MAX_ACTIVE_CONTACT_COUNT, MAX_OPENING_CONTACT_COUNT};
 use cowbridge_runtime::{
-    Limits, LinkStatistics, RuntimeError, TransportError, bind_port_pair, get_unix_time, run_contact,
-    spawn_connections, start_watchdog,
+    ConnectionLimits, Limits, LinkStatistics, RuntimeError, TransportError, accept_connections, bind_port_pair,
+    get_unix_time, run_contact, start_watchdog,
 };
 use cowbridge_stations::{Server, StatusHandle};
 use cowbridge_sync::ContactError;
 use cowbridge_webrtc::Gateway;
-use parking_lot::Mutex;
+use parking_lot::{FairMutex, Mutex};
 
 use crate::contact_history::ContactHistory;
 use crate::event_loop::{EventLoop, EventLoopHandle};
@@ -26,6 +26,12 @@ use crate::shared::SharedCharger;
 use crate::status_socket::{bind_status_socket, serve_live_state};
 use crate::updater::{StoreDirectory, UpdateStatus};
 use crate::{ChargerConfig, ChargerStatus, Clock, ContactHandle, LiveState, Meter};
+
+/// Room for all of the charger's pools, which decide on evictions, and for connections that have yet to enter one.
+const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits {
+    max_count: MAX_OPENING_CONTACT_COUNT + 2 * MAX_ACTIVE_CONTACT_COUNT + 64,
+    max_established_count: None,
+};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -182,11 +188,17 @@ impl ChargerService {
     }
 
     fn accept_phones(&self, listener: &TcpListener, limits: Limits) -> ! {
-        spawn_connections(listener, |stream| {
-            let contact = self.open_contact(&stream, limits.window_bytes);
-            move || match contact {
-                Ok(contact) => self.serve_contact(&stream, contact, limits),
-                Err(error) => self.record_contact(Instant::now(), LinkStatistics::default(), Err(error.into())),
+        // Contacts are admitted one at a time, so the waiting ones do not all poll the event loop.
+        let admission_lock = FairMutex::new(());
+        accept_connections(listener, CONNECTION_LIMITS, |connection| {
+            if connection.wait_for_input(limits.timeout).is_ok() {
+                let admission_guard = admission_lock.lock();
+                let contact = self.open_contact(&connection.stream, limits.window_bytes);
+                drop(admission_guard);
+                match contact {
+                    Ok(contact) => self.serve_contact(&connection.stream, contact, limits),
+                    Err(error) => self.record_contact(Instant::now(), LinkStatistics::default(), Err(error.into())),
+                }
             }
         })
     }

@@ -69,7 +69,8 @@ impl Server {
         let state = State::load(&*disk, &config, get_unix_s())?;
         let central_system = CentralSystem::new(config.clone(), state)?;
         let address = config.listen;
-        let listener = TcpListener::bind(address).map_err(|source| ServerError::Listen { address, source })?;
+        let listener =
+            cowbridge_runtime::bind_listener(address).map_err(|source| ServerError::Listen { address, source })?;
         let status = StatusHandle(Arc::new(Mutex::new(central_system.get_status())));
         Ok(Self { config, listener, disk, central_system, status, connections: BTreeMap::new() })
     }

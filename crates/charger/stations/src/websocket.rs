@@ -2,12 +2,12 @@
 
 use std::io::ErrorKind;
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use cowbridge_runtime::{Connection, ConnectionLimits};
 use percent_encoding::percent_decode_str;
 use tungstenite::handshake::server::{ErrorResponse, Request, Response};
 use tungstenite::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL, WWW_AUTHENTICATE};
@@ -21,7 +21,8 @@ use crate::frame::Version;
 
 /// A stop may carry every sample of its transaction.
 const MAXIMUM_MESSAGE_BYTES: usize = 1 << 20;
-const MAXIMUM_CONNECTION_COUNT: usize = 128;
+/// A connection is established once its station has authenticated.
+const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits { max_count: 128, max_established_count: Some(96) };
 const OUTGOING_QUEUE_LENGTH: usize = 64;
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
 /// The read timeout, which bounds how long an outgoing frame waits.
@@ -61,35 +62,23 @@ enum AuthenticationError {
 type ConnectionResult<T> = Result<T, Box<dyn std::error::Error>>;
 
 pub(crate) fn accept_connections(listener: &TcpListener, config: Config, events: &SyncSender<Event>) {
-    // Each connection thread holds one clone, so the reference count is the connection count plus one.
-    let config = Arc::new(config);
-    for connection_id in 0.. {
-        match listener.accept() {
-            Ok((_, peer)) if Arc::strong_count(&config) > MAXIMUM_CONNECTION_COUNT => {
-                tracing::warn!(%peer, limit = MAXIMUM_CONNECTION_COUNT, "too many station connections");
-            }
-            Ok((stream, peer)) => {
-                let (config, events) = (Arc::clone(&config), events.clone());
-                thread::spawn(move || {
-                    if let Err(error) = serve_connection(stream, connection_id, &config, &events) {
-                        tracing::warn!(%peer, %error, "station connection failed");
-                    }
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a station connection");
-                thread::sleep(Duration::from_secs(1));
-            }
+    let connection_count = AtomicU64::new(0);
+    cowbridge_runtime::accept_connections(listener, CONNECTION_LIMITS, |connection| {
+        let (peer, connection_id) =
+            (connection.stream.peer_addr().ok(), connection_count.fetch_add(1, Ordering::Relaxed));
+        if let Err(error) = serve_connection(connection, connection_id, &config, events) {
+            tracing::warn!(?peer, %error, "station connection failed");
         }
-    }
+    })
 }
 
 fn serve_connection(
-    stream: TcpStream,
+    connection: &Connection,
     connection_id: u64,
     config: &Config,
     events: &SyncSender<Event>,
 ) -> ConnectionResult<()> {
+    let stream = &*connection.stream;
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(IO_TIMEOUT))?;
     stream.set_write_timeout(Some(IO_TIMEOUT))?;
@@ -99,6 +88,7 @@ fn serve_connection(
     let check_request = |request: &Request, mut response: Response| {
         let (station_id, version) = handshake.insert((authenticate_station(config, request), select_version(request)));
         station_id.as_ref().map_err(AuthenticationError::create_response)?;
+        connection.mark_established();
         if let Ok(version) = version {
             response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(version.get_subprotocol()));
         }
@@ -125,7 +115,7 @@ fn serve_connection(
 }
 
 fn relay_frames(
-    socket: &mut WebSocket<TcpStream>,
+    socket: &mut WebSocket<&TcpStream>,
     frames: &Receiver<String>,
     send_event: impl Fn(EventKind) -> ConnectionResult<()>,
 ) -> ConnectionResult<()> {

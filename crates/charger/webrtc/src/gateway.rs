@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Instant;
 
+use str0m::RtcError;
 use str0m::ice::StunMessage;
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
@@ -78,6 +79,14 @@ fn parse_username_fragment(bytes: &[u8]) -> Option<String> {
     Some(message.split_username()?.1.to_owned())
 }
 
+/// Drops `peer` and its socket as soon as its route is dropped, whatever it is waiting for.
+async fn run_until_evicted(peer: impl Future<Output = Result<(), RtcError>>, phase: watch::Sender<PeerPhase>) {
+    tokio::select! {
+        result = peer => result.unwrap_or_else(|error| tracing::debug!(%error, "WebRTC connection failed")),
+        () = phase.closed() => {}
+    }
+}
+
 impl Gateway {
     /// Binds the UDP address that equals `charger_address`, on which this machine's charger listens for TCP.
     pub fn bind(mut charger_address: SocketAddr) -> io::Result<Self> {
@@ -107,13 +116,9 @@ impl Gateway {
             {
                 let (datagrams, datagram_receiver) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
                 let (phase_sender, phase) = watch::channel(PeerPhase::Handshake);
-                let peer = Peer::new(&username_fragment, socket.clone(), self.charger_address, phase_sender);
+                let peer = Peer::new(&username_fragment, socket.clone(), self.charger_address, phase_sender.clone());
                 // One task per peer, so that a panic on malformed input ends only that peer.
-                tokio::spawn(async move {
-                    if let Err(error) = peer.run(datagram_receiver).await {
-                        tracing::debug!(%error, "WebRTC connection failed");
-                    }
-                });
+                tokio::spawn(run_until_evicted(peer.run(datagram_receiver), phase_sender));
                 routes.insert(Route { username_fragment, sources: [source].into(), datagrams, phase });
             }
             if let Some(route) = routes.find_route(source) {
@@ -146,6 +151,22 @@ mod tests {
         receivers.extend((2..200).map(|host| add_peer(&mut routes, build_source(host, 1), PeerPhase::Handshake)));
         assert_eq!(routes.0.len(), MAX_PEER_COUNT);
         assert!(routes.find_route(build_source(1, 1)).is_some());
+    }
+
+    #[tokio::test]
+    async fn evicted_peer_ends_while_it_waits_for_the_charger() {
+        let (mut routes, (phase_sender, phase)) = (RouteTable::default(), watch::channel(PeerPhase::Handshake));
+        let (datagrams, _receiver) = mpsc::channel(1);
+        routes.insert(Route {
+            username_fragment: String::new(),
+            sources: [build_source(1, 0)].into(),
+            datagrams,
+            phase,
+        });
+        let _receivers =
+            Vec::from_iter((1..=16).map(|port| add_peer(&mut routes, build_source(1, port), PeerPhase::Idle)));
+        let peer = run_until_evicted(std::future::pending(), phase_sender);
+        tokio::time::timeout(std::time::Duration::ZERO, peer).await.expect("the peer has ended");
     }
 
     #[test]

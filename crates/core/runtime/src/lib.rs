@@ -5,6 +5,7 @@
 
 mod child_process;
 mod client;
+mod connection_pool;
 mod error;
 mod files;
 pub mod installation;
@@ -17,15 +18,14 @@ mod watchdog;
 
 pub use child_process::{ChildProcess, exit_with_parent};
 pub use client::{PlugInReport, connect, run_plug_in, run_prepared_plug_in};
+pub use connection_pool::{Connection, ConnectionLimits, accept_connections};
 pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 pub use error::RuntimeError;
 pub use files::{
     FileFormat, FrameReader, GenesisFile, create_directory_with_only, create_empty_directory, read_toml,
     repeat_if_replaced, write_atomically, write_header, write_value,
 };
-pub use listener::{
-    ACCEPT_RETRY_DELAY, MAX_CONNECTION_COUNT, accept_connections, bind_listener, bind_port_pair, spawn_connections,
-};
+pub use listener::{ACCEPT_RETRY_DELAY, bind_listener, bind_port_pair, spawn_connections};
 pub use memory::{allocate_for_other_threads, disable_huge_pages};
 pub use quorum_change::{check_quorum_change, record_quorum_sets, restore_recorded_sets};
 pub use quorum_config::QuorumConfig;

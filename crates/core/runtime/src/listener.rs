@@ -1,13 +1,10 @@
 //! Accepts connections, with one thread for each.
 
-use std::collections::VecDeque;
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Weak};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-/// A connection buffers at most one window, so this bounds memory as well as threads.
-pub const MAX_CONNECTION_COUNT: usize = 32;
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Linux's default for `somaxconn`. The standard library asks for 128.
 const ACCEPT_QUEUE_LENGTH: i32 = 4_096;
@@ -35,28 +32,6 @@ pub fn bind_port_pair<T>(
             socket => return Ok((listener, socket?)),
         }
     }
-}
-
-/// Calls `handle_connection` on a new thread for each connection, and closes the stream when it returns. At
-/// `max_connection_count` the oldest connection is shut down, so this is not for a server that takes payments.
-pub fn accept_connections(
-    listener: &TcpListener,
-    max_connection_count: usize,
-    handle_connection: impl Fn(&TcpStream) + Sync,
-) -> ! {
-    let (mut streams, handle_connection) = (VecDeque::<Weak<TcpStream>>::new(), &handle_connection);
-    spawn_connections(listener, |stream| {
-        streams.retain(|stream| stream.strong_count() > 0);
-        if streams.len() >= max_connection_count
-            && let Some(oldest) = streams.pop_front().and_then(|stream| stream.upgrade())
-        {
-            tracing::warn!(max_connection_count, "closing the oldest connection");
-            // This fails only if the peer has already disconnected.
-            _ = oldest.shutdown(Shutdown::Both);
-        }
-        streams.push_back(Arc::downgrade(&stream));
-        move || handle_connection(&stream)
-    })
 }
 
 /// Calls `admit_connection` for each connection in turn, and runs the handler that it returns on a new thread.

@@ -27,7 +27,7 @@ const THROTTLE_WINDOW: Duration = Duration::from_secs(60);
 
 /// Failures by login. The lock is held while a password is hashed, which bounds the memory that Argon2 takes.
 #[derive(Default)]
-pub struct LoginThrottle(Mutex<HashMap<String, FailureWindow>>);
+pub struct LoginThrottle(Arc<Mutex<HashMap<String, FailureWindow>>>);
 
 struct FailureWindow {
     start: Instant,
@@ -91,7 +91,7 @@ pub async fn log_in(State(console): State<Arc<Console>>, session: Session, Form(
 }
 
 async fn start_session(console: &Console, session: Session, form: LoginForm) -> anyhow::Result<Response> {
-    let (login, mut windows) = (normalize_login(&form.login), console.login_throttle.0.lock().await);
+    let (login, mut windows) = (normalize_login(&form.login), console.login_throttle.0.clone().lock_owned().await);
     windows.retain(|_, window| window.start.elapsed() < THROTTLE_WINDOW);
     let window = windows.entry(login.clone()).or_insert(FailureWindow { start: Instant::now(), failure_count: 0 });
     if window.failure_count >= MAX_FAILURE_COUNT {
@@ -103,9 +103,10 @@ async fn start_session(console: &Console, session: Session, form: LoginForm) -> 
     }
     window.failure_count += 1;
     let (service, request) = (console.service.clone(), LogIn { login: login.clone(), password: form.password.clone() });
-    let Some(credential) =
-        tokio::task::spawn_blocking(move || service.call(Actor::Staff(request.login.clone()), request)).await??
-    else {
+    // The hash goes on if the client disconnects, so its thread holds the lock.
+    let check_password = move || (service.call(Actor::Staff(request.login.clone()), request), windows);
+    let (credential, mut windows) = tokio::task::spawn_blocking(check_password).await?;
+    let Some(credential) = credential? else {
         return Ok(
             (StatusCode::FORBIDDEN, render_form(&form, Some("The login or password is incorrect."))).into_response()
         );

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -11,6 +12,10 @@ use axum::routing::{get, post};
 use axum::{Router, middleware};
 use cowbridge_office_service::imports::MAX_IMPORT_BYTES;
 use cowbridge_office_service::{ErrorKind, OfficeService};
+use cowbridge_runtime::{Connection, ConnectionLimits, accept_connections};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use tower_http::csrf::{CsrfLayer, ProtectionError};
 use tower_sessions::cookie::SameSite;
 use tower_sessions::{MemoryStore, SessionManagerLayer};
@@ -24,6 +29,10 @@ use crate::view::{View, create_error};
 
 const MAX_FORM_BYTES: usize = 4_096;
 const MAX_WORKER_COUNT: usize = 64;
+/// An established connection has two descriptors.
+const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits { max_count: 80, max_established_count: Some(64) };
+/// For the wait for each request.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'";
 
@@ -44,10 +53,23 @@ pub fn serve_console(listener: TcpListener, service: Arc<OfficeService>) -> io::
 }
 
 pub(crate) fn serve_router(listener: TcpListener, router: Router) -> io::Result<()> {
-    listener.set_nonblocking(true)?;
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().max_blocking_threads(MAX_WORKER_COUNT).enable_all().build()?;
-    runtime.block_on(async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await })
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).max_blocking_threads(MAX_WORKER_COUNT).enable_all().build()?;
+    accept_connections(&listener, CONNECTION_LIMITS, |connection| {
+        if let Err(error) = runtime.block_on(serve_connection(connection, router.clone())) {
+            tracing::debug!(%error, "an HTTP connection has failed");
+        }
+    })
+}
+
+/// Runs on the connection's own thread.
+async fn serve_connection(connection: &Connection<'_>, router: Router) -> anyhow::Result<()> {
+    connection.wait_for_input(HEADER_TIMEOUT)?;
+    connection.stream.set_nonblocking(true)?;
+    let stream = TokioIo::new(tokio::net::TcpStream::from_std(connection.stream.try_clone()?)?);
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+    Ok(builder.serve_connection(stream, TowerToHyperService::new(router)).await?)
 }
 
 /// Every handler that takes a [`View`] requires a login.

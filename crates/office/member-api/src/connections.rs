@@ -12,8 +12,8 @@ const MAX_CONNECTION_COUNT: u64 = 16_384;
 const MAX_CLIENT_CONNECTION_COUNT: usize = 64;
 /// The socket, and the file that it may be sending.
 const FILES_PER_CONNECTION: u64 = 2;
-/// For the rest of the office.
-const RESERVED_FILE_COUNT: u64 = 256;
+/// For the office's own files, and the connections of its other listeners.
+const RESERVED_FILE_COUNT: u64 = 512;
 
 /// It counts against the limits for as long as anything holds it.
 pub(crate) struct Connection {

@@ -119,6 +119,13 @@ mod tests {
     }
 
     #[test]
+    fn connection_without_a_handshake_is_no_exchange_of_updates() {
+        let (_root, service, _) = open_service();
+        service.begin_contact(DEFAULT_WINDOW_BYTES).unwrap().abort().unwrap();
+        assert_eq!(service.read_office(|office| office.get_node().get_last_contact_time()).unwrap(), None);
+    }
+
+    #[test]
     fn dry_run_fails_if_a_contact_brings_records_during_it() {
         for is_dry_run in [false, true] {
             let (_root, service, key) = open_service();

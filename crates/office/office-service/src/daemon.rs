@@ -11,9 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use cowbridge_node::ScrubCursor;
-use cowbridge_runtime::{
-    CONTACT_TIMEOUT, Limits, MAX_CONNECTION_COUNT, accept_connections, serve_contact, start_watchdog,
-};
+use cowbridge_runtime::{CONTACT_TIMEOUT, ConnectionLimits, Limits, accept_connections, serve_contact, start_watchdog};
 
 use crate::client::answer_request;
 use crate::duties::{DutyFailure, RunDuties};
@@ -21,6 +19,8 @@ use crate::{Actor, Execute, OfficeService};
 
 /// A phone's own window is usually the smaller one.
 const LIMITS: Limits = Limits { timeout: CONTACT_TIMEOUT, window_bytes: 16_000_000 };
+/// An established connection buffers at most one window.
+const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits { max_count: 96, max_established_count: Some(32) };
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time between two rounds of duties. A contact or a command starts one earlier.
 const MAX_DUTY_INTERVAL: Duration = Duration::from_secs(600);
@@ -56,7 +56,11 @@ impl Daemon {
         tracing::info!(address = %phone_listener.local_addr()?, "listening for phones");
         let mut daemon = Self { service: service.into(), frontends: Vec::new() };
         daemon.add_frontend(Box::new(move |service| {
-            accept_connections(&phone_listener, MAX_CONNECTION_COUNT, |stream| serve_phone(&service, stream))
+            accept_connections(&phone_listener, CONNECTION_LIMITS, |connection| {
+                if connection.wait_for_input(LIMITS.timeout).is_ok() {
+                    serve_phone(&service, &connection.stream);
+                }
+            })
         }));
         daemon.add_frontend(Box::new(move |service| {
             loop {

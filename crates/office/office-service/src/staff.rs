@@ -35,6 +35,7 @@ pub struct Credential {
     pub login: String,
     /// Changes with the password, which ends the account's sessions.
     password_tag: String,
+    disable_count: Option<u32>,
 }
 
 fn derive_password_tag(password_hash: &str) -> String {
@@ -59,7 +60,8 @@ impl Query for LogIn {
             return Ok(None);
         };
         let is_correct = Argon2::default().verify_password(password, &phc::PasswordHash::new(&hash)?).is_ok();
-        let credential = Credential { login, password_tag: derive_password_tag(&hash) };
+        let disable_count = StaffAccounts::new(treasury).find_disable_count(&login)?;
+        let credential = Credential { login, password_tag: derive_password_tag(&hash), disable_count };
         let is_enabled = find_enabled_account(treasury, &credential.login)?.is_some();
         Ok((is_correct && is_enabled).then_some(credential))
     }
@@ -77,10 +79,11 @@ impl Query for ResolveCredential {
     type Output = Option<StaffAccount>;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
-        let Credential { login, password_tag } = self.0;
+        let Credential { login, password_tag, disable_count } = self.0;
         let is_current = StaffAccounts::new(treasury)
             .find_password_hash(&login)?
-            .is_some_and(|hash| derive_password_tag(&hash) == password_tag);
+            .is_some_and(|hash| derive_password_tag(&hash) == password_tag)
+            && StaffAccounts::new(treasury).find_disable_count(&login)? == disable_count;
         Ok(find_enabled_account(treasury, &login)?.filter(|_| is_current))
     }
 }

@@ -33,6 +33,7 @@ impl OfficeContact {
     /// Keeps what an incomplete contact has delivered.
     pub fn abort(&self, office: &mut Office, time: i64) -> Result<(), ContactError> {
         RecordRecovery::new(office).catch_up_registry();
-        if self.is_done() { Ok(()) } else { Ok(office.get_node_mut().commit(time)?) }
+        // A commit would count as an exchange of updates.
+        if self.is_done() || !self.0.is_gossiping() { Ok(()) } else { Ok(office.get_node_mut().commit(time)?) }
     }
 }

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::fs;
 use std::io::{IsTerminal, stderr};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::Context;
@@ -59,7 +59,8 @@ pub fn run_server(directory: &OfficeDirectory, arguments: Arguments, json: bool)
         logger.init()
     }
     let service = OfficeService::open(directory.clone())?;
-    let bind = |address| TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"));
+    let bind =
+        |address| cowbridge_runtime::bind_listener(address).with_context(|| format!("cannot listen on {address}"));
     let (phone_listener, console_listener) = (bind(arguments.listen)?, bind(arguments.console_listen)?);
     let (address, url) = (phone_listener.local_addr()?, format!("http://{}/", console_listener.local_addr()?));
     let password_path = directory.path.join(PASSWORD_FILE);

@@ -64,8 +64,14 @@ impl<'a> StaffAccounts<'a> {
         self.treasury.find_row("SELECT password_hash FROM staff WHERE login = ?", [login])
     }
 
+    pub fn find_disable_count(self, login: &str) -> Result<Option<u32>> {
+        self.treasury.find_row("SELECT disable_count FROM staff WHERE login = ?", [login])
+    }
+
     pub fn save_staff_account(self, account: &StaffAccount, password_hash: &str) -> Result<()> {
         let row = (&account.login, &account.name, account.role.map(Role::get_name), password_hash);
-        self.treasury.execute("REPLACE INTO staff VALUES (?, ?, ?, ?)", row).map(drop)
+        let sql = "INSERT INTO staff (login, name, role, password_hash) VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+                   SET name = ?2, role = ?3, password_hash = ?4, disable_count = disable_count + (?3 IS NULL)";
+        self.treasury.execute(sql, row).map(drop)
     }
 }

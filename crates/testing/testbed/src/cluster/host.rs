@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_runtime::{accept_connections, bind_listener, disable_huge_pages};
+use cowbridge_runtime::{ConnectionLimits, accept_connections, bind_listener, disable_huge_pages};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -124,8 +124,11 @@ pub fn run_host(input: &HostInput, options: &HostOptions) -> anyhow::Result<()> 
         office_address.set_port(listener.local_addr()?.port());
         let (connector, failure_sender) = (parties.connector, input_sender.clone());
         thread::spawn(move || {
-            accept_connections(&listener, MAX_COLLECTOR_CONNECTION_COUNT, |stream| {
-                report_outcome(&failure_sender, || collector.serve_connection(stream, connector))
+            let max_established_count = Some(MAX_COLLECTOR_CONNECTION_COUNT);
+            let limits = ConnectionLimits { max_count: 2 * MAX_COLLECTOR_CONNECTION_COUNT, max_established_count };
+            accept_connections(&listener, limits, |connection| {
+                connection.mark_established();
+                report_outcome(&failure_sender, || collector.serve_connection(&connection.stream, connector))
             })
         });
     }

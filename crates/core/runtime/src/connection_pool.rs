@@ -1,0 +1,173 @@
+//! Bounds a listener's connections, and with them its threads and descriptors. An evicted one counts until its thread ends.
+
+use std::io;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::spawn_connections;
+
+/// A client's first bytes follow its connection at once. This also bounds the rate of evictions.
+const OPENING_GRACE_PERIOD: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy)]
+pub struct ConnectionLimits {
+    /// At this count, a new connection evicts the oldest one that is not established, or else waits.
+    pub max_count: usize,
+    /// Beyond this count, establishing a connection evicts the oldest established one. `None` if the handler decides.
+    pub max_established_count: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Opening(Instant),
+    Established,
+    Evicted,
+}
+
+struct Slot {
+    stream: Arc<TcpStream>,
+    phase: Phase,
+}
+
+impl Slot {
+    fn evict_connection(&mut self) {
+        self.phase = Phase::Evicted;
+        // This fails only if the peer has already disconnected.
+        _ = self.stream.shutdown(Shutdown::Both);
+    }
+}
+
+struct Pool {
+    limits: ConnectionLimits,
+    /// Oldest first.
+    slots: Mutex<Vec<Slot>>,
+    vacancy: Condvar,
+}
+
+impl Pool {
+    fn admit_connection(&self, stream: Arc<TcpStream>) -> Connection<'_> {
+        let mut slots = self.slots.lock();
+        while slots.len() >= self.limits.max_count {
+            let is_expired = |slot: &&mut Slot| matches!(slot.phase, Phase::Opening(start) if start.elapsed() >= OPENING_GRACE_PERIOD);
+            if let Some(slot) = slots.iter_mut().find(is_expired) {
+                slot.evict_connection();
+            }
+            self.vacancy.wait_for(&mut slots, OPENING_GRACE_PERIOD);
+        }
+        slots.push(Slot { stream: stream.clone(), phase: Phase::Opening(Instant::now()) });
+        Connection { stream, pool: self }
+    }
+}
+
+pub struct Connection<'a> {
+    pub stream: Arc<TcpStream>,
+    pool: &'a Pool,
+}
+
+impl Connection<'_> {
+    /// Protects the connection from those that are not established.
+    pub fn mark_established(&self) {
+        let mut slots = self.pool.slots.lock();
+        let is_own = |slot: &&mut Slot| Arc::ptr_eq(&slot.stream, &self.stream) && slot.phase != Phase::Evicted;
+        slots.iter_mut().filter(is_own).for_each(|slot| slot.phase = Phase::Established);
+        if let Some(max_count) = self.pool.limits.max_established_count {
+            let established = slots.iter_mut().filter(|slot| slot.phase == Phase::Established);
+            established.rev().skip(max_count).for_each(Slot::evict_connection);
+        }
+    }
+
+    /// Waits for the client's first byte, and then marks the connection as established.
+    pub fn wait_for_input(&self, timeout: Duration) -> io::Result<()> {
+        self.stream.set_read_timeout(Some(timeout))?;
+        match self.stream.peek(&mut [0])? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => {
+                self.mark_established();
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        self.pool.slots.lock().retain(|slot| !Arc::ptr_eq(&slot.stream, &self.stream));
+        self.pool.vacancy.notify_one();
+    }
+}
+
+/// Calls `handle_connection` on a new thread for each connection, and closes the stream when it returns.
+pub fn accept_connections(
+    listener: &TcpListener,
+    limits: ConnectionLimits,
+    handle_connection: impl Fn(&Connection) + Sync,
+) -> ! {
+    let (pool, handle_connection) =
+        (Pool { limits, slots: Mutex::default(), vacancy: Condvar::new() }, &handle_connection);
+    spawn_connections(listener, |stream| {
+        let connection = pool.admit_connection(stream);
+        move || handle_connection(&connection)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::SocketAddr;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::thread;
+
+    use super::*;
+
+    const LIMITS: ConnectionLimits = ConnectionLimits { max_count: 4, max_established_count: Some(2) };
+
+    fn start_server(handle_connection: impl Fn(&Connection) + Send + Sync + 'static) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        thread::spawn(move || accept_connections(&listener, LIMITS, handle_connection));
+        address
+    }
+
+    fn exchange_byte(mut stream: &TcpStream) -> io::Result<()> {
+        stream.write_all(&[1]).and_then(|()| stream.read_exact(&mut [0]))
+    }
+
+    #[test]
+    fn silent_connections_evict_only_each_other() {
+        let address = start_server(|connection| {
+            _ = connection
+                .wait_for_input(Duration::from_secs(600))
+                .and_then(|()| io::copy(&mut &*connection.stream, &mut &*connection.stream));
+        });
+        let client = TcpStream::connect(address).unwrap();
+        exchange_byte(&client).unwrap();
+        let silent_streams = Vec::from_iter((0..20).map(|_| TcpStream::connect(address).unwrap()));
+        for mut stream in &silent_streams[..17] {
+            assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+        }
+        exchange_byte(&client).unwrap();
+        exchange_byte(&TcpStream::connect(address).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn evicted_connections_count_until_their_handlers_return() {
+        static OPEN_COUNT: AtomicUsize = AtomicUsize::new(0);
+        static SERVER_LOCK: Mutex<()> = Mutex::new(());
+        let (busy_server, (sender, open_counts)) = (SERVER_LOCK.lock(), std::sync::mpsc::channel());
+        let address = start_server(move |connection| {
+            connection.mark_established();
+            sender.send(OPEN_COUNT.fetch_add(1, Ordering::SeqCst) + 1).unwrap();
+            drop(SERVER_LOCK.lock());
+            OPEN_COUNT.fetch_sub(1, Ordering::SeqCst);
+        });
+        let streams = Vec::from_iter((0..40).map(|_| TcpStream::connect(address).unwrap()));
+        let mut counts = Vec::from_iter(open_counts.iter().take(LIMITS.max_count));
+        assert_eq!((&streams[0]).read(&mut [0]).unwrap(), 0);
+        drop(busy_server);
+        counts.extend(open_counts.iter().take(streams.len() - LIMITS.max_count));
+        assert_eq!(counts.into_iter().max(), Some(LIMITS.max_count));
+    }
+}
