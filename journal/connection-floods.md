@@ -7,8 +7,9 @@
 
 **Cause.** Each listener had its own limit, or none. The phone link forgot an evicted connection while its thread still waited for the office.
 
-**Fix.** One pool, in `runtime`, serves all of them and the charger's phone link. A connection counts until its thread ends. Those that are not established (no byte yet, or for a station no password) give way first,
-and cost neither a contact nor a place in the charger's own pools. The member API keeps its table, which holds thousands of connections without a thread each, and now leaves 512 descriptors to the rest.
+**Fix.** One pool, in `runtime`, serves all of them and the charger's phone link. A connection counts until its thread ends. Those that are not established (no byte yet, or for a station no password) give way first.
+At first a charger opened the contact only at the first byte. That lost the order of admission, and let a trial start beside a phone that had just connected; three existing tests caught it.
+ The member API keeps its table, which holds thousands of connections without a thread each, and now leaves 512 descriptors to the rest.
 
 **Cost.** A thread for each console connection. With a hard limit of 1,024 files, the member API holds 256 connections instead of 384. A visitor who sends bytes can still evict an anonymous phone at the office.
 

@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 
 use cowbridge_charger::{Charger, MAX_ACTIVE_CONTACT_COUNT, MAX_OPENING_CONTACT_COUNT};
 use cowbridge_runtime::{
-    ConnectionLimits, Limits, LinkStatistics, RuntimeError, TransportError, accept_connections, bind_port_pair,
-    get_unix_time, run_contact, start_watchdog,
+    ConnectionLimits, ConnectionPool, Limits, LinkStatistics, RuntimeError, TransportError, bind_port_pair,
+    get_unix_time, run_contact, spawn_connections, start_watchdog,
 };
 use cowbridge_stations::{Server, StatusHandle};
 use cowbridge_sync::ContactError;
 use cowbridge_webrtc::Gateway;
-use parking_lot::{FairMutex, Mutex};
+use parking_lot::Mutex;
 
 use crate::contact_history::ContactHistory;
 use crate::event_loop::{EventLoop, EventLoopHandle};
@@ -27,9 +27,11 @@ use crate::status_socket::{bind_status_socket, serve_live_state};
 use crate::updater::{StoreDirectory, UpdateStatus};
 use crate::{ChargerConfig, ChargerStatus, Clock, ContactHandle, LiveState, Meter};
 
-/// Room for all of the charger's pools, which decide on evictions, and for connections that have yet to enter one.
+/// Room for all of the charger's pools, which decide on evictions, and for those that they have evicted.
 const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits {
     max_count: MAX_OPENING_CONTACT_COUNT + 2 * MAX_ACTIVE_CONTACT_COUNT + 64,
+    // Silent connections alone never fill the opening pool, in which a new one would wait for them.
+    max_opening_count: MAX_OPENING_CONTACT_COUNT / 2,
     max_established_count: None,
 };
 
@@ -188,16 +190,15 @@ impl ChargerService {
     }
 
     fn accept_phones(&self, listener: &TcpListener, limits: Limits) -> ! {
-        // Contacts are admitted one at a time, so the waiting ones do not all poll the event loop.
-        let admission_lock = FairMutex::new(());
-        accept_connections(listener, CONNECTION_LIMITS, |connection| {
-            if connection.wait_for_input(limits.timeout).is_ok() {
-                let admission_guard = admission_lock.lock();
-                let contact = self.open_contact(&connection.stream, limits.window_bytes);
-                drop(admission_guard);
-                match contact {
+        let pool = ConnectionPool::new(CONNECTION_LIMITS);
+        spawn_connections(listener, |stream| {
+            let connection = pool.admit_connection(stream);
+            let contact = self.open_contact(&connection.stream, limits.window_bytes).map_err(TransportError::from);
+            move || {
+                let start = Instant::now();
+                match contact.and_then(|contact| connection.wait_for_input(limits.timeout).map(|()| contact)) {
                     Ok(contact) => self.serve_contact(&connection.stream, contact, limits),
-                    Err(error) => self.record_contact(Instant::now(), LinkStatistics::default(), Err(error.into())),
+                    Err(error) => self.record_contact(start, LinkStatistics::default(), Err(error)),
                 }
             }
         })

@@ -22,7 +22,8 @@ use crate::frame::Version;
 /// A stop may carry every sample of its transaction.
 const MAXIMUM_MESSAGE_BYTES: usize = 1 << 20;
 /// A connection is established once its station has authenticated.
-const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits { max_count: 128, max_established_count: Some(96) };
+const CONNECTION_LIMITS: ConnectionLimits =
+    ConnectionLimits { max_count: 128, max_opening_count: 128, max_established_count: Some(96) };
 const OUTGOING_QUEUE_LENGTH: usize = 64;
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
 /// The read timeout, which bounds how long an outgoing frame waits.

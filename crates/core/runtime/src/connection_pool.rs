@@ -1,13 +1,15 @@
 //! Bounds a listener's connections, and with them its threads and descriptors. An evicted one counts until its thread ends.
 
-use std::io;
+use std::io::ErrorKind;
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use socket2::SockRef;
 
-use crate::spawn_connections;
+use crate::{TransportError, spawn_connections};
 
 /// A client's first bytes follow its connection at once. This also bounds the rate of evictions.
 const OPENING_GRACE_PERIOD: Duration = Duration::from_millis(50);
@@ -16,6 +18,8 @@ const OPENING_GRACE_PERIOD: Duration = Duration::from_millis(50);
 pub struct ConnectionLimits {
     /// At this count, a new connection evicts the oldest one that is not established, or else waits.
     pub max_count: usize,
+    /// The same, for the connections that are not established.
+    pub max_opening_count: usize,
     /// Beyond this count, establishing a connection evicts the oldest established one. `None` if the handler decides.
     pub max_established_count: Option<usize>,
 }
@@ -33,6 +37,16 @@ struct Slot {
 }
 
 impl Slot {
+    /// Unread input shows that the handler is late, not the client.
+    fn is_evictable(&self) -> bool {
+        let peek_byte = || {
+            SockRef::from(&self.stream)
+                .recv_with_flags(&mut [MaybeUninit::uninit()], libc::MSG_PEEK | libc::MSG_DONTWAIT)
+        };
+        matches!(self.phase, Phase::Opening(start) if start.elapsed() >= OPENING_GRACE_PERIOD)
+            && !matches!(peek_byte(), Ok(1))
+    }
+
     fn evict_connection(&mut self) {
         self.phase = Phase::Evicted;
         // This fails only if the peer has already disconnected.
@@ -40,19 +54,25 @@ impl Slot {
     }
 }
 
-struct Pool {
+pub struct ConnectionPool {
     limits: ConnectionLimits,
     /// Oldest first.
     slots: Mutex<Vec<Slot>>,
     vacancy: Condvar,
 }
 
-impl Pool {
-    fn admit_connection(&self, stream: Arc<TcpStream>) -> Connection<'_> {
+impl ConnectionPool {
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self { limits, slots: Mutex::default(), vacancy: Condvar::new() }
+    }
+
+    /// Blocks until there is room for `stream`.
+    pub fn admit_connection(&self, stream: Arc<TcpStream>) -> Connection<'_> {
         let mut slots = self.slots.lock();
-        while slots.len() >= self.limits.max_count {
-            let is_expired = |slot: &&mut Slot| matches!(slot.phase, Phase::Opening(start) if start.elapsed() >= OPENING_GRACE_PERIOD);
-            if let Some(slot) = slots.iter_mut().find(is_expired) {
+        let count_opening =
+            |slots: &[Slot]| slots.iter().filter(|slot| matches!(slot.phase, Phase::Opening(_))).count();
+        while slots.len() >= self.limits.max_count || count_opening(&slots) >= self.limits.max_opening_count {
+            if let Some(slot) = slots.iter_mut().find(|slot| slot.is_evictable()) {
                 slot.evict_connection();
             }
             self.vacancy.wait_for(&mut slots, OPENING_GRACE_PERIOD);
@@ -64,7 +84,7 @@ impl Pool {
 
 pub struct Connection<'a> {
     pub stream: Arc<TcpStream>,
-    pool: &'a Pool,
+    pool: &'a ConnectionPool,
 }
 
 impl Connection<'_> {
@@ -77,18 +97,24 @@ impl Connection<'_> {
             let established = slots.iter_mut().filter(|slot| slot.phase == Phase::Established);
             established.rev().skip(max_count).for_each(Slot::evict_connection);
         }
+        self.pool.vacancy.notify_one();
     }
 
     /// Waits for the client's first byte, and then marks the connection as established.
-    pub fn wait_for_input(&self, timeout: Duration) -> io::Result<()> {
-        self.stream.set_read_timeout(Some(timeout))?;
-        match self.stream.peek(&mut [0])? {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => {
-                self.mark_established();
-                Ok(())
+    pub fn wait_for_input(&self, timeout: Duration) -> Result<(), TransportError> {
+        self.stream.set_read_timeout(Some(timeout)).map_err(TransportError::Io)?;
+        loop {
+            match self.stream.peek(&mut [0]) {
+                Ok(0) => return Err(TransportError::Closed),
+                Ok(_) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(TransportError::Timeout(timeout)),
+                Err(error) if error.kind() == ErrorKind::ConnectionReset => return Err(TransportError::Closed),
+                Err(error) => return Err(TransportError::Io(error)),
             }
         }
+        self.mark_established();
+        Ok(())
     }
 }
 
@@ -105,8 +131,7 @@ pub fn accept_connections(
     limits: ConnectionLimits,
     handle_connection: impl Fn(&Connection) + Sync,
 ) -> ! {
-    let (pool, handle_connection) =
-        (Pool { limits, slots: Mutex::default(), vacancy: Condvar::new() }, &handle_connection);
+    let (pool, handle_connection) = (ConnectionPool::new(limits), &handle_connection);
     spawn_connections(listener, |stream| {
         let connection = pool.admit_connection(stream);
         move || handle_connection(&connection)
@@ -115,14 +140,15 @@ pub fn accept_connections(
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
+    use std::io::{self, Read, Write};
     use std::net::SocketAddr;
     use std::sync::atomic::{AtomicUsize, Ordering};
     use std::thread;
 
     use super::*;
 
-    const LIMITS: ConnectionLimits = ConnectionLimits { max_count: 4, max_established_count: Some(2) };
+    const LIMITS: ConnectionLimits =
+        ConnectionLimits { max_count: 4, max_opening_count: 4, max_established_count: Some(2) };
 
     fn start_server(handle_connection: impl Fn(&Connection) + Send + Sync + 'static) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -138,9 +164,9 @@ mod tests {
     #[test]
     fn silent_connections_evict_only_each_other() {
         let address = start_server(|connection| {
-            _ = connection
-                .wait_for_input(Duration::from_secs(600))
-                .and_then(|()| io::copy(&mut &*connection.stream, &mut &*connection.stream));
+            if connection.wait_for_input(Duration::from_secs(600)).is_ok() {
+                _ = io::copy(&mut &*connection.stream, &mut &*connection.stream);
+            }
         });
         let client = TcpStream::connect(address).unwrap();
         exchange_byte(&client).unwrap();

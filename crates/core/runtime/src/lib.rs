@@ -18,7 +18,7 @@ mod watchdog;
 
 pub use child_process::{ChildProcess, exit_with_parent};
 pub use client::{PlugInReport, connect, run_plug_in, run_prepared_plug_in};
-pub use connection_pool::{Connection, ConnectionLimits, accept_connections};
+pub use connection_pool::{Connection, ConnectionLimits, ConnectionPool, accept_connections};
 pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 pub use error::RuntimeError;
 pub use files::{

@@ -30,7 +30,8 @@ use crate::view::{View, create_error};
 const MAX_FORM_BYTES: usize = 4_096;
 const MAX_WORKER_COUNT: usize = 64;
 /// An established connection has two descriptors.
-const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits { max_count: 80, max_established_count: Some(64) };
+const CONNECTION_LIMITS: ConnectionLimits =
+    ConnectionLimits { max_count: 80, max_opening_count: 80, max_established_count: Some(64) };
 /// For the wait for each request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const CONTENT_SECURITY_POLICY: &str =

@@ -20,7 +20,8 @@ use crate::{Actor, Execute, OfficeService};
 /// A phone's own window is usually the smaller one.
 const LIMITS: Limits = Limits { timeout: CONTACT_TIMEOUT, window_bytes: 16_000_000 };
 /// An established connection buffers at most one window.
-const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits { max_count: 96, max_established_count: Some(32) };
+const CONNECTION_LIMITS: ConnectionLimits =
+    ConnectionLimits { max_count: 96, max_opening_count: 96, max_established_count: Some(32) };
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time between two rounds of duties. A contact or a command starts one earlier.
 const MAX_DUTY_INTERVAL: Duration = Duration::from_secs(600);

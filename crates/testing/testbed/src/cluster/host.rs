@@ -124,8 +124,9 @@ pub fn run_host(input: &HostInput, options: &HostOptions) -> anyhow::Result<()> 
         office_address.set_port(listener.local_addr()?.port());
         let (connector, failure_sender) = (parties.connector, input_sender.clone());
         thread::spawn(move || {
-            let max_established_count = Some(MAX_COLLECTOR_CONNECTION_COUNT);
-            let limits = ConnectionLimits { max_count: 2 * MAX_COLLECTOR_CONNECTION_COUNT, max_established_count };
+            let (max_count, max_established_count) =
+                (2 * MAX_COLLECTOR_CONNECTION_COUNT, Some(MAX_COLLECTOR_CONNECTION_COUNT));
+            let limits = ConnectionLimits { max_count, max_opening_count: max_count, max_established_count };
             accept_connections(&listener, limits, |connection| {
                 connection.mark_established();
                 report_outcome(&failure_sender, || collector.serve_connection(&connection.stream, connector))
