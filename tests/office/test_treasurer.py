@@ -93,8 +93,9 @@ def test_prices_a_payment_by_its_local_date(
     cooperative: Cooperative, monkeypatch: pytest.MonkeyPatch, zone: str
 ) -> None:
     monkeypatch.setenv("TZ", zone)
-    prices = ["--currency=CHF", "--price-minor-per-kwh=50", "--payout-minor-per-kwh=30"]
-    cooperative.run_office("set-price", *prices, "--effective=2020-04-01")
+    for price_minor, effective_date in [(40, "2020-01-01"), (50, "2020-04-01")]:
+        prices = ["--currency=CHF", f"--price-minor-per-kwh={price_minor}", "--payout-minor-per-kwh=30"]
+        cooperative.run_office("set-price", *prices, f"--effective={effective_date}")
     cooperative.import_payments("reference,member_id,amount,date\nA,M1,10,2020-03-31\nB,M1,10,2020-04-01\n")
     assert [row["amount_wh"] for row in cooperative.run_office("statement", "M1")["payments"]] == [25_000, 20_000]
 

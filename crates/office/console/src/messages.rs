@@ -126,7 +126,20 @@ fn explain_treasury_error(view: &View, error: &TreasuryError) -> Option<String> 
             format_last_entry(held_length)
         ),
         TreasuryError::Dispute(DisputeError::ExcessiveMakeGood { spent_wh, .. }) => {
-            format!("The member is billed {} for this session. Give back at most that.", format_kwh(spent_wh))
+            format!(
+                "The member is billed {} for this session, less any compensation. Give back at most that.",
+                format_kwh(spent_wh)
+            )
+        }
+        TreasuryError::ExcessiveCompensation { uncompensated_wh, .. } => format!(
+            "Only {} are in doubt there and not compensated. To give more, start from the member's page.",
+            format_kwh(uncompensated_wh)
+        ),
+        TreasuryError::PendingSessions(ref member) => {
+            explain(member, "has pending sessions or undecided late sales, which change the amount. Wait for them.")
+        }
+        TreasuryError::OrderReused(ref reference) => {
+            format!("“{reference}” identifies an earlier payment. Give this one its own reference.")
         }
         _ => return None,
     })

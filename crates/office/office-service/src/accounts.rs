@@ -208,7 +208,7 @@ impl Command for CloseAccount {
         context.books.check_closure(&self.member, self.waiting_days, context.time)?;
         let change = context.books.describe_account(&self.member, context.time)?;
         let refund_minor =
-            Projections::new(&context.books.treasury).project_refund_minor(change.driver, context.time)?;
+            Projections::new(&context.books.treasury).project_refund_minor(change.driver, &[], context.time)?;
         if !context.is_dry_run {
             AccountKeys::new(&mut context.books.office).close_account(change.driver, context.time)?;
             context.books.refresh(context.time)?;

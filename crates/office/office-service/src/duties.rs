@@ -1,7 +1,8 @@
 //! What the office does by itself. The daemon runs a round after each contact or command, and at least every 10 minutes.
 
 use cowbridge_office::{
-    AutomaticPlan, Duty, DutyKind, DutyOutcome, Replacement, SettlementReport, ValidatorPlanner, list_duties,
+    AutomaticPlan, Duty, DutyKind, DutyOutcome, LedgerDuty, Replacement, SettlementReport, ValidatorPlanner,
+    list_duties,
 };
 use cowbridge_treasury::SessionIndex;
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,9 @@ fn run_duty(
     queue: &mut DeliveryQueue,
     report: &mut DutyReport,
 ) -> anyhow::Result<()> {
+    if matches!(kind, DutyKind::Ledger(LedgerDuty::Replacements)) {
+        context.books.update_compensations(context.time)?;
+    }
     match kind {
         DutyKind::Ledger(duty) => match context.books.office.run_duty(duty, context.time)? {
             DutyOutcome::Replacements(replacements) => report.replacements = replacements,

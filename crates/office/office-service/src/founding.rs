@@ -67,7 +67,9 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
         });
     }
     let office_key = rand::random::<[u8; 32]>().into();
-    let (genesis, identity) = create_genesis(office_key, time, infos, &Openings::default());
+    // Entries are dated in minutes since `start_time`, and none of those may span a change of rates at midnight.
+    let start_time = time - time.rem_euclid(60);
+    let (genesis, identity) = create_genesis(office_key, start_time, infos, &Openings::default());
     let rules = if founding.votes_on_sight { VotingRules::OnSight } else { VotingRules::OnEchoes };
     let echo_rules = plan.list_echo_rules(&traffic, rules);
     let mut enrolments = Record::sign_founding_records(&identity.network, &identity.secret_key, &echo_rules);

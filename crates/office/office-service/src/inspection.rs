@@ -19,6 +19,8 @@ pub struct DriverActivity {
     pub holdings_wh: Vec<(String, i64)>,
     /// As it will be once the pending payments and closes are final.
     pub statement: Statement,
+    /// What a refund will then pay, if the account is closed and has credit.
+    pub refund_minor: Option<i64>,
 }
 
 impl Command for InspectDriver {
@@ -28,13 +30,16 @@ impl Command for InspectDriver {
     fn run(self, context: &mut Context) -> anyhow::Result<DriverActivity> {
         let office = &context.books.office;
         office.get_member(self.driver)?;
+        let (projections, sales) =
+            (Projections::new(&context.books.treasury), PendingEntries::new(office).list_pending_sales_of(self.driver));
+        let statement = projections.project_statement(self.driver, &sales, context.time)?;
+        let refund_minor = (statement.member.is_closed && statement.closing.written_off_minor != 0)
+            .then(|| projections.project_refund_minor(self.driver, &sales, context.time))
+            .transpose()?;
         Ok(DriverActivity {
             holdings_wh: CreditPositions::new(office).locate_credit(self.driver),
-            statement: Projections::new(&context.books.treasury).project_statement(
-                self.driver,
-                &PendingEntries::new(office).list_pending_sales_of(self.driver),
-                context.time,
-            )?,
+            statement,
+            refund_minor,
         })
     }
 }

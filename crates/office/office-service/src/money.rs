@@ -4,7 +4,8 @@ use anyhow::ensure;
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_treasury::banking::Decisions;
 use cowbridge_treasury::{
-    Correction, HostStatements, Organization, Payments, Payouts, Periods, Reconciliation, Reversal, Reversals,
+    Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts, Periods, Reconciliation, Reversal,
+    Reversals,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,7 @@ impl Command for SetOrganization {
     }
 }
 
-/// Gives a member energy at the cooperative's cost. Returns that cost in minor units.
+/// Gives a member energy at the cooperative's cost. It first compensates their credit in doubt.
 #[derive(Deserialize, Serialize)]
 pub struct MakeGood {
     pub member: String,
@@ -46,12 +47,13 @@ pub struct MakeGood {
 }
 
 impl Command for MakeGood {
-    type Output = i64;
+    type Output = MakeGoodOutcome;
     const SUPPORTS_DRY_RUN: bool = true;
 
-    fn run(self, context: &mut Context) -> anyhow::Result<i64> {
+    fn run(self, context: &mut Context) -> anyhow::Result<MakeGoodOutcome> {
         check_correction(&self.correction)?;
         ensure!((1..=MAX_AMOUNT_WH).contains(&self.amount_wh), "amount_wh={} is out of range", self.amount_wh);
+        context.books.refresh_if_complete(context.time)?;
         Ok(Payments::new(&context.books.treasury).make_good(
             &self.member,
             self.amount_wh,
@@ -146,6 +148,7 @@ impl Command for RefundAccount {
     fn run(self, context: &mut Context) -> anyhow::Result<Reversal> {
         context.books.require_all_records()?;
         context.books.refresh(context.time)?;
+        context.books.require_final_sessions(&self.member)?;
         Ok(Reversals::new(&context.books.treasury, context.time).refund_account(&self.member, self.is_forfeited)?)
     }
 }

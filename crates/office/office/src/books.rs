@@ -110,6 +110,8 @@ pub(crate) struct Books {
     /// The latest assessment of each driver's credit at a stopped log. It stands while the quorum's statements, which
     /// the node keeps only in memory, are missing.
     pub doubts_wh: HashMap<(DriverId, ChargerId), i64>,
+    /// Credit at stopped logs that its driver has got back in another way. It stays in doubt.
+    pub compensations_wh: HashMap<(DriverId, ChargerId), i64>,
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
     pub accepted_sales: AcceptedSales,

@@ -106,6 +106,11 @@ impl<'a> Replacements<'a> {
         self.office.books.doubts_wh = doubts_wh.collect();
     }
 
+    /// Sets the credit that is never replaced because its driver has got it back already, per driver and charger.
+    pub fn set_compensations(&mut self, compensations_wh: impl Iterator<Item = ((DriverId, ChargerId), i64)>) {
+        self.office.books.compensations_wh = compensations_wh.collect();
+    }
+
     pub fn set_retiring_chargers(&mut self, chargers: Vec<ChargerId>) {
         self.office.books.retiring_chargers = chargers;
     }
@@ -198,6 +203,9 @@ impl<'a> Replacements<'a> {
             let (waiting_wh, replaceable_wh) = log
                 .find_lowest_escrow_wh(driver, &position)
                 .map_or((credit_wh - known_doubt_wh, 0), |wh| (0, i64::from(wh).min(credit_wh.max(0))));
+            let compensated_wh = self.office.books.compensations_wh.get(&(driver, charger)).copied().unwrap_or(0);
+            let [waiting_wh, replaceable_wh] =
+                [waiting_wh, replaceable_wh].map(|amount_wh| amount_wh.min((credit_wh - compensated_wh).max(0)));
             let in_doubt_wh = (credit_wh - waiting_wh - replaceable_wh).max(0);
             Some(StrandedCredit { driver, charger, waiting_wh, replaceable_wh, in_doubt_wh, unclosed_wh })
         };

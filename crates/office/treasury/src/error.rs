@@ -114,6 +114,14 @@ pub enum TreasuryError {
     NothingWithheld(String),
     #[error("payable={0} does not exist, or is already paid")]
     UnknownPayable(i64),
+    #[error("reference={0:?} identifies an earlier payment out; give this one its own reference")]
+    OrderReused(String),
+    #[error(
+        "member={0:?} has sessions that are not final or late sales that are undecided, which change the amount; wait for them"
+    )]
+    PendingSessions(String),
+    #[error("amount_wh={amount_wh} exceeds the uncompensated_wh={uncompensated_wh} in doubt at charger={charger:?}")]
+    ExcessiveCompensation { charger: String, amount_wh: i64, uncompensated_wh: i64 },
     #[error("period={period} has no statement for {party:?}")]
     NoStatement { party: String, period: u32 },
     #[error("period={period} cannot be closed: {caveat}")]
@@ -124,7 +132,9 @@ pub enum TreasuryError {
     NotVoidable(String),
     #[error("driver={driver} has been blocked for {elapsed_days} of waiting_days={waiting_days}")]
     StillWaiting { driver: DriverId, elapsed_days: i64, waiting_days: u32 },
-    #[error("member={0:?} has uncollected payments; run `office refund-payment` for each")]
+    #[error(
+        "member={0:?} has uncollected payments; run `office refund-payment` for each, or `office void-payment` for a make-good that no dispute has granted"
+    )]
     UncollectedPayments(String),
     #[error("last_sequence={last_sequence} is not the last entry: the office holds {held_length} entries of that log")]
     NotLastEntry { last_sequence: u32, held_length: u32 },

@@ -16,6 +16,7 @@ mod progress;
 mod recovery;
 mod reports;
 
+pub use accounting::compensations::{Compensations, MakeGoodOutcome, format_doubt_reference};
 pub use accounting::credit::Credits;
 pub use accounting::delivery::{COLLECTION_TIMEOUT_S, Deliveries};
 pub use accounting::disputes::{Dispute, DisputeError, Disputes, SessionKey};
@@ -44,6 +45,7 @@ pub use db::paging::{PAGE_SIZE, Paged};
 pub use error::TreasuryError;
 pub use index::balances::BalanceIndex;
 pub use index::chargers::ChargerIndex;
+use index::clock_offsets::ClockOffsets;
 pub use index::late_sales::{LateSaleError, LateSaleIndex, LateSaleRow, LateSaleState};
 pub use index::ledger_time::LedgerClock;
 pub use index::records::RecordIndex;

@@ -6,7 +6,7 @@ use cowbridge_office_service::money::{
     SetOrganization, VoidPayment,
 };
 use cowbridge_office_service::reports::GetCurrency;
-use cowbridge_treasury::{Correction, Organization, Reversal};
+use cowbridge_treasury::{Correction, MakeGoodOutcome, Organization, Reversal};
 use serde_json::json;
 
 use super::Client;
@@ -142,10 +142,16 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             amount_wh,
             correction: CorrectionOptions { reference, reason },
         } => {
-            let text = format!("Recorded {} for {member}, to be collected", format_kwh(amount_wh));
-            let cost_minor =
+            let mut text = format!("Recorded {} for {member}, to be collected", format_kwh(amount_wh));
+            let MakeGoodOutcome { cost_minor, compensated_wh } =
                 client.call(MakeGood { member, amount_wh, correction: Correction { reference, reason } })?;
-            Ok(Output::new(&json!({ "amount_wh": amount_wh, "cost_minor": cost_minor }), text))
+            if compensated_wh > 0 {
+                text += &format!("\nOf that, {} compensate credit in doubt", format_kwh(compensated_wh.unsigned_abs()));
+            }
+            Ok(Output::new(
+                &json!({ "amount_wh": amount_wh, "cost_minor": cost_minor, "compensated_wh": compensated_wh }),
+                text,
+            ))
         }
         Command::CorrectPayout { charger, amount_minor, correction: CorrectionOptions { reference, reason } } => {
             let text = format!("Recorded the correction for {charger}");

@@ -182,7 +182,9 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
         (payment.time, [kind, payment.reference.clone(), format_energy(payment.amount_wh), amount])
     };
     let describe_session = |session: &SessionRow| {
-        let kind = if session.billed_minor != 0 {
+        let is_billed = statement.period.is_some_and(|period| session.period < period);
+        let unbilled_wh = session.spent_wh - if is_billed { session.paid_wh } else { 0 };
+        let kind = if is_billed {
             "session, less what was billed earlier"
         } else if session.duration_minutes.is_some() {
             "session"
@@ -194,7 +196,7 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
             Some(session.cost_minor - session.billed_minor),
         );
         let cost = format_money(cost_minor.map(|minor| -minor));
-        (session.start_time, [kind.into(), receipt, format_energy(-session.spent_wh), cost])
+        (session.start_time, [kind.into(), receipt, format_energy(-unbilled_wh), cost])
     };
     let payments = statement.payments.iter().map(describe_payment);
     let mut rows = Vec::from_iter(payments.chain(statement.sessions.iter().map(describe_session)));
@@ -281,10 +283,22 @@ fn describe_stranded_credit(credits: &[StrandedRow], csv: &CsvOption) -> anyhow:
         let cells = [credit.charger.clone(), credit.driver.to_string(), credit.member_id.clone().unwrap_or_default()];
         cells
             .into_iter()
-            .chain([credit.waiting_wh, credit.in_doubt_wh, credit.unclosed_wh, credit.late_wh].map(format_energy))
+            .chain(
+                [credit.waiting_wh, credit.in_doubt_wh, credit.unclosed_wh, credit.late_wh, credit.compensated_wh]
+                    .map(format_energy),
+            )
             .collect()
     };
-    let columns = &["charger_id", "driver", "member_id", "waiting_kwh", "in_doubt_kwh", "unclosed_kwh", "late_kwh"];
+    let columns = &[
+        "charger_id",
+        "driver",
+        "member_id",
+        "waiting_kwh",
+        "in_doubt_kwh",
+        "unclosed_kwh",
+        "late_kwh",
+        "compensated_kwh",
+    ];
     Ok(Output::new(&credits, csv.emit_table(&Table { columns, rows: credits.iter().map(describe_credit).collect() })?))
 }
 

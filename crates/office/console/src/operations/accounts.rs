@@ -135,12 +135,12 @@ fn close_account(view: &View) -> anyhow::Result<Outcome> {
         @if let Some(change) = change {
             (render_facts! { "Credit left" => format_kwh(change.credit_wh), "To be refunded" => view.format_money(refund_minor) })
             @if refund_minor < change.credit_minor {
-                p { "Credit worth " (view.format_money(change.credit_minor - refund_minor)) " was a gift, and lapses." }
+                p { "Credit worth " (view.format_money(change.credit_minor - refund_minor)) " was a gift or has been compensated, and lapses." }
             }
             @if pending_wh != 0 {
                 p.alert {
                     "Pending sessions will change the credit by " (format_kwh(-pending_wh))
-                    ". Refund it only once they are final."
+                    ". The refund waits until they are final."
                 }
             }
             p { "If a session becomes final after the refund, the cooperative loses up to that credit." }

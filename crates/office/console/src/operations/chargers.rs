@@ -10,7 +10,7 @@ use cowbridge_office_service::reports::GetCurrency;
 use cowbridge_office_service::retirement::{CancelRetirement, DecideLateSales, ScheduleRetirement};
 use cowbridge_office_service::{RetirementCause, RetirementNotice};
 use cowbridge_protocol::LedgerFormat;
-use cowbridge_treasury::{DEFAULT_WAITING_DAYS, HostChange, Role};
+use cowbridge_treasury::{DEFAULT_WAITING_DAYS, ImportSummary, Role};
 use maud::{Markup, html};
 
 use super::{Operation, Outcome, build_single_row_file, parse_correction, render_file_input, render_import_summary};
@@ -53,14 +53,12 @@ pub const IMPORT_CHARGERS: Operation = Operation {
     },
     run: |view| {
         let summary = view.submit(ImportChargers(view.fields.require_file()?))?;
-        Ok(Outcome::new(
-            "/chargers",
-            html! { (render_import_summary(&summary)) (render_host_changes(view, &summary.host_changes)) },
-        ))
+        Ok(Outcome::new("/chargers", html! { (render_import_summary(&summary)) (render_host_changes(view, &summary)) }))
     },
 };
 
-fn render_host_changes(view: &View, changes: &[HostChange]) -> Markup {
+fn render_host_changes(view: &View, summary: &ImportSummary) -> Markup {
+    let changes = &summary.host_changes;
     let rows = changes.iter().map(|change| {
         render_cells![
             change.charger,
@@ -73,7 +71,10 @@ fn render_host_changes(view: &View, changes: &[HostChange]) -> Markup {
     html! {
         @if !changes.is_empty() {
             (render_table(["Charger", "Former host", "New host", ">Earned in this period", "Paid to"], rows, ""))
-            p.notice { "Pending sessions are paid to the same host. The new host is paid for those that start from now on." }
+            p.notice { "Pending sessions are paid to the same host. The new host is paid for those that start from now on, to the minute." }
+        }
+        @for (payee, vat_number) in &summary.kept_vat_numbers {
+            p.notice { (payee) " keeps the VAT number " (vat_number) ". To remove it, enter “none”." }
         }
     }
 }
@@ -87,7 +88,7 @@ pub const SET_HOST: Operation = Operation {
     render_form: |view| {
         let inputs = html! {
             (Input::new(view, "payee", "New host").with_hint("Chargers with the same host share one statement."))
-            (Input::new(view, "vat_number", "The host's VAT number").make_optional())
+            (Input::new(view, "vat_number", "The host's VAT number").make_optional().with_hint("“none” removes it."))
             (render_checkbox(view, "takes_earnings", "The former host was a mistake: move this period's earnings too"))
         };
         render_charger_form(view, inputs)
@@ -104,10 +105,7 @@ pub const SET_HOST: Operation = Operation {
         ];
         let summary = view.submit(ImportChargers(build_single_row_file(cells)?))?;
         let facts = render_facts! { "Charger" => charger, "Host" => payee, "VAT number" => vat_number };
-        Ok(Outcome::new(
-            format_charger_url(&charger),
-            html! { (facts) (render_host_changes(view, &summary.host_changes)) },
-        ))
+        Ok(Outcome::new(format_charger_url(&charger), html! { (facts) (render_host_changes(view, &summary)) }))
     },
 };
 

@@ -96,8 +96,14 @@ pub const MAKE_GOOD: Operation = Operation {
     },
     run: |view| {
         let (member, amount_wh) = (view.fields.require_text("member")?, view.fields.parse_fixed_point("energy", 3)?);
-        let cost_minor = view.submit(MakeGood { member, amount_wh, correction: parse_correction(view)? })?;
-        create_member_outcome(view, render_make_good(view, amount_wh, cost_minor))
+        let outcome = view.submit(MakeGood { member, amount_wh, correction: parse_correction(view)? })?;
+        let body = html! {
+            (render_make_good(view, amount_wh, outcome.cost_minor))
+            @if outcome.compensated_wh > 0 {
+                p { (format_kwh(outcome.compensated_wh)) " of it compensate credit in doubt, which is then neither replaced nor refunded." }
+            }
+        };
+        create_member_outcome(view, body)
     },
 };
 

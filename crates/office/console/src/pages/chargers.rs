@@ -1,12 +1,12 @@
 //! The list of chargers, one charger, and the proofs against them.
 
 use cowbridge_office_service::fleet::ListFleet;
-use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChargers, SearchPayments};
+use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChargers};
 use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_office_service::retirement::ListLateSales;
 use cowbridge_treasury::{
     AffectedDriver, ChargerDetails, ChargerRow, LateSaleRow, LateSaleState, Paged, SearchPattern, Standing,
-    format_decimal,
+    format_decimal, format_doubt_reference,
 };
 use maud::{Markup, html};
 
@@ -117,21 +117,18 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
     Ok(Page::new(format!("Charger {}", charger.name), body).with_actions(actions).with_parent("/chargers"))
 }
 
-/// Shows whether the credit in doubt has been made good, or else the button for that.
-fn render_compensation(view: &View, charger: &str, driver: &AffectedDriver) -> anyhow::Result<Markup> {
-    if driver.in_doubt_wh <= 0 {
-        return Ok(Markup::default());
-    }
-    let (energy, reason) = (format_decimal(driver.in_doubt_wh, 3), format!("Credit in doubt at {charger}"));
-    let mut reference = format!("in doubt/{charger}/{}/{energy}", driver.member);
-    while let Some(payment) = view.query(SearchPayments { text: reference.clone(), page_index: 0 })?.1.first() {
-        if payment.void_kind.is_none() {
-            return Ok(render_badge(Severity::Success, &format!("{} given", format_kwh(payment.amount_wh))));
-        }
-        reference += "/again";
-    }
+/// Shows what has been given for the credit in doubt, and the button for the rest. A closed account is refunded instead.
+fn render_compensation(view: &View, charger: &str, driver: &AffectedDriver) -> Markup {
+    let uncompensated_wh = driver.in_doubt_wh - driver.compensated_wh;
+    let (energy, reason) = (format_decimal(uncompensated_wh, 3), format!("Credit in doubt at {charger}"));
+    let reference = format_doubt_reference(charger, &format!("{}/from {}", driver.member, driver.compensated_wh));
     let parameters = [("member", &*driver.member), ("energy", &energy), ("reason", &reason), ("reference", &reference)];
-    Ok(MAKE_GOOD.render_button(view, &parameters))
+    html! {
+        @if driver.compensated_wh > 0 {
+            (render_badge(Severity::Success, &format!("{} given", format_kwh(driver.compensated_wh))))
+        }
+        @if uncompensated_wh > 0 && !driver.is_closed { (MAKE_GOOD.render_button(view, &parameters)) }
+    }
 }
 
 fn render_consequences<'a>(
@@ -143,17 +140,10 @@ fn render_consequences<'a>(
         let [replaced, waiting, in_doubt, unclosed] =
             [driver.replaced_wh, driver.waiting_wh, driver.in_doubt_wh, driver.unclosed_wh].map(format_kwh);
         let link = render_member_link(&driver.member, driver.name.as_deref());
-        Ok(render_cells![
-            link,
-            replaced,
-            waiting,
-            in_doubt,
-            unclosed,
-            render_compensation(view, &charger.row.name, driver)?
-        ])
+        render_cells![link, replaced, waiting, in_doubt, unclosed, render_compensation(view, &charger.row.name, driver)]
     };
     let columns = ["Member", ">Replaced", ">To be replaced", ">In doubt", ">Paid, delivery unknown", ""];
-    let rows = drivers.into_iter().map(describe_driver).collect::<anyhow::Result<Vec<_>>>()?;
+    let rows = drivers.into_iter().map(describe_driver);
     Ok(html! {
         p { (charger.row.proof.as_deref().unwrap_or("The office retired it. There is no proof against it.")) }
         (render_facts! {

@@ -135,8 +135,10 @@ fn render_credit(view: &View, history: &MemberHistory) -> Markup {
                 &view.format_money(closing.uncollected_minor),
                 &format!("buys {}", format_kwh(uncollected_wh)),
             ))
-            @if closing.written_off_minor != 0 {
-                @let label = if statement.member.is_closed { "To be refunded" } else { "Credit in doubt" };
+            @if let Some(refund_minor) = history.activity.as_ref().and_then(|activity| activity.refund_minor) {
+                (render_tile("To be refunded", &view.format_money(refund_minor), ""))
+            } @else if closing.written_off_minor != 0 {
+                @let label = if statement.member.is_closed { "Credit at the closure" } else { "Credit in doubt" };
                 (render_tile(label, &view.format_money(closing.written_off_minor), ""))
             }
             @if closing.debt_minor != 0 {

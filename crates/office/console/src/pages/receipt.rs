@@ -182,7 +182,8 @@ fn render_finality(
         }
         (Some(KnownSession { is_payment_final: true, .. }), false) => {
             format!(
-                "The whole payment is billed, because the charger was {standing} before the end of the session was final."
+                "The whole payment is billed, because the charger was {standing} before the end of the session was final. \
+                 The unused part returns only if validators had already voted for that end."
             )
         }
         (None, true) if sequence < charger.final_length => "This entry holds no payment. Check the number.".into(),
@@ -192,8 +193,9 @@ fn render_finality(
                 .into()
         }
         (_, false) => format!(
-            "No such payment is final or expected to become final, because the charger is {standing}. The member is not \
-             billed. The credit is replaced, or listed as in doubt on the charger's page."
+            "No such payment is final, and the charger is {standing}. It can still be billed if validators had already \
+             voted for it, or as a late sale of a retired charger. Otherwise it is not billed, and the credit is replaced \
+             or listed as in doubt on the charger's page."
         ),
         _ if session.is_some() || sequence < charger.held_length => {
             "Pending. This entry has reached the office, and normally becomes final within three days.".into()

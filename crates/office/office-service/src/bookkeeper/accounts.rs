@@ -1,10 +1,10 @@
 //! Enrolling and replacing a phone, blocking an account and closing it.
 
-use cowbridge_office::{AccountKeys, OfficeError, RecordStatus};
+use cowbridge_office::{AccountKeys, OfficeError, PendingEntries, RecordStatus};
 use cowbridge_protocol::{DriverId, PublicKey};
 use cowbridge_treasury::{
-    Credits, DAY_S, Grants, InvitationRow, Invitations, Members, NetworkReports, PhoneLinks, RestoreHold, Result,
-    TreasuryError,
+    Credits, DAY_S, Grants, InvitationRow, Invitations, LateSaleIndex, LateSaleState, Members, NetworkReports,
+    PhoneLinks, RestoreHold, Result, TreasuryError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,20 @@ impl Bookkeeper {
             credit_wh,
             credit_minor,
         })
+    }
+
+    /// Fails while the office holds payments or closes of a closed account that are expected to be booked.
+    pub fn require_final_sessions(&self, member: &str) -> Result<()> {
+        let row = Members::new(&self.treasury).get_member(member)?;
+        let Some(driver) = row.driver.filter(|_| row.is_closed) else { return Ok(()) };
+        let pending = PendingEntries::new(&self.office).list_pending_sales_of(driver);
+        let late_sales = LateSaleIndex::new(&self.treasury).list_late_sales()?;
+        if pending.iter().any(|(_, sales)| !sales.sessions.is_empty() || !sales.closes.is_empty())
+            || late_sales.iter().any(|sale| (sale.driver, sale.state) == (driver, LateSaleState::Open))
+        {
+            return Err(TreasuryError::PendingSessions(member.into()));
+        }
+        Ok(())
     }
 
     /// Checks that the account has been blocked for `waiting_days`, so that its last payments have become final.

@@ -1,11 +1,25 @@
-//! Finds the driver of a disputed session, in the index or among the entries that are not final.
+//! Disputes, and the compensations that the office must not replace again.
 
-use cowbridge_office::PendingEntries;
-use cowbridge_treasury::{DisputeError, Disputes, Result, SessionKey, Statements};
+use cowbridge_office::{PendingEntries, Replacements};
+use cowbridge_treasury::{Compensations, DisputeError, Disputes, Result, SessionKey, Statements};
 
 use super::Bookkeeper;
 
 impl Bookkeeper {
+    pub(crate) fn load_compensations(&mut self) -> Result<()> {
+        let compensations_wh = Compensations::new(&self.treasury).list_compensations_wh()?;
+        Replacements::new(&mut self.office).set_compensations(compensations_wh.into_iter());
+        Ok(())
+    }
+
+    /// Precedes the replacement of stranded credit, which may include what a disputed session's close has just returned.
+    pub(crate) fn update_compensations(&mut self, time: i64) -> Result<()> {
+        if Compensations::new(&self.treasury).has_unclosed_dispute()? {
+            self.refresh(time)?;
+        }
+        self.load_compensations()
+    }
+
     /// Records a complaint about a session that is final or pending.
     pub fn open_dispute(&self, key: &SessionKey, complaint: &str, time: i64) -> Result<()> {
         let mut pending =

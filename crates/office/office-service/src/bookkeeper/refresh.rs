@@ -22,6 +22,7 @@ impl Bookkeeper {
             LateSaleIndex::new(&books.treasury)
                 .store_late_sales(LateSales::new(&mut books.office).list_late_sales()?)?;
             books.load_retirements()?;
+            books.load_compensations()?;
             books.refresh_balances(time)?;
             books.refresh_sessions(time)?;
             SessionIndex::new(&books.treasury).book_late_sales(time)?;

@@ -1,11 +1,32 @@
 //! What a charger earned before its host changed stays with the former host, whenever it is booked.
 
+use cowbridge_charger::BlockingContact;
+use cowbridge_office_service::bank::SetBankAccount;
+use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
-use cowbridge_office_service::money::{ClosePeriod, ReleasePayout};
+use cowbridge_office_service::money::{ClosePeriod, MarkPaid, ReleasePayout};
 use cowbridge_office_service::reports::ListPayables;
+use cowbridge_phone::{PhoneContact, PlugIn};
 use cowbridge_protocol::ChargerId;
+use cowbridge_sync::DEFAULT_WINDOW_BYTES;
+use cowbridge_treasury::banking::{AccountHolder, BankAccount};
+use cowbridge_treasury::{Account, DAY_S};
 
-use crate::cooperative::{Cooperative, build_file};
+use crate::cooperative::{Cooperative, build_file, build_price};
+
+fn execute_sql(cooperative: &Cooperative, sql: &str) {
+    rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap().execute_batch(sql).unwrap();
+}
+
+fn correct_host(cooperative: &Cooperative, payee: &str) -> usize {
+    cooperative
+        .call(ImportChargers(build_file(&format!("charger_id,payee,takes_earnings\nC5,{payee},yes"))))
+        .changed_count
+}
+
+fn build_mark_paid(cooperative: &Cooperative, reference: &str) -> MarkPaid {
+    MarkPaid { ids: cooperative.call(ListPayables).iter().map(|row| row.id).collect(), reference: reference.into() }
+}
 
 fn set_host(cooperative: &Cooperative, payee: &str) {
     cooperative.advance_time(600);
@@ -67,4 +88,149 @@ fn withheld_payouts_are_released_to_the_hosts_that_earned_them() {
     assert_eq!(close_period(&cooperative), [0, 0]);
     cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited: false });
     assert_eq!(close_period(&cooperative), [360, 150]);
+}
+
+#[test]
+fn session_in_the_minute_of_a_change_is_paid_to_the_former_host() {
+    let mut cooperative = create_cooperative();
+    cooperative.advance_time(65 - cooperative.advance_time(0) % 60);
+    cooperative.start_session(0, 5, 10_000);
+    cooperative.advance_time(40);
+    cooperative.call(ImportChargers(build_file("charger_id,payee\nC5,Inn")));
+    cooperative.start_session(0, 5, 5_000);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [300, 150]);
+}
+
+#[test]
+fn corrected_host_is_not_debited_for_a_payment_of_a_closed_period() {
+    for is_closed_first in [false, true] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 20_000);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [600, 0]);
+        cooperative.close_session(5, sequence, 2_000);
+        cooperative.charge_car(0, 5, 5_000);
+        if is_closed_first {
+            cooperative.spread_updates();
+        }
+        correct_host(&cooperative, "Inn");
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [60, 150]);
+    }
+}
+
+#[test]
+fn second_import_takes_the_earnings_of_the_last_former_host_only() {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    set_host(&cooperative, "Mistake");
+    cooperative.charge_car(0, 5, 5_000);
+    cooperative.spread_updates();
+    set_host(&cooperative, "Inn");
+    assert_eq!([(); 2].map(|()| correct_host(&cooperative, "Inn")), [1, 0]);
+    assert_eq!(close_period(&cooperative), [300, 150]);
+}
+
+#[test]
+fn first_price_counts_the_sessions_of_a_former_host_once() {
+    let mut cooperative = Cooperative::new(1);
+    execute_sql(&cooperative, "DELETE FROM tariffs");
+    set_host(&cooperative, "Dairy");
+    cooperative.try_collect(0, ChargerId(5)).unwrap();
+    cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "A").unwrap();
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    set_host(&cooperative, "Inn");
+    cooperative.call(build_price(40, 30));
+    assert_eq!(close_period(&cooperative), [1_500, 0]);
+}
+
+#[test]
+fn late_host_with_a_vat_number_leaves_the_books_balanced() {
+    let mut cooperative = create_cooperative();
+    execute_sql(&cooperative, "DELETE FROM sites; DELETE FROM former_hosts");
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    close_period(&cooperative);
+    cooperative.call(ImportChargers(build_file("charger_id,payee,vat_number\nC5,Inn,CHE-1")));
+    cooperative.call(RunDuties);
+    let accounts = [Account::OwedToHosts, Account::HostCosts];
+    assert_eq!(cooperative.get_balances_minor(accounts), [-1_500, 1_388]);
+
+    // Release 0.3.0 accrued the input VAT with this entry.
+    let sql = "INSERT INTO journal VALUES (NULL, 2, 0, 'sessions', 'host_costs', 'owed_to_hosts', 112, 0, NULL, NULL)";
+    execute_sql(&cooperative, sql);
+    assert!(!cooperative.reconcile_books().is_balanced);
+    assert_eq!(close_period(&cooperative), [0, 1_500]);
+    assert_eq!(cooperative.get_balances_minor(accounts), [-1_500, 1_388]);
+}
+
+#[test]
+fn vat_number_is_removed_by_none_and_an_empty_cell_is_reported() {
+    let mut cooperative = create_cooperative();
+    let build_import = |rows: &str| ImportChargers(build_file(&format!("charger_id,payee,vat_number\n{rows}")));
+    cooperative.call(build_import("C5,Dairy,CHE-1"));
+    let summary = serde_json::to_value(cooperative.call(build_import("C5,Dairy,"))).unwrap();
+    assert_eq!(summary["kept_vat_numbers"], serde_json::json!({ "Dairy": "CHE-1" }));
+    cooperative.assert_refusal(build_import("C4,Dairy,CHE-1\nC5,Dairy,none"), "differs from row 2");
+    assert_eq!([(); 2].map(|()| cooperative.call(build_import("C5,Dairy,None")).changed_count), [1, 0]);
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [1_500, 0]);
+    assert_eq!(cooperative.get_balances_minor([Account::HostCosts]), [1_500]);
+}
+
+/// Lets a phone buy at C5, whose clock is `lag_s` behind.
+fn plug_in_with_lag(cooperative: &mut Cooperative, phone: usize, requested_wh: u32, lag_s: i64) {
+    let (time, phone, charger) =
+        (cooperative.advance_time(60), &mut cooperative.phones[phone], &mut cooperative.chargers[5]);
+    let mut server = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, time - lag_s).unwrap();
+    let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES };
+    let (mut client, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
+    while !bytes.is_empty() {
+        let reply = server.receive(charger, &bytes, time - lag_s).unwrap();
+        bytes = if reply.is_empty() { reply } else { client.receive(phone, &reply).unwrap() };
+    }
+    server.disconnect(charger, time - lag_s).unwrap();
+}
+
+#[test]
+fn charger_with_a_slow_clock_earns_for_its_new_host() {
+    const LAG_S: i64 = 14 * DAY_S;
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    cooperative.advance_time(LAG_S);
+    set_host(&cooperative, "Inn");
+    for _ in 0..3 {
+        plug_in_with_lag(&mut cooperative, 0, 1_000, LAG_S);
+        (0..2).for_each(|_| plug_in_with_lag(&mut cooperative, 1, 0, LAG_S));
+        cooperative.spread_updates_among(0..5);
+    }
+    assert_eq!(close_period(&cooperative), [300, 90]);
+}
+
+#[test]
+fn account_of_a_former_host_can_be_set_after_its_last_payout() {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    close_period(&cooperative);
+    cooperative.call(build_mark_paid(&cooperative, "ORDER"));
+    set_host(&cooperative, "Inn");
+    let account = BankAccount { iban: "CH9300762011623852957".into(), ..BankAccount::default() };
+    cooperative.call(SetBankAccount { holder: AccountHolder::Host("Dairy".into()), account });
+}
+
+#[test]
+fn reference_of_an_earlier_payout_is_refused() {
+    let mut cooperative = create_cooperative();
+    for is_first in [true, false] {
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        close_period(&cooperative);
+        assert_eq!(cooperative.try_call(build_mark_paid(&cooperative, "e-banking")).is_ok(), is_first);
+    }
+    assert_eq!(cooperative.call(build_mark_paid(&cooperative, "e-banking 2")), 300);
 }

@@ -152,8 +152,10 @@ impl History {
         let Some(books) = allow_refusal(cooperative.try_call(ClosePeriod::default())) else { return };
         self.closed_periods.push(cooperative.export_period(books.period));
         let payables = Vec::from_iter(cooperative.call(ListPayables).into_iter().filter(|_| self.random.random()));
-        cooperative
-            .call(MarkPaid { ids: payables.iter().map(|payable| payable.id).collect(), reference: "ORDER".into() });
+        cooperative.call(MarkPaid {
+            ids: payables.iter().map(|payable| payable.id).collect(),
+            reference: format!("ORDER-{}", books.period),
+        });
         self.bank.paid_out_minor += payables.iter().map(|payable| payable.amount_minor).sum::<i64>();
         if self.random.random() {
             allow_refusal(

@@ -3,7 +3,9 @@
 use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Correction, Paged, Payments, Result, Statements, Treasury};
+use crate::accounting::money::scale_rounded;
+use crate::accounting::payments::{Payment, PaymentKind};
+use crate::{Account, Compensations, Members, Paged, Payments, Result, Reversals, SessionRow, Statements, Treasury};
 
 /// What a receipt shows.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -28,7 +30,9 @@ pub enum DisputeError {
     AlreadyDisputed(SessionKey),
     #[error("{0} has no open dispute")]
     NotOpen(SessionKey),
-    #[error("made_good_wh={made_good_wh} exceeds the session's spent_wh={spent_wh}")]
+    #[error(
+        "made_good_wh={made_good_wh} exceeds the spent_wh={spent_wh} that the member is billed and has not got back"
+    )]
     ExcessiveMakeGood { made_good_wh: u32, spent_wh: i64 },
 }
 
@@ -36,6 +40,7 @@ pub enum DisputeError {
 pub struct Dispute {
     pub charger: String,
     pub sequence: u32,
+    pub driver: DriverId,
     pub member: String,
     pub name: Option<String>,
     pub time: i64,
@@ -48,8 +53,9 @@ pub struct Dispute {
     pub is_voided: bool,
 }
 
-const DISPUTES_SQL: &str =
-    "SELECT *, coalesce(member_id, '#' || driver) AS member FROM disputes LEFT JOIN members USING (driver)";
+const DISPUTES_SQL: &str = "SELECT *, coalesce(member_id, '#' || driver) AS member,
+    EXISTS (SELECT 1 FROM payments WHERE id = payment AND void_kind = 'void') AS is_voided
+    FROM disputes LEFT JOIN members USING (driver)";
 
 fn format_reference(key: &SessionKey) -> String {
     format!("dispute {key}")
@@ -66,23 +72,21 @@ impl<'a> Disputes<'a> {
     }
 
     fn query_disputes(self, clauses: &str, parameters: impl Clone + rusqlite::Params) -> Result<Vec<Dispute>> {
-        self.mark_voided(self.treasury.query_rows(&format!("{DISPUTES_SQL} {clauses}"), parameters)?)
+        self.treasury.query_rows(&format!("{DISPUTES_SQL} {clauses}"), parameters)
     }
 
-    fn mark_voided(self, mut disputes: Vec<Dispute>) -> Result<Vec<Dispute>> {
-        for dispute in disputes.iter_mut().filter(|dispute| dispute.made_good_wh > 0) {
-            let reference =
-                format_reference(&SessionKey { charger: dispute.charger.clone(), sequence: dispute.sequence });
-            dispute.is_voided = Payments::new(self.treasury)
-                .list_payments(&reference)?
-                .pop()
-                .is_some_and(|payment| payment.void_kind.is_some());
-        }
-        Ok(disputes)
+    fn list_disputes_at(self, key: &SessionKey) -> Result<Vec<Dispute>> {
+        self.query_disputes("WHERE charger = ? AND sequence = ? ORDER BY time", (&key.charger, key.sequence))
     }
 
+    fn find_session(self, key: &SessionKey) -> Result<Option<SessionRow>> {
+        Statements::new(self.treasury).find_session(&key.charger, key.sequence)
+    }
+
+    /// Once a session is final, only the dispute of its driver is about it.
     pub fn find_dispute(self, key: &SessionKey) -> Result<Option<Dispute>> {
-        Ok(self.query_disputes("WHERE charger = ? AND sequence = ?", (&key.charger, key.sequence))?.pop())
+        let (disputes, session) = (self.list_disputes_at(key)?, self.find_session(key)?);
+        Ok(disputes.into_iter().find(|dispute| session.as_ref().is_none_or(|session| session.driver == dispute.driver)))
     }
 
     pub(crate) fn list_disputes_of(self, driver: Option<DriverId>) -> Result<Vec<Dispute>> {
@@ -91,56 +95,107 @@ impl<'a> Disputes<'a> {
 
     /// Returns open disputes first, then the newest.
     pub fn list_disputes(self, page_index: u32) -> Result<Paged<Dispute>> {
-        let page = self.treasury.query_page(
-            &format!("{DISPUTES_SQL} ORDER BY resolution IS NOT NULL, time DESC"),
-            [],
-            page_index,
-        )?;
-        Ok(Paged { rows: self.mark_voided(page.rows)?, ..page })
+        let sql = format!("{DISPUTES_SQL} ORDER BY resolution IS NOT NULL AND NOT is_voided, time DESC");
+        self.treasury.query_page(&sql, [], page_index)
     }
 
-    /// Returns what the member pays for the session in the end. A stopped charger's log gets no further close.
-    fn get_billed_wh(self, key: &SessionKey) -> Result<i64> {
+    pub(crate) fn count_open_disputes(self) -> Result<usize> {
+        self.treasury
+            .query_row(&format!("SELECT count(*) FROM ({DISPUTES_SQL}) WHERE resolution IS NULL OR is_voided"), [])
+    }
+
+    pub(crate) fn has_make_good(self, payment: &Payment) -> Result<bool> {
+        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM disputes WHERE payment = ?)", [payment.id])
+    }
+
+    /// Returns the energy and the cost that `driver` is billed for the session. A stopped charger's log may never get
+    /// the close, so nothing waits for it; if it does come, what it returns counts as compensated.
+    fn get_bill(self, key: &SessionKey, driver: DriverId) -> Result<(i64, i64)> {
         let is_stopped =
             self.treasury.query_row("SELECT standing != 'good' FROM chargers WHERE name = ?", [&key.charger])?;
-        match Statements::new(self.treasury).find_session(&key.charger, key.sequence)? {
-            Some(session) if is_stopped || session.duration_minutes.is_some() => Ok(session.spent_wh),
-            None if is_stopped => Ok(0),
+        match self.find_session(key)? {
+            Some(session) if session.driver != driver => Ok((0, 0)),
+            Some(session) if is_stopped || session.duration_minutes.is_some() => {
+                Ok((session.spent_wh, session.cost_minor))
+            }
+            None if is_stopped => Ok((0, 0)),
             _ => Err(DisputeError::NotFinal(key.clone()).into()),
         }
     }
 
-    /// Gives the member `made_good_wh`, which is 0 for a rejected complaint. Returns the cost in minor units.
+    /// Gives the member `made_good_wh`, which is 0 for a rejected complaint. Returns its share of the session's cost in
+    /// minor units. A member whose account is closed is refunded that instead.
     pub fn resolve_dispute(self, key: &SessionKey, made_good_wh: u32, resolution: &str, time: i64) -> Result<i64> {
-        let dispute = self.find_dispute(key)?.filter(|dispute| dispute.resolution.is_none() || dispute.is_voided);
-        let dispute = dispute.ok_or_else(|| DisputeError::NotOpen(key.clone()))?;
-        let sql = "UPDATE disputes SET resolution = ?, made_good_wh = ? WHERE charger = ? AND sequence = ?";
+        let mut disputes = self.list_disputes_at(key)?.into_iter();
+        let dispute = disputes.rfind(|dispute| dispute.resolution.is_none() || dispute.is_voided);
+        let driver = dispute.ok_or_else(|| DisputeError::NotOpen(key.clone()))?.driver;
         self.treasury.write_atomically(|| {
-            self.treasury.execute(sql, (resolution, made_good_wh, &key.charger, key.sequence))?;
-            if made_good_wh == 0 {
-                return Ok(0);
+            let (payment, billed_wh) = (made_good_wh > 0)
+                .then(|| self.make_good(key, driver, made_good_wh, resolution, time))
+                .transpose()?
+                .unzip();
+            let payment_id = payment.as_ref().map(|payment| payment.id);
+            self.treasury.execute(
+                "UPDATE disputes SET (resolution, made_good_wh, payment, billed_wh) = (?, ?, ?, ?)
+                 WHERE charger = ? AND sequence = ? AND driver = ?",
+                (resolution, made_good_wh, payment_id, billed_wh, &key.charger, key.sequence, driver),
+            )?;
+            let Some(payment) = payment else { return Ok(0) };
+            if Members::new(self.treasury).get_owner(driver)?.is_closed {
+                Reversals::new(self.treasury, time).refund_payment(&payment.reference)?;
             }
-            let spent_wh = self.get_billed_wh(key)?;
-            if i64::from(made_good_wh) > spent_wh {
-                return Err(DisputeError::ExcessiveMakeGood { made_good_wh, spent_wh }.into());
-            }
-            let correction = Correction { reference: format_reference(key), reason: resolution.into() };
-            Ok(Payments::new(self.treasury)
-                .insert_make_good(
-                    &Payments::new(self.treasury).get_open_member(&dispute.member)?,
-                    made_good_wh.into(),
-                    &correction,
-                    time,
-                )?
-                .value_minor)
+            Ok(payment.value_minor)
         })
     }
 
-    pub fn insert_dispute(self, key: &SessionKey, driver: DriverId, complaint: &str, time: i64) -> Result<()> {
-        let row = (&key.charger, key.sequence, driver, time, complaint);
-        match self.treasury.execute("INSERT OR IGNORE INTO disputes VALUES (?, ?, ?, ?, ?, NULL, 0)", row)? {
-            0 => Err(DisputeError::AlreadyDisputed(key.clone()).into()),
-            _ => Ok(()),
+    /// Returns the make-good, and the energy that the session is billed with.
+    fn make_good(
+        self,
+        key: &SessionKey,
+        driver: DriverId,
+        made_good_wh: u32,
+        reason: &str,
+        time: i64,
+    ) -> Result<(Payment, i64)> {
+        let ((billed_wh, cost_minor), amount_wh) = (self.get_bill(key, driver)?, i64::from(made_good_wh));
+        let spent_wh = (billed_wh - Compensations::new(self.treasury).sum_excess_wh(driver, &key.charger)?).max(0);
+        if amount_wh > spent_wh {
+            return Err(DisputeError::ExcessiveMakeGood { made_good_wh, spent_wh }.into());
         }
+        let (payments, mut reference) = (Payments::new(self.treasury), format_reference(key));
+        if payments.list_payments(&reference)?.pop().is_some_and(|other| other.void_kind.is_none()) {
+            reference += &format!(", driver {driver}");
+        }
+        let payment = Payment {
+            value_minor: scale_rounded(cost_minor, amount_wh, billed_wh),
+            amount_wh,
+            reason: Some(reason.into()),
+            ..Payment::new(PaymentKind::MakeGood, &reference, &Members::new(self.treasury).get_owner(driver)?, time)
+        };
+        Ok((payments.insert_payment(payment, Account::MakeGoods, time)?, billed_wh))
+    }
+
+    /// Closes the dispute of another driver, whose receipt has the same number on a branch that is not the final one.
+    pub fn insert_dispute(self, key: &SessionKey, driver: DriverId, complaint: &str, time: i64) -> Result<()> {
+        if self.find_dispute(key)?.is_some() {
+            return Err(DisputeError::AlreadyDisputed(key.clone()).into());
+        }
+        let sql = "UPDATE disputes SET resolution = ? WHERE charger = ? AND sequence = ? AND resolution IS NULL";
+        let resolution = "This receipt is not billed: another session has become final under its number.";
+        self.treasury.execute(sql, (resolution, &key.charger, key.sequence))?;
+        let row = (&key.charger, key.sequence, driver, time, complaint);
+        self.treasury.execute("INSERT INTO disputes VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, NULL)", row).map(drop)
+    }
+
+    /// Converts the disputes of schema version 3, which found their make-goods by reference.
+    pub(crate) fn link_make_goods(self) -> Result<()> {
+        for Dispute { charger, sequence, made_good_wh, .. } in self.query_disputes("WHERE made_good_wh > 0", [])? {
+            let key = SessionKey { charger, sequence };
+            let payment = Payments::new(self.treasury).list_payments(&format_reference(&key))?.pop();
+            let billed_wh = self.find_session(&key)?.map_or(0, |session| session.spent_wh).max(made_good_wh.into());
+            let sql = "UPDATE disputes SET payment = ?, billed_wh = ? WHERE charger = ? AND sequence = ?";
+            self.treasury.execute(sql, (payment.map(|payment| payment.id), billed_wh, &key.charger, sequence))?;
+        }
+        Ok(())
     }
 }

@@ -4,10 +4,12 @@ use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::sales::Session;
-use crate::{Periods, Result, Treasury};
+use crate::{ClockOffsets, Periods, Result, Treasury};
 
 /// A session's start time is rounded down to this.
 const START_TIME_RESOLUTION_S: i64 = 60;
+/// A charger whose sessions are final at the office within this time has a direct connection to it.
+const MAX_DIRECT_LATENCY_S: i64 = 600;
 
 #[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct HostChange {
@@ -22,17 +24,13 @@ pub struct HostChange {
 
 #[derive(Deserialize)]
 struct FormerHost {
+    /// The period of the change.
+    period: u32,
     charger: ChargerId,
     payee: String,
     end_time: i64,
     /// How many entries of the log the office held at `end_time`.
     held_length: u32,
-}
-
-impl FormerHost {
-    fn ends_after(&self, session: &Session) -> bool {
-        session.sequence < self.held_length || session.start_time + START_TIME_RESOLUTION_S <= self.end_time
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +43,8 @@ impl<'a> Hosts<'a> {
         Self { treasury }
     }
 
-    /// Settles the open period's earnings before `payee` replaces the host of `charger`, if that is another one.
+    /// Settles the open period's earnings before `payee` replaces the host of `charger`, if that is another one. If it
+    /// is the host already, `takes_earnings` applies to the open period's last change.
     pub fn change_host(
         self,
         charger: &str,
@@ -54,32 +53,45 @@ impl<'a> Hosts<'a> {
         time: i64,
     ) -> Result<Option<HostChange>> {
         let treasury = self.treasury;
-        let sql =
-            "SELECT charger, payee, held_length FROM sites JOIN chargers USING (name) WHERE name = ? AND payee != ?";
-        let Some((id, former_payee, held_length)) = treasury.find_row::<(u32, String, u32)>(sql, (charger, payee))?
+        let sql = "SELECT charger, payee, held_length FROM sites JOIN chargers USING (name) WHERE name = ?";
+        let Some((id, mut former_payee, held_length)) =
+            treasury.find_row::<(ChargerId, String, u32)>(sql, [charger])?
         else {
             return Ok(None);
         };
         let period = Periods::new(treasury).resolve_period(None)?;
+        if former_payee != payee {
+            treasury.execute(
+                "INSERT INTO former_hosts VALUES (?, ?, ?, ?, ?)",
+                (period, id, &former_payee, time, held_length),
+            )?;
+            treasury.execute(
+                "INSERT INTO former_host_earnings
+                 SELECT ?1, ?2, ?3, tariff, reference, sum(session_count), sum(sold_wh), sum(correction_minor), sum(released_minor)
+                 FROM earnings WHERE period = ?1 AND charger = ?2 AND former_payee IS NULL GROUP BY tariff, reference
+                 HAVING sum(session_count) OR sum(sold_wh) OR sum(correction_minor) OR sum(released_minor)",
+                (period, id, &former_payee),
+            )?;
+        } else {
+            let sql = "SELECT payee FROM former_hosts WHERE period = ? AND charger = ? ORDER BY rowid DESC LIMIT 1";
+            match treasury.find_row::<String>(sql, (period, id))? {
+                Some(last_payee) if takes_earnings && last_payee != payee => former_payee = last_payee,
+                _ => return Ok(None),
+            }
+        }
         let keys = (period, id, &former_payee);
-        treasury.execute(
-            "INSERT INTO former_hosts VALUES (?, ?, ?, ?, ?)",
-            (period, id, &former_payee, time, held_length),
-        )?;
-        treasury.execute(
-            "INSERT INTO former_host_earnings
-             SELECT ?1, ?2, ?3, tariff, reference, sum(session_count), sum(sold_wh), sum(correction_minor), sum(released_minor)
-             FROM earnings WHERE period = ?1 AND charger = ?2 AND former_payee IS NULL GROUP BY tariff, reference
-             HAVING sum(session_count) OR sum(sold_wh) OR sum(correction_minor) OR sum(released_minor)",
-            keys,
-        )?;
-        let sql = "SELECT earned_minor + released_minor FROM former_host_shares WHERE period = ? AND charger = ? AND payee = ?";
-        let earned_minor = treasury.find_row(sql, keys)?.unwrap_or(0);
+        let sum_earnings_minor = || -> Result<i64> {
+            let sql = "SELECT earned_minor + released_minor FROM former_host_shares WHERE period = ? AND charger = ? AND payee = ?";
+            Ok(treasury.find_row(sql, keys)?.unwrap_or(0))
+        };
+        let mut earned_minor = sum_earnings_minor()?;
         if takes_earnings {
-            treasury
-                .execute("DELETE FROM former_host_earnings WHERE period = ? AND charger = ? AND payee = ?", keys)?;
-            let sql = "UPDATE former_hosts SET payee = ? WHERE period = ? AND charger = ? AND payee = ?";
-            treasury.execute(sql, (payee, period, id, &former_payee))?;
+            for table in ["former_hosts", "former_host_earnings"] {
+                let sql = format!("UPDATE {table} SET payee = ? WHERE period = ? AND charger = ? AND payee = ?");
+                treasury.execute(&sql, (payee, period, id, &former_payee))?;
+            }
+            self.reattribute_sales(id)?;
+            earned_minor -= sum_earnings_minor()?;
         }
         let earnings_payee = if takes_earnings { payee.into() } else { former_payee.clone() };
         Ok(Some(HostChange {
@@ -91,23 +103,82 @@ impl<'a> Hosts<'a> {
         }))
     }
 
-    /// Attributes new sessions and late closes to the hosts at their start.
+    /// A session in the minute of a change may precede it, so it stays with the former host. Over a direct connection
+    /// the office would have held such a session at the change, so there that minute belongs to the new host.
+    pub fn resolve_recent_changes(self, sessions: &[Session], time: i64) -> Result<()> {
+        let sql = "SELECT * FROM former_hosts WHERE end_time >= ? AND period IN open_period";
+        for host in self.treasury.query_rows::<FormerHost>(sql, [time - MAX_DIRECT_LATENCY_S])? {
+            let is_ambiguous = |session: &&Session| {
+                (session.charger == host.charger && session.sequence >= host.held_length)
+                    && (0..START_TIME_RESOLUTION_S).contains(&(host.end_time - session.start_time))
+            };
+            if let Some(session) = sessions.iter().find(is_ambiguous) {
+                let sql = "UPDATE former_hosts SET end_time = ? WHERE charger = ? AND end_time = ?";
+                self.treasury.execute(sql, (session.start_time - 1, host.charger, host.end_time))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Attributes new sessions to the hosts at their start, and late closes to the hosts that got their payments.
     pub fn attribute_sales(self, sessions: &[Session], late_closes: &[Session]) -> Result<()> {
-        let hosts: Vec<FormerHost> =
+        let all_hosts: Vec<FormerHost> =
             self.treasury.query_rows("SELECT * FROM former_hosts ORDER BY charger, rowid", [])?;
         for (sessions, session_count) in [(sessions, 1), (late_closes, 0)] {
             for session in sessions {
-                let candidates = &hosts[hosts.partition_point(|host| host.charger < session.charger)..];
-                let mut candidates = candidates.iter().take_while(|host| host.charger == session.charger);
-                let Some(host) = candidates.find(|host| host.ends_after(session)) else { continue };
+                let hosts = &all_hosts[all_hosts.partition_point(|host| host.charger < session.charger)..];
+                let hosts = &hosts[..hosts.partition_point(|host| host.charger == session.charger)];
+                let Some(payee) = self.find_payee(hosts, session, session_count == 0)? else { continue };
                 let sold_wh = session_count * i64::from(session.paid_wh) - i64::from(session.returned_wh.unwrap_or(0));
                 self.treasury.execute(
                     "INSERT INTO former_host_earnings SELECT period, ?, ?, ?, NULL, ?, ?, 0, 0 FROM open_period",
-                    (session.charger, &host.payee, session.tariff, session_count, sold_wh),
+                    (session.charger, payee, session.tariff, session_count, sold_wh),
                 )?;
             }
         }
         Ok(())
+    }
+
+    /// `hosts` are the former hosts of the session's charger, oldest first. Returns `None` for the current one.
+    fn find_payee(self, hosts: &[FormerHost], session: &Session, is_late_close: bool) -> Result<Option<String>> {
+        if hosts.is_empty() {
+            return Ok(None);
+        }
+        let start_time = ClockOffsets::new(self.treasury).correct_start_time(session)?;
+        let host = hosts.iter().find(|host| session.sequence < host.held_length || start_time <= host.end_time);
+        if is_late_close {
+            // A charger that had no host at the close has the recipient of its late statement.
+            let sql = "SELECT period, coalesce(payee, (
+                           SELECT host_statements.payee FROM host_statements JOIN host_statement_payouts AS paid USING (number)
+                           WHERE host_statements.period = payouts.period AND charger = ?1 AND paid.payee IS NULL))
+                       FROM sessions JOIN payouts USING (period, charger) WHERE charger = ?1 AND sequence = ?2";
+            let closed: Option<(u32, Option<String>)> =
+                self.treasury.find_row(sql, (session.charger, session.sequence))?;
+            if let Some((_, payee)) = closed.filter(|(period, _)| host.is_none_or(|host| host.period > *period)) {
+                return Ok(payee);
+            }
+        }
+        Ok(host.map(|host| host.payee.clone()))
+    }
+
+    /// Attributes the open period's sales at `charger` again.
+    pub fn reattribute_sales(self, charger: ChargerId) -> Result<()> {
+        let sql = "DELETE FROM former_host_earnings WHERE period IN open_period AND charger = ? AND tariff NOT NULL";
+        self.treasury.execute(sql, [charger])?;
+        let list_sessions = |condition| {
+            let sql = format!("SELECT * FROM sessions NOT INDEXED WHERE charger = ? AND {condition}");
+            self.treasury.query_rows::<Session>(&sql, [charger])
+        };
+        self.attribute_sales(
+            &list_sessions("period IN open_period")?,
+            &list_sessions("close_period IN open_period AND close_period > period")?,
+        )
+    }
+
+    /// Repairs the open period of schema version 3, in which the first tariff attributed sales twice.
+    pub fn reattribute_all_sales(self) -> Result<()> {
+        let chargers = self.treasury.query_rows("SELECT DISTINCT charger FROM former_hosts", [])?;
+        chargers.into_iter().try_for_each(|charger| self.reattribute_sales(charger))
     }
 
     /// Attributes a release that is not stored yet to the hosts from which it was withheld. Each release takes everything,

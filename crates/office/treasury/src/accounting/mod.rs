@@ -1,5 +1,6 @@
 //! The books in money: the journal, and all that is booked in it.
 
+pub(crate) mod compensations;
 pub(crate) mod credit;
 pub(crate) mod delivery;
 pub(crate) mod disputes;

@@ -77,10 +77,10 @@ pub(crate) struct Tariffs {
 }
 
 impl Tariffs {
-    /// The first tariff also applies to the times before all others, even before it is set.
+    /// The earliest tariff that is not cancelled also applies to the times before all others, even before it is set.
     pub fn find_id_at(&self, time: i64) -> u32 {
         let started = self.schedule.iter().rfind(|&&id| self.get_by_id(id).effective_time <= time);
-        started.copied().unwrap_or(1)
+        started.or(self.schedule.first()).copied().unwrap_or(1)
     }
 
     /// Until the first tariff is set, everything is worth nothing.

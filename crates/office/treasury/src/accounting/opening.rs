@@ -64,7 +64,7 @@ impl<'a> OpeningBalances<'a> {
                 period,
             )
         };
-        Sales::new(self.treasury).book_sales(
+        Sales::new(self.treasury).value_sales(
             &list_sessions("period = ?")?,
             &list_sessions("close_period = ? AND close_period > period")?,
             time,

@@ -9,7 +9,10 @@ use strum::IntoStaticStr;
 
 use crate::accounting::journal::EntryBuilder;
 use crate::reports::cdr::format_time;
-use crate::{Account, Credits, DAY_S, Journal, MemberRow, Members, Prices, Result, Treasury, TreasuryError};
+use crate::{
+    Account, Compensations, Credits, DAY_S, Journal, MakeGoodOutcome, MemberRow, Members, Prices, Result, Treasury,
+    TreasuryError,
+};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, IntoStaticStr, PartialEq)]
 #[serde(rename_all = "snake_case")]
@@ -298,20 +301,32 @@ impl<'a> Payments<'a> {
         entry.post(Account::Chargebacks, account, amount_minor)
     }
 
-    /// Records credit at the cooperative's cost, once per `reference`, and returns that cost. The phone collects it like
-    /// a payment.
-    pub fn make_good(self, member: &str, amount_wh: u32, correction: &Correction, time: i64) -> Result<i64> {
+    /// Records credit at the cooperative's cost, once per `reference` unless that is void. It first compensates the
+    /// member's credit in doubt. The phone collects it like a payment.
+    pub fn make_good(
+        self,
+        member: &str,
+        amount_wh: u32,
+        correction: &Correction,
+        time: i64,
+    ) -> Result<MakeGoodOutcome> {
         let (owner, amount_wh) = (self.get_open_member(member)?, i64::from(amount_wh));
-        match self.list_payments(&correction.reference)?.pop() {
-            None => Ok(self.insert_make_good(&owner, amount_wh, correction, time)?.value_minor),
+        let (stored, compensations) =
+            (self.list_payments(&correction.reference)?.pop(), Compensations::new(self.treasury));
+        let payment = match stored.filter(|stored| stored.void_kind.as_deref() != Some("void")) {
+            None => {
+                let payment = self.insert_make_good(&owner, amount_wh, correction, time)?;
+                compensations.compensate_doubts(&payment, owner.driver).map(|()| payment)?
+            }
             Some(stored)
                 if stored.belongs_to(&owner)
                     && (stored.kind, stored.amount_wh) == (PaymentKind::MakeGood, amount_wh) =>
             {
-                Ok(stored.value_minor)
+                stored
             }
-            Some(_) => Err(TreasuryError::ReferenceReused(correction.reference.clone())),
-        }
+            Some(_) => return Err(TreasuryError::ReferenceReused(correction.reference.clone())),
+        };
+        compensations.describe_make_good(&payment)
     }
 
     pub(crate) fn insert_make_good(

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounting::hosts::Hosts;
 use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
-use crate::{Account, Correction, Currency, Journal, Periods, Prices, Result, Treasury, TreasuryError};
+use crate::{Account, Correction, Currency, DAY_S, Journal, Periods, Prices, Result, Treasury, TreasuryError};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Payout {
@@ -124,11 +124,13 @@ impl<'a> Payouts<'a> {
         ))
     }
 
-    /// Books what hosts have earned since the last call.
+    /// Books what hosts have earned since the last call. The input VAT of a late statement is no part of that.
     pub(crate) fn accrue_payouts(self, time: i64) -> Result<()> {
         let amount_minor = self.treasury.query_row(
             "SELECT (SELECT coalesce(sum(payable_minor + withheld_minor - released_minor), 0) FROM open_payouts)
-                  - (SELECT coalesce(sum(change_minor), 0) FROM account_totals WHERE account = ? AND period IN open_period)",
+                  - (SELECT coalesce(sum(change_minor), 0) FROM account_totals WHERE account = ?1 AND period IN open_period)
+                  - (SELECT coalesce(sum(iif(credit = ?1, amount_minor, -amount_minor)), 0) FROM journal
+                     WHERE kind = 'input VAT' AND period IN open_period)",
             [Account::HostCosts.get_name()],
         )?;
         Journal::new(self.treasury).begin_entry("sessions", time).post(
@@ -215,7 +217,15 @@ impl<'a> Payouts<'a> {
     }
 
     /// Books the payment of payables by the bank order `file_id`, and returns their sum.
+    ///
+    /// A rejection reopens all payables of `file_id`. So it can be repeated only to enter one order in several steps:
+    /// within a day, and in one period.
     pub fn mark_paid(self, ids: &[i64], file_id: &str, time: i64) -> Result<i64> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM payables WHERE file_id = ?1) AND NOT EXISTS (
+                       SELECT 1 FROM journal WHERE period IN open_period AND kind = 'paid out' AND reference = ?1 AND time > ?2)";
+        if self.treasury.query_row(sql, (file_id, time - DAY_S))? {
+            return Err(TreasuryError::OrderReused(file_id.into()));
+        }
         self.settle_payables(ids, file_id, Account::Bank, time)
     }
 

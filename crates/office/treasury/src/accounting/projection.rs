@@ -72,9 +72,10 @@ impl<'a> Projections<'a> {
         })
     }
 
-    /// Returns what would be refunded if the driver's account were closed now.
-    pub fn project_refund_minor(self, driver: DriverId, time: i64) -> Result<i64> {
+    /// Returns what would be refunded if the driver's account were closed now, once `sales` are final.
+    pub fn project_refund_minor(self, driver: DriverId, sales: &[(ChargerId, PendingSales)], time: i64) -> Result<i64> {
         self.run_and_roll_back(|| {
+            self.book_pending_sales(sales, time)?;
             self.treasury.execute("UPDATE balances SET is_closed = 1 WHERE driver = ?", [driver])?;
             Credits::new(self.treasury).book_write_offs(time)?;
             Ok(crate::Reversals::new(self.treasury, time).refund_account(&format!("#{driver}"), false)?.amount_minor)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::Payment;
 use crate::accounting::payouts::Repayment;
-use crate::{Account, Credits, Journal, Members, Payments, Result, Treasury, TreasuryError};
+use crate::{Account, Compensations, Credits, Disputes, Journal, Members, Payments, Result, Treasury, TreasuryError};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Reversal {
@@ -42,8 +42,13 @@ impl<'a> Reversals<'a> {
         payment.ok_or_else(|| TreasuryError::NotVoidable(reference.into()))
     }
 
+    /// The make-good of a dispute is refunded at its value.
     pub(crate) fn refund_payment(self, reference: &str) -> Result<Reversal> {
-        let payment = self.get_uncollected_payment(reference)?.require_money()?;
+        let payment = self.get_uncollected_payment(reference)?;
+        let payment = match Disputes::new(self.treasury).has_make_good(&payment)? {
+            true => Payment { amount_minor: payment.value_minor, ..payment },
+            false => payment.require_money()?,
+        };
         if payment.void_kind.is_none() {
             Repayment::for_payment(&payment).add_amount(self.treasury, payment.amount_minor)?;
         }
@@ -102,7 +107,7 @@ impl<'a> Reversals<'a> {
     }
 
     /// Settles a closed account. What the member paid for its unspent credit, less any debt, becomes payable to them, or
-    /// if `is_forfeited` the cooperative's income. Make-goods lapse, and a debt beyond the credit is a loss.
+    /// if `is_forfeited` the cooperative's income. Gifts lapse, and a debt beyond the credit is a loss.
     ///
     /// A refund undoes an earlier forfeit, and a forfeit an unpaid refund.
     pub fn refund_account(self, member: &str, is_forfeited: bool) -> Result<Reversal> {
@@ -111,12 +116,13 @@ impl<'a> Reversals<'a> {
         if !owner.is_closed {
             return Err(TreasuryError::NotClosed(member.into()));
         }
+        let credit = Credits::new(treasury).load_credit(driver)?;
+        let bought_minor = Compensations::new(treasury).compute_refundable_minor(driver, &credit)?;
         let (lots, debt_minor) = Credits::new(treasury).change_credit(driver, time, |credit| {
             credit.removed_wh += credit.written_off.sum_energy_wh();
             (std::mem::take(&mut credit.written_off), std::mem::take(&mut credit.chargeback_minor))
         })?;
-        let gift_minor: i64 = lots.0.iter().filter(|lot| lot.is_gift).map(|lot| lot.value_minor).sum();
-        let bought_minor = lots.sum_value_minor() - gift_minor;
+        let gift_minor = lots.sum_value_minor() - bought_minor;
         let repaid_minor = debt_minor.min(bought_minor);
         let (kind, account, other_account) = match is_forfeited {
             true => ("forfeit", Account::ForfeitedCredit, Account::RefundsOwed),

@@ -77,9 +77,9 @@ impl Batch<'_> {
         sales.cost_minor -= returned_minor;
         sales.vat_minor -= returned_vat_minor;
         self.treasury.execute(
-            "UPDATE sessions SET (returned_wh, duration_minutes, close_period, returned_minor, returned_vat_minor, lots) =
-             (?, ?, ?, ?, ?, NULL) WHERE charger = ? AND sequence = ?",
-            (returned_wh, duration_minutes, self.period, returned_minor, returned_vat_minor, charger, sequence),
+            "UPDATE sessions SET (returned_wh, duration_minutes, close_period, returned_minor, returned_vat_minor,
+                                  closed_price_minor_per_kwh, lots) = (?, ?, ?, ?, ?, ?, NULL) WHERE charger = ? AND sequence = ?",
+            (returned_wh, duration_minutes, self.period, returned_minor, returned_vat_minor, spent.compute_price(), charger, sequence),
         )?;
         Ok(())
     }
@@ -104,7 +104,7 @@ impl Batch<'_> {
             session;
         let (Valuation { price_minor_per_kwh: price, cost_minor, vat_minor, lots }, period) = (valuation, self.period);
         self.treasury.execute(
-            "REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?)",
+            "REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?, NULL)",
             (
                 charger,
                 sequence,
@@ -160,6 +160,13 @@ impl<'a> Sales<'a> {
 
     /// Books new `sessions`, which are sorted by charger and sequence, and the closes of sessions booked earlier.
     pub fn book_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
+        Hosts::new(self.treasury).resolve_recent_changes(sessions, time)?;
+        Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
+        self.value_sales(sessions, late_closes, time)
+    }
+
+    /// Like [`Self::book_sales`], for sales that are attributed to their hosts already.
+    pub fn value_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
         let (tariffs, period) =
             (Prices::new(self.treasury).load_tariffs()?, Periods::new(self.treasury).resolve_period(None)?);
         let mut batch = Batch { treasury: self.treasury, tariffs, period, drivers: BTreeMap::new() };
@@ -173,7 +180,6 @@ impl<'a> Sales<'a> {
         }
         sessions.iter().zip(valuations).try_for_each(|(session, valuation)| batch.store_session(session, valuation))?;
         batch.post_totals(time)?;
-        Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
         Payouts::new(self.treasury).accrue_payouts(time)?;
         ForgivenDebts::new(self.treasury).book_forgiven_debts(time)?;
         Credits::new(self.treasury).book_write_offs(time)

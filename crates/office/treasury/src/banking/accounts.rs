@@ -85,8 +85,9 @@ impl<'a> BankAccounts<'a> {
         Ok(match holder {
             AccountHolder::Member(key) => AccountHolder::Member(Payments::new(self.treasury).get_member_id(&key)?),
             AccountHolder::Host(payee) => {
-                let sql = "SELECT payee FROM sites WHERE payee = ?1
-                           UNION SELECT payee FROM payables WHERE file_id IS NULL AND kind = 'payout' AND payee = ?1";
+                let sql =
+                    "SELECT payee FROM sites WHERE payee = ?1 UNION SELECT payee FROM former_hosts WHERE payee = ?1
+                           UNION SELECT payee FROM payables WHERE kind = 'payout' AND payee = ?1";
                 AccountHolder::Host(
                     self.treasury.find_row(sql, [normalize_text(&payee)])?.ok_or(BankingError::UnknownPayee(payee))?,
                 )

@@ -149,11 +149,17 @@ impl<'a> PaymentFiles<'a> {
             PayableKind::Refund => {
                 let member =
                     Members::new(self.treasury).get_member(payable.member_id.as_deref().unwrap_or_default())?;
-                // An account that has not paid everything may be somebody else's, so the treasurer must choose.
-                let sql = "SELECT min(iban) FROM bank_transactions WHERE member_id = ? AND state = 'credited'
-                           HAVING count(DISTINCT iban) = 1 AND sum(amount_minor) >= abs(?)";
+                // An account that has not paid everything may be somebody else's, so the treasurer must choose. The
+                // unspent credit is the newest, so the bank payments after any other payment must cover it.
+                let sql = "WITH collected AS MATERIALIZED (
+                               SELECT kind, record, value_minor FROM payments
+                               WHERE (member_id = ?1 OR driver = ?3) AND record NOT NULL AND void_kind IS NULL)
+                           SELECT min(iban) FROM bank_transactions WHERE member_id = ?1 AND state = 'credited'
+                           HAVING count(DISTINCT iban) = 1 AND sum(amount_minor) >= abs(?2) AND NOT EXISTS (
+                               SELECT 1 FROM collected AS other WHERE kind IN ('desk', 'opening') AND abs(?2) >
+                               (SELECT total(value_minor) FROM collected WHERE kind = 'bank' AND record > other.record))";
                 let payer_iban = match reference {
-                    "" => self.treasury.find_row(sql, (&member.member_id, payable.amount_minor))?,
+                    "" => self.treasury.find_row(sql, (&member.member_id, payable.amount_minor, member.driver))?,
                     _ => transactions.find_by_payment(reference)?.map(|transaction| transaction.iban),
                 };
                 let holder = Some(AccountHolder::Member(member.format_key()));

@@ -1,14 +1,19 @@
 //! Creates the schema, and migrates databases of earlier schema versions.
 
+use crate::accounting::hosts::Hosts;
 use crate::db::schema::{APPEND_ONLY_TABLES, VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES};
-use crate::{Account, Journal, NetworkReports, OpeningBalances, Periods, Prices, Result, Treasury};
+use crate::{Account, Disputes, Journal, NetworkReports, OpeningBalances, Periods, Prices, Result, Treasury};
 
 pub(crate) const SCHEMA_VERSION: u32 = 4;
 
 type Conversion = fn(&Treasury) -> Result<()>;
 
 /// Conversions that SQL cannot express, each with the version that introduced it. They run on the complete schema.
-const CONVERSIONS: &[(u32, Conversion)] = &[(3, crate::banking::convert_version_2)];
+const CONVERSIONS: &[(u32, Conversion)] = &[
+    (3, crate::banking::convert_version_2),
+    (4, |treasury| Hosts::new(treasury).reattribute_all_sales()),
+    (4, |treasury| Disputes::new(treasury).link_make_goods()),
+];
 
 #[derive(Clone, Copy)]
 pub(crate) struct Migration<'a> {

@@ -1,6 +1,6 @@
 //! CSV imports of members and sites. A file is imported entirely or not at all, and importing it twice changes nothing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use cowbridge_office::{normalize_identifier, normalize_text};
@@ -26,6 +26,9 @@ const SITE_ENUM_COLUMNS: [(&str, &[&str]); 3] = [
     ("connector_power_type", &["AC_1_PHASE", "AC_2_PHASE", "AC_2_PHASE_SPLIT", "AC_3_PHASE", "DC"]),
 ];
 
+/// For each payee of a file, the first row whose `vat_number` is not empty, and its number unless that is `none`.
+type VatCells = HashMap<String, Option<(usize, Option<String>)>>;
+
 #[derive(Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct ImportSummary {
     pub row_count: usize,
@@ -41,6 +44,9 @@ pub struct ImportSummary {
     /// For sites: the chargers that had another host.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub host_changes: Vec<HostChange>,
+    /// For sites: the stored VAT number of each payee whose cells of `vat_number` are all empty.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub kept_vat_numbers: BTreeMap<String, String>,
 }
 
 fn parse_text(cell: Cell<'_>, max_length: usize) -> std::result::Result<String, TableError> {
@@ -107,10 +113,12 @@ impl<'a> CsvImporter<'a> {
 
     /// Records who is paid for each charger, and where it stands. An empty optional cell keeps the earlier value.
     ///
-    /// A former host keeps what the charger has earned so far, unless `takes_earnings` is `yes`.
+    /// A former host keeps what the charger has earned so far, unless `takes_earnings` is `yes`. The `vat_number`
+    /// `none` removes the payee's.
     pub fn import_sites(self, path: &Path, bytes: &[u8], time: i64) -> Result<ImportSummary> {
-        let mut host_changes = Vec::new();
-        let summary = self.import_rows(&Table::decode(path, bytes, &["charger_id", "payee"])?, |row| {
+        let (mut host_changes, mut vat_cells) = (Vec::new(), VatCells::new());
+        let table = Table::decode(path, bytes, &["charger_id", "payee"])?;
+        let mut summary = self.import_rows(&table, |row| {
             let name = row.get_cell("charger_id").require_text()?.to_owned();
             if self.treasury.find_row::<u32>("SELECT charger FROM chargers WHERE name = ?", [&name])?.is_none() {
                 return Err(row.get_cell("charger_id").reject("is not in the roster; enrol the charger first").into());
@@ -118,12 +126,10 @@ impl<'a> CsvImporter<'a> {
             let payee = parse_text(row.get_cell("payee"), MAX_NAME_LENGTH)?;
             let takes_earnings =
                 row.get_cell("takes_earnings").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;
-            host_changes.extend(Hosts::new(self.treasury).change_host(
-                &name,
-                &payee,
-                takes_earnings.as_deref() == Some("YES"),
-                time,
-            )?);
+            let takes_earnings = takes_earnings.as_deref() == Some("YES");
+            let host_change = Hosts::new(self.treasury).change_host(&name, &payee, takes_earnings, time)?;
+            let is_changed = self.import_vat_number(row, &payee, &mut vat_cells)? || host_change.is_some();
+            host_changes.extend(host_change);
             let mut values = vec![Some(name.clone()), Some(payee)];
             for (column, max_length) in SITE_TEXT_COLUMNS {
                 values.push(row.get_cell(column).parse_optional(|cell| parse_text(cell, max_length))?);
@@ -138,15 +144,33 @@ impl<'a> CsvImporter<'a> {
             }
             self.treasury
                 .execute("REPLACE INTO sites VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", params_from_iter(&values))?;
-            let vat_change_count = self.treasury.execute(
-                "INSERT INTO host_vat_numbers SELECT ?1, ?2 WHERE ?2 NOT NULL
-                 ON CONFLICT DO UPDATE SET vat_number = ?2 WHERE vat_number != ?2",
-                (&values[1], row.get_cell("vat_number").parse_optional(|cell| parse_text(cell, MAX_NAME_LENGTH))?),
-            )?;
-            Ok((name, vat_change_count > 0 || stored.is_none_or(|stored| values != stored)))
+            Ok((name, is_changed || stored.is_none_or(|stored| values != stored)))
         })?;
+        for (payee, _) in vat_cells.into_iter().filter(|(_, cell)| cell.is_none() && table.has_column("vat_number")) {
+            let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
+            summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
+        }
         Periods::new(self.treasury).freeze_locations()?;
         HostStatements::new(self.treasury).issue_late_host_statements(time)?;
         Ok(ImportSummary { host_changes, ..summary })
+    }
+
+    /// Returns whether the number of `payee` has changed.
+    fn import_vat_number(self, row: &Row, payee: &str, vat_cells: &mut VatCells) -> Result<bool> {
+        let (cell, first_cell) = (row.get_cell("vat_number"), vat_cells.entry(payee.into()).or_default());
+        let Some(text) = cell.parse_optional(|cell| parse_text(cell, MAX_NAME_LENGTH))? else { return Ok(false) };
+        let vat_number = Some(text).filter(|text| !text.eq_ignore_ascii_case("none"));
+        let (first_row, first_number) = first_cell.get_or_insert((row.get_number(), vat_number.clone()));
+        if *first_number != vat_number {
+            return Err(cell.reject(format!("differs from row {first_row}, which has the same payee")).into());
+        }
+        let change_count = match vat_number {
+            None => self.treasury.execute("DELETE FROM host_vat_numbers WHERE payee = ?", [payee])?,
+            Some(vat_number) => self.treasury.execute(
+                "INSERT INTO host_vat_numbers VALUES (?1, ?2) ON CONFLICT DO UPDATE SET vat_number = ?2 WHERE vat_number != ?2",
+                (payee, vat_number),
+            )?,
+        };
+        Ok(change_count > 0)
     }
 }

@@ -196,7 +196,8 @@ impl<'a> MemberAccounts<'a> {
         let mut sessions: Vec<BookedSession> = self.treasury.query_rows(
             "SELECT charger, sequence, period, start_time AS time, paid_wh AS paidWh, paid_wh - returned_wh AS deliveredWh,
                     cost_minor - returned_minor AS amountMinor, vat_minor - returned_vat_minor AS vatMinor,
-                    vat_basis_points AS vatBasisPoints, sessions.price_minor_per_kwh AS priceMinorPerKwh
+                    vat_basis_points AS vatBasisPoints,
+                    coalesce(closed_price_minor_per_kwh, sessions.price_minor_per_kwh) AS priceMinorPerKwh
              FROM sessions LEFT JOIN tariffs ON id = tariff
              WHERE period IN (SELECT period FROM all_periods) AND driver = ?",
             [driver],

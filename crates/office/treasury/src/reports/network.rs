@@ -80,6 +80,8 @@ pub struct StrandedRow {
     pub unclosed_wh: i64,
     /// Late sales that wait for the treasurer.
     pub late_wh: i64,
+    /// Given for credit in doubt, by make-goods and disputes.
+    pub compensated_wh: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -134,10 +136,12 @@ impl<'a> NetworkReports<'a> {
     pub fn list_stranded_credit(self) -> Result<Vec<StrandedRow>> {
         self.treasury.query_rows(
             "SELECT chargers.name AS charger, driver, member_id, sum(waiting_wh) AS waiting_wh,
-                    sum(in_doubt_wh) AS in_doubt_wh, sum(unclosed_wh) AS unclosed_wh, sum(late_wh) AS late_wh
+                    sum(in_doubt_wh) AS in_doubt_wh, sum(unclosed_wh) AS unclosed_wh, sum(late_wh) AS late_wh,
+                    (SELECT coalesce(sum(energy_wh), 0) FROM compensations
+                     WHERE (driver, charger) = (credit.driver, credit.charger)) AS compensated_wh
              FROM (SELECT charger, driver, waiting_wh + replaceable_wh AS waiting_wh, in_doubt_wh, unclosed_wh, 0 AS late_wh
                    FROM stranded_credit JOIN balances USING (driver) WHERE NOT is_closed
-                   UNION ALL SELECT charger, driver, 0, 0, 0, energy_wh FROM open_late_sales)
+                   UNION ALL SELECT charger, driver, 0, 0, 0, energy_wh FROM open_late_sales) AS credit
              JOIN chargers USING (charger) LEFT JOIN members USING (driver)
              GROUP BY charger, driver ORDER BY chargers.name, driver",
             [],

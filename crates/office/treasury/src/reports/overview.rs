@@ -42,6 +42,9 @@ pub struct AffectedDriver {
     pub in_doubt_wh: i64,
     /// Payments without a close.
     pub unclosed_wh: i64,
+    /// Given for credit in doubt, by make-goods and disputes.
+    pub compensated_wh: i64,
+    pub is_closed: bool,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -121,22 +124,15 @@ impl<'a> Overviews<'a> {
     }
 
     pub fn get_backlog(self, time: i64) -> Result<Backlog> {
-        let (
-            member_count,
-            unmatched_count,
-            unmatched_minor,
-            last_import_time,
-            open_dispute_count,
-            period_start_time,
-            is_on_hold,
-        ) = self.treasury.query_row(
-            "SELECT (SELECT count(*) FROM members), count(*), coalesce(sum(abs(amount_minor)), 0),
-                    (SELECT max(time) FROM bank_imports), (SELECT count(*) FROM disputes WHERE resolution IS NULL),
+        let (member_count, unmatched_count, unmatched_minor, last_import_time, period_start_time, is_on_hold) =
+            self.treasury.query_row(
+                "SELECT (SELECT count(*) FROM members), count(*), coalesce(sum(abs(amount_minor)), 0),
+                    (SELECT max(time) FROM bank_imports),
                     coalesce((SELECT max(close_time) FROM periods), (SELECT time FROM journal ORDER BY entry LIMIT 1)),
                     (SELECT held_payment_id IS NOT NULL FROM status)
              FROM bank_transactions WHERE state IN ('unmatched', 'doubtful')",
-            [],
-        )?;
+                [],
+            )?;
         let select_members = |condition| {
             format!(
                 "SELECT coalesce(member_id, '#' || driver) FROM balances LEFT JOIN credit USING (driver)
@@ -149,7 +145,7 @@ impl<'a> Overviews<'a> {
             unmatched_count,
             unmatched_minor,
             last_import_time,
-            open_dispute_count,
+            open_dispute_count: Disputes::new(self.treasury).count_open_disputes()?,
             period_start_time,
             closable_members: self
                 .treasury
@@ -182,10 +178,14 @@ impl<'a> Overviews<'a> {
             self.treasury.find_row(sql, [&row.name])?.ok_or_else(|| TreasuryError::UnknownCharger(row.name.clone()))?;
         let affected_drivers = self.treasury.query_rows(
             "SELECT coalesce(member_id, '#' || driver) AS member, name, sum(replaced_wh) AS replaced_wh,
-                    sum(waiting_wh) AS waiting_wh, sum(in_doubt_wh) AS in_doubt_wh, sum(unclosed_wh) AS unclosed_wh
-             FROM (SELECT driver, 0 AS replaced_wh, waiting_wh + replaceable_wh AS waiting_wh, in_doubt_wh, unclosed_wh
+                    sum(waiting_wh) AS waiting_wh, sum(in_doubt_wh) AS in_doubt_wh, sum(unclosed_wh) AS unclosed_wh,
+                    sum(compensated_wh) AS compensated_wh,
+                    EXISTS (SELECT 1 FROM balances WHERE balances.driver = credit.driver AND is_closed) AS is_closed
+             FROM (SELECT driver, 0 AS replaced_wh, waiting_wh + replaceable_wh AS waiting_wh, in_doubt_wh, unclosed_wh,
+                          0 AS compensated_wh
                    FROM stranded_credit WHERE charger = ?1
-                   UNION ALL SELECT driver, amount_wh, 0, 0, 0 FROM grants WHERE stranded_at = ?1)
+                   UNION ALL SELECT driver, amount_wh, 0, 0, 0, 0 FROM grants WHERE stranded_at = ?1
+                   UNION ALL SELECT driver, 0, 0, 0, 0, energy_wh FROM compensations WHERE charger = ?1) AS credit
              LEFT JOIN members USING (driver) GROUP BY driver ORDER BY sum(in_doubt_wh + unclosed_wh) DESC, driver",
             [charger],
         )?;

@@ -120,7 +120,8 @@ impl Statement {
 
 /// Selects [`SessionRow`]s for a report on the periods from `?1` to `?2`, which knows of no later close.
 pub(crate) const SESSIONS_SQL: &str = "SELECT name AS charger, sequence, driver, start_time, paid_wh,
-    paid_wh - iif(close_period <= ?2, returned_wh, 0) AS spent_wh, sessions.price_minor_per_kwh,
+    paid_wh - iif(close_period <= ?2, returned_wh, 0) AS spent_wh,
+    coalesce(iif(close_period <= ?2, closed_price_minor_per_kwh, NULL), sessions.price_minor_per_kwh) AS price_minor_per_kwh,
     cost_minor - iif(close_period <= ?2, returned_minor, 0) AS cost_minor,
     vat_minor - iif(close_period <= ?2, returned_vat_minor, 0) AS vat_minor, vat_basis_points,
     iif(period < ?1, cost_minor, 0) AS billed_minor, iif(period < ?1, vat_minor, 0) AS billed_vat_minor,

@@ -1,0 +1,217 @@
+//! Each kWh in doubt or in dispute is compensated once, by a make-good, a replacement or a refund.
+
+use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::lookup::GetCharger;
+use cowbridge_office_service::money::{MakeGood, RefundAccount, RefundPayment, VoidPayment};
+use cowbridge_office_service::reports::{ListMakeGoods, ListPayables};
+use cowbridge_protocol::ChargerId;
+use cowbridge_treasury::{Account, Correction, Disputes, SessionKey, Treasury, format_doubt_reference};
+
+use crate::cooperative::{Cooperative, build_price};
+
+fn build_make_good(amount_wh: u32, reference: &str) -> MakeGood {
+    let correction = Correction { reference: reference.into(), reason: "in doubt".into() };
+    MakeGood { member: "M0".into(), amount_wh, correction }
+}
+
+fn build_refund() -> RefundAccount {
+    RefundAccount { member: "M0".into(), is_forfeited: false }
+}
+
+fn build_key(sequence: u32) -> SessionKey {
+    SessionKey { charger: "C5".into(), sequence }
+}
+
+fn open_dispute(cooperative: &Cooperative, sequence: u32) {
+    cooperative.call(OpenDispute { session: build_key(sequence), complaint: "no energy".into() });
+}
+
+fn build_decision(sequence: u32, made_good_wh: u32) -> ResolveDispute {
+    ResolveDispute { session: build_key(sequence), made_good_wh, resolution: "true".into() }
+}
+
+fn close_account(cooperative: &Cooperative) {
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+}
+
+/// Refunds the closed account, and returns all that is payable.
+fn refund_account(cooperative: &Cooperative) -> i64 {
+    (0..2).for_each(|_| _ = cooperative.call(build_refund()));
+    let payable_minor: i64 = cooperative.call(ListPayables).iter().map(|row| row.amount_minor).sum();
+    let accounts = [Account::RefundsOwed, Account::WrittenOffCredit, Account::UncollectedCredit];
+    assert_eq!(cooperative.get_balances_minor(accounts), [-payable_minor, 0, 0]);
+    payable_minor
+}
+
+/// M0 has bought 50 kWh at C5 for 20.00.
+fn create_cooperative() -> Cooperative {
+    let mut cooperative = Cooperative::new(3);
+    cooperative.buy_credit(0, ChargerId(5), "A", "20.00");
+    cooperative.buy_credit(1, ChargerId(5), "B", "20.00");
+    cooperative
+}
+
+#[test]
+fn compensated_credit_in_doubt_is_refunded_only_if_the_compensation_is_unspent() {
+    for (given_wh, used_wh) in [(25_000, 45_000), (25_000, 30_000), (25_000, 0), (10_000, 30_000), (30_000, 0)] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 30_000);
+        cooperative.close_session(5, sequence, 5_000);
+        cooperative.try_top_up(0, &[(ChargerId(0), 1_000)], "C").unwrap();
+        cooperative.spread_updates();
+        cooperative.fork_log(1, 5);
+        cooperative.spread_updates();
+        assert_eq!(cooperative.get_statement(0, None).balance.written_off_wh, 25_000);
+        cooperative.call(build_price(90, 30));
+        cooperative.call(build_make_good(given_wh, "G"));
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        cooperative.spread_updates();
+        if used_wh > 0 {
+            cooperative.charge_car(0, 0, used_wh);
+            cooperative.spread_updates();
+        }
+        close_account(&cooperative);
+        assert_eq!(refund_account(&cooperative), i64::from(46_000 - used_wh) * 40 / 1_000, "given_wh={given_wh}");
+    }
+}
+
+#[test]
+fn leaver_is_refunded_a_dispute_whenever_it_is_decided() {
+    for step in ["collected", "uncollected", "closed"] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 10_000);
+        cooperative.close_session(5, sequence, 10_000);
+        cooperative.spread_updates();
+        cooperative.call(build_price(90, 30));
+        open_dispute(&cooperative, sequence);
+        if step == "closed" {
+            close_account(&cooperative);
+        }
+        cooperative.call(build_decision(sequence, 10_000));
+        match step {
+            "collected" => _ = cooperative.try_collect(0, ChargerId(5)).unwrap(),
+            "uncollected" => _ = cooperative.call(RefundPayment { reference: format!("dispute C5, entry {sequence}") }),
+            _ => {}
+        }
+        if step != "closed" {
+            close_account(&cooperative);
+        }
+        cooperative.assert_refusal(build_decision(sequence, 10_000), "no open dispute");
+        assert_eq!(refund_account(&cooperative), 2_000, "step={step}");
+    }
+}
+
+#[test]
+fn refund_waits_for_a_pending_session() {
+    let mut cooperative = create_cooperative();
+    cooperative.start_session(0, 5, 30_000);
+    cooperative.plug_in(2, 5, 0);
+    cooperative.visit_office(2);
+    close_account(&cooperative);
+    cooperative.assert_refusal(build_refund(), "not final");
+    cooperative.spread_updates();
+    assert_eq!(refund_account(&cooperative), 800);
+}
+
+#[test]
+fn make_good_can_reuse_a_void_reference() {
+    let cooperative = create_cooperative();
+    for amount_wh in [10_000, 10_000, 7_000] {
+        (0..2).for_each(|_| _ = cooperative.call(build_make_good(amount_wh, "G")));
+        let amounts_wh = Vec::from_iter(cooperative.call(ListMakeGoods).iter().map(|row| row.amount_wh));
+        assert_eq!(amounts_wh, [i64::from(amount_wh)]);
+        cooperative.call(VoidPayment { reference: "G".into() });
+    }
+}
+
+fn carry_updates(cooperative: &mut Cooperative, phone: usize, chargers: &[usize]) {
+    chargers.iter().for_each(|&charger| _ = cooperative.plug_in(phone, charger, 0));
+}
+
+/// Has C5 convicted while only `voters` have seen its last entries.
+fn convict_charger(cooperative: &mut Cooperative, voters: &[usize]) {
+    carry_updates(cooperative, 2, &[&[5], voters].concat());
+    cooperative.fork_log(1, 5);
+    cooperative.visit_office(1);
+    cooperative.call(RunDuties);
+}
+
+/// Returns the credit of M0 that is in doubt at C5, and what has been given for it.
+fn get_doubt_wh(cooperative: &Cooperative) -> [i64; 2] {
+    let drivers = cooperative.call(GetCharger { name: "C5".into() }).affected_drivers;
+    let driver = drivers.iter().find(|driver| driver.member == "M0").unwrap();
+    [driver.in_doubt_wh, driver.compensated_wh]
+}
+
+fn collect_credit_wh(cooperative: &mut Cooperative) -> i64 {
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.call(RunDuties);
+    assert!(cooperative.reconcile_books().is_balanced);
+    cooperative.get_statement(0, None).closing.credit_wh
+}
+
+#[test]
+fn compensated_credit_is_not_replaced_when_the_doubt_ends() {
+    for given_wh in [30_000, 10_000] {
+        let mut cooperative = create_cooperative();
+        cooperative.charge_car(1, 5, 1_000);
+        cooperative.spread_updates();
+        cooperative.start_session(0, 5, 30_000);
+        convict_charger(&mut cooperative, &[0]);
+        cooperative.spread_updates_among([0, 2, 3, 4].into_iter());
+        assert_eq!(get_doubt_wh(&cooperative), [30_000, 0]);
+        cooperative
+            .assert_refusal(build_make_good(30_001, &format_doubt_reference("C5", "1")), "uncompensated_wh=30000");
+        cooperative.call(build_make_good(given_wh, "G"));
+        cooperative.restart_office();
+        cooperative.spread_updates();
+        assert_eq!(collect_credit_wh(&mut cooperative), 50_000);
+        assert_eq!(get_doubt_wh(&cooperative), [i64::from(given_wh); 2]);
+    }
+}
+
+#[test]
+fn close_that_becomes_final_after_a_dispute_returns_no_credit_again() {
+    // What the last close has returned is in doubt. What an earlier one has returned would be replaced.
+    for has_later_session in [false, true] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 20_000);
+        cooperative.spread_updates();
+        cooperative.close_session(5, sequence, 2_000);
+        if has_later_session {
+            cooperative.charge_car(0, 5, 1_000);
+        }
+        convict_charger(&mut cooperative, &[0, 1, 2]);
+        open_dispute(&cooperative, sequence);
+        cooperative.call(build_decision(sequence, 20_000));
+        cooperative.spread_updates();
+        assert_eq!(cooperative.get_statement(0, None).sessions[0].spent_wh, 2_000);
+        assert_eq!(get_doubt_wh(&cooperative), [18_000; 2]);
+        let expected_wh = if has_later_session { 49_000 } else { 50_000 };
+        assert_eq!(collect_credit_wh(&mut cooperative), expected_wh);
+        close_account(&cooperative);
+        assert_eq!(refund_account(&cooperative), expected_wh * 40 / 1_000);
+    }
+}
+
+#[test]
+fn dispute_stays_with_its_driver_if_another_branch_becomes_final() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.start_session(0, 5, 30_000);
+    cooperative.close_session(5, sequence, 30_000);
+    // M1 has complained of a pending session with the same number.
+    let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
+    let driver = cooperative.get_statement(1, None).member.driver.unwrap();
+    treasury
+        .write_atomically(|| Disputes::new(&treasury).insert_dispute(&build_key(sequence), driver, "no", 0))
+        .unwrap();
+    cooperative.spread_updates();
+    cooperative.assert_refusal(build_decision(sequence, 30_000), "spent_wh=0");
+    open_dispute(&cooperative, sequence);
+    cooperative.call(build_decision(sequence, 30_000));
+    cooperative.assert_refusal(build_decision(sequence, 30_000), "no open dispute");
+    assert_eq!(Vec::from_iter(cooperative.call(ListMakeGoods).into_iter().map(|row| row.member)), ["M0"]);
+}

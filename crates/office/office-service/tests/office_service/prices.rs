@@ -1,0 +1,44 @@
+//! Which price applies, and what a statement shows of it.
+
+use cowbridge_office_service::OfficeDirectory;
+use cowbridge_office_service::founding::{Founding, found_office};
+use cowbridge_office_service::money::ClosePeriod;
+use cowbridge_office_service::prices::SetPrice;
+use cowbridge_protocol::ChargerId;
+use cowbridge_runtime::{FileFormat, RosterFile};
+
+use crate::cooperative::{Cooperative, build_price};
+
+#[test]
+fn replaced_first_price_values_no_earlier_payment() {
+    let cooperative = Cooperative::new(1);
+    cooperative.call(SetPrice { effective_time: Some(cooperative.advance_time(0) - 3_600), ..build_price(50, 30) });
+    cooperative.import_dated_payments("A,M0,100.00,2026-12-01");
+    assert_eq!(cooperative.get_statement(0, None).payments[0].amount_wh, 200_000);
+}
+
+#[test]
+fn late_close_sets_the_price_of_the_delivered_energy_from_its_period_on() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
+    cooperative.call(build_price(70, 30));
+    cooperative.buy_credit(0, ChargerId(0), "B", "70.00");
+    let sequence = cooperative.start_session(0, 0, 100_000);
+    cooperative.spread_updates();
+    cooperative.call(ClosePeriod::default());
+    cooperative.close_session(0, sequence, 1_000);
+    cooperative.spread_updates();
+    let get_price = |period| cooperative.get_statement(0, period).sessions[0].price_minor_per_kwh;
+    assert_eq!([Some(1), Some(2), None].map(get_price), [Some(67), Some(40), Some(40)]);
+}
+
+/// Entries are dated in minutes since the founding, so otherwise one of them would span a change of rates at midnight.
+#[test]
+fn ledger_minutes_start_at_whole_minutes() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, roster) = (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+    std::fs::write(&roster, "charger_id,valley\nC0,V\nC1,V\nC2,V\nC3,V\n").unwrap();
+    found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, 1_798_761_650).unwrap();
+    let network = RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap();
+    assert_eq!(network.get_roster().start_time, 1_798_761_600);
+}

@@ -1,0 +1,119 @@
+//! Make-goods that return a member's own credit: for credit in doubt, and for a disputed session. Unlike a gift, such
+//! credit is refunded, and what it compensates is neither replaced nor refunded.
+
+use cowbridge_balance::{Lot, Lots};
+use cowbridge_protocol::{ChargerId, DriverId};
+use serde::{Deserialize, Serialize};
+
+use crate::accounting::credit::DriverCredit;
+use crate::accounting::payments::Payment;
+use crate::{Prices, Result, Treasury, TreasuryError, compute_match_key};
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct MakeGoodOutcome {
+    pub cost_minor: i64,
+    /// The part that compensates credit in doubt. The rest is a gift.
+    pub compensated_wh: i64,
+}
+
+/// Returns a reference that limits its make-good to the credit in doubt at `charger`.
+pub fn format_doubt_reference(charger: &str, suffix: &str) -> String {
+    format!("in doubt/{charger}/{suffix}")
+}
+
+#[derive(Clone, Copy)]
+pub struct Compensations<'a> {
+    treasury: &'a Treasury,
+}
+
+impl<'a> Compensations<'a> {
+    pub fn new(treasury: &'a Treasury) -> Self {
+        Self { treasury }
+    }
+
+    /// Returns the credit at each stopped charger that each driver has got back in another way than its replacement.
+    pub fn list_compensations_wh(self) -> Result<Vec<((DriverId, ChargerId), i64)>> {
+        let rows =
+            self.treasury.query_rows("SELECT driver, charger, sum(energy_wh) FROM compensations GROUP BY 1, 2", [])?;
+        Ok(rows.into_iter().map(|(driver, charger, energy_wh)| ((driver, charger), energy_wh)).collect())
+    }
+
+    /// Returns whether a close that is not in the index yet could change [`Self::list_compensations_wh`].
+    pub fn has_unclosed_dispute(self) -> Result<bool> {
+        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM granted_disputes WHERE returned_wh IS NULL)", [])
+    }
+
+    /// Sets a new make-good against the driver's credit in doubt, as far as that is not compensated.
+    pub(crate) fn compensate_doubts(self, payment: &Payment, driver: Option<DriverId>) -> Result<()> {
+        let sql = "SELECT charger, name, max(0,
+                       (SELECT coalesce(sum(in_doubt_wh), 0) FROM stranded_credit WHERE driver = ?1 AND charger = chargers.charger)
+                       - (SELECT coalesce(sum(energy_wh), 0) FROM compensations WHERE driver = ?1 AND charger = chargers.charger))
+                   FROM chargers WHERE standing != 'good' ORDER BY charger";
+        let (mut doubts, mut amount_wh) =
+            (self.treasury.query_rows::<(ChargerId, String, i64)>(sql, [driver])?, payment.amount_wh);
+        let is_named =
+            |name: &str| payment.match_key.starts_with(&compute_match_key(&format_doubt_reference(name, "")));
+        if let Some(index) = doubts.iter().position(|(_, name, _)| is_named(name)) {
+            doubts.swap(0, index);
+            let (_, charger, uncompensated_wh) = doubts[0].clone();
+            if amount_wh > uncompensated_wh {
+                return Err(TreasuryError::ExcessiveCompensation { charger, amount_wh, uncompensated_wh });
+            }
+        }
+        for (charger, _, uncompensated_wh) in doubts {
+            let energy_wh = amount_wh.min(uncompensated_wh);
+            let sql = "INSERT INTO doubt_make_goods SELECT ?1, ?2, ?3, ?4 WHERE ?4 > 0";
+            self.treasury.execute(sql, (payment.id, charger, driver, energy_wh))?;
+            amount_wh -= energy_wh;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn describe_make_good(self, payment: &Payment) -> Result<MakeGoodOutcome> {
+        let sql = "SELECT coalesce(sum(energy_wh), 0) FROM doubt_make_goods WHERE payment = ?";
+        Ok(MakeGoodOutcome {
+            cost_minor: payment.value_minor,
+            compensated_wh: self.treasury.query_row(sql, [payment.id])?,
+        })
+    }
+
+    /// Returns the compensation for credit that is no longer in doubt at `charger`, because its session became final.
+    pub(crate) fn sum_excess_wh(self, driver: DriverId, charger: &str) -> Result<i64> {
+        let sql = "SELECT max(0, coalesce(sum(energy_wh), 0)) FROM chargers JOIN (
+                       SELECT driver, charger, energy_wh FROM compensations
+                       UNION ALL SELECT driver, charger, -in_doubt_wh FROM stranded_credit) USING (charger)
+                   WHERE driver = ? AND name = ?";
+        self.treasury.query_row(sql, (driver, charger))
+    }
+
+    /// Returns what the member has paid for the written-off lots of a closed account.
+    ///
+    /// After a compensation, that is what would be left of their payments and gifts if neither it nor its cause had
+    /// happened: the newest of them, at their own prices.
+    pub(crate) fn compute_refundable_minor(self, driver: DriverId, credit: &DriverCredit) -> Result<i64> {
+        let sum_bought_minor = |lots: &Lots| lots.0.iter().filter(|lot| !lot.is_gift).map(|lot| lot.value_minor).sum();
+        let sql = "SELECT amount_wh, value_minor, kind = 'make_good', iif(
+                       id IN (SELECT payment FROM disputes WHERE driver = ?1), amount_wh,
+                       (SELECT coalesce(sum(energy_wh), 0) FROM doubt_make_goods WHERE payment = id))
+                   FROM payments WHERE (member_id = (SELECT member_id FROM members WHERE driver = ?1) OR driver = ?1)
+                   AND record NOT NULL ORDER BY record";
+        let payments: Vec<(i64, i64, bool, i64)> = self.treasury.query_rows(sql, [driver])?;
+        let sql = "SELECT coalesce(sum(energy_wh), 0) FROM compensations WHERE driver = ?";
+        let compensated_wh: i64 = self.treasury.query_row(sql, [driver])?;
+        if compensated_wh == 0 && payments.iter().all(|&(.., returned_wh)| returned_wh == 0) {
+            return Ok(sum_bought_minor(&credit.written_off));
+        }
+        // An opening balance has no payment.
+        let opening_price = Prices::new(self.treasury).load_tariffs()?.get_by_id(1).price_minor_per_kwh;
+        let refunded_wh = (credit.removed_wh + credit.lost_wh).max(0);
+        let unspent_wh = refunded_wh + credit.written_off.sum_energy_wh();
+        let mut lots = Lots::default();
+        lots.append([Lot::from_price(unspent_wh, opening_price)]);
+        lots.append(payments.into_iter().map(|(energy_wh, value_minor, is_gift, returned_wh)| {
+            Lot::new(energy_wh, value_minor, is_gift).split_off(energy_wh - returned_wh)
+        }));
+        let mut unspent = lots.take_newest(unspent_wh - compensated_wh);
+        unspent.take_newest(refunded_wh - compensated_wh);
+        Ok(sum_bought_minor(&unspent))
+    }
+}
