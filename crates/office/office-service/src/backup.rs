@@ -11,6 +11,7 @@ use cowbridge_runtime::{FileFormat, PortableFile, create_empty_directory, write_
 use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
+use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{DATA_DIRECTORY, DATABASE_FILE, GENESIS_FILE, ROSTER_FILE, TREASURY_DIRECTORY};
 use crate::key_backup::Secrets;
 use crate::{Command, Context};
@@ -79,12 +80,13 @@ impl BackUp {
             let file = PathBuf::from(entry?.file_name());
             files.extend(file.extension().is_some_and(|suffix| suffix == "toml" || suffix == "json").then_some(file));
         }
-        for entry in fs::read_dir(source.join(DATA_DIRECTORY))? {
-            files.push(Path::new(DATA_DIRECTORY).join(entry?.file_name()));
+        for name in [DATA_DIRECTORY, ISSUED_DIRECTORY].into_iter().filter(|name| source.join(name).exists()) {
+            FileDisk::open(&target.join(name))?;
+            for entry in fs::read_dir(source.join(name))? {
+                files.push(Path::new(name).join(entry?.file_name()));
+            }
         }
-        [DATA_DIRECTORY, TREASURY_DIRECTORY]
-            .iter()
-            .try_for_each(|name| FileDisk::open(&target.join(name)).map(drop))?;
+        FileDisk::open(&target.join(TREASURY_DIRECTORY))?;
         files.iter().try_for_each(|file| copy_file(&source.join(file), &target.join(file)))?;
         // The command's own connection is inside a transaction.
         context.directory.open_treasury()?.copy_to(&target.join(get_database_file()))?;

@@ -13,13 +13,14 @@ use cowbridge_runtime::installation::{InstallationContent, InstallationFile, Ins
 use cowbridge_runtime::{FileFormat, PortableFile};
 use cowbridge_storage::FileDisk;
 use cowbridge_sync::Peer;
+use cowbridge_treasury::RecordIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{UNISSUED_DIRECTORY, UnissuedKey};
 use crate::{Command, Context};
 
 /// The issued identities, which only their machines can read, so that a lost answer can be written again.
-const ISSUED_DIRECTORY: &str = "issued";
+pub(crate) const ISSUED_DIRECTORY: &str = "issued";
 
 /// Seals the charger's key to the machine of `request`. Repeating it with the same request returns an equivalent file.
 #[derive(Deserialize, Serialize)]
@@ -207,11 +208,15 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
                 .and_then(|()| File::open(office_path.join(UNISSUED_DIRECTORY))?.sync_all())
                 .with_context(|| format!("cannot remove {}", key_path.display()))?;
         }
-        ensure!(
-            sealed_path.exists(),
+        // The treasury takes it to the mirror.
+        let (records, machine_key) = (RecordIndex::new(&self.context.books.treasury), self.request.get_key());
+        if sealed_path.exists() {
+            records.store_sealed_identity(machine_key, &SealedIdentity::read(&sealed_path)?.encode_file())?;
+        }
+        let bytes = records.find_sealed_identity(machine_key)?.context(
             "this request was answered before the office was restored; use that file, or else empty the machine's secure \
-             directory, and pass its new request to `office replace-charger`"
-        );
-        Ok(SealedIdentity::read(&sealed_path)?)
+             directory, and pass its new request to `office replace-charger`",
+        )?;
+        Ok(SealedIdentity::decode_file(&bytes)?)
     }
 }

@@ -25,6 +25,8 @@ pub struct PublishedFileRow {
     pub target: String,
     pub base_sha256: Option<String>,
     pub size_bytes: u32,
+    /// The office lacks the file, as after a restore, so no phone can take it.
+    pub is_missing: bool,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -37,15 +39,16 @@ impl Command for GetPublication {
     fn run(self, context: &mut Context) -> anyhow::Result<PublicationReport> {
         let publisher = ReleasePublisher::new(&mut context.books.office);
         let (publication, outdated) = (publisher.get_publication(), publisher.list_outdated_chargers());
-        let directory = context.books.office.get_node().get_replica().get_directory();
         let files = publication.files.into_iter().map(|file| PublishedFileRow {
+            is_missing: context.books.office.get_node_mut().read_release_file(&file.root).is_none(),
             version: file.version.to_string(),
             target: file.target,
             base_sha256: file.base_hash.map(hex::encode),
             size_bytes: file.size,
         });
+        let (files, directory) = (files.collect(), context.books.office.get_node().get_replica().get_directory());
         Ok(PublicationReport {
-            files: files.collect(),
+            files,
             end_time: publication.end_time,
             outdated_chargers: outdated.into_iter().map(|charger| directory.format_charger(charger)).collect(),
         })
@@ -91,5 +94,31 @@ impl Command for WithdrawRelease {
         // It always signs: a restored office may lack the publication that chargers hold.
         ReleasePublisher::new(&mut context.books.office).publish_files(&[], context.time, context.time)?;
         GetPublication.run(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::founding::{Founding, found_office};
+    use crate::{Actor, Execute, OfficeDirectory, OfficeService};
+
+    #[test]
+    fn publication_shows_that_its_file_is_lost() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, roster) =
+            (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+        std::fs::write(&roster, "charger_id,valley\nA,V\nB,V\nC,V\nD,V\n").unwrap();
+        found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, 0).unwrap();
+        let is_missing =
+            |service: &OfficeService| service.call(Actor::Shell, GetPublication).unwrap().files[0].is_missing;
+        let service = OfficeService::open(directory.clone()).unwrap();
+        let version = "0.3.1".parse().unwrap();
+        let file = ReleaseContents { version, target: "target".into(), base_hash: None, bytes: vec![1; 100] };
+        ReleasePublisher::new(&mut service.lock_books().office).publish_files(&[file], i64::MAX, 0).unwrap();
+        assert!(!is_missing(&service));
+        drop(service);
+        std::fs::remove_dir_all(directory.path.join("data")).unwrap();
+        assert!(is_missing(&OfficeService::open(directory).unwrap()));
     }
 }

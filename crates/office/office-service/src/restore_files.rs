@@ -13,6 +13,7 @@ use cowbridge_runtime::{FileFormat, GenesisFile, QuorumConfig, read_toml};
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 
 use crate::backup::{KEY_FILE, copy_file, get_database_file};
+use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, ROSTER_FILE, SECURE_DIRECTORY};
 use crate::restore_sources::{Source, find_intact_file};
 
@@ -125,6 +126,7 @@ impl<'a> FileRestore<'a> {
     /// Copies the settings files that the office lacks or cannot read.
     pub fn restore_settings(&self, replaced_directory: &Path) -> anyhow::Result<()> {
         self.unusable_files.iter().try_for_each(|name| move_aside(self.office_path, name, replaced_directory))?;
+        FileDisk::open(&self.office_path.join(ISSUED_DIRECTORY))?;
         // An older source may have a file that has been deleted on purpose.
         let files = self.sources[0].manifest.files.iter().map(|(file, _)| file.clone());
         for file in files.chain(self.unusable_files.iter().map(PathBuf::from)) {

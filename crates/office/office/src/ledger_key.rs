@@ -61,6 +61,11 @@ impl<'a> LedgerKeyChanger<'a> {
         Self { office }
     }
 
+    /// Notes that the first `log_length` entries of the charger's log have selected the key `id`.
+    pub fn restore_selection(&mut self, charger: ChargerId, log_length: u32, id: KeyId) {
+        self.office.restored_selections.insert(charger, (log_length, id));
+    }
+
     /// Excludes `charger` from all later keys, for good. Before format 3 is active, the change waits for the activation.
     pub fn report_theft(&mut self, charger: ChargerId, time: i64) -> Result<(), OfficeError> {
         let directory = self.office.node.get_replica().get_directory();
@@ -167,7 +172,10 @@ pub(crate) fn choose_record_key(office: &Office, record: &PrivateRecord) -> Opti
             && !changes.is_excluded(charger)
             && !PendingLogs::new(office).is_unissued(charger)
     });
-    let find_held_id = |charger| replica.get_selected_key(charger).or_else(|| changes.find_installed_id(charger));
+    let find_held_id = |charger| match office.restored_selections.get(&charger) {
+        Some(&(log_length, id)) if log_length > replica.get_held_length(charger) => Some(id),
+        _ => replica.get_selected_key(charger).or_else(|| changes.find_installed_id(charger)),
+    };
     for held_id in BTreeSet::from_iter(readers.map(find_held_id)) {
         let held_ids = changes.collect_opened_ids(held_id?);
         candidates.retain(|change| held_ids.contains(&change.id));

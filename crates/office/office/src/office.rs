@@ -7,7 +7,7 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, LedgerKey, MAX_AMOUNT_WH,
+    ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, KeyId, LedgerKey, MAX_AMOUNT_WH,
     MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
 };
 use cowbridge_sync::Peer;
@@ -30,6 +30,8 @@ pub struct Office {
     pub(crate) signing: SigningState,
     pub(crate) last_fitting_time: Option<i64>,
     pub(crate) planning: Planning,
+    /// For each log, a length and the key that it had selected by then. A restored ledger may be shorter.
+    pub(crate) restored_selections: BTreeMap<ChargerId, (u32, KeyId)>,
 }
 
 /// Founds a cooperative. Returns the genesis file, and the identity for the office's secure directory.
@@ -75,6 +77,7 @@ impl Office {
             signing: SigningState::default(),
             last_fitting_time: None,
             planning: Planning::default(),
+            restored_selections: BTreeMap::new(),
         };
         if !RecordRecovery::new(&mut office).catch_up_registry() {
             // The guard's records replace only those that are known to be lost.

@@ -47,6 +47,7 @@ pub use index::balances::BalanceIndex;
 pub use index::chargers::ChargerIndex;
 use index::clock_offsets::ClockOffsets;
 pub use index::late_sales::{LateSaleError, LateSaleIndex, LateSaleRow, LateSaleState};
+pub use index::ledger_facts::LedgerFacts;
 pub use index::ledger_time::LedgerClock;
 pub use index::records::RecordIndex;
 pub use index::session_index::{Postings, SessionIndex};

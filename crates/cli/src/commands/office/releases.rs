@@ -52,8 +52,12 @@ fn format_report(report: &PublicationReport) -> String {
         vec![row.version.clone(), row.target.clone(), base.into(), row.size_bytes.to_string()]
     };
     let rows = report.files.iter().map(format_row).collect();
+    let advice = match report.files.iter().any(|row| row.is_missing) {
+        true => "\nThe office lacks files of this release, as after a restore. Run `office publish-release` again.",
+        false => "",
+    };
     format!(
-        "{}\nPublished until {}. Chargers that have not reported this release: {}; see `office fleet`.",
+        "{}\nPublished until {}. Chargers that have not reported this release: {}; see `office fleet`.{advice}",
         Table { columns: &["Release", "Target", "Base SHA-256", "Bytes"], rows }.format_text(),
         format_time(report.end_time),
         report.outdated_chargers.len(),

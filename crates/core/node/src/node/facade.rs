@@ -210,6 +210,11 @@ impl Node {
         self.evidence.receive_proof(accused, proof, &mut self.replica, &mut self.store)
     }
 
+    /// Takes evidence that this node has checked before, from its own storage. It may lack the entries to check it again.
+    pub fn restore_conviction(&mut self, charger: ChargerId, evidence: Evidence) {
+        self.evidence.convict(charger, evidence, &mut self.replica, &mut self.store);
+    }
+
     pub fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
         self.begin_round().receive_statement(bytes, time)
     }

@@ -15,7 +15,7 @@ use cowbridge_office::{Checkpoints, Office, Replacements};
 use cowbridge_protocol::RecordNumber;
 
 use cowbridge_treasury::{
-    BalanceIndex, ProgressTracker, Result, ReturnedGrants, SessionIndex, Treasury, TreasuryError,
+    BalanceIndex, LedgerFacts, ProgressTracker, Result, ReturnedGrants, SessionIndex, Treasury, TreasuryError,
 };
 
 pub use self::accounts::AccountChange;
@@ -60,7 +60,8 @@ impl Bookkeeper {
     fn load_database(&mut self, time: i64) -> Result<()> {
         Replacements::new(&mut self.office)
             .restore_doubts(BalanceIndex::new(&self.treasury).list_doubts_wh()?.into_iter());
-        self.restore_records(time)
+        self.restore_records(time)?;
+        LedgerFacts::new(&self.treasury).restore_facts(&mut self.office)
     }
 
     /// Lets the office and the index continue from a checkpoint of the office's books.

@@ -105,17 +105,17 @@ impl<'a> TopUps<'a> {
             .or(self.books.office.find_top_up(reference)?);
         let (treasury, owner) = (&self.books.treasury, Members::new(&self.books.treasury).get_owner(driver)?);
         let stored = Payments::new(treasury).list_payments(reference)?.pop();
-        let record_payment = || Payments::new(treasury).insert_desk_payment(reference, &owner, amount_wh, self.time);
+        let record_payment = |time| Payments::new(treasury).insert_desk_payment(reference, &owner, amount_wh, time);
         if let Some((credited_driver, grant)) = credited {
             if (credited_driver, grant.sum_amount_wh()) != (driver, amount_wh.into()) {
                 let (driver, amount_wh) = (credited_driver, grant.sum_amount_wh());
                 return Err(OfficeError::ReferenceReused { reference: reference.into(), driver, amount_wh }.into());
             }
-            // A crash after the signature, or a restore, has lost the payment.
+            // A crash after the signature, or a restore, has lost the payment. It was made at the price of that time.
             if stored.is_none()
                 && ReturnedGrants::new(treasury).list_unpaid_grants()?.iter().any(|row| row.record == grant.record)
             {
-                record_payment()?;
+                record_payment(grant.time.unwrap_or(self.time))?;
             }
             return Ok(DeskTopUp { driver, amount_wh, is_repeated: true });
         }
@@ -135,7 +135,15 @@ impl<'a> TopUps<'a> {
                 stored
             }
             Some(stored) => return Err(Payments::new(treasury).describe_conflict(&stored)?),
-            None => record_payment()?,
+            None if self.books.office.get_member(driver)?.sum_missing_wh() >= amount_wh.into()
+                && self.books.require_all_records().is_err() =>
+            {
+                return Err(TreasuryError::Held(format!(
+                    "the member has credit whose record has not come back, and which may be top-up reference={reference}; \
+                     repeat it once phones have brought the records"
+                )));
+            }
+            None => record_payment(self.time)?,
         };
         self.sign_top_up(request, &payment)?;
         Ok(DeskTopUp { driver, amount_wh, is_repeated: false })

@@ -3,6 +3,7 @@
 use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, RevokeAllowances, SignAllowances};
 use cowbridge_office_service::bank::{CreatePaymentFile, ImportBankFile, SetBankAccount};
+use cowbridge_office_service::bank_decisions::LinkDebit;
 use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
@@ -19,7 +20,7 @@ use cowbridge_treasury::banking::{AccountHolder, BankAccount, PaymentFile};
 use cowbridge_treasury::{Correction, DAY_S, Organization, Role, StaffAccount, StaffAccounts, Treasury};
 use serde_json::json;
 
-use crate::cooperative::{Cooperative, build_file, copy_directory};
+use crate::cooperative::{Cooperative, build_file, build_price, copy_directory};
 
 const IBAN: &str = "CH9300762011623852957";
 
@@ -432,4 +433,72 @@ fn returned_withdrawal_of_a_replacement_cancels_the_retirement() {
     cooperative.restore_office("office", &["backup"]);
     cooperative.spread_updates();
     cooperative.assert_refusal(CancelRetirement { charger: "C5".into() }, "retirement");
+}
+
+#[test]
+fn debit_of_a_lost_return_is_explained_by_its_credit() {
+    let mut cooperative = create_cooperative();
+    import_entry(&cooperative, "B1", 25_000, "");
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    import_entry(&cooperative, "B2", -25_000, "<Refs><EndToEndId>COWB1-20270101000000-1</EndToEndId></Refs>");
+    cooperative.assert_refusal(Resume::default(), "250.00");
+    let date = &cooperative.format_dated_payment("")[1..];
+    cooperative.call(LinkDebit { id: format!("{date}/D/B2"), target_id: format!("{date}/C/B1") });
+    cooperative.call(Resume::default());
+    cooperative.call(ConfirmPayouts);
+    assert_eq!(cooperative.get_balances_minor([Bank, Suspense]), [0, 0]);
+}
+
+#[test]
+fn repeated_desk_top_up_has_the_price_of_its_grant() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.back_up_office();
+    cooperative.try_top_up(0, &[(ChargerId(0), 100_000)], "DESK").unwrap();
+    cooperative.advance_time(2 * DAY_S);
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(build_price(60, 30));
+    assert!(cooperative.try_top_up(0, &[(ChargerId(0), 100_000)], "DESK").unwrap().is_repeated);
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_balances_minor([Cash, PrepaidCredit]), [4_000, -4_000]);
+}
+
+#[test]
+fn repeated_desk_top_up_waits_for_a_grant_that_the_phone_no_longer_sends() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.back_up_office();
+    let repeat_top_ups = |cooperative: &mut Cooperative| {
+        ["D1", "D2", "D3", "D4"]
+            .map(|reference| cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], reference).is_ok())
+    };
+    assert_eq!(repeat_top_ups(&mut cooperative), [true; 4]);
+    cooperative.plug_in(0, 0, 0);
+    cooperative.restore_office("office", &["backup"]);
+    assert_eq!(repeat_top_ups(&mut cooperative), [false, true, true, true]);
+    cooperative.spread_updates();
+    assert_eq!(repeat_top_ups(&mut cooperative), [true; 4]);
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_statement(0, None).balance.granted_wh, 40_000);
+    assert_eq!(cooperative.get_balances_minor([Cash, PrepaidCredit]), [1_600, -1_600]);
+}
+
+#[test]
+fn returned_grant_of_a_moved_payment_changes_no_closed_statement() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(1, ChargerId(0)).unwrap();
+    cooperative.import_payments("A,M0,40.00");
+    cooperative.call(ClosePeriod::default());
+    let list_payment_counts =
+        |cooperative: &Cooperative| [0, 1].map(|member| cooperative.get_statement(member, Some(1)).payments.len());
+    let expected = (list_payment_counts(&cooperative), cooperative.export_period(1));
+    cooperative.back_up_office();
+    cooperative.call(VoidPayment { reference: "A".into() });
+    cooperative.buy_credit(1, ChargerId(0), "A", "40.00");
+    cooperative.restore_office("office", &["backup"]);
+    collect_by_phone(&mut cooperative, 1);
+    cooperative.call(Resume::default());
+    assert_eq!((list_payment_counts(&cooperative), cooperative.export_period(1)), expected);
+    assert_eq!(cooperative.get_balances_minor([Bank, UncollectedCredit, PrepaidCredit]), [4_000, 0, -4_000]);
 }

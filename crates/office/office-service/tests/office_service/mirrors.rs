@@ -3,6 +3,7 @@
 use std::fs;
 
 use cowbridge_office_service::OfficeDirectory;
+use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::key_backup::GetPassphrase;
@@ -10,6 +11,7 @@ use cowbridge_office_service::money::VoidPayment;
 use cowbridge_office_service::restore::{
     ConfirmPayouts, GetPayoutHold, Restore, RestoreReport, Resume, restore_office,
 };
+use cowbridge_office_service::retirement::ScheduleRetirement;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::{Bank, Cash, PrepaidCredit};
 
@@ -230,4 +232,56 @@ fn top_up_that_fails_after_its_signature_says_so_and_can_be_repeated() {
     execute_on_mirror(&mut cooperative, "DROP TRIGGER fail_grant");
     assert!(cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap().is_repeated);
     assert_eq!(cooperative.get_balances_minor([Cash, PrepaidCredit]), [200, -200]);
+}
+
+#[test]
+fn office_restored_from_the_mirror_places_no_credit_at_a_convicted_charger() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.start_mirror();
+    cooperative.buy_credit(0, ChargerId(5), "A", "4.00");
+    cooperative.charge_car(0, 5, 1_000);
+    cooperative.fork_log(0, 5);
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["mirror"]);
+    cooperative.call(RunDuties);
+    let sum_credit_at_convicted_charger = |cooperative: &Cooperative| {
+        let balance = cooperative.phones[0].get_balance(cooperative.advance_time(0));
+        let credits = balance.available.iter().chain(&balance.stranded).filter(|credit| credit.charger == ChargerId(5));
+        credits.map(|credit| credit.amount_wh).sum::<u32>()
+    };
+    cooperative.try_top_up(0, &[(ChargerId(5), 50_000)], "DESK").unwrap();
+    assert!(sum_credit_at_convicted_charger(&cooperative) < 50_000);
+}
+
+#[test]
+fn office_restored_from_the_mirror_writes_no_grant_that_a_stolen_charger_reads() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.start_mirror();
+    cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
+    cooperative.charge_car(0, 0, 1_000);
+    cooperative.call(ScheduleRetirement { charger: "C5".into(), cause: RetirementCause::Stolen, grace_days: 30 });
+    (0..2).for_each(|_| _ = cooperative.spread_updates());
+    cooperative.restore_office("office", &["mirror"]);
+    let count_records = |cooperative: &Cooperative| {
+        [0, 5].map(|index| {
+            cooperative.chargers[index].get_node().get_replica().get_held_records().iter().cloned().flatten().count()
+        })
+    };
+    let [honest_count, stolen_count] = count_records(&cooperative);
+    cooperative.buy_credit(0, ChargerId(0), "B", "4.00");
+    [0, 5].into_iter().for_each(|charger| _ = cooperative.plug_in(0, charger, 0));
+    assert_eq!(count_records(&cooperative), [honest_count + 1, stolen_count]);
+}
+
+#[test]
+fn restored_office_answers_the_request_of_an_installed_machine_again() {
+    for source in ["backup", "mirror"] {
+        let mut cooperative = Cooperative::with_installed_chargers(1, 0);
+        cooperative.start_mirror();
+        let [first, second] = [(); 2].map(|()| cooperative.build_enrolment("late", "machine"));
+        let index = cooperative.call(first).index;
+        cooperative.back_up_office();
+        cooperative.restore_office("office", &[source]);
+        assert_eq!(cooperative.call(second).index, index, "source={source}");
+    }
 }

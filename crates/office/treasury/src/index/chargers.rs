@@ -6,7 +6,7 @@ use cowbridge_node::Node;
 use cowbridge_protocol::{ChargerId, Offence};
 use rusqlite::params;
 
-use crate::{Result, Treasury};
+use crate::{LedgerFacts, Result, Treasury};
 
 #[derive(Clone, Copy)]
 pub struct ChargerIndex<'a> {
@@ -65,6 +65,6 @@ impl<'a> ChargerIndex<'a> {
                 ],
             )?;
         }
-        Ok(())
+        LedgerFacts::new(self.treasury).store_facts(node)
     }
 }

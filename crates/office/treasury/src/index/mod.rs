@@ -4,6 +4,7 @@ pub(crate) mod balances;
 pub(crate) mod chargers;
 pub(crate) mod clock_offsets;
 pub(crate) mod late_sales;
+pub(crate) mod ledger_facts;
 pub(crate) mod ledger_time;
 pub(crate) mod records;
 pub(crate) mod session_index;

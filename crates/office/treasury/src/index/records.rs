@@ -35,6 +35,16 @@ impl<'a> RecordIndex<'a> {
             .map(drop)
     }
 
+    /// Keeps the identity that has been issued to the machine with `machine_key`.
+    pub fn store_sealed_identity(self, machine_key: [u8; 32], bytes: &[u8]) -> Result<()> {
+        self.treasury.execute("REPLACE INTO sealed_identities VALUES (?, ?)", (machine_key, bytes)).map(drop)
+    }
+
+    pub fn find_sealed_identity(self, machine_key: [u8; 32]) -> Result<Option<Vec<u8>>> {
+        let sql = "SELECT bytes FROM sealed_identities WHERE machine_key = ?";
+        Ok(self.treasury.find_row::<(ByteBuf,)>(sql, [machine_key])?.map(|(bytes,)| bytes.into_vec()))
+    }
+
     /// Stores why records may be lost, for reports to show.
     pub fn store_record_problem(self, problem: Option<&str>) -> Result<()> {
         self.treasury

@@ -73,11 +73,12 @@ impl<'a> LostTransfers<'a> {
         Ok(())
     }
 
-    /// A transfer whose return has been dismissed does not count, so its payee stays owed.
+    /// A transfer whose return has been dismissed does not count, so its payee stays owed. Nor does one that a clerk has
+    /// linked to the credit that it sent back.
     fn list_lost_payment_files(self) -> Result<Vec<(String, i64)>> {
         let sql = "SELECT substr(order_id, 1, instr(order_id, '-') + 14) AS lost_id, -sum(amount_minor)
                    FROM bank_transactions WHERE order_id != ''
-                   AND iif(amount_minor < 0, state != 'duplicate', state = 'dismissed')
+                   AND iif(amount_minor < 0, state NOT IN ('duplicate', 'chargeback'), state = 'dismissed')
                    AND lost_id NOT IN (SELECT file_id FROM payment_files) GROUP BY lost_id";
         self.treasury.query_rows(sql, [])
     }

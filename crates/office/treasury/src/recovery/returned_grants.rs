@@ -145,6 +145,14 @@ impl<'a> ReturnedGrants<'a> {
             "UPDATE bank_transactions SET member_id = ? WHERE payment_key = ?",
             (member_id, &payment.match_key),
         )?;
+        // The statements of a closed period list the row, so it is voided and replaced.
+        let sql = "UPDATE payments SET void_kind = 'void', void_period = (SELECT period FROM open_period)
+                   WHERE id = ? AND period NOT IN open_period";
+        if self.treasury.execute(sql, [payment.id])? > 0 {
+            let value_minor = payment.value_minor + repaid_minor;
+            let moved = Payment { member_id: Some(member_id.into()), driver: None, value_minor, ..payment };
+            return Payments::new(self.treasury).insert_payment(moved, Account::UncollectedCredit, time);
+        }
         let sql =
             "UPDATE payments SET member_id = ?, driver = NULL, value_minor = value_minor + ? WHERE id = ? RETURNING *";
         self.treasury.query_row(sql, (member_id, repaid_minor, payment.id))

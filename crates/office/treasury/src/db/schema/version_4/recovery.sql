@@ -12,3 +12,10 @@ UPDATE status SET restore_count = coalesce(held_payment_id, restore_time) IS NOT
 ALTER TABLE status ADD COLUMN min_restore_time INTEGER;
 -- The retirements that were scheduled when the last hold began. The lost office may have cancelled them.
 CREATE TABLE restored_retirements (charger INTEGER PRIMARY KEY, due_time INTEGER NOT NULL) STRICT;
+
+-- The encoded evidence against each convicted charger.
+CREATE TABLE convictions (charger INTEGER PRIMARY KEY, evidence BLOB NOT NULL) STRICT;
+-- The ledger key that the first log_length entries of a charger's log have selected.
+CREATE TABLE selected_keys (charger INTEGER PRIMARY KEY, log_length INTEGER NOT NULL, key_id BLOB NOT NULL) STRICT;
+-- The issued identities of chargers, which only the machine with machine_key can read.
+CREATE TABLE sealed_identities (machine_key BLOB PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
