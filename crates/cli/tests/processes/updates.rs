@@ -383,3 +383,17 @@ fn withdrawal_ends_a_trial() {
     assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
     fleet.assert_receipts_become_final();
 }
+
+#[test]
+fn build_whose_secure_store_this_one_cannot_open_gets_no_trial() {
+    let mut fleet = Fleet::start();
+    // The build goes on with a guard of its own, and leaves one that this build cannot read.
+    let upgrade_guard = "[ -e new/next ] || { mv new/secure new/next; cp -r new/next new/secure; \
+                         for file in new/secure/own-guard*; do echo next > $file; done; \
+                         sed 's/\"secure\"/\"next\"/' new/charger.toml > new/next.toml; }; \
+                         set -- charger run --config new/next.toml --json";
+    fleet.publish_release(NEW_VERSION, ("self_test", upgrade_guard));
+    fleet.visit_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "cannot start on the secure directory that it leaves");
+    assert_eq!(fleet.cooperative.find_event(FOLLOWER, "starting a trial"), None);
+}

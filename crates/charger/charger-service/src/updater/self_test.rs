@@ -74,10 +74,19 @@ impl SelfTest {
             plug_in(&old, "")?;
             self.run_command("charger export --config old/charger.toml --ledger ledger.csv")?;
             if fs::read_to_string(self.directory.join("ledger.csv"))?.matches(",payment,").count() == 3 {
-                return Ok(());
+                drop(new);
+                return self.try_fallback();
             }
         }
         bail!("its sales do not become final")
+    }
+
+    /// A charger that loses its data directory loses its builds too, and starts the package. Each build checks its
+    /// successor in this way, so the package opens the secure directory of every one.
+    fn try_fallback(&self) -> anyhow::Result<()> {
+        fs::remove_dir_all(self.directory.join("new/data"))?;
+        let result = self.start_charger(&self.own_build, "new").map(drop);
+        result.context("this build cannot start on the secure directory that it leaves; install it as a package")
     }
 
     fn found_cooperative(&self) -> anyhow::Result<()> {

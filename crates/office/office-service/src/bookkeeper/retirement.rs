@@ -126,7 +126,8 @@ impl Bookkeeper {
         Ok(())
     }
 
-    /// A validator that keeps running until it is replaced appends switch entries and reports, which move no credit.
+    /// A validator that keeps running until it is replaced appends switch entries and reports, which move no credit. A close
+    /// waits for the next visitor, and a session that lacks it would be billed in full.
     fn has_log_ended(&self, charger: ChargerId, last_sequence: u32) -> bool {
         let replica = self.office.get_node().get_replica();
         let is_administrative = |operation: &Operation| {
@@ -139,10 +140,21 @@ impl Bookkeeper {
                     | Operation::SelectKey(_)
             )
         };
-        let mut later_entries = (last_sequence.saturating_add(1)..replica.get_held_length(charger))
-            .map(|sequence| replica.read_entry(charger, sequence));
+        let is_allowed = |sequence| {
+            let is_final = sequence < replica.get_final_length(charger);
+            let is_allowed = |operation: &Operation| {
+                is_administrative(operation) || is_final && matches!(operation, Operation::Close { .. })
+            };
+            replica.read_entry(charger, sequence).as_ref().is_some_and(|entry| entry.operations.iter().all(is_allowed))
+        };
         replica.get_final_length(charger) > last_sequence
-            && later_entries.all(|entry| entry.is_some_and(|entry| entry.operations.iter().all(is_administrative)))
+            && !self.has_open_session(charger)
+            && (last_sequence.saturating_add(1)..replica.get_held_length(charger)).all(is_allowed)
+    }
+
+    fn has_open_session(&self, charger: ChargerId) -> bool {
+        let state = self.office.get_node().get_replica().get_checked_state(charger);
+        state.is_some_and(|state| !state.list_open_sessions().is_empty())
     }
 
     /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
@@ -190,6 +202,17 @@ impl Bookkeeper {
         }
         let earliest_time = *NetworkReports::new(&self.treasury).bound_time(time)?.start();
         let notices = Retirements::new(&self.treasury).list_due_notices(earliest_time)?;
+        let replica = self.office.get_node().get_replica();
+        for notice in notices.iter().filter(|notice| notice.last_sequence.is_some()) {
+            if self.has_open_session(notice.charger) {
+                let name = replica.get_directory().format_charger(notice.charger);
+                let message = format!(
+                    "The retirement of {name} waits because a session there has no close. Switch it on, and visit it with a \
+                     phone. If it is gone, retire it with `--destroyed`, which bills that session in full"
+                );
+                alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
+            }
+        }
         for notice in notices.iter().filter(|notice| self.is_valley_cut_off(notice)) {
             let name = self.office.get_node().get_replica().get_directory().format_charger(notice.charger);
             let message = format!(

@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering;
 
 use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::retirement::ScheduleRetirement;
 use cowbridge_protocol::ChargerId;
@@ -132,4 +134,21 @@ fn office_clock_that_is_behind_during_contacts_shortens_no_waiting_time() {
     cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
     assert_eq!(run_days(&mut cooperative, 28, 7, 0..CHARGER_COUNT), [""; 0]);
     assert_eq!(run_days(&mut cooperative, 7, 7, 0..CHARGER_COUNT), ["C5"]);
+}
+
+#[test]
+fn orderly_retirement_waits_for_the_close_of_the_last_session() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(5), "A", "40.00");
+    let sequence = cooperative.start_session(0, 5, 100_000);
+    cooperative.spread_updates();
+    // The close waits in the guard for the next visitor.
+    cooperative.close_session(5, sequence, 800);
+    let cause = RetirementCause::LastEntry(sequence);
+    cooperative.call(ScheduleRetirement { charger: "C5".into(), cause, grace_days: 0 });
+    assert_eq!(cooperative.call(RunDuties).retired_chargers, [""; 0]);
+    let alarms = cooperative.call(GetHealth).alarms;
+    assert!(alarms.iter().any(|row| row.message.contains("has no close")), "{alarms:?}");
+    assert_eq!(cooperative.spread_updates().retired_chargers, ["C5"]);
+    assert_eq!(cooperative.get_statement(0, None).sessions[0].spent_wh, 800);
 }
