@@ -29,6 +29,7 @@ export function RevokeButton(): VNode {
   return (
     <>
       <p>This phone keeps your credit and receipts. Every other phone, and every backup saved so far, stops working.</p>
+      <p>If a phone or a backup was stolen, also report the theft to the office.</p>
       {revoke.errorNotice}
       <button class="primary" onClick={revoke.start} disabled={revoke.isRunning}>
         Lock them out
@@ -54,7 +55,8 @@ export function OtherPhonesNotice(): VNode | null {
   ) : (
     <Notice kind="success" title="Other phones are being locked out">
       Each charger refuses them once it has heard of this: at once when you charge there, otherwise within days. Earlier
-      backups no longer work.
+      backups no longer work. If a phone was stolen, report the theft to the office: until then, you owe all that the
+      thief has borrowed.
       <button onClick={dismiss.start}>Got it</button>
       {dismiss.errorNotice}
     </Notice>

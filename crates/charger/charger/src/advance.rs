@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_ledger::Citations;
+use cowbridge_ledger::{Account, Citations};
 use cowbridge_node::{AccountReporter, RecordLookup};
 use cowbridge_protocol::{
     ChargerId, DriverId, GrantKind, GrantTotals, Operation, PrivateRecord, RESERVE, RecordNumber,
@@ -13,6 +13,7 @@ use cowbridge_protocol::{
 
 use crate::Charger;
 use crate::deferred::OrderFilter;
+use crate::draft::Draft;
 use crate::report::MAX_READ_ENTRY_COUNT;
 
 /// Bounds the records that one offer reads. Credit from older grants has mostly been deposited, which shows it in a log.
@@ -26,10 +27,10 @@ struct Solvency {
 }
 
 impl Charger {
-    /// Returns how much of `requested_wh` this charger would sell to `driver`, whose escrow here is `escrow_wh`. That is
-    /// more than the escrow by an advance, and less if debts elsewhere need the escrow.
-    pub(crate) fn limit_sale_wh(&self, driver: DriverId, requested_wh: u32, escrow_wh: u32) -> u32 {
-        let replica = self.node.get_replica();
+    /// Returns how much of `requested_wh` this charger would sell to the account of `draft`. That is more than the
+    /// escrow by an advance, and less if debts elsewhere need the escrow.
+    pub(crate) fn limit_sale_wh(&self, draft: &Draft, requested_wh: u32) -> u32 {
+        let (replica, Account { driver, escrow_wh, .. }) = (self.node.get_replica(), draft.account);
         let (Some((_, terms)), Ok(state)) = (RecordLookup::new(replica).find_allowance(), self.node.get_own_state())
         else {
             return requested_wh.min(escrow_wh);
@@ -39,9 +40,11 @@ impl Charger {
             return requested_wh;
         }
         let cap_headroom_wh = terms.cap_wh.saturating_sub(state.get_advances().sum_outstanding_wh());
+        // The ledger counts a debt against the driver limit even if the office has written it off.
+        let headroom_wh = cap_headroom_wh.min(terms.driver_limit_wh.saturating_sub(draft.debt_wh));
         let compute_limit_wh = |logs| {
             let Solvency { net_wh, debt_wh } = self.assess_solvency(driver, logs, escrow_wh);
-            let advance_wh = (i64::from(terms.driver_limit_wh) - debt_wh).clamp(0, cap_headroom_wh.into());
+            let advance_wh = (i64::from(terms.driver_limit_wh) - debt_wh).clamp(0, headroom_wh.into());
             let permitted_wh = (i64::from(escrow_wh) + advance_wh).min(requested_wh.into());
             if net_wh >= permitted_wh { Ok(permitted_wh as u32) } else { Err(net_wh.max(0) as u32) }
         };
@@ -119,7 +122,31 @@ impl Charger {
         deposits
     }
 
-    /// Executes the office's recalls, except those that a top-up has followed: that has repaid the debt.
+    /// Binds each account with a written-off debt to its newest key. That proves that this log lends no more under the
+    /// revoked one, so the office then repays the debt, and the driver can charge here again.
+    pub(crate) fn bind_forgiven_accounts(&mut self, time: i64) {
+        let (records, Ok(state)) = (RecordLookup::new(self.node.get_replica()), self.node.get_own_state()) else {
+            return;
+        };
+        let find_bound_record = |driver| state.get_resident_account(state.find_account(driver)?)?.get_key_record();
+        let debtors = state.get_advances().list_debts().map(|(driver, _)| driver).filter(|&driver| {
+            records.list_write_offs(driver).iter().any(|&(creditor, _)| creditor == self.id)
+                && records.find_key_record(driver) > find_bound_record(driver)
+                // The office waits for the close, which may lower the debt.
+                && state.list_open_sessions().iter().all(|session| state.get_driver(session.account) != Some(driver))
+        });
+        for driver in Vec::from_iter(debtors) {
+            if let Ok(draft) = self.draft_account(driver)
+                && !draft.is_empty()
+                && let Err(error) = self.append_draft(draft, Vec::new(), &[], time)
+            {
+                tracing::error!(%error, driver = driver.0, "cannot bind an account to its new key");
+            }
+        }
+    }
+
+    /// Executes the office's recalls, except those that are withdrawn, or that a top-up has followed: that has repaid
+    /// the debt.
     pub(crate) fn execute_recalls(&mut self, filter: OrderFilter, time: i64) {
         let records = RecordLookup::new(self.node.get_replica())
             .list_recalls()
@@ -132,8 +159,9 @@ impl Charger {
             let later_grants = RecordLookup::new(self.node.get_replica())
                 .list_recent_grants(driver)
                 .take_while(|&(number, _)| number > record);
-            if state.get_recalled(driver).is_some_and(|recalled| record <= recalled.record) || { later_grants }
-                .any(|(_, grant)| matches!(grant.kind, GrantKind::TopUp { .. }))
+            if recall.find_limit_wh(self.id) == Some(0)
+                || state.get_recalled(driver).is_some_and(|recalled| record <= recalled.record)
+                || { later_grants }.any(|(_, grant)| matches!(grant.kind, GrantKind::TopUp { .. }))
             {
                 self.handled_recalls.insert(record);
             } else if filter.is_request_due(recall.minute)

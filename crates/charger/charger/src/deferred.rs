@@ -51,6 +51,7 @@ impl Charger {
         self.execute_requests(filter, time);
         self.collect_repayments(filter, time);
         self.execute_recalls(filter, time);
+        self.bind_forgiven_accounts(time);
         let deposits = if self.find_outage().is_none() { self.draft_collections(filter) } else { Vec::new() };
         self.write_closes(deposits, time);
         self.switch_plan(time);

@@ -19,6 +19,8 @@ pub(crate) struct Draft {
     pub account: Account,
     /// Transfers that have been seen but are not final.
     pub incoming_wh: u32,
+    /// What the driver will owe here after `operations`, written off or not.
+    pub debt_wh: u32,
 }
 
 impl Draft {
@@ -141,8 +143,10 @@ impl Charger {
             }
         }
         // Credit that reaches the account repays its advances first.
-        account.escrow_wh = account.escrow_wh.saturating_sub(state.get_advances().get_debt_wh(driver));
-        Ok(Draft { operations, account_index, account, incoming_wh })
+        let debt_wh = state.get_advances().get_debt_wh(driver);
+        let repaid_wh = debt_wh.min(account.escrow_wh);
+        account.escrow_wh -= repaid_wh;
+        Ok(Draft { operations, account_index, account, incoming_wh, debt_wh: debt_wh - repaid_wh })
     }
 
     /// Appends the draft and then `closing`, in as few entries as they fit.

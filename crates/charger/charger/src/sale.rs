@@ -27,7 +27,7 @@ impl Charger {
         });
         let Account { escrow_wh, order_nonce, .. } = draft.account;
         let requested_wh = purchase.map_or(0, |purchase| purchase.requested_wh);
-        let limit_wh = if requested_wh > 0 { self.limit_sale_wh(driver, requested_wh, escrow_wh) } else { 0 };
+        let limit_wh = if requested_wh > 0 { self.limit_sale_wh(&draft, requested_wh) } else { 0 };
         Ok(Offer {
             escrow_wh,
             incoming_wh: draft.incoming_wh,
@@ -85,7 +85,7 @@ impl Charger {
         let advanced_wh = amount_wh.saturating_sub(escrow_wh);
         let admission = if !payment.continues_channel(&draft.account.channel) {
             Err(Refusal::InvalidPayment)
-        } else if amount_wh > self.limit_sale_wh(driver, amount_wh, escrow_wh) {
+        } else if amount_wh > self.limit_sale_wh(&draft, amount_wh) {
             Err(Refusal::NoEscrow)
         } else {
             // A deposit earns write budget, and costs its driver a top-up.

@@ -243,6 +243,13 @@ pub enum PrivateRecord {
     ReportTheft {
         charger: ChargerId,
     },
+    /// Precedes the `DriverKey` of a key that the wallet itself has asked for, which forgives no advance. A later one
+    /// with `is_confirmed` makes that change a clerk's decision. Only the office reads it.
+    RotateKey {
+        driver: DriverId,
+        key: PublicKey,
+        is_confirmed: bool,
+    },
 }
 
 /// The limits within which the office may resize rescue allowances by itself.

@@ -148,7 +148,7 @@ impl Command for RotateKey {
             record_count < MAX_ROTATION_COUNT,
             "driver={driver} has had {record_count} key records in {ROTATION_WINDOW_DAYS} days"
         );
-        AccountKeys::new(&mut books.office).replace_key(driver, self.new_key, *time)?;
+        AccountKeys::new(&mut books.office).rotate_key(driver, self.new_key, *time)?;
         books.store_rotated_key(driver, &identify_enrolment(&books.office, driver)?, *time)?;
         Ok(driver)
     }

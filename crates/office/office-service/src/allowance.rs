@@ -12,12 +12,14 @@ use crate::{Command, Context};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct AllowanceReport {
-    /// The largest possible loss: the sum of the chargers' exposures.
+    /// The largest possible loss: the sum of the chargers' exposures, plus `forgiveness_wh`.
     pub signed_bound_wh: u64,
     /// The total within which the office fits the caps, if a plan is in force.
     pub budget_wh: Option<u64>,
     pub outstanding_wh: u64,
     pub lost_wh: u64,
+    /// Granted for forgiven advances, which are therefore no longer outstanding.
+    pub forgiveness_wh: u64,
     /// Each with the charger's name.
     pub chargers: Vec<(String, AllowanceBalance)>,
 }
@@ -45,12 +47,15 @@ impl Command for ListAllowances {
         let budget_wh =
             AllowancePlanner::new(&mut context.books.office).get_allowance_budget()?.map(|budget| budget.total_wh);
         let roster = context.books.office.get_node().get_replica().get_directory();
-        let sum_wh = |get_amount: fn(&AllowanceBalance) -> u32| balances.iter().map(get_amount).map(u64::from).sum();
+        let sum_wh =
+            |get_amount: fn(&AllowanceBalance) -> u32| balances.iter().map(get_amount).map(u64::from).sum::<u64>();
+        let forgiveness_wh = Allowances::new(&context.books.office).sum_forgiveness_wh();
         Ok(AllowanceReport {
-            signed_bound_wh: sum_wh(|row| row.exposure_wh),
+            signed_bound_wh: sum_wh(|row| row.exposure_wh) + forgiveness_wh,
             budget_wh,
             outstanding_wh: sum_wh(|row| row.outstanding_wh),
             lost_wh: sum_wh(|row| row.lost_wh),
+            forgiveness_wh,
             chargers: balances.iter().map(|&row| (roster.format_charger(row.charger), row)).collect(),
         })
     }

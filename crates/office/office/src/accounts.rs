@@ -48,7 +48,7 @@ impl<'a> AccountReader<'a> {
 
     /// Counts the driver's key records that were signed after `time`.
     pub fn count_key_records_after(self, driver: DriverId, time: i64) -> Result<usize, OfficeError> {
-        let numbers = self.office.get_member(driver)?.key_records.iter();
+        let numbers = self.office.get_member(driver)?.key_records.keys();
         Ok(numbers.filter(|&&number| self.find_signing_time(number) > Some(time)).count())
     }
 
@@ -69,7 +69,7 @@ impl<'a> AccountReader<'a> {
             .members
             .get(&driver)?
             .key_records
-            .iter()
+            .keys()
             .find_map(|&number| self.read_annex(number)?.member_hash)
     }
 
@@ -156,10 +156,35 @@ impl<'a> AccountKeys<'a> {
     }
 
     /// Gives a driver's account to a new wallet, which also unblocks it. The old key works at a charger until the
-    /// record arrives there.
+    /// record arrives there. This is a clerk's decision, which limits the member's share of earlier advances. With the
+    /// current key, it confirms the wallet's own change to that key.
     pub fn replace_key(&mut self, driver: DriverId, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        if self.office.get_member(driver)?.is_closed {
+        self.change_key(driver, key, true, time)
+    }
+
+    /// Like [`Self::replace_key`], at the request of the wallet. It forgives no advance.
+    pub fn rotate_key(&mut self, driver: DriverId, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
+        self.change_key(driver, key, false, time)
+    }
+
+    fn change_key(
+        &mut self,
+        driver: DriverId,
+        key: PublicKey,
+        is_confirmed: bool,
+        time: i64,
+    ) -> Result<WalletUpdate, OfficeError> {
+        let member = self.office.get_member(driver)?;
+        if member.is_closed {
             return Err(OfficeError::AccountClosed(driver));
+        }
+        let is_new = !self.office.registry.keys.contains_key(&key);
+        let needs_record = match is_confirmed {
+            true => (is_new || member.key == Some(key)) && member.is_unconfirmed_rotation(&key),
+            false => is_new,
+        };
+        if needs_record {
+            self.office.sign_private(&PrivateRecord::RotateKey { driver, key, is_confirmed }, time)?;
         }
         self.assign_key(driver, key, AccountReader::new(self.office).find_member_hash(driver), time)
     }

@@ -39,9 +39,14 @@ impl AllowanceHistory {
         self.0.last_key_value().map(|(&record, &terms)| (record, terms)).unwrap_or_default()
     }
 
-    /// Returns the limit of the newest allowance that is no revocation.
-    pub fn get_driver_limit_wh(&self) -> u32 {
-        self.0.values().rfind(|terms| terms.cap_wh > 0).map_or(0, |terms| terms.driver_limit_wh)
+    /// Returns the limit of the last allowance before `record`, or else of the first. Revocations do not count.
+    pub fn get_driver_limit_wh(&self, record: RecordNumber) -> u32 {
+        let mut candidates = self.0.range(..record).rev().chain(self.0.range(record..));
+        candidates.find(|(_, terms)| terms.cap_wh > 0).map_or(0, |(_, terms)| terms.driver_limit_wh)
+    }
+
+    pub fn get_highest_driver_limit_wh(&self) -> u32 {
+        self.0.values().map(|terms| terms.driver_limit_wh).max().unwrap_or(0)
     }
 }
 
@@ -75,6 +80,11 @@ impl<'a> Allowances<'a> {
         let histories = self.office.registry.allowances.iter();
         histories
             .filter_map(|(&charger, history)| Some((charger, *history.0.values().max_by_key(|terms| terms.cap_wh)?)))
+    }
+
+    /// Returns what the cooperative has granted for forgiven advances. It is lost, and occupies no cap.
+    pub fn sum_forgiveness_wh(self) -> u64 {
+        self.office.registry.members.values().map(|member| member.forgiveness_wh as u64).sum()
     }
 
     /// Returns `cap_wh` for every charger in good standing.

@@ -61,11 +61,11 @@ fn limit_raises(targets: &[(&AllowanceBalance, u32)], free_wh: u64) -> BTreeMap<
 }
 
 /// Returns the caps that should change. `rows` are the chargers that may lend, and `free_wh` is the total less the
-/// exposures of all chargers.
-fn fit_caps(rows: &[AllowanceBalance], free_wh: u64) -> BTreeMap<ChargerId, u32> {
+/// exposures of all chargers. While that is negative, no cap is raised, not even to an earlier one.
+fn fit_caps(rows: &[AllowanceBalance], free_wh: i64) -> BTreeMap<ChargerId, u32> {
     let assigned_wh: f64 = rows.iter().map(AllowanceBalance::get_usable_cap_wh).sum();
-    let usable_wh =
-        rows.iter().map(|row| f64::from(row.exposure_wh) - f64::from(row.lost_wh)).sum::<f64>() + free_wh as f64;
+    let exposed_wh: f64 = rows.iter().map(|row| f64::from(row.exposure_wh) - f64::from(row.lost_wh)).sum();
+    let usable_wh = (exposed_wh + free_wh as f64).max(0.0);
     let shares = compute_cap_shares(&Vec::from_iter(rows.iter().map(AllowanceBalance::get_repayable_wh)));
     let fair_caps_wh = shares.iter().map(|share| share * usable_wh * (1.0 - UNASSIGNED_SHARE));
     let (mut targets, mut reductions) = (Vec::new(), Vec::new());
@@ -76,7 +76,7 @@ fn fit_caps(rows: &[AllowanceBalance], free_wh: u64) -> BTreeMap<ChargerId, u32>
         if f64::from(row.outstanding_wh) >= HIGH_UTILIZATION * f64::from(row.cap_wh) {
             let target_wh = fair_cap_wh.max(if debt_wh >= HIGH_UTILIZATION * cap_wh { 2.0 * cap_wh } else { cap_wh });
             deficit_wh += target_wh - cap_wh;
-            targets.push((row, row.compute_cap_wh(target_wh).max(row.cap_wh)));
+            targets.extend((free_wh >= 0).then(|| (row, row.compute_cap_wh(target_wh).max(row.cap_wh))));
         } else if debt_wh < LOW_UTILIZATION * cap_wh && fair_cap_wh < REDUCTION_FACTOR * cap_wh {
             reductions.push((fair_cap_wh / cap_wh, row));
         }
@@ -88,7 +88,7 @@ fn fit_caps(rows: &[AllowanceBalance], free_wh: u64) -> BTreeMap<ChargerId, u32>
             targets.push((row, row.compute_cap_wh(REDUCTION_FACTOR * row.get_usable_cap_wh())));
         }
     }
-    let mut caps_wh = limit_raises(&targets, free_wh);
+    let mut caps_wh = limit_raises(&targets, free_wh.max(0) as u64);
     for (row, _) in targets {
         if caps_wh.get(&row.charger) == Some(&row.cap_wh) {
             caps_wh.remove(&row.charger);
@@ -129,8 +129,9 @@ impl<'a> AllowancePlanner<'a> {
     ) -> Result<AllowancePlan, OfficeError> {
         let ((rows, stopped_rows), amount_wh) = (self.partition_allowances()?, traffic.compute_sales_wh(day_count));
         let sum_lost_wh = |rows: &[AllowanceBalance]| rows.iter().map(|row| u64::from(row.lost_wh)).sum::<u64>();
-        let total_wh = amount_wh.saturating_add(sum_lost_wh(&rows) + sum_exposures_wh(&stopped_rows));
-        let exposure_wh = sum_exposures_wh(rows.iter().chain(&stopped_rows));
+        let forgiveness_wh = Allowances::new(self.office).sum_forgiveness_wh();
+        let total_wh = amount_wh.saturating_add(sum_lost_wh(&rows) + sum_exposures_wh(&stopped_rows) + forgiveness_wh);
+        let exposure_wh = sum_exposures_wh(rows.iter().chain(&stopped_rows)) + forgiveness_wh;
         let get_sales_wh =
             |row: &AllowanceBalance| traffic.daily_sales_wh.get(row.charger.to_index()).copied().unwrap_or(0.0);
         let shares = compute_cap_shares(&Vec::from_iter(rows.iter().map(get_sales_wh)));
@@ -140,7 +141,7 @@ impl<'a> AllowancePlanner<'a> {
         Ok(AllowancePlan {
             budget: AllowanceBudget { total_wh, driver_limit_wh },
             caps_wh: limit_raises(&targets, total_wh.saturating_sub(exposure_wh)),
-            max_loss_wh: total_wh.max(exposure_wh) - sum_lost_wh(&rows) - sum_lost_wh(&stopped_rows),
+            max_loss_wh: total_wh.max(exposure_wh) - sum_lost_wh(&rows) - sum_lost_wh(&stopped_rows) - forgiveness_wh,
         })
     }
 
@@ -173,7 +174,9 @@ impl<'a> AllowancePlanner<'a> {
         // A lost record may hold a higher cap than any that the exposures count.
         RecordStatus::new(self.office).require_all_records()?;
         let (mut rows, stopped_rows) = self.partition_allowances()?;
-        let free_wh = budget.total_wh.saturating_sub(sum_exposures_wh(rows.iter().chain(&stopped_rows)));
+        let used_wh =
+            sum_exposures_wh(rows.iter().chain(&stopped_rows)) + Allowances::new(self.office).sum_forgiveness_wh();
+        let free_wh = i64::try_from(budget.total_wh).unwrap_or(i64::MAX) - used_wh as i64;
         let histories = &self.office.registry.allowances;
         rows.retain(|row| {
             row.cap_wh > 0 || histories.get(&row.charger).is_none_or(|history| history.get_newest().0 < budget_record)
@@ -199,7 +202,7 @@ mod tests {
         };
         let mut rows = Vec::from_iter(ChargerId::range(0..10).map(build_row));
         for day in 0..60 {
-            let caps_wh = fit_caps(&rows, TOTAL_WH - sum_exposures_wh(&rows));
+            let caps_wh = fit_caps(&rows, (TOTAL_WH - sum_exposures_wh(&rows)) as i64);
             assert!(day < 50 || caps_wh.is_empty(), "the caps oscillate: {caps_wh:?}");
             for (row, demand_wh) in rows.iter_mut().zip(demands_wh) {
                 row.cap_wh = caps_wh.get(&row.charger).copied().unwrap_or(row.cap_wh);
@@ -217,6 +220,17 @@ mod tests {
         let demands_wh = [3_000_000, 400_000, 50_000, 50_000, 50_000, 0, 0, 0, 0, 500_000];
         let rows = fit_repeatedly(demands_wh, |_| false);
         assert!(rows.iter().zip(demands_wh).all(|(row, demand_wh)| row.cap_wh > demand_wh + 100_000), "{rows:?}");
+    }
+
+    #[test]
+    fn no_cap_returns_to_an_earlier_one_beyond_the_total() {
+        let build_row = |charger| {
+            let outstanding_wh = if charger == ChargerId(0) { 30_000 } else { 0 };
+            AllowanceBalance { charger, cap_wh: 34_000, exposure_wh: 500_000, outstanding_wh, ..Default::default() }
+        };
+        let rows = Vec::from_iter(ChargerId::range(0..4).map(build_row));
+        let caps_wh = fit_caps(&rows, 150_000 - sum_exposures_wh(&rows) as i64);
+        assert!(caps_wh.values().all(|&cap_wh| cap_wh <= 34_000), "{caps_wh:?}");
     }
 
     #[test]

@@ -6,6 +6,9 @@ use cowbridge_protocol::codec::{decode, encode};
 use crate::Office;
 use crate::books::FlowTable;
 
+/// Precedes the contents. No checkpoint of release 0.3.0, whose loans have another layout, starts with it.
+const VERSION_4_PREFIX: [u8; 4] = [0, 0, 0, 4];
+
 fn count_entries(states: &[LogState]) -> u64 {
     states.iter().map(|state| u64::from(state.get_length())).sum()
 }
@@ -26,7 +29,7 @@ impl<'a> Checkpoints<'a> {
         let account_count: usize = books.states.iter().map(|state| state.count_accounts() as usize).sum();
         (count_entries(&books.states) > books.checkpoint_entry_count + account_count as u64).then(|| {
             books.checkpoint_entry_count = count_entries(&books.states);
-            encode(&(&books.states, &books.flows.by_charger, &books.loans))
+            encode(&(VERSION_4_PREFIX, &books.states, &books.flows.by_charger, &books.loans))
         })
     }
 
@@ -36,8 +39,8 @@ impl<'a> Checkpoints<'a> {
         let is_held = |state: &LogState| {
             replica.has_log(state.get_log()) && state.get_length() <= replica.get_final_length(state.get_log())
         };
-        match decode::<(Vec<LogState>, _, _)>(bytes) {
-            Ok((states, flows, loans)) if states.iter().all(is_held) => {
+        match bytes.strip_prefix(&VERSION_4_PREFIX).map(decode::<(Vec<LogState>, _, _)>) {
+            Some(Ok((states, flows, loans))) if states.iter().all(is_held) => {
                 self.office.books.checkpoint_entry_count = count_entries(&states);
                 (self.office.books.states, self.office.books.flows, self.office.books.loans) =
                     (states, FlowTable::new(flows), loans);

@@ -1,32 +1,43 @@
 //! What each driver owes according to the final ledger, and how much of it is theirs to repay.
 //!
-//! A tampered charger need never cite the revocation of a stolen key, and each settlement would let it lend to the thief
-//! again. So of the advances under one revoked key that no earlier grant covers, the member repays one driver limit in
-//! all. The rest stays on the caps of those chargers.
+//! A clerk's block or replacement of a key is a *decision*. Of the advances under the keys since the previous decision
+//! that no grant covered at their revocation, the member bears one driver limit, and the rest is forgiven. That amount
+//! depends on no later record. It is the sum of the write-offs, which stay on the chargers' caps, and of the grants
+//! with [`FORGIVENESS_GRANT`], which repay a write-off or return what the member has repaid.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use cowbridge_ledger::{LogState, PostingKind};
-use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
+use cowbridge_node::RecordLookup;
+use cowbridge_protocol::{ChargerId, DriverId, GrantKind, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{CreditPositions, Member, Office};
+
+/// The kind of the grants that the cooperative pays for forgiven advances. Any other reference is a keyed hash.
+pub const FORGIVENESS_GRANT: GrantKind = GrantKind::TopUp { reference: *b"forgiven" };
 
 /// The advances of one account while it was bound to one key.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
 struct KeyPeriod {
     key_record: Option<RecordNumber>,
     advanced_wh: i64,
+    /// The length of the log after the last advance.
+    log_length: u32,
+    /// The running total of grants and transfers that repays the last advance, less what closes have returned since.
+    required_total_wh: i64,
+    /// [`Loan::taken_in_wh`] at the end of the period.
+    taken_in_wh: i64,
 }
 
 /// The advances of one driver at one charger.
-#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Loan {
-    current: KeyPeriod,
-    /// The last earlier period with advances, and the running total of grants that repays all of them.
-    ended: Option<(KeyPeriod, i64)>,
-    /// The deposits plus the debt.
-    required_total_wh: i64,
+    /// Every period with an advance, oldest first.
+    periods: Vec<KeyPeriod>,
+    /// The transfers into the account since its first advance.
+    taken_in_wh: i64,
     /// The time of the last advance, by the charger's clock.
     minute: u32,
 }
@@ -38,21 +49,45 @@ pub(crate) type Loans = HashMap<DriverId, BTreeMap<ChargerId, Loan>>;
 pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, kind: &PostingKind) {
     let loan = match kind {
         PostingKind::Advance { .. } => Some(loans.entry(driver).or_default().entry(state.get_log()).or_default()),
-        PostingKind::Repayment { .. } => loans.get_mut(&driver).and_then(|loans| loans.get_mut(&state.get_log())),
+        PostingKind::Close { .. } | PostingKind::TransferIn { .. } => {
+            loans.get_mut(&driver).and_then(|loans| loans.get_mut(&state.get_log()))
+        }
         _ => None,
     };
     let Some((loan, index)) = loan.and_then(|loan| Some((loan, state.find_account(driver)?))) else { return };
     let account = state.get_resident_account(index).expect("the books evict no account");
-    if loan.current.key_record != account.get_key_record() {
-        let previous =
-            std::mem::replace(&mut loan.current, KeyPeriod { key_record: account.get_key_record(), advanced_wh: 0 });
-        loan.ended = (previous.advanced_wh > 0).then_some((previous, loan.required_total_wh)).or(loan.ended);
+    let is_current = |period: &mut KeyPeriod| period.key_record == account.get_key_record();
+    match *kind {
+        PostingKind::Advance { amount_wh } => {
+            let earlier_wh = loan.periods.pop_if(is_current).map_or(0, |period| period.advanced_wh);
+            let net_debt_wh = i64::from(state.get_advances().get_debt_wh(driver)) - i64::from(account.escrow_wh);
+            loan.periods.push(KeyPeriod {
+                key_record: account.get_key_record(),
+                advanced_wh: earlier_wh + i64::from(amount_wh),
+                log_length: state.get_length(),
+                required_total_wh: i64::from(account.deposited_wh) + loan.taken_in_wh + net_debt_wh,
+                taken_in_wh: loan.taken_in_wh,
+            });
+            loan.minute = state.get_minute();
+        }
+        PostingKind::Close { payment_sequence, returned_wh, .. } => {
+            for period in &mut loan.periods {
+                if (payment_sequence + 1..state.get_length()).contains(&period.log_length) {
+                    period.required_total_wh -= i64::from(returned_wh);
+                }
+            }
+        }
+        PostingKind::TransferIn { amount_wh, .. } => {
+            loan.taken_in_wh += i64::from(amount_wh);
+            if let Some(period) = loan.periods.last_mut()
+                && is_current(period)
+                && period.log_length < state.get_length()
+            {
+                period.taken_in_wh = loan.taken_in_wh;
+            }
+        }
+        _ => {}
     }
-    if let &PostingKind::Advance { amount_wh } = kind {
-        loan.current.advanced_wh += i64::from(amount_wh);
-        loan.minute = state.get_minute();
-    }
-    loan.required_total_wh = i64::from(account.deposited_wh) + i64::from(state.get_advances().get_debt_wh(driver));
 }
 
 /// A final debt that no grant or transfer covers.
@@ -71,28 +106,33 @@ impl Debt {
     }
 }
 
-/// The advances at one charger under a revoked key that no grant covered at the revocation.
+/// The advances at one charger under one key that no grant covered at its revocation, and that a decision limits.
 struct RevokedAdvances {
-    revocation: RecordNumber,
-    paid_wh: i64,
-    unpaid_wh: i64,
+    charger: ChargerId,
+    decision: RecordNumber,
+    amount_wh: i64,
+    /// Of the allowance in force at `decision`.
+    driver_limit_wh: i64,
+    /// A close may still lower `amount_wh`.
+    has_open_session: bool,
 }
 
-impl Loan {
-    fn find_revoked_advances(&self, member: &Member, charger: ChargerId) -> Option<RevokedAdvances> {
-        let ((period, required_total_wh), later_advanced_wh) = match self.current.key_record < member.key_record {
-            true if self.current.advanced_wh > 0 => ((self.current, self.required_total_wh), 0),
-            _ => (self.ended?, self.current.advanced_wh),
-        };
-        let revocation = *member.key_records.iter().find(|&&record| Some(record) > period.key_record)?;
-        let later_grants = member.grants.iter().rev().take_while(|grant| grant.record > revocation);
-        let later_parts = later_grants.flat_map(|grant| &grant.parts_wh).filter(|part| part.0 == charger);
-        let later_wh: i64 = later_parts.map(|part| i64::from(part.1)).sum();
-        let earlier_total_wh = member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh)) - later_wh;
-        let amount_wh = (required_total_wh - earlier_total_wh).clamp(0, period.advanced_wh);
-        let paid_wh = (later_wh - later_advanced_wh).clamp(0, amount_wh);
-        Some(RevokedAdvances { revocation, paid_wh, unpaid_wh: amount_wh - paid_wh })
-    }
+#[derive(Default)]
+pub(crate) struct DebtAssessment {
+    /// By ascending charger.
+    pub debts: Vec<Debt>,
+    /// Forgiven, but repaid by the member and not yet granted again.
+    pub returnable_wh: u32,
+    /// The time of the last advance at a charger where a session under a revoked key is still open.
+    pub open_session_minute: Option<u32>,
+}
+
+/// Returns the driver's running total of grants at `charger` before `record`.
+fn sum_earlier_grants_wh(member: &Member, charger: ChargerId, record: RecordNumber) -> i64 {
+    let later_grants = member.grants.iter().rev().take_while(|grant| grant.record > record);
+    let later_parts = later_grants.flat_map(|grant| &grant.parts_wh).filter(|part| part.0 == charger);
+    let later_wh: i64 = later_parts.map(|part| i64::from(part.1)).sum();
+    member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh)) - later_wh
 }
 
 #[derive(Clone, Copy)]
@@ -105,34 +145,98 @@ impl<'a> Debts<'a> {
         Self { office }
     }
 
-    /// Returns the driver's debts by charger, as of the last [`Self::catch_up_books`].
+    /// Returns the driver's debts by charger, as of the last [`Office::catch_up_books`].
     pub fn list_debts(self, driver: DriverId) -> Vec<Debt> {
-        let Some((loans, member)) = self.office.books.loans.get(&driver).zip(self.office.registry.members.get(&driver))
-        else {
-            return Vec::new();
-        };
-        let loans = Vec::from_iter(loans.iter().map(|(&id, loan)| (id, loan, loan.find_revoked_advances(member, id))));
-        let mut paid_by_revocation_wh = HashMap::<RecordNumber, i64>::new();
-        for revoked in loans.iter().filter_map(|(.., revoked)| revoked.as_ref()) {
-            *paid_by_revocation_wh.entry(revoked.revocation).or_default() += revoked.paid_wh;
-        }
-        let assess_loan = |(charger, loan, revoked): (ChargerId, &Loan, Option<RevokedAdvances>)| {
-            let debt_wh =
-                Some(self.office.books.states[charger].get_advances().get_debt_wh(driver)).filter(|&wh| wh > 0)?;
-            let uncovered_wh = i64::from(debt_wh)
-                - CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh().max(0);
-            let mut collectible_wh = if self.office.node.is_in_good_standing(charger) { uncovered_wh } else { 0 };
-            if let Some(RevokedAdvances { revocation, unpaid_wh, .. }) = revoked.filter(|_| collectible_wh > 0) {
-                let limit_wh =
-                    self.office.registry.allowances.get(&charger).map_or(0, |history| history.get_driver_limit_wh());
-                let paid_wh = paid_by_revocation_wh.entry(revocation).or_default();
-                let payable_wh = (i64::from(limit_wh) - *paid_wh).clamp(0, unpaid_wh);
-                *paid_wh += payable_wh;
-                collectible_wh -= unpaid_wh - payable_wh;
-            }
-            let (uncovered_wh, collectible_wh) = (u32::try_from(uncovered_wh).ok()?, collectible_wh.max(0) as u32);
-            (uncovered_wh > 0).then_some(Debt { charger, uncovered_wh, collectible_wh, minute: loan.minute })
-        };
-        loans.into_iter().filter_map(assess_loan).collect()
+        self.assess_debts(driver).debts
     }
+
+    /// Returns whether the driver has ever borrowed under a key that a decision has revoked.
+    pub fn has_revoked_loan(self, driver: DriverId, member: &Member) -> bool {
+        let loans = self.office.books.loans.get(&driver).into_iter().flat_map(BTreeMap::values);
+        let oldest_key_record = loans.filter_map(|loan| Some(loan.periods.first()?.key_record)).min();
+        oldest_key_record.is_some_and(|key_record| member.find_decision(key_record).is_some())
+    }
+
+    /// Returns whether the final log of `charger` binds the account to a key that no decision has revoked. That log can
+    /// then lend nothing more under a revoked key.
+    pub fn has_valid_key_at(self, driver: DriverId, charger: ChargerId) -> bool {
+        let (state, member) = (&self.office.books.states[charger], &self.office.registry.members[&driver]);
+        let account = state.find_account(driver).and_then(|index| state.get_resident_account(index));
+        member.key.is_some() && account.is_some_and(|account| member.find_decision(account.get_key_record()).is_none())
+    }
+
+    fn list_revoked_advances(self, driver: DriverId, charger: ChargerId, loan: &Loan) -> Vec<RevokedAdvances> {
+        let (state, member) = (&self.office.books.states[charger], &self.office.registry.members[&driver]);
+        let mut previous_total_wh = 0;
+        let assess_period = |period: &KeyPeriod| {
+            let counted_wh = std::mem::replace(&mut previous_total_wh, period.required_total_wh);
+            let decision = member.find_decision(period.key_record)?;
+            let (revocation, _) = member.list_revocations(period.key_record).next()?;
+            let covered_wh = counted_wh.max(sum_earlier_grants_wh(member, charger, revocation) + period.taken_in_wh);
+            let amount_wh =
+                Some((period.required_total_wh - covered_wh).min(period.advanced_wh)).filter(|&wh| wh > 0)?;
+            let driver_limit_wh = self.office.registry.allowances.get(&charger)?.get_driver_limit_wh(decision).into();
+            let has_open_session = state.list_open_sessions().iter().any(|session| {
+                session.sequence < period.log_length && state.get_driver(session.account) == Some(driver)
+            });
+            Some(RevokedAdvances { charger, decision, amount_wh, driver_limit_wh, has_open_session })
+        };
+        loan.periods.iter().filter_map(assess_period).collect()
+    }
+
+    pub fn assess_debts(self, driver: DriverId) -> DebtAssessment {
+        let Office { books, registry, node, .. } = self.office;
+        let Some((loans, member)) = books.loans.get(&driver).zip(registry.members.get(&driver)) else {
+            return DebtAssessment::default();
+        };
+        let revoked =
+            Vec::from_iter(loans.iter().flat_map(|(&charger, loan)| self.list_revoked_advances(driver, charger, loan)));
+        let signed_wh = BTreeMap::from_iter(RecordLookup::new(node.get_replica()).list_write_offs(driver));
+        let mut rest_wh = sum_forgiven_wh(&revoked) - member.forgiveness_wh;
+        // A signed write-off stands, whatever has happened since.
+        let mut accounts = Vec::from_iter(loans.iter().filter_map(|(&charger, loan)| {
+            let debt_wh =
+                Some(i64::from(books.states[charger].get_advances().get_debt_wh(driver))).filter(|&wh| wh > 0)?;
+            let credit_wh = CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh();
+            let uncovered_wh = (debt_wh - credit_wh.max(0)).max(0);
+            // A stopped log takes no repayment, so the credit there is replaced in full.
+            let unpaid_wh = if node.is_in_good_standing(charger) { uncovered_wh } else { debt_wh };
+            let write_off_wh = unpaid_wh.min(signed_wh.get(&charger).copied().unwrap_or(0).into());
+            rest_wh -= write_off_wh;
+            Some((charger, loan.minute, uncovered_wh as u32, unpaid_wh, write_off_wh))
+        }));
+        accounts.sort_by_key(|&(charger, ..)| (node.is_in_good_standing(charger), Reverse(charger)));
+        let mut debts = Vec::new();
+        for (charger, minute, uncovered_wh, unpaid_wh, signed_wh) in accounts {
+            let revoked_wh: i64 = revoked.iter().filter(|it| it.charger == charger).map(|it| it.amount_wh).sum();
+            let added_wh = (unpaid_wh.min(revoked_wh) - signed_wh).min(rest_wh).max(0);
+            rest_wh -= added_wh;
+            let collectible_wh =
+                if node.is_in_good_standing(charger) { uncovered_wh - (signed_wh + added_wh) as u32 } else { 0 };
+            debts.extend((uncovered_wh > 0).then_some(Debt { charger, uncovered_wh, collectible_wh, minute }));
+        }
+        debts.sort_by_key(|debt| debt.charger);
+        // A tampered charger could otherwise hide an advance until each further top-up has repaid it, without bound.
+        let limit_return = |it: &RevokedAdvances| {
+            it.amount_wh.min(registry.allowances[&it.charger].get_highest_driver_limit_wh().into())
+        };
+        let max_return_wh = revoked.iter().map(limit_return).sum::<i64>() - member.forgiveness_wh;
+        let open_advances = revoked.iter().filter(|it| it.has_open_session);
+        DebtAssessment {
+            debts,
+            returnable_wh: rest_wh.min(max_return_wh).clamp(0, u32::MAX.into()) as u32,
+            open_session_minute: open_advances.map(|it| loans[&it.charger].minute).max(),
+        }
+    }
+}
+
+/// Sums what exceeds the driver limit of each decision. Where the creditors' limits differ, the lowest applies, so that
+/// an advance that becomes final later cannot lower the sum.
+fn sum_forgiven_wh(revoked: &[RevokedAdvances]) -> i64 {
+    let mut decisions = BTreeMap::new();
+    for advances in revoked {
+        let (amount_wh, limit_wh) = decisions.entry(advances.decision).or_insert((0, advances.driver_limit_wh));
+        (*amount_wh, *limit_wh) = (*amount_wh + advances.amount_wh, advances.driver_limit_wh.min(*limit_wh));
+    }
+    decisions.into_values().map(|(amount_wh, limit_wh)| (amount_wh - limit_wh).max(0)).sum()
 }

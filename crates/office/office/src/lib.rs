@@ -47,6 +47,7 @@ pub use chargers::{ChargerLifecycle, KeyIssues};
 pub use checkpoint::Checkpoints;
 pub use contact::OfficeContact;
 use debts::Debts;
+pub use debts::FORGIVENESS_GRANT;
 pub use duties::{Duty, DutyKind, DutyOutcome, Hold, LedgerDuty, list_duties};
 pub use error::OfficeError;
 pub use late_sales::{AcceptedSale, LateSale, LateSales};

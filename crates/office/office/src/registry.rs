@@ -9,6 +9,7 @@ use cowbridge_protocol::{
 };
 use cowbridge_sync::RecordSet;
 
+use crate::FORGIVENESS_GRANT;
 use crate::allowance::{AllowanceHistory, apply_allowance};
 use crate::settlement::IssuedRecall;
 
@@ -34,7 +35,11 @@ pub struct Member {
     pub key: Option<PublicKey>,
     pub key_record: Option<RecordNumber>,
     /// Every record that has enrolled or revoked a key.
-    pub(crate) key_records: BTreeSet<RecordNumber>,
+    pub(crate) key_records: BTreeMap<RecordNumber, Option<PublicKey>>,
+    /// The keys that the wallet itself has asked for, and whether a clerk has confirmed each change.
+    rotations: HashMap<PublicKey, bool>,
+    /// The sum of the grants of kind [`FORGIVENESS_GRANT`].
+    pub(crate) forgiveness_wh: i64,
     pub(crate) recalls: BTreeMap<ChargerId, IssuedRecall>,
     /// The opening balance plus all parts of grants, per charger.
     pub totals_wh: BTreeMap<ChargerId, u32>,
@@ -51,6 +56,26 @@ impl Member {
     /// Returns the opening balance plus the parts of `grants` at `charger`.
     fn sum_parts_wh(&self, charger: ChargerId) -> u32 {
         self.totals_wh.get(&charger).unwrap_or(&0) - self.missing_wh.get(&charger).unwrap_or(&0)
+    }
+
+    /// Returns the later key records that state another key than `key_record`, which is `None` for a founder's first key.
+    pub(crate) fn list_revocations(
+        &self,
+        key_record: Option<RecordNumber>,
+    ) -> impl Iterator<Item = (RecordNumber, Option<PublicKey>)> {
+        let key = key_record.and_then(|record| self.key_records.get(&record).copied());
+        let records = self.key_records.iter().map(|(&record, &key)| (record, key));
+        records.filter(move |&(record, later_key)| Some(record) > key_record && Some(later_key) != key)
+    }
+
+    /// Returns the first block or replacement by a clerk after `key_record`.
+    pub(crate) fn find_decision(&self, key_record: Option<RecordNumber>) -> Option<RecordNumber> {
+        let is_decision = |key: Option<PublicKey>| key.is_none_or(|key| !self.is_unconfirmed_rotation(&key));
+        self.list_revocations(key_record).find(|&(_, key)| is_decision(key)).map(|(record, _)| record)
+    }
+
+    pub(crate) fn is_unconfirmed_rotation(&self, key: &PublicKey) -> bool {
+        self.rotations.get(key) == Some(&false)
     }
 
     pub fn sum_missing_wh(&self) -> u64 {
@@ -158,11 +183,14 @@ impl Registry {
         match content {
             Some(PrivateRecord::DriverKey { driver, key }) => {
                 let member = self.members.entry(driver).or_default();
-                member.key_records.insert(number);
+                member.key_records.insert(number, key);
                 if member.key_record < Some(number) {
                     (member.key, member.key_record) = (key, Some(number));
                 }
                 self.keys.extend(key.map(|key| (key, driver)));
+            }
+            Some(PrivateRecord::RotateKey { driver, key, is_confirmed }) => {
+                *self.members.entry(driver).or_default().rotations.entry(key).or_default() |= is_confirmed;
             }
             Some(PrivateRecord::Grant(grant)) => match parts_wh {
                 Some(_) if grant.kind == GrantKind::Correction => self.note_totals(&grant),
@@ -230,7 +258,9 @@ impl Registry {
         let issued =
             IssuedGrant { record, kind, parts_wh: totals_wh.into_iter().zip(parts_wh).map(add_part).collect(), time };
         let member = self.members.entry(driver).or_default();
-        if let GrantKind::TopUp { reference } = issued.kind {
+        if issued.kind == FORGIVENESS_GRANT {
+            member.forgiveness_wh += issued.sum_amount_wh() as i64;
+        } else if let GrantKind::TopUp { reference } = issued.kind {
             self.references.entry(reference).or_insert(record);
         }
         if let Some(source) = issued.kind.get_source() {

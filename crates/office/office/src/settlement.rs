@@ -4,7 +4,7 @@
 //! meanwhile, the surplus therefore stays the driver's.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_node::RecordLookup;
 use cowbridge_protocol::{
@@ -13,8 +13,11 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::debts::Debt;
-use crate::{CreditPositions, Debts, Destinations, Office, OfficeError, RecordStatus, split_amount};
+use crate::debts::{Debt, DebtAssessment};
+use crate::{
+    AllowanceIssuer, CreditPositions, Debts, Destinations, FORGIVENESS_GRANT, Office, OfficeError, RecordStatus,
+    split_amount,
+};
 
 const DAY_MINUTES: u32 = 24 * 60;
 /// How long a debt waits for a top-up. A recall costs every charger more bytes, and takes credit from where the driver
@@ -22,10 +25,12 @@ const DAY_MINUTES: u32 = 24 * 60;
 const RECALL_DELAY_MINUTES: u32 = 10 * DAY_MINUTES;
 /// After this, the office recalls from other chargers too. The first recall stays valid.
 const RECALL_TIMEOUT_MINUTES: u32 = 14 * DAY_MINUTES;
+/// How long forgiveness waits for the close of a session under a revoked key, which a tampered charger may never write.
+const CLOSE_TIMEOUT_MINUTES: u32 = 10 * DAY_MINUTES;
 /// Debts that become final within this time share a record.
 const SETTLEMENT_INTERVAL_S: u64 = 86_400;
 
-/// The newest recall of one driver's escrow at one charger.
+/// The newest recall of one driver's escrow at one charger. A `limit_wh` of 0 withdraws the previous one.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct IssuedRecall {
     pub record: RecordNumber,
@@ -103,9 +108,12 @@ impl<'a> Settlements<'a> {
         let reserve_part_wh = target_wh.saturating_sub(self.get_reserve_wh(driver)).min(rest_wh) / STEP_WH * STEP_WH;
         parts_wh.push((RESERVE, reserve_part_wh));
         rest_wh -= reserve_part_wh;
-        // Credit at a charger repays any debt there, also one that is not the member's to repay.
+        // Credit at a charger repays any debt there, also one that is not the member's to repay. After a restore, the
+        // ledger may lack a debt that a record has written off.
+        let write_offs = RecordLookup::new(self.office.node.get_replica()).list_write_offs(driver);
         let compute_weight =
             |&(charger, part_wh): &(ChargerId, u32)| match debts.iter().find(|it| it.charger == charger) {
+                None if write_offs.iter().any(|&(creditor, _)| creditor == charger) => (charger, 0),
                 Some(debt) if debt.collectible_wh < debt.uncovered_wh => (charger, 0),
                 debt => (charger, part_wh.saturating_sub(debt.map_or(0, |debt| debt.collectible_wh))),
             };
@@ -133,15 +141,58 @@ impl<'a> Settlements<'a> {
         let debts = self.office.books.states.iter().flat_map(|state| state.get_advances().list_debts());
         let mut drivers = BTreeSet::from_iter(debts.map(|(driver, _)| driver));
         drivers.retain(|driver| self.office.registry.members.contains_key(driver));
+        // A driver who owes nothing may still have a pending recall, or have repaid forgiven advances.
+        drivers.extend(self.office.registry.members.iter().filter_map(|(&driver, member)| {
+            (!member.recalls.is_empty() || Debts::new(self.office).has_revoked_loan(driver, member)).then_some(driver)
+        }));
         drivers.extend(CreditPositions::new(self.office).list_drivers_at(RESERVE));
         self.office.sign_batch(|office| {
             drivers.into_iter().try_for_each(|driver| {
+                Settlements::new(office).forgive_debts(driver, time)?;
                 Settlements::new(office).spend_reserve(driver, time, &mut report)?;
-                Settlements::new(office).write_off_debts(driver, time)?;
+                Settlements::new(office).withdraw_recalls(driver, time)?;
                 Settlements::new(office).recall_escrow(driver, time, &mut report)
             })
         })?;
         Ok(report)
+    }
+
+    fn count_minutes(&self, time: i64) -> u32 {
+        self.office.node.get_replica().get_directory().get_roster().count_minutes(time)
+    }
+
+    /// Tells chargers and the wallet which debts the office will not collect, and returns to the reserve what the driver
+    /// has repaid of forgiven advances. The driver can use no charger that is owed a write-off, so the office repays it
+    /// once that charger can no longer lend under a revoked key.
+    fn forgive_debts(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
+        let DebtAssessment { debts, returnable_wh, open_session_minute } = Debts::new(self.office).assess_debts(driver);
+        let is_settled =
+            open_session_minute.is_none_or(|minute| self.count_minutes(time).abs_diff(minute) >= CLOSE_TIMEOUT_MINUTES);
+        let mut amounts_wh = Vec::from_iter(debts.iter().map(|debt| (debt.charger, debt.compute_write_off_wh())));
+        amounts_wh.retain(|&(charger, amount_wh)| amount_wh > 0 && self.office.node.is_in_good_standing(charger));
+        let is_repayable = |&mut (charger, _): &mut (ChargerId, u32)| {
+            is_settled
+                && Destinations::new(self.office).can_hold_credit(charger)
+                && Debts::new(self.office).has_valid_key_at(driver, charger)
+        };
+        let repayments = Vec::from_iter(amounts_wh.extract_if(.., is_repayable).take(MAX_GRANT_PART_COUNT - 1));
+        // This record comes first: a write-off that outlived its repayment would cover the driver's next advance.
+        if amounts_wh != RecordLookup::new(self.office.node.get_replica()).list_write_offs(driver) {
+            self.office.sign_private(&PrivateRecord::WriteOff { driver, amounts_wh }, time)?;
+        }
+        let parts_wh = merge_parts(repayments.iter().copied().chain(is_settled.then_some((RESERVE, returnable_wh))));
+        if !parts_wh.is_empty() {
+            self.office.sign_grant(driver, FORGIVENESS_GRANT, &parts_wh, time)?;
+        }
+        // The loss no longer occupies the cap, which therefore falls by as much.
+        for (charger, repaid_wh) in repayments {
+            let terms = self.office.registry.allowances.get(&charger).map(|history| history.get_newest().1);
+            if let Some(terms) = terms.filter(|terms| terms.cap_wh > STEP_WH) {
+                let caps_wh = BTreeMap::from([(charger, terms.cap_wh.saturating_sub(repaid_wh).max(STEP_WH))]);
+                AllowanceIssuer::new(self.office).sign_allowances(&caps_wh, terms.driver_limit_wh, time)?;
+            }
+        }
+        Ok(())
     }
 
     fn spend_reserve(&mut self, driver: DriverId, time: i64, report: &mut SettlementReport) -> Result<(), OfficeError> {
@@ -168,16 +219,26 @@ impl<'a> Settlements<'a> {
         }
     }
 
-    /// Tells chargers and the wallet which debts the office will not collect, whenever that changes.
-    fn write_off_debts(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
-        let debts = Debts::new(self.office)
-            .list_debts(driver)
-            .into_iter()
-            .filter(|debt| self.office.node.is_in_good_standing(debt.charger));
-        let amounts_wh = debts.map(|debt| (debt.charger, debt.compute_write_off_wh()));
-        let amounts_wh = Vec::from_iter(amounts_wh.filter(|&(_, amount_wh)| amount_wh > 0));
-        if amounts_wh != RecordLookup::new(self.office.node.get_replica()).list_write_offs(driver) {
-            self.office.sign_private(&PrivateRecord::WriteOff { driver, amounts_wh }, time)?;
+    /// Returns the driver's recall at `charger` that the final ledger does not show as executed, unless it is void.
+    fn find_pending_recall(&self, driver: DriverId, charger: ChargerId) -> Option<IssuedRecall> {
+        let member = &self.office.registry.members[&driver];
+        let recall = *member.recalls.get(&charger)?;
+        let executed_record =
+            self.office.books.states.get(charger.to_index())?.get_recalled(driver).map(|it| it.record);
+        // Chargers ignore a recall that a top-up has followed.
+        let last_top_up = member.grants.iter().rfind(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
+        let void_record = executed_record.max(last_top_up.map(|grant| grant.record));
+        (recall.limit_wh > 0 && Some(recall.record) > void_record).then_some(recall)
+    }
+
+    /// A recall that finds no escrow stays valid, so once no debt needs it, it would take credit that arrives later.
+    fn withdraw_recalls(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
+        let sources = self.office.registry.members[&driver].recalls.keys().copied();
+        let pending = sources.filter(|&charger| self.find_pending_recall(driver, charger).is_some());
+        let limits_wh = Vec::from_iter(pending.take(MAX_GRANT_PART_COUNT).map(|charger| (charger, 0)));
+        if !limits_wh.is_empty() && Debts::new(self.office).list_debts(driver).iter().all(|it| it.collectible_wh == 0) {
+            let minute = self.count_minutes(time);
+            self.office.sign_private(&PrivateRecord::Recall(Recall { driver, minute, limits_wh }), time)?;
         }
         Ok(())
     }
@@ -185,7 +246,7 @@ impl<'a> Settlements<'a> {
     /// A recall is for debt alone, and adds to the reserve only once its source's entry is final.
     fn recall_escrow(&mut self, driver: DriverId, time: i64, report: &mut SettlementReport) -> Result<(), OfficeError> {
         let (member, debts) = (&self.office.registry.members[&driver], Debts::new(self.office).list_debts(driver));
-        let minute = self.office.node.get_replica().get_directory().get_roster().count_minutes(time);
+        let minute = self.count_minutes(time);
         // A blocked account cannot top up.
         let is_due = |debt: &&Debt| member.key.is_none() || minute.abs_diff(debt.minute) >= RECALL_DELAY_MINUTES;
         let due_wh: i64 = debts.iter().filter(is_due).map(|debt| i64::from(debt.collectible_wh)).sum();
@@ -193,15 +254,12 @@ impl<'a> Settlements<'a> {
         if missing_wh <= 0 {
             return Ok(());
         }
-        let last_top_up = member.grants.iter().rfind(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
         let mut sources = CreditPositions::new(self.office).list_holdings(driver);
         sources.retain_mut(|(charger, credit_wh)| {
             let state = &self.office.books.states[*charger];
             *credit_wh -= i64::from(state.get_advances().get_debt_wh(driver));
             let is_usable = *credit_wh > 0 && self.office.node.is_in_good_standing(*charger);
-            // Chargers ignore a recall that a top-up has followed.
-            let void_record = state.get_recalled(driver).map(|it| it.record).max(last_top_up.map(|grant| grant.record));
-            let pending = member.recalls.get(charger).filter(|recall| is_usable && Some(recall.record) > void_record);
+            let pending = self.find_pending_recall(driver, *charger).filter(|_| is_usable);
             if let Some(recall) = pending.filter(|recall| minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES) {
                 missing_wh -= (*credit_wh).min(recall.limit_wh.into());
             }

@@ -75,8 +75,11 @@ fn format_report(report: &AllowanceReport) -> String {
     let [outstanding, lost, bound] = [report.outstanding_wh, report.lost_wh, report.signed_bound_wh].map(format_kwh);
     let budget =
         report.budget_wh.map(|total_wh| format!("\nThe office fits the caps within {}.", format_kwh(total_wh)));
+    let forgiveness = (report.forgiveness_wh > 0)
+        .then(|| format!(" That includes {} granted for forgiven advances.", format_kwh(report.forgiveness_wh)));
     format!(
-        "{table}Outstanding: {outstanding}, of that lost: {lost}. The caps that chargers can still cite bound the loss at {bound}.{}",
+        "{table}Outstanding: {outstanding}, of that lost: {lost}. The caps that chargers can still cite bound the loss at {bound}.{}{}",
+        forgiveness.unwrap_or_default(),
         budget.unwrap_or_default()
     )
 }

@@ -7,6 +7,7 @@ mod compensations;
 mod cooperative;
 mod delivery;
 mod enrolment;
+mod forgiveness;
 mod host_changes;
 mod imports;
 mod late_sales;

@@ -34,10 +34,18 @@ impl<'a> ForgivenDebts<'a> {
         )
     }
 
-    /// Makes the money follow the advances that the balances show as forgiven.
+    /// Returns the part of the driver's forgiven advances that grants have made good up to `last_period`.
+    pub fn sum_forgiveness_grants_wh(self, driver: Option<DriverId>, last_period: u32) -> Result<i64> {
+        let sql =
+            "SELECT coalesce(sum(amount_wh), 0) FROM grants WHERE driver = ? AND kind = 'forgiveness' AND period <= ?";
+        self.treasury.query_row(sql, (driver, last_period))
+    }
+
+    /// Makes the money follow the advances that the balances show as forgiven, and those that grants have made good.
     pub fn book_forgiven_debts(self, time: i64) -> Result<()> {
         let sql = "SELECT driver, sum(energy_wh) AS change_wh
                    FROM (SELECT driver, forgiven_wh AS energy_wh FROM balances WHERE forgiven_wh != 0
+                         UNION ALL SELECT driver, amount_wh FROM grants WHERE kind = 'forgiveness'
                          UNION ALL SELECT driver, -energy_wh FROM forgiven_debts)
                    GROUP BY driver HAVING change_wh != 0";
         for (driver, change_wh) in self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {

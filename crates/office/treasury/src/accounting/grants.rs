@@ -2,7 +2,7 @@
 //! its reference, whichever of the two reaches the database first.
 
 use cowbridge_balance::Lot;
-use cowbridge_office::{IssuedGrant, Office};
+use cowbridge_office::{FORGIVENESS_GRANT, IssuedGrant, Office};
 use cowbridge_protocol::{DriverId, GrantKind, RecordNumber};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,7 @@ impl<'a> Grants<'a> {
     pub fn book_grant(self, office: &Office, driver: DriverId, issued: &IssuedGrant, time: i64) -> Result<()> {
         let (record, amount_wh) = (issued.record, issued.sum_amount_wh() as i64);
         let (kind, stranded_at, reference_hash) = match issued.kind {
+            FORGIVENESS_GRANT => ("forgiveness", None, None),
             GrantKind::TopUp { reference } => ("top-up", None, Some(i64::from_le_bytes(reference))),
             GrantKind::Replacement { stranded_at } => ("replacement", Some(stranded_at), None),
             GrantKind::Settlement => ("settlement", None, None),
@@ -77,6 +78,10 @@ impl<'a> Grants<'a> {
         };
         let sql = "INSERT OR IGNORE INTO grants VALUES (?, ?, ?, ?, ?, (SELECT period FROM open_period), ?, NULL)";
         if self.treasury.execute(sql, (record, driver, amount_wh, stranded_at, kind, reference_hash))? == 0 {
+            return Ok(());
+        }
+        if issued.kind == FORGIVENESS_GRANT {
+            // The next refresh books it together with the write-off that it replaces.
             return Ok(());
         }
         let Some(hash) = reference_hash else {

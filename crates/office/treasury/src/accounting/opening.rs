@@ -29,7 +29,8 @@ impl<'a> OpeningBalances<'a> {
             .execute("UPDATE payments SET value_minor = (amount_wh * ? + 500) / 1000 WHERE kind != 'bank'", price)?;
         self.treasury.execute("UPDATE payments SET amount_minor = value_minor WHERE kind = 'desk'", [])?;
         let openings_sql = "SELECT driver, granted_wh - (SELECT coalesce(sum(amount_wh), 0) FROM grants
-                            WHERE grants.driver = balances.driver AND kind = 'top-up') FROM balances";
+                            WHERE grants.driver = balances.driver AND kind IN ('top-up', 'forgiveness'))
+                            FROM balances";
         for (driver, energy_wh) in self.treasury.query_rows(openings_sql, [])? {
             self.book_opening_balance(driver, energy_wh, time)?;
         }

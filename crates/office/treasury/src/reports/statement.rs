@@ -99,7 +99,7 @@ pub struct Statement {
     pub balance: Totals,
     /// Advanced, and neither repaid nor forgiven.
     pub owed_wh: i64,
-    /// All sessions so far add up to this, `owed_wh` and the balance's `spent_wh`.
+    /// All sessions so far, plus the grants of kind `forgiveness`, add up to this, `owed_wh` and the balance's `spent_wh`.
     pub forgiven_wh: i64,
     pub opening: CreditBalance,
     pub closing: CreditBalance,
@@ -189,7 +189,7 @@ impl<'a> Statements<'a> {
                 status: Periods::new(self.treasury).get_period_status(last)?,
                 currency: Prices::new(self.treasury).find_currency()?,
                 balance: self.treasury.query_row(&summary_sql, keys)?,
-                owed_wh: advanced_wh - forgiven_wh,
+                owed_wh: advanced_wh - forgiven_wh + ForgivenDebts::new(self.treasury).sum_forgiveness_grants_wh(member.driver, last)?,
                 forgiven_wh,
                 forgiven_debts,
                 opening: self.treasury.find_row(&select_summary("*", "statements"), previous_keys)?.unwrap_or_default(),

@@ -245,6 +245,25 @@ fn recall_counts_only_once_final_and_takes_effect_once() {
 }
 
 #[test]
+fn recall_for_a_repaid_debt_takes_no_credit_that_arrives_later() {
+    let mut cooperative = create_cooperative(0);
+    top_up_at(&mut cooperative, NEWCOMER, ChargerId(2), 50_000);
+    borrow_energy(&mut cooperative, ChargerId(1), 20_000);
+    synchronize_office(&mut cooperative);
+    cooperative.time += 10 * DAY_S;
+    let report = Settlements::new(&mut cooperative.office).settle_advances(cooperative.time).unwrap();
+    assert_eq!(report.recalled_wh, 20_000);
+    // The recall finds no escrow at charger 0, so the office repays the debt from charger 2.
+    cooperative.plug_in(NEWCOMER, ChargerId(0), 100_000, usize::MAX).outcome.sale.unwrap().unwrap();
+    settle_debts(&mut cooperative);
+    assert_eq!(read_balance(&mut cooperative, NEWCOMER), [120_000, 0, 30_000]);
+    let sequence = cooperative.machines[0].charger.list_open_sessions().next().unwrap().sequence;
+    cooperative.machines[0].charger.close_session(sequence, 80_000, cooperative.time).unwrap();
+    cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+    assert_eq!(cooperative.machines[0].get_node().get_own_state().unwrap().get_recalled(NEWCOMER), None);
+}
+
+#[test]
 fn surplus_stays_the_drivers_when_a_close_repays_a_settled_debt() {
     for is_closed_before_settlement in [false, true] {
         let mut cooperative = create_cooperative(0);

@@ -1,0 +1,200 @@
+//! What a thief's advances cost the member. Member 0 starts with 100 kWh at charger 0, at 0.40 a kWh.
+
+use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
+use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
+use cowbridge_office_service::money::RefundAccount;
+use cowbridge_protocol::ChargerId;
+use cowbridge_treasury::Account::*;
+use cowbridge_treasury::DAY_S;
+
+use crate::cooperative::Cooperative;
+
+const DRIVER_LIMIT_WH: u32 = 30_000;
+const CAP_WH: u32 = 500_000;
+
+fn sign_allowances(cooperative: &Cooperative, driver_limit_wh: u32) {
+    let driver_limit_wh = Some(driver_limit_wh);
+    cooperative.call(SignAllowances { cap_wh: CAP_WH, driver_limit_wh, reserve_percent: None, chargers: Vec::new() });
+}
+
+/// Returns the cooperative after an advance of each of `amounts_wh`, from charger 1 on. None is final yet.
+fn create_cooperative(amounts_wh: &[u32]) -> Cooperative {
+    let mut cooperative = Cooperative::new(3);
+    sign_allowances(&cooperative, DRIVER_LIMIT_WH);
+    cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+    cooperative.spread_updates();
+    (1..).zip(amounts_wh).for_each(|(charger, &amount_wh)| cooperative.charge_car(0, charger, amount_wh));
+    cooperative
+}
+
+/// Gives member 0 the unenrolled phone `spare`, or with 0 confirms their current one.
+fn replace_phone(cooperative: &mut Cooperative, spare: usize) {
+    cooperative.phones.swap(0, spare);
+    let request = cooperative.build_request(0, &[(ChargerId(0), 1)]);
+    let answer = cooperative.call(ReplacePhone { member: "M0".into(), request });
+    cooperative.phones[0].apply_update(&answer.update).unwrap();
+}
+
+/// Like [`replace_phone`], without a clerk.
+fn rotate_key(cooperative: &mut Cooperative, spare: usize) {
+    let [old_key, new_key] = [0, spare].map(|index| cooperative.phones[index].get_public_key());
+    cooperative.call(RotateKey { old_key, new_key });
+    cooperative.phones.swap(0, spare);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+}
+
+fn run_days(cooperative: &mut Cooperative, day_count: u32) {
+    for _ in 0..day_count {
+        cooperative.advance_time(DAY_S);
+        cooperative.spread_updates();
+    }
+}
+
+/// Asserts that the wallet and the books agree, and returns the balance and what has been forgiven.
+#[track_caller]
+fn read_balance_wh(cooperative: &mut Cooperative) -> [i64; 2] {
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let statement = cooperative.get_statement(0, None);
+    let wallet_wh = cooperative.phones[0].get_balance(cooperative.advance_time(0)).get_total_wh();
+    assert_eq!((wallet_wh, wallet_wh * 40 / 1_000), (statement.closing.credit_wh, statement.closing.credit_minor));
+    assert_eq!(cooperative.get_balances_minor([Losses]), [statement.forgiven_wh * 40 / 1_000]);
+    [wallet_wh, statement.forgiven_wh]
+}
+
+#[test]
+fn top_up_before_the_advances_are_final_pays_one_driver_limit() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 3]);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[1, 2, 3].map(|charger| (ChargerId(charger), 50_000)), "B").unwrap();
+    for _ in 0..2 {
+        run_days(&mut cooperative, 2);
+        assert_eq!(read_balance_wh(&mut cooperative), [220_000, 60_000]);
+        assert_eq!(cooperative.get_statement(0, None).owed_wh, 0);
+        cooperative.restart_office();
+    }
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+    assert_eq!(cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false }).amount_minor, 220 * 40);
+}
+
+#[test]
+fn later_close_lowers_what_is_returned() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH]);
+    let sequence = cooperative.start_session(0, 2, DRIVER_LIMIT_WH);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[1, 2].map(|charger| (ChargerId(charger), 50_000)), "B").unwrap();
+    run_days(&mut cooperative, 2);
+    cooperative.close_session(2, sequence, 10_000);
+    run_days(&mut cooperative, 2);
+    assert_eq!(read_balance_wh(&mut cooperative), [170_000, 10_000]);
+}
+
+#[test]
+fn forgiven_advance_survives_another_phone_and_a_higher_limit() {
+    for raises_limit in [false, true] {
+        let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH, 20_000]);
+        replace_phone(&mut cooperative, 1);
+        run_days(&mut cooperative, 1);
+        cooperative.try_top_up(0, &[(ChargerId(0), 50_000)], "B").unwrap();
+        cooperative.spread_updates_among([0, 1, 3, 4, 5].into_iter());
+        if raises_limit {
+            sign_allowances(&cooperative, 150_000);
+        }
+        run_days(&mut cooperative, 1);
+        cooperative.charge_car(0, 2, 5_000);
+        run_days(&mut cooperative, 1);
+        cooperative.try_top_up(0, &[(ChargerId(0), 50_000)], "C").unwrap();
+        if !raises_limit {
+            replace_phone(&mut cooperative, 2);
+        }
+        run_days(&mut cooperative, 3);
+        assert_eq!(read_balance_wh(&mut cooperative), [165_000, 20_000], "raises_limit={raises_limit}");
+    }
+}
+
+#[test]
+fn own_advance_is_not_forgiven_with_the_thiefs() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH, 20_000]);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[(ChargerId(1), 30_000)], "B").unwrap();
+    run_days(&mut cooperative, 1);
+    cooperative.spread_updates_among([2].into_iter());
+    cooperative.charge_car(0, 2, 5_000);
+    run_days(&mut cooperative, 3);
+    assert_eq!(read_balance_wh(&mut cooperative), [95_000, 20_000]);
+    assert_eq!(cooperative.get_statement(0, None).owed_wh, 5_000);
+}
+
+#[test]
+fn member_charges_again_where_an_advance_is_forgiven() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
+    replace_phone(&mut cooperative, 1);
+    run_days(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[(ChargerId(0), 50_000)], "B").unwrap();
+    run_days(&mut cooperative, 2);
+    assert_eq!(read_balance_wh(&mut cooperative), [120_000, 30_000]);
+    assert_eq!(cooperative.plug_in(0, 2, 5_000).map(|terms| terms.advanced_wh), Some(5_000));
+    cooperative.try_top_up(0, &[(ChargerId(2), 60_000)], "C").unwrap();
+    assert_eq!(cooperative.plug_in(0, 2, 40_000).map(|terms| (terms.paid_wh, terms.advanced_wh)), Some((40_000, 0)));
+    run_days(&mut cooperative, 2);
+    assert_eq!(read_balance_wh(&mut cooperative), [180_000 - 45_000, 30_000]);
+    // The loss still counts against what the treasurer has signed.
+    let report = cooperative.call(ListAllowances);
+    assert_eq!(report.chargers[2].1.cap_wh, CAP_WH - 30_000);
+    assert_eq!(report.signed_bound_wh, u64::from(CAP_WH) * report.chargers.len() as u64);
+}
+
+#[test]
+fn charger_offers_no_advance_beyond_the_limit_that_a_write_off_occupies() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH, 20_000]);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[(ChargerId(1), 30_000)], "B").unwrap();
+    run_days(&mut cooperative, 1);
+    cooperative.spread_updates_among([2].into_iter());
+    assert_eq!(cooperative.plug_in(0, 2, 25_000).map(|terms| terms.advanced_wh), Some(10_000));
+}
+
+#[test]
+fn own_key_change_forgives_nothing_until_a_clerk_confirms_it() {
+    for spare in [0, 2] {
+        let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 3]);
+        rotate_key(&mut cooperative, 1);
+        run_days(&mut cooperative, 2);
+        assert_eq!(read_balance_wh(&mut cooperative), [10_000, 0]);
+        cooperative.try_top_up(0, &[(ChargerId(0), 100_000)], "B").unwrap();
+        run_days(&mut cooperative, 2);
+        assert_eq!(read_balance_wh(&mut cooperative), [110_000, 0]);
+        // The second command repeats the first.
+        for index in [spare, 0] {
+            replace_phone(&mut cooperative, index);
+            run_days(&mut cooperative, 2);
+            assert_eq!(read_balance_wh(&mut cooperative), [170_000, 60_000], "spare={spare}");
+        }
+    }
+}
+
+#[test]
+fn thiefs_key_changes_share_one_driver_limit() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH]);
+    rotate_key(&mut cooperative, 1);
+    cooperative.charge_car(0, 2, DRIVER_LIMIT_WH);
+    replace_phone(&mut cooperative, 2);
+    run_days(&mut cooperative, 3);
+    assert_eq!(read_balance_wh(&mut cooperative), [70_000, 30_000]);
+}
+
+#[test]
+fn top_up_at_a_restored_office_repays_no_forgiven_advance() {
+    let mut cooperative = Cooperative::new(3);
+    cooperative.start_mirror();
+    sign_allowances(&cooperative, DRIVER_LIMIT_WH);
+    cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+    cooperative.spread_updates();
+    (1..3).for_each(|charger| cooperative.charge_car(0, charger, DRIVER_LIMIT_WH));
+    replace_phone(&mut cooperative, 1);
+    run_days(&mut cooperative, 1);
+    cooperative.restore_office("office", &["mirror"]);
+    cooperative.try_top_up(0, &[(ChargerId(2), 50_000)], "B").unwrap();
+    run_days(&mut cooperative, 4);
+    assert_eq!(read_balance_wh(&mut cooperative), [120_000, 30_000]);
+}
