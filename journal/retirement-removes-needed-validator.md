@@ -14,6 +14,10 @@ overdue justifies no removal.
 
 **Test.** The three `retirement_waits_*` tests in `crates/testing/harness/tests/harness/needed_validators.rs`.
 
+`random_lifecycles.rs` overlaps losses, retirements, closed roads, idle weeks, restarts and restores. Its seed 15 broke the first fix: a
+restored ledger showed the logs under a founding set that was long blocked, and a blocked log needed no later plan. The office now draws
+that conclusion only with a quorum's statements and all entries that they claim.
+
 **Cost.** A retirement can wait until a cut-off charger returns or is retired itself. In a cooperative from 0.2.0, an uninstalled roster
 charger holds the founding set until it is installed or retired.
 

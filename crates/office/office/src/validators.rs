@@ -9,8 +9,7 @@ use cowbridge_slices::REGIONAL_BYZANTINE_TOLERANCE;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CreditPositions, Destinations, Fleet, LogStarter, NeededSets, Office, OfficeError, Partitions, PendingLogs,
-    RecordStatus, Voters,
+    Destinations, Fleet, LogStarter, NeededSets, Office, OfficeError, Partitions, PendingLogs, RecordStatus, Voters,
 };
 
 /// The validators of one valley's logs. All chargers are given by name.
@@ -152,16 +151,6 @@ impl<'a> ValidatorSets<'a> {
         counts.fold(founding_count, usize::max).min(REGIONAL_BYZANTINE_TOLERANCE)
     }
 
-    /// Returns whether an open account has credit at the stopped `log` that is neither replaced nor in doubt.
-    fn has_waiting_credit(self, log: ChargerId) -> bool {
-        let positions = CreditPositions::new(self.office);
-        positions.list_drivers_at(log).into_iter().any(|driver| {
-            let doubt_wh = self.office.books.doubts_wh.get(&(driver, log)).copied().unwrap_or(0);
-            !self.office.registry.members[&driver].is_closed
-                && positions.get_position(driver, log).sum_credit_wh() > doubt_wh
-        })
-    }
-
     fn describe_validators(self, status: PlanStatus) -> ValleyValidators {
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
@@ -175,9 +164,6 @@ impl<'a> ValidatorSets<'a> {
             set.count_blocking_nodes(&|_| false).min(status.stop_set.count_blocking_nodes(&|_| false)) - 1;
         let needed_sets = NeededSets::new(self.office, &status);
         let remaining_slack = needed_sets.find_remaining_slack();
-        let unreplaceable = Vec::from_iter(
-            needed_sets.list_unbounded_logs().iter().copied().filter(|&log| self.has_waiting_credit(log)),
-        );
         let byzantine_tolerance = compute_byzantine_tolerance(set);
         let list_names = |ids: &[ChargerId]| ids.iter().map(|&id| directory.format_charger(id)).collect();
         ValleyValidators {
@@ -203,7 +189,7 @@ impl<'a> ValidatorSets<'a> {
             outdated: list_names(&Vec::from_iter(
                 usable.iter().copied().filter(|&id| Voters::new(self.office).is_outdated(id)),
             )),
-            unreplaceable: list_names(&unreplaceable),
+            unreplaceable: list_names(needed_sets.list_unreplaceable_logs()),
             needs_new_plan: self.is_weakened(&status, &|id| silent.contains(&id)),
             has_earlier_open_plan: status.has_earlier_open_plan,
             unswitched: list_names(&status.unswitched_logs),

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_fba::{PlanId, QuorumSet};
+use cowbridge_fba::{PlanId, QuorumSet, Succession};
 use cowbridge_node::PlanStatus;
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Scope};
 
-use crate::{Destinations, Fleet, Office, Partitions, PendingLogs};
+use crate::{CreditPositions, Destinations, Fleet, Office, Partitions, PendingLogs};
 
 /// Tells which chargers can vote, as far as records, evidence and reports show.
 #[derive(Clone, Copy)]
@@ -43,6 +43,18 @@ impl<'a> Voters<'a> {
     }
 }
 
+/// Lists the sets that [`Succession::find_sealed_value`] asks about a log that is sealed under `plan`.
+fn list_seal_sets(succession: &Succession, plan: PlanId) -> Vec<QuorumSet> {
+    let later_plans = succession.list_plans().iter().filter(|later| later.plan > plan);
+    let sets = later_plans.flat_map(|later| {
+        [
+            later.is_ratifier.then(|| later.federation.get_own_set().clone()),
+            later.is_open.then(|| later.federation.build_stop_set()),
+        ]
+    });
+    sets.flatten().collect()
+}
+
 /// The sets that the logs of one valley need.
 pub(crate) struct NeededSets<'a> {
     office: &'a Office,
@@ -52,31 +64,42 @@ pub(crate) struct NeededSets<'a> {
     /// The quorum sets that only the return of a retired, silent validator can satisfy.
     blocked_sets: BTreeSet<QuorumSet>,
     cut_off_validators: BTreeSet<ChargerId>,
-    /// The stopped logs whose validators are too few to bound them, as long as the silent ones stay away.
-    unbounded_logs: Vec<ChargerId>,
+    /// The stopped logs whose credit waits for more validators than are voting.
+    unreplaceable_logs: Vec<ChargerId>,
 }
 
 impl<'a> NeededSets<'a> {
     /// A log needs its plan until its switch is final, or until it is stopped and sealed. That holds for silent, retiring
     /// and unissued chargers too. It may switch to any later plan, and those that close its own must ratify it.
     ///
-    /// It needs a quorum for its entries, and the stop set for the replacement of its credit.
+    /// It needs a quorum for its entries, and the stop set for the replacement of its credit. After the seal, credit that
+    /// still waits needs the later plans only.
     pub fn new(office: &'a Office, status: &'a PlanStatus) -> Self {
         let (node, replica) = (&office.node, office.node.get_replica());
         let (sets, blocked_sets) = Default::default();
         let cut_off_validators = Partitions::new(office).collect_cut_off_validators(status);
-        let mut needs = Self { office, status, sets, blocked_sets, cut_off_validators, unbounded_logs: Vec::new() };
+        let mut needs = Self { office, status, sets, blocked_sets, cut_off_validators, unreplaceable_logs: Vec::new() };
         let logs = replica.get_directory().list_chargers().filter(|(_, info)| info.valley == status.valley);
-        let mut visited_terms = BTreeSet::<(PlanId, bool)>::new();
+        let has_statement = |id| node.get_statements().get_statement(id, Scope::Primary).is_some();
+        let (has_heard_quorum, mut visited_terms) =
+            (status.quorum_set.is_satisfied_by(&has_statement), BTreeSet::new());
         for (log, _) in logs {
             let (plan, is_stopped) = (replica.get_final_plan(log), !node.is_in_good_standing(log));
-            let is_sealed = replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty());
-            let Some(succession) = node.find_succession(log).filter(|_| !is_sealed) else { continue };
+            let Some(succession) = node.find_succession(log) else { continue };
             let Some(federation) = succession.find_plan(plan).map(|own| &own.federation) else { continue };
-            if is_stopped && !federation.build_stop_set().is_satisfied_by(&|id| needs.is_voting(id)) {
-                needs.unbounded_logs.push(log);
+            let is_sealed = replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty());
+            if is_stopped && needs.has_waiting_credit(log) {
+                let sets = if is_sealed { list_seal_sets(succession, plan) } else { vec![federation.build_stop_set()] };
+                if !sets.iter().all(|set| set.is_satisfied_by(&|id| needs.is_voting(id))) {
+                    needs.unreplaceable_logs.push(log);
+                }
+                if sets.iter().all(|set| set.is_satisfied_by(&|id| needs.may_vote(id))) {
+                    needs.sets.extend(sets);
+                }
             }
-            if !visited_terms.insert((plan, is_stopped)) {
+            // A log that is blocked for good needs no later plan. But a restored ledger shows plans that logs have left.
+            let is_current = has_heard_quorum && node.get_log_status(log).is_some_and(|it| it.missing_count == 0);
+            if is_sealed || !visited_terms.insert((plan, is_stopped, is_current)) {
                 continue;
             }
             for later in succession.list_plans().iter().filter(|later| later.plan >= plan) {
@@ -86,7 +109,7 @@ impl<'a> NeededSets<'a> {
                 if sets.is_empty() {
                     let can_vote = |id| Voters::new(office).can_vote(id);
                     needs.blocked_sets.extend(quorum_set.filter(|set| set.is_satisfied_by(&can_vote)));
-                    if later.plan == plan {
+                    if later.plan == plan && is_current {
                         break;
                     }
                 }
@@ -94,6 +117,16 @@ impl<'a> NeededSets<'a> {
             }
         }
         needs
+    }
+
+    /// Returns whether an open account has credit at the stopped `log` that is neither replaced nor in doubt.
+    fn has_waiting_credit(&self, log: ChargerId) -> bool {
+        let positions = CreditPositions::new(self.office);
+        positions.list_drivers_at(log).into_iter().any(|driver| {
+            let doubt_wh = self.office.books.doubts_wh.get(&(driver, log)).copied().unwrap_or(0);
+            !self.office.registry.members[&driver].is_closed
+                && positions.get_position(driver, log).sum_credit_wh() > doubt_wh
+        })
     }
 
     fn is_silent(&self, id: ChargerId) -> bool {
@@ -146,7 +179,7 @@ impl<'a> NeededSets<'a> {
         slack.filter(|_| self.status.quorum_set.is_satisfied_by(&is_running))
     }
 
-    pub fn list_unbounded_logs(&self) -> &[ChargerId] {
-        &self.unbounded_logs
+    pub fn list_unreplaceable_logs(&self) -> &[ChargerId] {
+        &self.unreplaceable_logs
     }
 }

@@ -12,7 +12,7 @@ use crate::automatic_plans::{
     DAY_S, ONE_VALLEY, create_cooperative, list_candidates, plan_validators, run_days, sell_daily, sell_with_clock_at,
 };
 
-/// Starts the office on `data`, with automatic plans. Clones of a disk share their contents.
+/// Starts the office on `data` and a new secure directory, with automatic plans. Clones of a disk share their contents.
 pub fn open_office(cooperative: &mut Cooperative, data: &MemoryDisk) {
     let (founding, time) = (cooperative.founding, cooperative.time);
     let mut disks = Disks { data: Box::new(data.clone()), secure: Box::new(MemoryDisk::new()) };

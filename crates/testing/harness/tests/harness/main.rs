@@ -39,6 +39,7 @@ mod quiet_chargers;
 mod random_balances;
 mod random_citations;
 mod random_forks;
+mod random_lifecycles;
 mod random_plan_changes;
 mod random_rollouts;
 mod receipted_entries;
