@@ -3,7 +3,7 @@
 **Found by** the author of the alarms, a model, as a known limit.
 
 **How it showed.** With the office's own valley cut off, `validators_weakened` named every validator outside it. A due retirement of
-one of them was no longer held back, because a silent charger is never needed.
+one of them was no longer held back, because that of a silent charger never waits.
 
 **Cause.** Silence was judged per validator, and the pattern of all of them was ignored.
 

@@ -93,8 +93,10 @@ impl ValidatorLags {
                 let count_unbacked =
                     |(claim, length): (u32, &Option<u32>)| u64::from(length.unwrap_or(0).saturating_sub(claim));
                 let backed_count = target_count - claims.zip(&backable_lengths).map(count_unbacked).sum::<u64>();
+                // A log that is stopped raises the count of a validator that has signed nothing, too.
+                let is_overdue = activities.get_rows().get(&validator).is_none_or(|it| it.overdue_time.is_some());
                 let lag = match lags.get(&validator) {
-                    Some(&lag) if backed_count < lag.target_count => {
+                    Some(&lag) if backed_count < lag.target_count || is_overdue => {
                         Lag { start_time: lag.start_time.min(time), ..lag }
                     }
                     _ => Lag { target_count, start_time: time },

@@ -34,6 +34,8 @@ pub struct RetirementNotice {
     pub missing_entry_count: u32,
     /// The valleys whose validators cannot do without it. The retirement waits until they have changed.
     pub dependent_valleys: Vec<String>,
+    /// Whether it is silent in all of those, so that the retirement does not wait for them.
+    pub is_silent: bool,
     pub is_stolen: bool,
 }
 
@@ -42,6 +44,8 @@ impl RetirementNotice {
         let advice = if self.is_stolen {
             "A stolen charger stops validating once the ledger key has changed. Keep all other validators there running, \
              also those that are being retired: without a quorum of them, the validators cannot be changed."
+        } else if self.is_silent {
+            "It is silent, so its retirement does not wait. If it can still run, switch it on and take a phone to it."
         } else {
             "Keep it running, or switch it on again: it is retired only once the validators there have changed."
         };
@@ -102,7 +106,17 @@ impl Bookkeeper {
         let missing_entry_count = last_sequence.map_or(0, |sequence| sequence.saturating_add(1) - held_length);
         Retirements::new(&self.treasury).store_notice(charger, start_time..due_time, last_sequence)?;
         let dependent_valleys = ValidatorPlanner::new(&mut self.office).list_dependent_valleys(charger);
-        Ok(RetirementNotice { due_time, credit_wh, members, missing_entry_count, dependent_valleys, is_stolen })
+        let is_silent =
+            !dependent_valleys.is_empty() && !ValidatorPlanner::new(&mut self.office).must_delay_retirement(charger);
+        Ok(RetirementNotice {
+            due_time,
+            credit_wh,
+            members,
+            missing_entry_count,
+            dependent_valleys,
+            is_silent,
+            is_stolen,
+        })
     }
 
     /// Returns the due time of the charger's notice, unless that depends on a last entry which may never be confirmed.
@@ -168,7 +182,7 @@ impl Bookkeeper {
                 Retirements::new(&self.treasury).store_cut_off_time(charger, earliest_time)?;
             } else if !self.awaits_receipts(&notice, earliest_time)
                 && last_sequence.is_none_or(|sequence| has_known_entries && self.has_log_ended(charger, sequence))
-                && ValidatorPlanner::new(&mut self.office).list_dependent_valleys(charger).is_empty()
+                && !ValidatorPlanner::new(&mut self.office).must_delay_retirement(charger)
             {
                 names.push(self.office.get_node().get_replica().get_directory().format_charger(charger));
                 ChargerLifecycle::new(&mut self.office).retire_charger(charger, time)?;

@@ -316,16 +316,25 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(())
     }
 
-    /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too. The last
-    /// chargers of a cooperative are free to go: no plan could relieve them.
+    /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too.
     pub fn list_dependent_valleys(&mut self, charger: ChargerId) -> Vec<String> {
+        self.select_valleys(charger, |needs| needs.needs_validator(charger))
+    }
+
+    /// Returns whether a log needs `charger`, unless that is silent: its retirement would then wait for those that wait
+    /// for the seal of its log.
+    pub fn must_delay_retirement(&self, charger: ChargerId) -> bool {
+        !self.select_valleys(charger, |needs| needs.is_voting(charger) && needs.needs_validator(charger)).is_empty()
+    }
+
+    /// Selects none if only `charger` and retiring ones are left, because no plan could relieve them.
+    fn select_valleys(&self, charger: ChargerId, is_selected: impl Fn(&NeededSets) -> bool) -> Vec<String> {
         let office = &*self.office;
         let is_remaining = |id| id != charger && Destinations::new(office).can_hold_credit(id);
         if !office.list_chargers_in_good_standing().any(is_remaining) {
             return Vec::new();
         }
-        let statuses = office.node.list_plan_statuses();
-        let dependent = statuses.filter(|status| NeededSets::new(office, status).needs_validator(charger));
-        Vec::from_iter(BTreeSet::from_iter(dependent.map(|status| status.valley)))
+        let statuses = office.node.list_plan_statuses().filter(|status| is_selected(&NeededSets::new(office, status)));
+        Vec::from_iter(BTreeSet::from_iter(statuses.map(|status| status.valley)))
     }
 }

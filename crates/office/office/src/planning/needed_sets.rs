@@ -134,7 +134,7 @@ impl<'a> NeededSets<'a> {
     }
 
     /// A validator that the office cannot hear because of its own isolation is taken to vote.
-    fn is_voting(&self, id: ChargerId) -> bool {
+    pub fn is_voting(&self, id: ChargerId) -> bool {
         Voters::new(self.office).can_vote(id) && (!self.is_silent(id) || self.cut_off_validators.contains(&id))
     }
 
@@ -152,11 +152,10 @@ impl<'a> NeededSets<'a> {
         self.is_remaining(id) && !self.status.absent_validators.unconfirmed.contains(&id)
     }
 
-    /// Returns whether a set cannot do without `charger` and the other retiring validators. A silent charger is never
-    /// needed: its retirement would wait for those that wait for the seal of its log.
+    /// Returns whether a set cannot do without `charger` and the other retiring validators.
     pub fn needs_validator(&self, charger: ChargerId) -> bool {
         let is_blocked_without = |set: &QuorumSet| !set.is_satisfied_by(&|id| id != charger && self.is_confirmed(id));
-        self.is_voting(charger)
+        Voters::new(self.office).can_vote(charger)
             && self.sets.iter().any(|set| set.collect_nodes().contains(&charger) && is_blocked_without(set))
     }
 

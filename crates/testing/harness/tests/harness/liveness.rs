@@ -4,7 +4,7 @@ use cowbridge_fba::{QuorumPolicy, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative};
 use cowbridge_node::{Disks, provision_identity};
 use cowbridge_office::PlanReason::MoreTolerance;
-use cowbridge_office::{Fleet, Office, ValidatorPlanner, ValidatorSets};
+use cowbridge_office::{ChargerLifecycle, Fleet, Office, ValidatorPlanner, ValidatorSets};
 use cowbridge_protocol::{ChargerId, ChargerReport, DriverId, LedgerFormat, Operation, ValidatorPolicy};
 use cowbridge_storage::MemoryDisk;
 
@@ -128,4 +128,15 @@ fn time_without_traffic_makes_no_validator_silent() {
         assert_eq!(ValidatorSets::new(&cooperative.office).list_validators()[0].silent, [""; 0]);
         assert_eq!(run_days(&mut cooperative, 3, 0..5).len(), 1, "days with traffic count");
     }
+}
+
+/// The entries of a stopped log count as backed by every validator.
+#[test]
+fn retirement_of_another_charger_does_not_end_a_silence() {
+    let (mut cooperative, _) = create_small_set();
+    sell_daily(&mut cooperative, 1, 0..4);
+    sell_daily(&mut cooperative, 9, 0..3);
+    ChargerLifecycle::new(&mut cooperative.office).retire_charger(ChargerId(2), cooperative.time).unwrap();
+    sell_daily(&mut cooperative, 1, 0..2);
+    assert_eq!(ValidatorSets::new(&cooperative.office).list_validators()[0].silent, ["charger-3"]);
 }

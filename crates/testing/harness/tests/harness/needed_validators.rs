@@ -84,7 +84,9 @@ fn retirement_waits_until_the_log_of_a_destroyed_charger_is_sealed() {
     set_retiring_chargers(&mut cooperative, 2..4);
     publish_plan(&mut cooperative, "valley", 3, &[0, 4, 5, 6]);
     run_days(&mut cooperative, 9, &running);
-    assert_eq!([2, 3].map(|charger| is_needed(&mut cooperative, charger)), [true, false]);
+    let planner = ValidatorPlanner::new(&mut cooperative.office);
+    assert_eq!([2, 3].map(|charger| planner.must_delay_retirement(ChargerId(charger))), [true, false]);
+    assert!(is_needed(&mut cooperative, 3), "the notice of a silent validator warns too");
     retire_charger(&mut cooperative, 3);
     assert!(is_needed(&mut cooperative, 2));
     run_days(&mut cooperative, 4, &running);
@@ -240,5 +242,5 @@ fn office_that_hears_only_its_own_valley_blames_and_retires_no_validator() {
     assert!(alarms.iter().all(|alarm| !alarm.message.contains("silent")), "{alarms:?}");
     assert!(alarms.iter().any(|alarm| alarm.message.contains("updates only from valley-0")), "{alarms:?}");
     assert_eq!(get_validators(&cooperative).remaining_slack, None);
-    assert!(is_needed(&mut cooperative, 3));
+    assert!(ValidatorPlanner::new(&mut cooperative.office).must_delay_retirement(ChargerId(3)));
 }

@@ -68,7 +68,7 @@ impl Lifecycle {
     fn run_duties(&mut self) {
         let time = self.cooperative.time;
         for (charger, due_time) in self.notices.clone() {
-            if due_time <= time && !self.is_needed(charger) {
+            if due_time <= time && !ValidatorPlanner::new(&mut self.cooperative.office).must_delay_retirement(charger) {
                 ChargerLifecycle::new(&mut self.cooperative.office).retire_charger(charger, time).unwrap();
                 self.notices.remove(&charger);
                 self.running.remove(&charger);
