@@ -273,7 +273,6 @@ fn commuter_brings_an_idle_log_that_exceeds_its_cache() {
     let mut cooperative = create_cooperative();
     let log_bytes = finalize_idle_log(&mut cooperative, 4_000);
     cooperative.courier.set_cache_limits(CacheLimits { segment_bytes: log_bytes / 2, ..CacheLimits::default() });
-    cooperative.window_bytes = log_bytes as u32 / 6;
     cooperative.machines[0].replace_data_disk(MemoryDisk::new());
     send_courier(&mut cooperative, &VALIDATORS, 60);
     assert_caught_up(&cooperative, &VALIDATORS);
