@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, prefetch_chains};
-use cowbridge_protocol::{ChargerId, Segment, ValleyIndex, Valleys};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, EntryId, Segment, ValleyIndex, Valleys};
 use cowbridge_sync::{MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Shortfall, Summary};
 
 /// The other end of a contact.
@@ -16,6 +16,23 @@ pub(crate) struct Recipient<'a> {
     pub salt: &'a Salt,
     /// What it asks the phone to fetch for another charger.
     pub shortfall: &'a Shortfall,
+    /// The entries of the driver's own receipts that are not final yet.
+    pub pending_entries: &'a [EntryId],
+}
+
+/// How far the authorizations around a pending receipt's entry go to every charger.
+const RECEIPT_AUTHORIZATION_RANGE: u32 = 2 * BLOCK_LENGTH;
+
+/// Returns the entry from which the recipient gets authorizations unasked. A log that ends soon after a pending receipt
+/// may be that of a destroyed charger, and then this phone may hold the last copy.
+fn find_unrequested_start(log: ChargerId, chain: &Chain, recipient: Recipient, end: u32) -> Option<u32> {
+    let sequence =
+        recipient.pending_entries.iter().filter(|entry| entry.log == log).map(|entry| entry.sequence).max()?;
+    if end.saturating_sub(sequence) > RECEIPT_AUTHORIZATION_RANGE {
+        return None;
+    }
+    let first = sequence.saturating_sub(RECEIPT_AUTHORIZATION_RANGE).max(recipient.summary.get_log(log).claimed_length);
+    (first..=sequence).find(|&start| chain.find_authorized_end(start) > sequence)
 }
 
 /// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that.
@@ -29,9 +46,14 @@ fn plan_pieces(log: ChargerId, chain: &Chain, recipient: Recipient, is_stripped:
         let length = if chain.find_segment(position.end - 1).is_some() { position.end } else { position.end + 1 };
         return [None, (!recipient.summary.convicted.contains(&log)).then(|| Piece::expose_fork(log, length))];
     }
-    let authorized_start =
-        if position.requests_authorizations && !is_stripped { position.authorized_end } else { NO_AUTHORIZATIONS };
     let end = chain.find_contiguous_end(position.end);
+    let find_unrequested = || find_unrequested_start(log, chain, recipient, end).unwrap_or(NO_AUTHORIZATIONS);
+    let authorized_start = match (position.requests_authorizations, is_stripped) {
+        (true, false) => position.authorized_end,
+        (false, false) => find_unrequested(),
+        // A short upload repeats no entry.
+        (_, true) => find_unrequested().max(position.end),
+    };
     let piece = Piece { log, entries: position.end..end, authorized_start, has_start_hash: false };
     piece.include_authorizations(if authorized_start < position.end {
         chain.find_authorized_end(authorized_start)

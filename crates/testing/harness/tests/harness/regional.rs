@@ -100,3 +100,23 @@ fn owner_can_require_a_neighbor_that_validates_other_valleys() {
         );
     }
 }
+
+#[test]
+fn sale_of_a_destroyed_charger_becomes_final_through_a_valley_without_its_validators() {
+    for is_held_stripped in [false, true] {
+        let mut cooperative = create_cooperative();
+        cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
+        cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+        if is_held_stripped {
+            [0, 4].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+            cooperative.replace_courier();
+        }
+        assert!(cooperative.plug_in(DriverId(0), ChargerId(4), 0, usize::MAX).outcome.is_synced);
+        for _ in 0..20 {
+            cooperative.time += 8 * 3_600;
+            cooperative.gossip_among(&[4, 1, 2, 3].map(ChargerId));
+        }
+        let payment_count = cooperative.machines[4].list_final_payments(ChargerId(0)).len();
+        assert_eq!(payment_count, 2, "is_held_stripped={is_held_stripped}");
+    }
+}
