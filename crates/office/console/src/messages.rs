@@ -83,8 +83,10 @@ fn explain_treasury_error(view: &View, error: &TreasuryError) -> Option<String> 
         TreasuryError::StillWaiting { driver, elapsed_days, waiting_days } => {
             let [elapsed, left] =
                 [elapsed_days, i64::from(waiting_days) - elapsed_days].map(|days| format_count(days as usize, "day"));
-            let text =
-                format!("has been blocked for {elapsed}, so sessions may still arrive. Close the account in {left}.");
+            let text = format!(
+                "has been blocked for {elapsed}, so sessions may still arrive. Close the account in {left}. \
+                 Only days that the validators' updates confirm count."
+            );
             explain(&format!("#{driver}"), &text)
         }
         TreasuryError::UncollectedPayments(ref member) => {

@@ -53,6 +53,12 @@ impl Command for EnrollCharger {
         let (name, mut issuer) = (self.name, KeyIssuer::new(context, &self.request)?);
         let enrolled_charger = issuer.get_directory().find_charger(&name);
         issuer.require_unused_request(enrolled_charger)?;
+        let info = enrolled_charger.and_then(|charger| issuer.get_directory().get_charger(charger));
+        ensure!(
+            self.position.is_none() || info.is_none_or(|info| info.position == self.position),
+            "charger {name:?} is in the roster, which fixes its position; omit --latitude and --longitude, and give a \
+             missing position to `office import-chargers`"
+        );
         let charger = match (enrolled_charger, self.valley) {
             (Some(charger), _) => charger,
             (None, Some(valley)) => issuer.enroll_charger(name, valley, self.position, 0.0, self.is_only_office)?,

@@ -283,8 +283,13 @@ impl<'a> CreditPositions<'a> {
     }
 
     /// Returns the name of each charger with the driver's credit there according to the books, largest first.
+    /// Credit in doubt is left out.
     pub fn locate_credit(self, driver: DriverId) -> Vec<(String, i64)> {
         let (mut holdings, directory) = (self.list_holdings(driver), self.office.node.get_replica().get_directory());
+        for (charger, amount_wh) in &mut holdings {
+            *amount_wh -= self.office.books.doubts_wh.get(&(driver, *charger)).unwrap_or(&0);
+        }
+        holdings.retain(|&(_, amount_wh)| amount_wh > 0);
         holdings.sort_by_key(|&(_, amount_wh)| -amount_wh);
         holdings.into_iter().map(|(charger, amount_wh)| (directory.format_charger(charger), amount_wh)).collect()
     }

@@ -34,16 +34,18 @@ fn parse_request_file(view: &View) -> anyhow::Result<RequestFile> {
         .with_context(|| format!("{} is not a phone's request file", file.name.display()))
 }
 
-fn format_credit(view: &View, change: &AccountChange) -> String {
-    format!("{}, worth {}", format_kwh(change.credit_wh), view.format_money(change.credit_minor))
+pub(super) fn render_largest_loss(view: &View, change: &AccountChange) -> Markup {
+    let credit = format!("{}, worth {}", format_kwh(change.credit_wh), view.format_money(change.credit_minor));
+    render_facts! { "Largest possible loss" => credit }
 }
 
-pub(super) fn render_revocation(view: &View, change: &AccountChange) -> Markup {
+fn render_revocation(view: &View, change: &AccountChange) -> Markup {
     html! {
-        (render_facts! { "Largest possible loss" => format_credit(view, change) })
+        (render_largest_loss(view, change))
         p {
             "The old phone is revoked for good. It can still spend the member's credit, and any rescue allowance, at a "
-            "charger that has not heard of this yet. That usually takes a day or two."
+            "charger that has not heard of this yet. That usually takes a day or two. An open invitation of "
+            "this member stops working."
         }
     }
 }

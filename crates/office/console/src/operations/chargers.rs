@@ -10,7 +10,7 @@ use cowbridge_office_service::reports::GetCurrency;
 use cowbridge_office_service::retirement::{CancelRetirement, DecideLateSales, ScheduleRetirement};
 use cowbridge_office_service::{RetirementCause, RetirementNotice};
 use cowbridge_protocol::LedgerFormat;
-use cowbridge_treasury::{DEFAULT_WAITING_DAYS, ImportSummary, Role};
+use cowbridge_treasury::{DEFAULT_WAITING_DAYS, ImportSummary, Role, Standing};
 use maud::{Markup, html};
 
 use super::{Operation, Outcome, build_single_row_file, parse_correction, render_file_input, render_import_summary};
@@ -255,10 +255,11 @@ pub const CORRECT_PAYOUT: Operation = Operation {
             amount_minor,
             correction: parse_correction(view)?,
         })?;
-        create_charger_outcome(
-            view,
-            render_facts! { "Added to this period's payout" => view.format_money(amount_minor.into()) },
-        )
+        let label = match view.query(GetCharger { name: view.fields.require_text("charger")? })?.row.standing {
+            Standing::Convicted => "Added to this period's withheld payout",
+            _ => "Added to this period's payout",
+        };
+        create_charger_outcome(view, render_facts! { label => view.format_money(amount_minor.into()) })
     },
 };
 
@@ -279,6 +280,10 @@ pub const RELEASE_PAYOUT: Operation = Operation {
         let amount_minor =
             view.submit(ReleasePayout { charger: view.fields.require_text("charger")?, is_forfeited })?;
         let label = if is_forfeited { "Kept by the cooperative" } else { "Added to this period's payout" };
-        create_charger_outcome(view, render_facts! { label => view.format_money(amount_minor) })
+        let body = html! {
+            (render_facts! { label => view.format_money(amount_minor) })
+            @if !is_forfeited { p { "Each part goes to the host from whom it was withheld, who may be a former one." } }
+        };
+        create_charger_outcome(view, body)
     },
 };

@@ -8,7 +8,7 @@ use maud::{Markup, PreEscaped, html};
 use qrcode::QrCode;
 use qrcode::render::svg;
 
-use super::accounts::render_revocation;
+use super::accounts::render_largest_loss;
 use super::members::{create_member_outcome, render_member_form};
 use super::{Operation, Outcome};
 use crate::format::format_date;
@@ -56,10 +56,12 @@ pub const REPLACE_LOST_PHONE: Operation = Operation {
         render_member_form(view, html! { p { (text) } })
     },
     run: |view| match view.is_preview {
-        true => create_member_outcome(
-            view,
-            render_revocation(view, &view.query(Block { member: view.fields.require_text("member")? })?),
-        ),
+        true => {
+            let change = view.query(Block { member: view.fields.require_text("member")? })?;
+            let text = "This only makes an invitation. The old phone can spend the member's credit until the new phone \
+                has used it. To stop that now, block the account first: a later block cancels the invitation.";
+            create_member_outcome(view, html! { (render_largest_loss(view, &change)) p { (text) } })
+        }
         false => create_invitation(view, true),
     },
 };

@@ -61,7 +61,10 @@ pub const ASSIGN_TRANSACTION: Operation = Operation {
                 "The member's payment of this amount is cancelled. If its credit has been issued, the member owes \
                  the amount."
             }
-            _ => "The member gets credit for this amount. Credit that has been issued cannot be taken back.",
+            _ => {
+                "The member gets credit for this amount, less what it repays of a reversed payment. Credit that has been \
+                 issued cannot be taken back."
+            }
         };
         Ok(Outcome::new(
             "/payments",
@@ -74,6 +77,7 @@ pub const ASSIGN_TRANSACTION: Operation = Operation {
                     }
                 }
                 p { (effect) }
+                @if view.fields.is_checked("remembers_payer") { p { "Later payments from this account go to this member too." } }
             },
         ))
     },

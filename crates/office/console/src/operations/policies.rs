@@ -38,7 +38,9 @@ fn parse_limit(view: &View) -> anyhow::Result<Option<u32>> {
 
 /// Submits `call`, and lists the allowances that it changes.
 fn change_allowances(view: &View, call: impl Call<Output = AllowanceReport>) -> anyhow::Result<Outcome> {
-    let (previous, report) = (HashMap::<_, _>::from_iter(view.query(ListAllowances)?.chargers), view.submit(call)?);
+    let (previous, report) = (view.query(ListAllowances)?, view.submit(call)?);
+    let ends_plan = previous.budget_wh.is_some() && report.budget_wh.is_none();
+    let previous = HashMap::<_, _>::from_iter(previous.chargers);
     let rows = Vec::from_iter(report.chargers.iter().filter_map(|(name, new)| {
         let old = previous.get(name).copied().unwrap_or_default();
         let [old_cap, cap, limit] = [old.cap_wh, new.cap_wh, new.driver_limit_wh].map(format_kwh);
@@ -57,6 +59,7 @@ fn change_allowances(view: &View, call: impl Call<Output = AllowanceReport>) -> 
             summary { "Changes at " (format_count(rows.len(), "charger")) }
             (render_table(["Charger", ">Cap before", ">New cap", ">Limit per member"], rows, "Nothing changes."))
         }
+        @if ends_plan { p.notice { "This ends the plan for all chargers: the office no longer adjusts their caps." } }
         p { "A charger can use its highest cap until it hears of a lower one, which takes days." }
     };
     Ok(Outcome::new("/allowances", body))

@@ -75,7 +75,10 @@ pub fn render_transactions(view: &View, transactions: &[BankTransactionRow]) -> 
 }
 
 pub fn render_all_transactions(view: &View) -> anyhow::Result<Page> {
-    let (text, page_index) = (view.fields.find_text("q").unwrap_or_default(), view.fields.get_page_index()?);
+    let (text, page_index) = (
+        view.fields.find_text("filter").or_else(|| view.fields.find_text("q")).unwrap_or_default(),
+        view.fields.get_page_index()?,
+    );
     let (transactions, _) = view.query(SearchPayments { text, page_index })?;
     let body = html! {
         (render_filter(view, "ID, reference, IBAN or member ID", Markup::default()))

@@ -66,13 +66,13 @@ fn describe_clock(row: &ChargerRow) -> Option<String> {
 fn describe_retirement(row: &ChargerRow, now: i64) -> Option<String> {
     let due_time = row.retirement_time?;
     Some(match row.retirement_sequence {
-        Some(last) if row.held_length.saturating_sub(1) > last => {
+        Some(last) if row.is_retirement_blocked => {
             format!("cannot retire: it has written entries after {last}")
         }
         Some(last) if row.held_length <= last => format!("retirement waits for entry {last}, which has not arrived"),
         _ if due_time > now => format!("retires on {}", format_date(due_time)),
         Some(last) if row.final_length <= last => format!("retires once entry {last} is final"),
-        _ => "retires with the next updates from the validators".into(),
+        _ => "retires once its pending sales have arrived, and no valley needs it as a validator".into(),
     })
 }
 

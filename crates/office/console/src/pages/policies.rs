@@ -30,6 +30,9 @@ pub fn render_allowances(view: &View) -> anyhow::Result<Page> {
         p { "With an allowance, a charger advances energy to a member whose credit is at other chargers." }
         .tiles {
             (render_tile("Largest possible loss", &format_kwh(report.signed_bound_wh as i64), "at all chargers"))
+            @if let Some(budget_wh) = report.budget_wh {
+                (render_tile("Total of the plan", &format_kwh(budget_wh as i64), "the office raises caps within it"))
+            }
             (render_tile("Advanced", &format_kwh(report.outstanding_wh as i64), "and not repaid yet"))
             (render_tile("Lost", &format_kwh(report.lost_wh as i64), "not expected to be repaid"))
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
 use cowbridge_treasury::{
-    BalanceIndex, ChargerIndex, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Result, SessionIndex,
+    BalanceIndex, ChargerIndex, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Result, Retirements, SessionIndex,
     SurplusCredit, TreasuryError,
 };
 
@@ -45,6 +45,8 @@ impl Bookkeeper {
 
     pub(crate) fn refresh_chargers(&self, time: i64) -> Result<()> {
         ChargerIndex::new(&self.treasury).store_chargers(self.office.get_node())?;
+        Retirements::new(&self.treasury)
+            .store_later_activity(|charger, sequence| self.has_later_activity(charger, sequence, u32::MAX))?;
         LedgerClock::new(&self.treasury).store_ledger_time(&self.office, time)
     }
 

@@ -140,9 +140,17 @@ impl Bookkeeper {
         Ok(())
     }
 
-    /// A validator that keeps running until it is replaced appends switch entries and reports, which move no credit. A close
-    /// waits for the next visitor, and a session that lacks it would be billed in full.
+    /// A close waits for the next visitor, and a session that lacks it would be billed in full.
     fn has_log_ended(&self, charger: ChargerId, last_sequence: u32) -> bool {
+        let final_length = self.office.get_node().get_replica().get_final_length(charger);
+        final_length > last_sequence
+            && !self.has_open_session(charger)
+            && !self.has_later_activity(charger, last_sequence, final_length)
+    }
+
+    /// A validator that keeps running until it is replaced appends switch entries and reports, which move no credit.
+    /// Closes below `final_length` do not count either.
+    pub(super) fn has_later_activity(&self, charger: ChargerId, last_sequence: u32, final_length: u32) -> bool {
         let replica = self.office.get_node().get_replica();
         let is_administrative = |operation: &Operation| {
             matches!(
@@ -155,15 +163,13 @@ impl Bookkeeper {
             )
         };
         let is_allowed = |sequence| {
-            let is_final = sequence < replica.get_final_length(charger);
+            let is_final = sequence < final_length;
             let is_allowed = |operation: &Operation| {
                 is_administrative(operation) || is_final && matches!(operation, Operation::Close { .. })
             };
             replica.read_entry(charger, sequence).as_ref().is_some_and(|entry| entry.operations.iter().all(is_allowed))
         };
-        replica.get_final_length(charger) > last_sequence
-            && !self.has_open_session(charger)
-            && (last_sequence.saturating_add(1)..replica.get_held_length(charger)).all(is_allowed)
+        !(last_sequence.saturating_add(1)..replica.get_held_length(charger)).all(is_allowed)
     }
 
     fn has_open_session(&self, charger: ChargerId) -> bool {

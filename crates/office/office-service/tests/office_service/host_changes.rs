@@ -1,5 +1,7 @@
 //! What a charger earned before its host changed stays with the former host, whenever it is booked.
 
+use std::collections::BTreeMap;
+
 use cowbridge_charger::BlockingContact;
 use cowbridge_office_service::bank::SetBankAccount;
 use cowbridge_office_service::duties::RunDuties;
@@ -11,6 +13,9 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use cowbridge_treasury::banking::{AccountHolder, BankAccount};
 use cowbridge_treasury::{Account, DAY_S};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 use crate::cooperative::{Cooperative, build_file, build_price};
 
@@ -233,4 +238,69 @@ fn reference_of_an_earlier_payout_is_refused() {
         assert_eq!(cooperative.try_call(build_mark_paid(&cooperative, "e-banking")).is_ok(), is_first);
     }
     assert_eq!(cooperative.call(build_mark_paid(&cooperative, "e-banking 2")), 300);
+}
+
+struct ModelSession {
+    payee: String,
+    delivered_wh: u32,
+    is_booked: bool,
+    is_in_closed_period: bool,
+}
+
+/// Returns what each host is owed in the books, and what it has earned.
+fn run_host_history(seed: u64) -> [BTreeMap<String, i64>; 2] {
+    let (mut cooperative, mut random) = (create_cooperative(), ChaCha8Rng::seed_from_u64(seed));
+    let (mut host, mut sessions, mut open_sequence) = ("Dairy".to_owned(), Vec::<ModelSession>::new(), None);
+    // The last actions close the open session, book everything, and close the period.
+    let actions = Vec::from_iter((0..30).map(|_| random.random_range(0..8)).chain([8, 3, 5]));
+    for (step, action) in actions.into_iter().enumerate() {
+        cooperative.advance_time(1_200);
+        match (action, open_sequence) {
+            (0..3 | 8, Some(sequence)) => {
+                cooperative.close_session(5, sequence, sessions.last().unwrap().delivered_wh);
+                open_sequence = None;
+            }
+            (0..3, None) => {
+                open_sequence = Some(cooperative.start_session(0, 5, 10_000));
+                let (payee, delivered_wh) = (host.clone(), 1_000 * random.random_range(1..=10));
+                sessions.push(ModelSession { payee, delivered_wh, is_booked: false, is_in_closed_period: false });
+            }
+            (3..5, _) => {
+                cooperative.spread_updates();
+                sessions.iter_mut().for_each(|session| session.is_booked = true);
+            }
+            (5, _) => {
+                close_period(&cooperative);
+                sessions.iter_mut().for_each(|session| session.is_in_closed_period = session.is_booked);
+            }
+            (6..8, _) => {
+                let former_host = std::mem::replace(&mut host, format!("Host {step}"));
+                if action == 6 || random.random() {
+                    set_host(&cooperative, &host);
+                }
+                if action == 7 {
+                    correct_host(&cooperative, &host);
+                    let moved = sessions.iter_mut().filter(|row| row.payee == former_host && !row.is_in_closed_period);
+                    moved.for_each(|session| session.payee.clone_from(&host));
+                }
+            }
+            _ => {}
+        }
+    }
+    let (mut booked_minor, mut earned_minor) = (BTreeMap::new(), BTreeMap::new());
+    for payable in cooperative.call(ListPayables) {
+        *booked_minor.entry(payable.payee.unwrap()).or_default() += payable.amount_minor;
+    }
+    for session in sessions {
+        *earned_minor.entry(session.payee).or_default() += i64::from(session.delivered_wh) * 30 / 1_000;
+    }
+    [booked_minor, earned_minor]
+}
+
+#[test]
+fn each_host_is_owed_its_own_sessions_after_random_changes_corrections_and_closes() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let [booked_minor, earned_minor] = run_host_history(seed);
+        assert_eq!(booked_minor, earned_minor, "seed={seed}");
+    });
 }

@@ -2,6 +2,7 @@ mod allowance_plan;
 mod balances;
 mod bank_histories;
 mod books;
+mod charger_pages;
 mod clerk_histories;
 mod compensations;
 mod cooperative;

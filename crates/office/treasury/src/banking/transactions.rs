@@ -73,7 +73,7 @@ pub struct BankTransactionRow {
     pub(super) town: String,
     pub(super) country: String,
     /// The members whose references it quotes, one per line.
-    pub(super) referenced_members: String,
+    pub(crate) referenced_members: String,
     /// The payment file or transfer that it quotes.
     pub order_id: String,
     /// The transactions that it may repeat, likeliest first, separated by spaces.

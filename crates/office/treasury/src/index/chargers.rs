@@ -19,7 +19,8 @@ impl<'a> ChargerIndex<'a> {
     }
 
     /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive. The held
-    /// length of a log in good standing never falls, so that it outlasts a restore of an older ledger.
+    /// length of a log in good standing never falls, so that it outlasts a restore of an older ledger. An imported
+    /// position stays too.
     pub fn store_chargers(self, node: &Node) -> Result<()> {
         let (directory, members) = (node.get_replica().get_directory(), node.get_status().members);
         let rows = self.treasury.query_rows("SELECT charger, statement_time, held_length FROM chargers", [])?;
@@ -43,7 +44,9 @@ impl<'a> ChargerIndex<'a> {
                 (None, false) => "good",
             };
             self.treasury.execute(
-                "REPLACE INTO chargers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                "REPLACE INTO chargers VALUES (
+                     ?, ?, ?, coalesce(?, (SELECT latitude FROM chargers WHERE charger = ?1)),
+                     coalesce(?, (SELECT longitude FROM chargers WHERE charger = ?1)), ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
                 params![
                     charger,
                     info.name,

@@ -128,7 +128,9 @@ impl<'a> CsvImporter<'a> {
                 row.get_cell("takes_earnings").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;
             let takes_earnings = takes_earnings.as_deref() == Some("YES");
             let host_change = Hosts::new(self.treasury).change_host(&name, &payee, takes_earnings, time)?;
-            let is_changed = self.import_vat_number(row, &payee, &mut vat_cells)? || host_change.is_some();
+            let is_changed = self.import_vat_number(row, &payee, &mut vat_cells)?
+                | self.import_position(row, &name)?
+                | host_change.is_some();
             host_changes.extend(host_change);
             let mut values = vec![Some(name.clone()), Some(payee)];
             for (column, max_length) in SITE_TEXT_COLUMNS {
@@ -153,6 +155,23 @@ impl<'a> CsvImporter<'a> {
         Periods::new(self.treasury).freeze_locations()?;
         HostStatements::new(self.treasury).issue_late_host_statements(time)?;
         Ok(ImportSummary { host_changes, ..summary })
+    }
+
+    /// Returns whether the charger has got a position. One that it has stays, because closed periods' records show it.
+    fn import_position(self, row: &Row, name: &str) -> Result<bool> {
+        let parse_degrees = |column, limit: f64| {
+            row.get_cell(column).parse_optional(|cell| match cell.parse_float()? {
+                degrees if degrees.abs() <= limit => Ok(degrees),
+                _ => Err(cell.reject(format!("is outside -{limit} to {limit} degrees"))),
+            })
+        };
+        let (latitude, longitude) = (parse_degrees("latitude", 90.0)?, parse_degrees("longitude", 180.0)?);
+        if latitude.is_some() != longitude.is_some() {
+            return Err(row.reject("needs both or neither of latitude and longitude").into());
+        }
+        let sql =
+            "UPDATE chargers SET latitude = ?1, longitude = ?2 WHERE name = ?3 AND latitude IS NULL AND ?1 NOT NULL";
+        Ok(self.treasury.execute(sql, (latitude, longitude, name))? > 0)
     }
 
     /// Returns whether the number of `payee` has changed.

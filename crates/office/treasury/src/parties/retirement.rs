@@ -41,6 +41,16 @@ impl<'a> Retirements<'a> {
         self.treasury.execute("UPDATE retirements SET cut_off_time = ? WHERE charger = ?", (time, charger)).map(drop)
     }
 
+    /// Stores the result of `has_later_activity` for each notice with a last entry.
+    pub fn store_later_activity(self, has_later_activity: impl Fn(ChargerId, u32) -> bool) -> Result<()> {
+        let sql = "SELECT charger, last_sequence FROM retirements WHERE last_sequence NOT NULL";
+        for (charger, last_sequence) in self.treasury.query_rows(sql, [])? {
+            let sql = "UPDATE retirements SET has_later_activity = ? WHERE charger = ?";
+            self.treasury.execute(sql, (has_later_activity(charger, last_sequence), charger))?;
+        }
+        Ok(())
+    }
+
     /// Returns whether the charger had a notice.
     pub fn delete_notice(self, charger: ChargerId) -> Result<bool> {
         Ok(self.treasury.execute("DELETE FROM retirements WHERE charger = ?", [charger])? > 0)

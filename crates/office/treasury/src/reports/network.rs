@@ -42,6 +42,9 @@ pub struct ChargerRow {
     pub retirement_time: Option<i64>,
     /// The entry that a pending retirement needs as the last and final one.
     pub retirement_sequence: Option<u32>,
+    /// Whether an entry after that one prevents the retirement.
+    #[serde(default)]
+    pub is_retirement_blocked: bool,
     /// From the charger's last report, like the fields below. `None` if it has made none.
     pub software_version: Option<String>,
     /// Positive if its clock is ahead, and 0 if the clock is right.
@@ -107,7 +110,8 @@ impl<'a> NetworkReports<'a> {
     }
 
     pub fn list_chargers(self) -> Result<Vec<ChargerRow>> {
-        let sql = "SELECT *, due_time AS retirement_time, last_sequence AS retirement_sequence
+        let sql = "SELECT *, due_time AS retirement_time, last_sequence AS retirement_sequence,
+                    coalesce(has_later_activity, 0) AS is_retirement_blocked
              FROM chargers LEFT JOIN retirements USING (charger) ORDER BY name";
         self.treasury.query_rows(sql, [])
     }

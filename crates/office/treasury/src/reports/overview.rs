@@ -96,7 +96,9 @@ impl<'a> Overviews<'a> {
         let pattern = member.name.as_deref().map(SearchPattern::new);
         let mut transactions = Searcher::new(self.treasury).list_waiting_transactions()?;
         transactions.retain(|row| {
-            pattern.as_ref().is_some_and(|pattern| row.member_id == member.member_id || pattern.matches(&row.name))
+            let mut named_ids = row.referenced_members.lines().chain(row.member_id.as_deref());
+            named_ids.any(|id| Some(id) == member.member_id.as_deref())
+                || pattern.as_ref().is_some_and(|pattern| pattern.matches(&row.name))
         });
         let mut held_references = Vec::new();
         if let Some(driver) = member.driver {

@@ -47,3 +47,6 @@ SELECT sessions.driver, sessions.charger, made_good_wh, billed_wh, paid_wh, retu
 FROM disputes CROSS JOIN payments ON id = payment CROSS JOIN chargers ON name = disputes.charger CROSS JOIN sessions
 ON (sessions.charger, sessions.sequence, sessions.driver) = (chargers.charger, disputes.sequence, disputes.driver)
 WHERE void_kind IS NOT 'void';
+
+-- Whether an entry after `last_sequence` may move credit, which prevents the retirement.
+ALTER TABLE retirements ADD COLUMN has_later_activity INTEGER NOT NULL DEFAULT 0;

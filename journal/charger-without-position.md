@@ -1,0 +1,14 @@
+# A charger without a position blocked `export-cdrs` for good
+
+**Found by** an independent test of plain use, by a model.
+
+**Symptom.** `enroll-charger` dropped the position, and no command could add it.
+
+**Cause.** It came only from the signed roster.
+
+**Fix.** `import-chargers` sets it for a charger that has none. `enroll-charger` refuses one that it would drop.
+It never changes, so neither do a closed period's records.
+
+**Test.** `position_is_imported_only_for_a_charger_without_one`.
+
+**Cost.** None.
