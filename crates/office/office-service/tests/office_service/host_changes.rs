@@ -216,6 +216,23 @@ fn charger_with_a_slow_clock_earns_for_its_new_host() {
     assert_eq!(close_period(&cooperative), [300, 90]);
 }
 
+/// The log does not show whether the clock fell behind before or after the last two sales that precede its report.
+#[test]
+#[should_panic(expected = "the sale precedes the change")]
+fn pending_sale_just_before_a_clock_falls_behind_is_paid_to_the_former_host() {
+    const LAG_S: i64 = 14 * DAY_S;
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.advance_time(LAG_S / 2);
+    set_host(&cooperative, "Inn");
+    cooperative.advance_time(LAG_S / 2);
+    (0..6).for_each(|_| plug_in_with_lag(&mut cooperative, 1, 0, LAG_S));
+    cooperative.spread_updates_among(0..5);
+    let payables_minor = close_period(&cooperative);
+    assert_eq!(payables_minor.iter().sum::<i64>(), 300);
+    assert_eq!(payables_minor, [300, 0], "the sale precedes the change");
+}
+
 #[test]
 fn account_of_a_former_host_can_be_set_after_its_last_payout() {
     let mut cooperative = create_cooperative();
@@ -299,7 +316,7 @@ fn run_host_history(seed: u64) -> [BTreeMap<String, i64>; 2] {
 
 #[test]
 fn each_host_is_owed_its_own_sessions_after_random_changes_corrections_and_closes() {
-    (0..16).into_par_iter().for_each(|seed| {
+    (0..std::env::var("SEED_COUNT").map_or(16, |text| text.parse().unwrap())).into_par_iter().for_each(|seed| {
         let [booked_minor, earned_minor] = run_host_history(seed);
         assert_eq!(booked_minor, earned_minor, "seed={seed}");
     });

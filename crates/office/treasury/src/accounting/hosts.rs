@@ -24,7 +24,7 @@ pub struct HostChange {
 
 #[derive(Deserialize)]
 struct FormerHost {
-    /// The period of the change.
+    /// The period of the change, or of its last correction.
     period: u32,
     charger: ChargerId,
     payee: String,
@@ -86,6 +86,12 @@ impl<'a> Hosts<'a> {
         };
         let mut earned_minor = sum_earnings_minor()?;
         if takes_earnings {
+            // Earlier corrections have given the former host pending sessions too.
+            treasury.execute(
+                "UPDATE former_hosts SET period = ?1 WHERE charger = ?2
+                 AND rowid > (SELECT coalesce(max(rowid), 0) FROM former_hosts WHERE charger = ?2 AND payee != ?3)",
+                keys,
+            )?;
             for table in ["former_hosts", "former_host_earnings"] {
                 let sql = format!("UPDATE {table} SET payee = ? WHERE period = ? AND charger = ? AND payee = ?");
                 treasury.execute(&sql, (payee, period, id, &former_payee))?;
