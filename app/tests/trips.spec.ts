@@ -73,6 +73,38 @@ test("after a delay, a card says what still moves and from where", async ({ coop
   await driver.expectText("Going somewhere new?");
 });
 
+test("overdue credit is not shown as ready, and its refusal advises no top-up", async ({ driver }) => {
+  await planStop(driver, "Quarry", 40, 12);
+  await driver.carryUpdates(HOME_CHARGER);
+  await driver.advanceDays(6);
+  await driver.openRoute("/");
+  await expect(driver.page.getByLabel("Balance")).toContainText("40 kWh on its way");
+  await driver.expectText(/On its way.*Quarry.*arrival not confirmed/);
+  await driver.preparePayment(40, 1, "Quarry");
+  await driver.expectText(/Connected · 0\skWh ready here/);
+  await driver.tapControl("Pay and start");
+  await driver.expectText("Your credit has not arrived here yet");
+  await expect(driver.page.getByRole("link", { name: "Add credit" })).toHaveCount(0);
+});
+
+test("credit that this phone brings to its destination is sold at the second try", async ({ cooperative, driver }) => {
+  await planStop(driver, "Quarry", 40, 12);
+  await driver.carryUpdates(HOME_CHARGER);
+  const route = [...cooperative.chargerAddresses].filter(([name]) => name !== "Quarry");
+  await cooperative.sendCourier(route.map(([, address]) => address));
+  await driver.carryUpdates("Sawmill");
+  await driver.preparePayment(40, 1, "Quarry");
+  await driver.expectText(/Connected · 0\skWh ready here/);
+  await driver.expectText(/40\skWh is on its way here/);
+  await driver.tapControl("Pay and start");
+  await driver.expectText("Your credit has not arrived here yet");
+  await expect(driver.page.getByRole("link", { name: "Add credit" })).toHaveCount(0);
+  await driver.expectText("Updates exchanged. Thank you!");
+  await driver.tapControl("Try again");
+  await driver.tapControl("Pay and start");
+  await expect(driver.getReceiptField("Paid for")).toHaveText("40 kWh");
+});
+
 test("credit and top-ups follow a change of the usual chargers", async ({ cooperative, driver }) => {
   await driver.openRoute("/usual-chargers");
   for (const name of [HOME_CHARGER, "Sawmill", "Quarry"]) await driver.page.getByRole("checkbox", { name }).tap();

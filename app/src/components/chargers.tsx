@@ -5,6 +5,7 @@ import { SearchX } from "lucide-preact";
 import type { ComponentChildren, VNode } from "preact";
 import { formatDay, formatDistance, formatEnergy, formatValue, joinDetails } from "../format";
 import { buildHref } from "../router";
+import { currentTime } from "../sessions";
 import { chargers, getCharger } from "../state";
 import type { Charger, Credit, Transit } from "../types";
 import { EmptyState, LinkRow } from "./layout";
@@ -39,6 +40,11 @@ export function CreditList({ credits, origin }: { credits: Credit[]; origin?: Ch
   );
 }
 
+export function formatArrival({ arrivalTime }: Transit): string {
+  const day = formatDay(arrivalTime);
+  return arrivalTime > currentTime.value ? `expected by ${day}` : `due ${day}, arrival not confirmed`;
+}
+
 export function TransitList({ transits }: { transits: Transit[] }): VNode | null {
   if (transits.length === 0) return null;
   return (
@@ -46,7 +52,7 @@ export function TransitList({ transits }: { transits: Transit[] }): VNode | null
       <h2>On its way</h2>
       <ul class="card">
         {transits.map((transit, index) => (
-          <CreditRow key={index} credit={transit} detail={`expected by ${formatDay(transit.arrivalTime)}`} />
+          <CreditRow key={index} credit={transit} detail={formatArrival(transit)} />
         ))}
       </ul>
     </>

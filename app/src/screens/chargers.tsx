@@ -4,11 +4,11 @@ import { signal } from "@preact/signals";
 import { MapPinOff, Navigation, Route, Zap } from "lucide-preact";
 import type { VNode } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { ChargerSearch, CreditList, CreditRow, TransitList } from "../components/chargers";
+import { ChargerSearch, CreditList, CreditRow, formatArrival, TransitList } from "../components/chargers";
 import { EmptyState, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { RelayButton } from "../components/relay";
-import { formatDay, formatEnergy, formatValue, joinDetails } from "../format";
+import { formatEnergy, formatValue, joinDetails } from "../format";
 import { buildHref, route } from "../router";
 import { chargers, findCharger, strandedCredit, sumCredit, wallet } from "../state";
 import type { Charger } from "../types";
@@ -116,9 +116,9 @@ export function ChargerScreen(): VNode {
       </section>
       {inTransit
         .filter((transit) => transit.charger === charger.id)
-        .map(({ amountWh, arrivalTime }, index) => (
+        .map((transit, index) => (
           <Notice key={index} kind="info">
-            {formatEnergy(amountWh)} more is expected by {formatDay(arrivalTime)}.
+            {formatEnergy(transit.amountWh)} more is {formatArrival(transit)}.
           </Notice>
         ))}
       <a class="button primary" href={buildHref("/charge", { charger: charger.name })}>

@@ -24,6 +24,7 @@ const DEFAULT_AMOUNT_WH = 20_000;
 
 function PaymentForm({ charger }: { charger: Charger }): VNode {
   const availableWh = sumCredit(wallet.value?.available, charger.id);
+  const inTransitWh = sumCredit(wallet.value?.inTransit, charger.id);
   const suggestedWh = Math.max(receipts.value[0]?.paidWh ?? 0, DEFAULT_AMOUNT_WH);
   const kwh = useSignal(String(Math.min(suggestedWh, availableWh || suggestedWh) / 1000));
   const connector = useSignal(route.value.parameters.get("connector") ?? "");
@@ -73,6 +74,12 @@ function PaymentForm({ charger }: { charger: Charger }): VNode {
           <Notice kind="warning">
             This uses some of the {formatEnergy(keptWh)} that is kept here for {formatDay(laterStops[0].stopTime!)}.
             Check Trips afterwards.
+          </Notice>
+        )}
+        {inTransitWh > 0 && (amountWh ?? 0) > availableWh && !pay.isRunning && (
+          <Notice kind="info">
+            {formatEnergy(inTransitWh)} is on its way here. Your phone may be bringing it, so try to pay: a refusal
+            costs nothing.
           </Notice>
         )}
         {(amountWh ?? 0) > availableWh && !pay.isRunning && (

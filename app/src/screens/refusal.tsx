@@ -44,7 +44,9 @@ const EXPLANATIONS: Record<string, Explanation> = {
   },
   CreditInTransit: {
     title: "Your credit has not arrived here yet",
-    advice: "Other drivers' phones are carrying it here, which takes a few days.",
+    advice:
+      "Your phone may be bringing it: try again once the updates are exchanged. " +
+      "Otherwise other drivers' phones carry it here, which takes a few days.",
     cause: "charger",
   },
   UnknownKey: {

@@ -1,11 +1,11 @@
 //! The charger's state, and its sessions between payment and close.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable};
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, RecordNumber};
+use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
 use cowbridge_sync::{Peer, Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub struct Charger {
     pub(crate) id: ChargerId,
     pub(crate) sessions: Vec<Session>,
     pub(crate) sale_count: u64,
+    /// How often each driver has asked for a lost receipt since the charger was opened.
+    pub(crate) receipt_request_counts: HashMap<DriverId, u64>,
     pub(crate) scheduler: Scheduler,
     pub(crate) health: Health,
     pub tuning: Tuning,
@@ -61,6 +63,7 @@ impl Charger {
             id,
             sessions,
             sale_count: 0,
+            receipt_request_counts: HashMap::new(),
             scheduler: Scheduler::default(),
             health: Health::default(),
             tuning: Tuning::default(),

@@ -27,6 +27,17 @@ pub(crate) struct SaleExchange {
     next_step: Step,
     /// The authenticated driver, and the available connector at which they want to charge.
     customer: Option<(DriverId, Option<u16>)>,
+    /// [`get_offer_version`] when the offer was made.
+    offer_version: (u64, Option<u32>),
+}
+
+/// Returns a value that changes when the open offers to `driver` become void: with a payment, and with a request for a
+/// lost receipt, whose answer the wallet takes as final.
+fn get_offer_version(charger: &Charger, driver: DriverId) -> (u64, Option<u32>) {
+    let state = charger.node.get_own_state().ok();
+    let account = state.and_then(|state| state.get_resident_account(state.find_account(driver)?));
+    let request_count = charger.receipt_request_counts.get(&driver).copied().unwrap_or(0);
+    (request_count, account.and_then(|account| account.get_last_payment()))
 }
 
 /// If this charger is destroyed next, a receipt is worth something only with the entries up to its own.
@@ -69,10 +80,14 @@ impl SaleExchange {
                 let directory = charger.node.get_replica().get_directory();
                 let is_signer = |key: PublicKey| directory.verify_value(&key, &binding, &customer.signature);
                 let offer = self.greet_customer(charger, &customer, is_signer, is_connector_available);
-                if offer.is_err()
-                    && customer.lacks_receipt
-                    && let Some(receipt) = charger.reissue_refused_customers_receipt(&customer, is_signer)
-                {
+                let receipt = (offer.is_err() && customer.lacks_receipt)
+                    .then(|| charger.reissue_refused_customers_receipt(&customer, is_signer))
+                    .flatten();
+                if customer.lacks_receipt && (self.customer.is_some() || receipt.is_some()) {
+                    *charger.receipt_request_counts.entry(customer.driver).or_default() += 1;
+                }
+                self.offer_version = get_offer_version(charger, customer.driver);
+                if let Some(receipt) = receipt {
                     send_receipted_entries(charger, link, Message::ReissuedSegments);
                     link.send(&Message::Receipt(receipt))?;
                 }
@@ -84,7 +99,11 @@ impl SaleExchange {
             (message, Some((driver, Some(connector)))) if Authorization::from_message(&message).is_some() => {
                 self.advance_step(Step::Payment, Step::Orders)?;
                 let payment = Authorization::from_message(&message).expect("the guard has checked it");
-                match charger.take_payment((driver, connector), payment, is_connector_available, time)? {
+                let result = match self.offer_version == get_offer_version(charger, driver) {
+                    true => charger.take_payment((driver, connector), payment, is_connector_available, time)?,
+                    false => Err(Refusal::InvalidPayment),
+                };
+                match result {
                     Ok(receipt) => {
                         send_receipted_entries(charger, link, Message::Segments);
                         Message::Receipt(receipt)

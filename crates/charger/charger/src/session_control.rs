@@ -1,5 +1,5 @@
 //! Passes a session's progress from the meter to its payer, and the payer's stop request to the meter. Both are
-//! volatile: after a restart the meter reports again, and the payer sees that the session is still running.
+//! volatile: after a restart the meter reports again, and the payer's next contact repeats the request.
 
 use cowbridge_protocol::DriverId;
 use cowbridge_sync::{SessionPhase, SessionProgress, SessionStatus, StopRequest};

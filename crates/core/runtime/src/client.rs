@@ -26,7 +26,8 @@ pub fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     TcpStream::connect_timeout(&address, CONTACT_TIMEOUT)
 }
 
-/// Runs one plug-in over `stream`. The caller then saves the relay cache with [`Phone::save_relay`].
+/// Runs one plug-in over `stream`. The caller then calls [`Phone::save_relay`], and
+/// [`Phone::mark_outcome_seen`] once it has shown the outcome.
 pub fn run_plug_in(stream: &TcpStream, phone: &mut Phone, plug_in: PlugIn, timeout: Duration) -> PlugInReport {
     run_prepared_plug_in(stream, phone, plug_in, timeout, |_| {})
 }

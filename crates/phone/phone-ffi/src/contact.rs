@@ -68,10 +68,13 @@ impl Contact {
         state.has_ended || state.contact.is_done()
     }
 
-    /// Call it at any time: the receipt arrives long before the updates.
+    /// Call it at any time: the receipt arrives long before the updates. Until it has returned a receipt, repeating the
+    /// purchase does not pay again.
     pub fn get_outcome(&self) -> Outcome {
         let state = self.state.lock();
-        let (outcome, phone) = (state.contact.get_outcome(), self.wallet.phone.lock());
+        let (outcome, mut phone) = (state.contact.get_outcome(), self.wallet.phone.lock());
+        // The receipt stands if this write fails, and the next save of the wallet repeats it.
+        _ = phone.mark_outcome_seen(outcome);
         let charger = match outcome.peer {
             Some(Peer::Charger(charger)) => Some(charger),
             _ => None,

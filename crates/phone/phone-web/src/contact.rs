@@ -68,6 +68,8 @@ impl Wallet {
         *has_gossiped = contact.get_outcome().is_sale_done;
         let receive = if *has_gossiped { PhoneContact::receive } else { PhoneContact::receive_sale };
         let output = receive(contact, &mut self.phone, bytes).with_code(ContactFailed)?;
+        // The app tracks which receipts have been on screen, and shows the others instead of the payment form.
+        self.phone.mark_receipts_seen(|_| true).with_code(WalletDamaged)?;
         match contact.get_outcome().peer.zip(*expected_peer) {
             Some((peer, expected)) if peer != expected => {
                 Err(WrongCharger.build_error(format!("peer={peer:?} is not expected_peer={expected:?}")))

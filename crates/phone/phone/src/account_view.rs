@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::{AccountRow, AccountRows, ChargerId};
 use serde::{Deserialize, Serialize};
 
+use crate::wallet::OwnTransfer;
+
 /// How long one charger's word stays shown while others cannot confirm it: about twice the time that an entry or a record
 /// takes to reach all chargers.
 pub(crate) const PROPAGATION_TIMEOUT_S: u64 = 4 * 86_400;
@@ -114,26 +116,54 @@ impl AccountView {
         }
     }
 
+    /// Returns the length of `log` that its own charger has recently reported, and when.
+    fn find_first_hand_length(&self, log: ChargerId, time: i64) -> Option<(u32, i64)> {
+        let first_hand = self.provenances.get(&log)?.first_hand;
+        first_hand.filter(|&(_, report_time)| time.abs_diff(report_time) < PROPAGATION_TIMEOUT_S)
+    }
+
+    fn is_outdated(&self, log: ChargerId, row: &AccountRow, time: i64) -> bool {
+        let first_hand_length = self.find_first_hand_length(log, time).map_or(0, |(length, _)| length);
+        row.log_length < get_log_length(&self.confirmed, log).max(first_hand_length)
+    }
+
+    /// Returns the logs whose reported row is older than the shown one. If `rows` predate one of `transfers` that is
+    /// shown, its source and its destination count together: otherwise its credit would be in both rows or in neither.
+    fn list_outdated_logs(
+        &self,
+        witness: ChargerId,
+        rows: &AccountRows,
+        transfers: &[OwnTransfer],
+        time: i64,
+    ) -> Vec<ChargerId> {
+        let is_outdated =
+            |&log: &ChargerId| log != witness && rows.get(&log).is_some_and(|row| self.is_outdated(log, row, time));
+        let mut logs = Vec::from_iter(rows.keys().copied().filter(is_outdated));
+        for transfer in transfers.iter().filter(|it| it.is_reported(&self.shown) && !it.is_reported(rows)) {
+            let route = [transfer.order.value.source, transfer.order.value.destination];
+            logs.extend(route.into_iter().filter(|_| route.iter().any(is_outdated)));
+        }
+        logs
+    }
+
     /// `is_usable` is false for a stopped log. That may have forked, so the lengths of its rows cannot be compared.
     pub fn apply_report(
         &mut self,
         witness: ChargerId,
         rows: &AccountRows,
+        transfers: &[OwnTransfer],
         time: i64,
         is_usable: impl Fn(ChargerId) -> bool,
     ) {
+        let outdated_logs = self.list_outdated_logs(witness, rows, transfers, time);
         let (mut shown_logs, mut confirmed_rows) = (Vec::new(), rows.clone());
         let mut confirmed_logs = Vec::new();
         for (&log, row) in &mut confirmed_rows {
             let (previous, confirmed_length) = (self.provenances.get(&log), get_log_length(&self.confirmed, log));
             let first_hand =
-                if log == witness { Some((row.log_length, time)) } else { previous.and_then(|it| it.first_hand) };
-            let first_hand = first_hand.filter(|&(_, report_time)| time.abs_diff(report_time) < PROPAGATION_TIMEOUT_S);
+                if log == witness { Some((row.log_length, time)) } else { self.find_first_hand_length(log, time) };
             let first_hand_length = first_hand.map_or(0, |(length, _)| length);
-            let is_shown = !is_usable(log)
-                || row.is_stopped
-                || log == witness
-                || row.log_length >= confirmed_length.max(first_hand_length);
+            let is_shown = !is_usable(log) || row.is_stopped || log == witness || !outdated_logs.contains(&log);
             let has_other_witness = previous.is_some_and(|it| ![witness, MIXED_WITNESS].contains(&it.witness));
             let independent_row = self.shown.get(&log).filter(|_| has_other_witness);
             if let Some(shown) = independent_row.filter(|shown| has_same_content(shown, row)) {
@@ -157,6 +187,10 @@ impl AccountView {
         }
         for log in merge_rows(&mut self.shown, rows, |log, _| shown_logs.binary_search(&log).is_ok()) {
             self.provenances.entry(log).and_modify(|provenance| provenance.witness = MIXED_WITNESS);
+        }
+        // A destination sells nothing from a transfer that it has not seen, whoever else has it final.
+        if let Some((shown, reported)) = self.shown.get_mut(&witness).zip(rows.get(&witness)) {
+            shown.incoming.iter_mut().for_each(|transfer| transfer.is_final &= reported.incoming.contains(transfer));
         }
         merge_rows(&mut self.confirmed, &confirmed_rows, |log, _| confirmed_logs.binary_search(&log).is_ok());
     }

@@ -24,6 +24,8 @@ pub(crate) struct Allocation {
     promised_wh: u32,
     /// The part of `promised_wh` that only one source can send in time.
     pinned_wh: BTreeMap<ChargerId, u32>,
+    /// What the driver's debts and the funded stops leave of the balance. `None` without debts.
+    limit_wh: Option<u32>,
 }
 
 impl PlannedStop {
@@ -59,10 +61,11 @@ impl Allocation {
     pub fn fund_stops(
         stops: &mut [PlannedStop],
         positions: Positions,
+        limit_wh: Option<u32>,
         arrivals: ArrivalTimes,
         conflicts: &Conflicts,
     ) -> Self {
-        let mut allocation = Self { unclaimed: positions, promised_wh: 0, pinned_wh: BTreeMap::new() };
+        let mut allocation = Self { unclaimed: positions, promised_wh: 0, pinned_wh: BTreeMap::new(), limit_wh };
         stops.iter_mut().for_each(|stop| stop.outlook = PlanOutlook::Blocked);
         let mut unmet = Vec::from_iter(stops.iter_mut().enumerate());
         unmet.retain(|(_, stop)| allocation.unclaimed.contains_key(&stop.charger));
@@ -82,10 +85,15 @@ impl Allocation {
             let pinned_wh = allocation.pinned_wh.get(&stop.charger).copied().unwrap_or(0);
             let other_wh = allocation.sum_movable_wh().saturating_sub(allocation.get_movable_wh(stop.charger));
             let needed_wh = allocation.promised_wh.saturating_sub(other_wh).max(pinned_wh);
-            let position = allocation.unclaimed.entry(stop.charger).or_default();
-            stop.claim_ready_credit(position, clamp_amount(position.net_wh).saturating_sub(needed_wh));
+            let (limit_wh, position) = (allocation.limit_wh, allocation.unclaimed.entry(stop.charger).or_default());
+            let is_within_limit = limit_wh.is_none_or(|limit_wh| stop.amount_wh <= limit_wh);
+            let spare_wh = clamp_amount(position.net_wh).saturating_sub(needed_wh);
+            stop.claim_ready_credit(position, spare_wh.min(limit_wh.unwrap_or(u32::MAX)));
+            allocation.limit_wh = limit_wh.map(|limit_wh| limit_wh - stop.ready_wh);
             stop.outlook = match stop.claim_transfers(position, i64::MAX) {
-                Some(arrival_time) if stop.get_missing_wh() == 0 => PlanOutlook::Late { arrival_time },
+                Some(arrival_time) if stop.get_missing_wh() == 0 && is_within_limit => {
+                    PlanOutlook::Late { arrival_time }
+                }
                 _ => outlook,
             };
         }
@@ -113,6 +121,13 @@ impl Allocation {
         stop.outlook = arrival_time.map_or(PlanOutlook::Funded, |arrival_time| PlanOutlook::Expected { arrival_time });
     }
 
+    /// Returns the part of `amount_wh` that exceeds the limit.
+    fn deduct_from_limit(&mut self, amount_wh: u32) -> u32 {
+        let Some(limit_wh) = self.limit_wh else { return 0 };
+        self.limit_wh = Some(limit_wh.saturating_sub(amount_wh));
+        amount_wh.saturating_sub(limit_wh)
+    }
+
     /// Funds `stop` in full, or changes nothing. Without `arrivals`, it counts on no new transfer.
     fn try_funding(&mut self, stop: &mut PlannedStop, arrivals: Option<ArrivalTimes>) -> bool {
         let (mut allocation, mut funded) = (self.clone(), *stop);
@@ -120,6 +135,7 @@ impl Allocation {
         let is_covered = funded.get_missing_wh() == 0
             || arrivals.is_some_and(|arrivals| allocation.promise_transfer(&mut funded, arrivals));
         let is_funded = is_covered
+            && allocation.deduct_from_limit(stop.amount_wh) == 0
             && allocation.promised_wh <= allocation.sum_movable_wh()
             && allocation.pinned_wh.iter().all(|(&source, &amount_wh)| amount_wh <= allocation.get_movable_wh(source));
         if is_funded {
@@ -152,13 +168,14 @@ impl Allocation {
         allocation.claim_local_credit(&mut stop);
         let needed_wh = allocation.promised_wh.saturating_add(round_up_to_step(stop.get_missing_wh()));
         let mut shortfall_wh = needed_wh.saturating_sub(allocation.sum_movable_wh());
-        if shortfall_wh == 0 {
+        let excess_wh = round_up_to_step(allocation.deduct_from_limit(stop.amount_wh));
+        if shortfall_wh == 0 && excess_wh == 0 {
             return PlanOutlook::Late { arrival_time: arrivals.requested };
         }
         if arrivals.requested > stop.get_due_time() {
             shortfall_wh = shortfall_wh.max(round_up_to_step(stop.get_missing_wh()));
         }
         *self = Self { promised_wh: needed_wh - shortfall_wh, ..allocation };
-        PlanOutlook::Unfunded { shortfall_wh }
+        PlanOutlook::Unfunded { shortfall_wh: shortfall_wh.max(excess_wh) }
     }
 }

@@ -87,6 +87,13 @@ impl Phone {
         clamp_amount(compute_total_wh(Basis::Shown).max(compute_total_wh(Basis::Confirmed)))
     }
 
+    /// Returns the most that all stops together can buy, if the driver has debts: chargers sell no credit that repays them.
+    pub(crate) fn compute_credit_limit_wh(&self, time: i64) -> Option<u32> {
+        let [shown, confirmed] =
+            [Basis::Shown, Basis::Confirmed].map(|basis| Self::build_balance(self.compute_positions(basis, time)));
+        (!shown.debts.is_empty()).then(|| clamp_amount(shown.get_total_wh().max(confirmed.get_total_wh())))
+    }
+
     /// Returns the other chargers that hold the driver's credit, nearest to `charger` first.
     pub fn find_nearest_credit(&self, charger: ChargerId, time: i64) -> Vec<Credit> {
         let available = self.get_balance(time).available;

@@ -23,7 +23,8 @@ pub struct PlugIn {
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub peer: Option<Peer>,
-    /// A receipt is on the phone's disk by the time it appears here.
+    /// A receipt is on the phone's disk by the time it appears here. Show it, and then call
+    /// [`Phone::mark_outcome_seen`].
     pub sale: Option<Result<Receipt, Refusal>>,
     /// The charger has reported on the account: the balance and the receipts are up to date, and `sessions` is set.
     pub has_report: bool,

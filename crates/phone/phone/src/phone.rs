@@ -17,7 +17,7 @@ use crate::report::Recovery;
 use crate::wallet::{Wallet, v1, v2};
 use crate::{PhoneError, Region};
 
-const WALLET_VERSION: u16 = 3;
+const WALLET_VERSION: u16 = 4;
 const WALLET_FILE: &str = "wallet";
 
 pub struct Phone {
@@ -31,6 +31,8 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
     match version {
         1 => decode_stored::<v1::Wallet>(file, bytes).map(Wallet::from),
         2 => decode_stored::<v2::Wallet>(file, bytes).map(Wallet::from),
+        // Version 4 appends two maps, which start empty.
+        3 => decode_stored(file, &[bytes, &encode(&(0_usize, 0_usize))].concat()),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }
@@ -61,6 +63,7 @@ impl Phone {
             return Err(PhoneError::WalletExists);
         }
         let mut phone = Self { disk, ..self };
+        phone.watch_stored_receipts()?;
         phone.save_wallet().map(|()| phone)
     }
 
@@ -92,7 +95,8 @@ impl Phone {
         if wallet.network != self.wallet.network {
             return Err(PhoneError::ForeignNetwork);
         }
-        if self.wallet.driver.is_some_and(|driver| Some(driver) != wallet.driver) {
+        let is_new_driver = self.wallet.driver != wallet.driver;
+        if self.wallet.driver.is_some() && is_new_driver {
             self.wallet = Wallet::new(wallet.network, wallet.key.clone());
         }
         // The file of receipts outlives the wallet, and a receipt in it that is not watched counts as final.
@@ -104,6 +108,9 @@ impl Phone {
             wallet.sites.entry(charger).or_default().receipt_end = site.receipt_end;
         }
         self.wallet = Wallet { recovery: Some(Recovery::default()), ..wallet };
+        if is_new_driver {
+            self.watch_stored_receipts()?;
+        }
         self.save_wallet()
     }
 
@@ -211,7 +218,11 @@ impl Phone {
         if self.get_directory().list_public_records().count() > public_record_count {
             self.save_public_records()?;
         }
+        let is_new_driver = self.wallet.driver.is_none();
         self.wallet.apply_update(update);
+        if is_new_driver {
+            self.watch_stored_receipts()?;
+        }
         self.settle_added_chargers();
         self.save_wallet()
     }

@@ -49,7 +49,8 @@ pub(crate) fn list_holdings(positions: &Positions) -> Vec<Holding> {
 }
 
 impl Wallet {
-    /// A transfer of the wallet's own counts as arrived once it is due. The next report corrects that if need be.
+    /// A transfer is shown as arrived only once a report has it final. [`Basis::Confirmed`] merely bounds what is
+    /// shown, and assumes that one of the wallet's own arrives when it is due.
     pub fn compute_positions(&self, basis: Basis, time: i64, is_usable: impl Fn(ChargerId) -> bool) -> Positions {
         let (rows, totals) = (self.accounts.get_rows(basis), self.grant_view.compute_totals(basis));
         let is_usable = |charger| is_usable(charger) && rows.get(&charger).is_none_or(|row| !row.is_stopped);
@@ -67,9 +68,9 @@ impl Wallet {
             positions.entry(payment.entry.log).or_default().net_wh -= i64::from(payment.paid_wh);
             *max_debts_wh.entry(payment.entry.log).or_default() += i64::from(payment.advanced_wh);
         }
-        let add_transit = |positions: &mut Positions, transit: Transit| {
+        let add_transit = |positions: &mut Positions, transit: Transit, has_arrived: bool| {
             let position = positions.entry(transit.destination).or_default();
-            match transit.arrival_time <= time {
+            match has_arrived || basis == Basis::Confirmed && transit.arrival_time <= time {
                 true => position.net_wh += i64::from(transit.amount_wh),
                 false => position.incoming.extend((transit.amount_wh > 0).then_some(transit)),
             }
@@ -84,7 +85,8 @@ impl Wallet {
                     // It will probably never be final, and so be replaced with the rest of the source's escrow.
                     (false, false) => (transfer.source.log, time),
                 };
-                add_transit(&mut positions, Transit { destination, amount_wh: transfer.amount_wh, arrival_time });
+                let transit = Transit { destination, amount_wh: transfer.amount_wh, arrival_time };
+                add_transit(&mut positions, transit, transfer.is_final || !is_usable(transfer.source.log));
             }
         }
         for (&charger, &estimate_wh) in &self.estimates_wh {
@@ -103,7 +105,7 @@ impl Wallet {
             };
             source.net_wh -= i64::from(amount_wh);
             let (destination, arrival_time) = (order.destination, transfer.arrival_time);
-            add_transit(&mut positions, Transit { destination, amount_wh, arrival_time });
+            add_transit(&mut positions, Transit { destination, amount_wh, arrival_time }, false);
         }
         for (charger, position) in &mut positions {
             position.is_stranded = !is_usable(*charger);

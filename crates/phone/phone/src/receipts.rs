@@ -9,8 +9,8 @@ use cowbridge_storage::frames::{encode_frame, salvage_frames};
 use cowbridge_sync::{MAX_QUERIED_ENTRY_COUNT, ReceiptStatus, ReportedClose};
 use serde::{Deserialize, Serialize};
 
-use crate::wallet::WatchedReceipt;
-use crate::{Phone, PhoneError};
+use crate::wallet::{UNKNOWN_TIME, WatchedReceipt};
+use crate::{Outcome, Phone, PhoneError};
 
 const CLOSE_VERSION: u16 = 1;
 /// Version 1 has no connector.
@@ -47,6 +47,13 @@ pub struct UnansweredPayment {
     pub time: i64,
     /// The charger's entries below this sequence number precede the payment.
     pub min_sequence: u32,
+}
+
+/// A payment whose receipt is stored, and has not been shown as the outcome of a purchase.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(crate) struct UnseenPayment {
+    pub sequence: u32,
+    pub requested_wh: u32,
 }
 
 /// A payment whose close no two chargers have reported alike.
@@ -125,6 +132,31 @@ impl Phone {
         let find_connector = |receipt: &Receipt| self.wallet.sessions.find_connector(receipt.terms.get_entry_id());
         let frames = Vec::from_iter(receipts.iter().map(|(time, receipt)| (time, receipt, find_connector(receipt))));
         Ok(self.append_frames(RECEIPTS_FILE, RECEIPT_VERSION, &frames)?)
+    }
+
+    /// Watches the driver's receipts that an earlier wallet has left on the disk. Their statuses were lost with it.
+    pub(crate) fn watch_stored_receipts(&mut self) -> Result<(), PhoneError> {
+        for (_, receipt, _) in self.read_frames(RECEIPTS_FILE, decode_receipt)? {
+            if Some(receipt.terms.driver) == self.wallet.driver && !self.wallet.is_watching(&receipt) {
+                let watched = WatchedReceipt { receipt, time: UNKNOWN_TIME, is_final: false, is_disputed: false };
+                self.wallet.watched_receipts.push(watched);
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it once the driver can have seen `outcome`. Until then, repeating the purchase returns the same receipt
+    /// while its session runs; afterwards it is a new payment.
+    pub fn mark_outcome_seen(&mut self, outcome: &Outcome) -> Result<(), PhoneError> {
+        let Some(Ok(receipt)) = &outcome.sale else { return Ok(()) };
+        self.mark_receipts_seen(|payment| payment == receipt.terms.get_entry_id())
+    }
+
+    /// Like [`Self::mark_outcome_seen`], for the stored receipts of the payments for which `is_seen` holds.
+    pub fn mark_receipts_seen(&mut self, is_seen: impl Fn(EntryId) -> bool) -> Result<(), PhoneError> {
+        let unseen_count = self.wallet.unseen_payments.len();
+        self.wallet.unseen_payments.retain(|&log, unseen| !is_seen(EntryId { log, sequence: unseen.sequence }));
+        if self.wallet.unseen_payments.len() < unseen_count { self.save_wallet() } else { Ok(()) }
     }
 
     /// Takes the closes that `witness` has reported. The caller saves the wallet.

@@ -18,6 +18,8 @@ const DAY_S: i64 = 86_400;
 const RECOVERY_DURATION_S: i64 = 14 * DAY_S;
 /// Bounds the payments and transfers that a wallet keeps if no second charger ever confirms them.
 pub(crate) const CONFIRMATION_TIMEOUT_S: i64 = 60 * DAY_S;
+/// Bounds the receipts that one charger can make the wallet store on its word alone.
+const MAX_ISSUER_FINAL_RECEIPT_COUNT: usize = 4_096;
 
 /// The state of a wallet that may have missed events: it was restored or migrated, replaces a lost phone, or has seen
 /// another phone's order.
@@ -65,8 +67,9 @@ impl Phone {
         let transfers = incoming.clone().flat_map(|(_, row)| &row.incoming).map(|transfer| transfer.source);
         let payments = wallet.awaited_closes.iter().rev().map(|awaited| awaited.payment);
         let transfer_logs = incoming.map(|(&log, _)| log).chain(transfers.clone().map(|source| source.log));
+        let abandoned_logs = wallet.abandoned_nonces.keys().flat_map(|&(source, destination)| [source, destination]);
         AccountQuery {
-            logs: self.list_active_chargers(time).into_iter().chain(transfer_logs).collect(),
+            logs: self.list_active_chargers(time).into_iter().chain(transfer_logs).chain(abandoned_logs).collect(),
             searches_all_logs: wallet.recovery.is_some(),
             record_start: wallet.grant_view.get_record_end(),
             transfers: transfers.take(MAX_QUERIED_ENTRY_COUNT).collect(),
@@ -94,7 +97,9 @@ impl Phone {
         }
         // Receipts for entries that do not exist never become final. An honest charger's are requested again later.
         let watched = self.wallet.watched_receipts.iter().filter(|watched| watched.receipt.terms.charger == witness);
-        if !reissued.receipts.is_empty() && watched.count() >= MAX_REISSUED_RECEIPT_COUNT {
+        let is_at_limit = watched.clone().filter(|watched| !watched.is_final).count() >= MAX_REISSUED_RECEIPT_COUNT
+            || watched.count() >= MAX_ISSUER_FINAL_RECEIPT_COUNT;
+        if !reissued.receipts.is_empty() && is_at_limit {
             reissued.sequence_end = self.wallet.sites.get(&witness).map_or(0, |site| site.receipt_end);
         } else if !reissued.receipts.is_empty() {
             for (receipt_time, receipt) in &mut reissued.receipts {
@@ -126,7 +131,7 @@ impl Phone {
         if has_foreign_order {
             wallet.recovery.get_or_insert(Recovery { first_report: None, has_second_witness: true });
         }
-        wallet.accounts.apply_report(witness, &rows, time, |log| !stopped_logs.contains(&log));
+        wallet.accounts.apply_report(witness, &rows, &wallet.transfers, time, |log| !stopped_logs.contains(&log));
         if let Some(recovery) = &mut wallet.recovery {
             let (first_witness, first_time) = *recovery.first_report.get_or_insert((witness, time));
             recovery.has_second_witness |= first_witness != witness;
@@ -145,6 +150,9 @@ impl Phone {
         wallet.payments.retain(|payment| {
             payment.entry.sequence >= get_log_length(confirmed, payment.entry.log) && is_recent(payment.time)
         });
+        wallet.abandoned_nonces.retain(|(source, _), nonce| {
+            [shown, confirmed].iter().any(|rows| rows.get(source).is_none_or(|row| row.order_nonce < *nonce))
+        });
         wallet.transfers.retain_mut(|transfer| {
             let mut incoming = shown.get(&transfer.order.value.destination).into_iter().flat_map(|row| &row.incoming);
             let is_pending = !transfer.is_reported(shown)
@@ -152,6 +160,8 @@ impl Phone {
             if is_pending && transfer.arrival_time <= time {
                 // An overdue request has failed, and the credit is still at its source.
                 if matches!(transfer.state, TransferState::Travelling | TransferState::Unanswered) {
+                    let order = transfer.order.value;
+                    wallet.abandoned_nonces.insert((order.source, order.destination), order.nonce);
                     return false;
                 }
                 transfer.arrival_time = time + TRANSFER_DURATION_S / 4;

@@ -3,7 +3,9 @@
 use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms, RecordRun, Signed, TransferOrder};
 use cowbridge_sync::{ContactError, Customer, Link, LinkBinding, Message, Offer, Peer, Purchase, Refusal, StopRequest};
 
+use crate::account_view::Basis;
 use crate::orders::Stop;
+use crate::receipts::UnseenPayment;
 use crate::wallet::{OwnPayment, RECENT_GRANT_COUNT};
 use crate::{Outcome, Phone, PlugIn, UnansweredPayment};
 
@@ -28,6 +30,12 @@ pub(crate) struct PhoneSale {
     stop: Stop,
     stop_request: Option<StopRequest>,
     phase: Phase,
+    /// The wallet has asked for the receipt of its last payment.
+    lacks_receipt: bool,
+    /// `Site::payment_count` after this contact's last message.
+    payment_count: u64,
+    /// The charger's entries from this sequence number on contain no payment of the driver, according to its offer.
+    payment_end: Option<u32>,
     /// Those that await their results.
     orders: Vec<Signed<TransferOrder>>,
 }
@@ -61,12 +69,14 @@ impl PhoneSale {
             phone.wallet.plans.retain(|plan| plan.charger != charger || plan.stop_time.is_some());
         }
         let site = phone.wallet.sites.get(&charger).cloned().unwrap_or_default();
-        let (lacks_receipt, is_usable) = (site.unanswered_payment.is_some(), phone.is_usable(charger));
+        let is_usable = phone.is_usable(charger);
         if !is_usable {
             plug_in.refuse_sale(outcome, Refusal::Untrusted);
             plug_in.requested_wh = 0;
         }
         let is_purchase = plug_in.requested_wh > 0;
+        let lacks_receipt =
+            site.unanswered_payment.is_some() || is_purchase && phone.wallet.unseen_payments.contains_key(&charger);
         let stop = Stop { driver, charger, time, is_purchase, escrow_wh: None, order_nonce: 0 };
         let has_business = || {
             is_purchase
@@ -96,7 +106,31 @@ impl PhoneSale {
             purchase: is_purchase.then_some(Purchase { connector, requested_wh }),
             lacks_receipt,
         }))?;
-        Ok(Some(Self { plug_in, stop, stop_request: requests.stop, phase: Phase::Offer, orders: Vec::new() }))
+        Ok(Some(Self {
+            plug_in,
+            stop,
+            stop_request: requests.stop,
+            phase: Phase::Offer,
+            lacks_receipt,
+            payment_count: site.payment_count,
+            payment_end: None,
+            orders: Vec::new(),
+        }))
+    }
+
+    /// Returns whether an overlapping contact has sent a payment, of which this one's answers say nothing.
+    fn is_superseded(&self, phone: &Phone) -> bool {
+        phone.wallet.sites.get(&self.stop.charger).map_or(0, |site| site.payment_count) != self.payment_count
+    }
+
+    /// Forgets the unanswered payment, if it is the one that this contact has sent or asked about, and returns it.
+    fn take_unanswered_payment(&self, phone: &mut Phone) -> Option<UnansweredPayment> {
+        let is_superseded = self.is_superseded(phone);
+        phone.wallet.sites.get_mut(&self.stop.charger)?.unanswered_payment.take_if(|_| !is_superseded)
+    }
+
+    fn find_unanswered_payment(&self, phone: &Phone) -> Option<UnansweredPayment> {
+        phone.wallet.sites.get(&self.stop.charger)?.unanswered_payment.filter(|_| !self.is_superseded(phone))
     }
 
     pub fn is_awaiting_receipt(&self) -> bool {
@@ -141,7 +175,7 @@ impl PhoneSale {
             }
             (Phase::Offer | Phase::Receipt { .. }, Message::Refusal(refusal)) => {
                 self.plug_in.refuse_sale(outcome, refusal);
-                phone.wallet.sites.entry(self.stop.charger).or_default().unanswered_payment = None;
+                self.take_unanswered_payment(phone);
                 self.send_last_requests(phone, link)?;
             }
             (Phase::Receipt { amount_wh, payment_end }, Message::Receipt(receipt)) => {
@@ -149,7 +183,10 @@ impl PhoneSale {
                     return Err(ContactError::Protocol("the receipt is for another amount"));
                 }
                 phone.verify_receipt(&receipt, self.get_parties())?;
-                let is_repeated = receipt.terms.sequence < payment_end;
+                // An overlapping contact may have fetched this receipt.
+                let is_answered = self.find_unanswered_payment(phone).is_none();
+                let is_repeated = is_answered || receipt.terms.sequence < payment_end;
+                self.payment_end = Some(receipt.terms.sequence.saturating_add(1));
                 phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), self.plug_in.connector);
                 phone.store_receipts(vec![(self.stop.time, receipt.clone())], is_repeated)?;
                 self.count_payment(phone, &receipt.terms, amount_wh);
@@ -173,6 +210,15 @@ impl PhoneSale {
                 phone.wallet.sessions.apply_statuses(self.stop.charger, &outcome.sessions, self.stop.time);
                 phone.wallet.report_time = Some(self.stop.time);
                 phone.apply_report(self.get_parties(), *report, self.stop.time)?;
+                // Credit that the report leaves here is from a grant or a transfer that has not reached the charger.
+                if let Some(Err(refusal @ Refusal::NoEscrow)) = &mut outcome.sale
+                    && self.stop.escrow_wh == Some(0)
+                    && let Some(position) =
+                        phone.compute_positions(Basis::Shown, self.stop.time).get(&self.stop.charger)
+                    && position.net_wh + position.sum_incoming_wh() > 0
+                {
+                    *refusal = Refusal::CreditInTransit;
+                }
                 outcome.has_report = true;
             }
             _ => return Err(ContactError::Protocol("a message is out of order")),
@@ -189,28 +235,34 @@ impl PhoneSale {
     ) -> Result<(), ContactError> {
         let (PlugIn { time, requested_wh, connector, .. }, charger) = (self.plug_in, self.stop.charger);
         (self.stop.escrow_wh, self.stop.order_nonce) = (Some(offer.escrow_wh), offer.order_nonce);
-        let site = phone.wallet.sites.entry(charger).or_default();
-        if let Some(unanswered) = site.unanswered_payment
-            && let Some((receipt, is_running)) = &offer.last_receipt
-        {
-            // Without connectors, only the amount tells a retry from a second purchase.
-            let is_retry = *is_running
-                && receipt.terms.sequence >= unanswered.min_sequence
-                && requested_wh > 0
-                && (connector != 0 || requested_wh == unanswered.requested_wh);
+        self.payment_end = Some(offer.payment_end);
+        if self.is_superseded(phone) {
+            self.plug_in.refuse_sale(outcome, Refusal::InvalidPayment);
+            self.stop.escrow_wh = None;
+            return self.send_last_requests(phone, link);
+        }
+        if let Some((receipt, is_running)) = offer.last_receipt.as_ref().filter(|_| self.lacks_receipt) {
             self.keep_lost_receipt(phone, receipt)?;
-            if is_retry {
+            // Without connectors, only the amount tells a retry from a second purchase.
+            let is_retry = phone.wallet.unseen_payments.get(&charger).is_some_and(|unseen| {
+                receipt.terms.sequence == unseen.sequence && (connector != 0 || requested_wh == unseen.requested_wh)
+            });
+            if is_retry && *is_running && requested_wh > 0 {
                 return self.finish_purchase(phone, link, outcome, receipt.clone());
             }
         }
-        phone.wallet.sites.entry(charger).or_default().unanswered_payment = None;
+        self.take_unanswered_payment(phone);
         let offered_wh =
             requested_wh.min(offer.escrow_wh.saturating_sub(offer.withheld_wh).saturating_add(offer.advance_limit_wh));
         let amount_wh =
             if offered_wh > 0 { offered_wh.min(phone.compute_spendable_wh(charger, offer, time)) } else { 0 };
         let Some((amount_wh, payment)) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh) else {
-            let is_expecting_credit =
-                || phone.get_balance(time).in_transit.iter().any(|transit| transit.destination == charger);
+            // A transfer that is final elsewhere may not have reached this charger.
+            let is_expecting_credit = || {
+                let row = phone.wallet.accounts.get_rows(Basis::Shown).get(&charger);
+                row.is_some_and(|row| row.incoming.iter().any(|it| it.is_final && offer.payment_end <= row.payment_end))
+                    || phone.get_balance(time).in_transit.iter().any(|transit| transit.destination == charger)
+            };
             let refusal = match offered_wh {
                 1.. => Refusal::CreditExhausted,
                 0 if offer.withheld_wh > 0 => Refusal::CreditExhausted,
@@ -220,7 +272,10 @@ impl PhoneSale {
             self.plug_in.refuse_sale(outcome, refusal);
             return self.send_last_requests(phone, link);
         };
-        phone.wallet.sites.entry(charger).or_default().unanswered_payment =
+        let site = phone.wallet.sites.entry(charger).or_default();
+        site.payment_count += 1;
+        self.payment_count = site.payment_count;
+        site.unanswered_payment =
             Some(UnansweredPayment { charger, connector, requested_wh, time, min_sequence: offer.payment_end });
         phone.save_wallet()?;
         self.phase = Phase::Receipt { amount_wh, payment_end: offer.payment_end };
@@ -229,9 +284,11 @@ impl PhoneSale {
 
     /// Stores the receipt of the driver's last payment here, which the unanswered payment may or may not be.
     fn keep_lost_receipt(&self, phone: &mut Phone, receipt: &Receipt) -> Result<(), ContactError> {
-        let unanswered = phone.wallet.sites.get(&self.stop.charger).and_then(|site| site.unanswered_payment);
-        let unanswered = unanswered.ok_or(ContactError::Protocol("the wallet has asked for no receipt"))?;
+        if !self.lacks_receipt {
+            return Err(ContactError::Protocol("the wallet has asked for no receipt"));
+        }
         phone.verify_receipt(receipt, self.get_parties())?;
+        let Some(unanswered) = self.find_unanswered_payment(phone) else { return Ok(()) };
         if receipt.terms.sequence >= unanswered.min_sequence {
             // Format version 1 did not store the time.
             let time = if unanswered.time == 0 { self.stop.time } else { unanswered.time };
@@ -239,16 +296,18 @@ impl PhoneSale {
             phone.store_receipts(vec![(time, receipt.clone())], true)?;
             self.count_payment(phone, &receipt.terms, unanswered.requested_wh);
         }
-        phone.wallet.sites.entry(self.stop.charger).or_default().unanswered_payment = None;
+        self.take_unanswered_payment(phone);
         Ok(())
     }
 
+    /// Books the unanswered payment, whose receipt is stored, unless an overlapping contact has done so.
     fn count_payment(&self, phone: &mut Phone, terms: &ReceiptTerms, authorized_wh: u32) {
+        let Some(UnansweredPayment { requested_wh, time, .. }) = self.take_unanswered_payment(phone) else { return };
+        phone.wallet.unseen_payments.insert(terms.charger, UnseenPayment { sequence: terms.sequence, requested_wh });
         let [paid_wh, advanced_wh] = [terms.paid_wh, terms.advanced_wh].map(|amount_wh| amount_wh.min(authorized_wh));
         let site = phone.wallet.sites.entry(terms.charger).or_default();
-        let purchase_time = site.unanswered_payment.map_or(self.stop.time, |payment| payment.time);
-        (site.unanswered_payment, site.borrowed_wh) = (None, site.borrowed_wh.saturating_add(advanced_wh));
-        phone.complete_stop(terms.charger, purchase_time);
+        site.borrowed_wh = site.borrowed_wh.saturating_add(advanced_wh);
+        phone.complete_stop(terms.charger, time);
         phone.wallet.payments.push(OwnPayment {
             entry: terms.get_entry_id(),
             paid_wh,
@@ -257,8 +316,8 @@ impl PhoneSale {
         });
     }
 
-    /// Shows a stored receipt, and only then saves that the payment is answered. After a crash in between the driver
-    /// has seen no receipt, and a retry must not buy a second time; once they have, a purchase must be a new one.
+    /// Puts a stored receipt into `outcome`. [`Phone::mark_outcome_seen`] then saves the wallet. After a crash before
+    /// that, the payment is unanswered or unseen, and a retry does not buy a second time.
     fn finish_purchase(
         &mut self,
         phone: &mut Phone,
@@ -267,7 +326,6 @@ impl PhoneSale {
         receipt: Receipt,
     ) -> Result<(), ContactError> {
         outcome.sale = Some(Ok(receipt));
-        phone.save_wallet()?;
         self.send_last_requests(phone, link)
     }
 
@@ -280,7 +338,7 @@ impl PhoneSale {
         if self.stop.escrow_wh.is_some() {
             self.orders = phone.prepare_orders(self.stop);
         }
-        let stop_request = phone.wallet.sessions.prepare_stop(self.stop.charger, self.stop_request);
+        let stop_request = phone.wallet.sessions.prepare_stop(self.stop.charger, self.stop_request, self.payment_end);
         if !self.orders.is_empty() || self.stop_request.is_some() {
             // Orders are durable before they leave, so that an unanswered one is repeated and not signed again.
             phone.save_wallet()?;

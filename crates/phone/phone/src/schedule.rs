@@ -73,9 +73,10 @@ impl Phone {
         }
         let direct = time + self.wallet.estimate_transfer_duration_s(time);
         let arrivals = ArrivalTimes { direct, requested: direct + REQUEST_DURATION_S };
+        let limit_wh = self.compute_credit_limit_wh(time);
         let [(mut stops, shown), (confirmed_stops, confirmed)] = [Basis::Shown, Basis::Confirmed].map(|basis| {
             let (mut stops, positions) = (stops.clone(), self.list_usable_positions(basis, time, contact));
-            let allocation = Allocation::fund_stops(&mut stops, positions, arrivals, &self.wallet.conflicts);
+            let allocation = Allocation::fund_stops(&mut stops, positions, limit_wh, arrivals, &self.wallet.conflicts);
             (stops, allocation)
         });
         let get_movable_wh = |&charger| (charger, shown.get_movable_wh(charger).min(confirmed.get_movable_wh(charger)));

@@ -18,6 +18,13 @@ pub struct KnownSession {
     pub is_stop_unanswered: bool,
 }
 
+impl KnownSession {
+    /// A charger that restarts may lose a request that it has acknowledged, so the wallet repeats that too.
+    fn is_stop_requested(&self) -> bool {
+        self.is_stop_unanswered || self.reading.is_some_and(|(progress, _)| progress.phase == SessionPhase::Stopping)
+    }
+}
+
 /// The most recent sessions, oldest first.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Sessions(Vec<KnownSession>);
@@ -37,24 +44,40 @@ impl Sessions {
         self.0.iter().find(|session| session.payment == payment).map(|session| session.connector)
     }
 
-    /// Returns the request to send to `charger`: `stop`, or else an unanswered one. Save the wallet before it leaves.
-    pub fn prepare_stop(&mut self, charger: ChargerId, stop: Option<StopRequest>) -> Option<StopRequest> {
-        let mut unanswered = None;
-        for session in self.0.iter_mut().filter(|session| session.payment.log == charger) {
+    /// Returns the request to send to `charger`: `stop`, or else those that have not ended their sessions yet.
+    /// `payment_end` is from the charger's offer. Save the wallet before the request leaves.
+    pub fn prepare_stop(
+        &mut self,
+        charger: ChargerId,
+        stop: Option<StopRequest>,
+        payment_end: Option<u32>,
+    ) -> Option<StopRequest> {
+        let mut sessions = Vec::from_iter(self.0.iter_mut().filter(|session| session.payment.log == charger));
+        for session in &mut sessions {
             let request = StopRequest::Session { sequence: session.payment.sequence };
             session.is_stop_unanswered |= [Some(StopRequest::All), Some(request)].contains(&stop);
-            unanswered = session.is_stop_unanswered.then_some(request).or(unanswered);
         }
-        stop.or(unanswered)
+        // An unanswered request goes before one that the charger has acknowledged.
+        let pending = sessions.iter().filter(|session| session.is_stop_requested());
+        let last = pending.max_by_key(|session| (session.is_stop_unanswered, session.payment.sequence));
+        let repeated = last.map(|KnownSession { payment, .. }| {
+            let is_for_all = sessions.len() > 1
+                && sessions.iter().all(|session| session.is_stop_unanswered)
+                && payment_end.is_some_and(|end| end.saturating_sub(1) == payment.sequence);
+            if is_for_all { StopRequest::All } else { StopRequest::Session { sequence: payment.sequence } }
+        });
+        stop.or(repeated)
     }
 
     /// `statuses` are all of the driver's open sessions at `charger`.
     pub fn apply_statuses(&mut self, charger: ChargerId, statuses: &[SessionStatus], time: i64) {
         for session in self.0.iter_mut().filter(|session| session.payment.log == charger) {
             let status = statuses.iter().find(|status| status.sequence == session.payment.sequence);
-            session.is_stop_unanswered &= status.is_some_and(|status| {
+            let is_running = status.is_some_and(|status| {
                 matches!(status.progress.phase, SessionPhase::WaitingForCar | SessionPhase::Charging)
             });
+            session.is_stop_unanswered = is_running && session.is_stop_requested();
+            session.reading.take_if(|(progress, _)| status.is_none() && progress.phase == SessionPhase::Stopping);
         }
         for status in &statuses[statuses.len().saturating_sub(MAX_SESSION_COUNT)..] {
             let payment = EntryId { log: charger, sequence: status.sequence };

@@ -22,7 +22,7 @@ use crate::conflicts::Conflicts;
 use crate::grant_view::GrantView;
 use crate::plans::TripPlan;
 use crate::positions::clamp_amount;
-use crate::receipts::{AwaitedClose, UnansweredPayment};
+use crate::receipts::{AwaitedClose, UnansweredPayment, UnseenPayment};
 use crate::report::{CONFIRMATION_TIMEOUT_S, Recovery};
 use crate::sessions::Sessions;
 use crate::usual_chargers::UsualChargers;
@@ -51,6 +51,9 @@ pub(crate) struct Site {
     #[serde(skip)]
     link_cache: LinkCache,
     pub unanswered_payment: Option<UnansweredPayment>,
+    /// The payments sent since the wallet was opened. It tells a contact that an overlapping one has paid.
+    #[serde(skip)]
+    pub payment_count: u64,
     /// The latest grant that names this charger. An office that has lost it gets it back with the next request.
     pub latest_grant: Option<RecordNumber>,
     /// A receipt shows that the charger has stored `latest_grant`. An offer does not: the charger may crash before its
@@ -161,6 +164,11 @@ pub(crate) struct Wallet {
     pub sessions: Sessions,
     /// When a charger last reported on the account.
     pub report_time: Option<i64>,
+    // Format version 3 ends here.
+    /// The last payment at each charger, until the driver can have seen its receipt.
+    pub unseen_payments: BTreeMap<ChargerId, UnseenPayment>,
+    /// The nonce of the last overdue request, by source and destination. Its source may still execute it.
+    pub abandoned_nonces: BTreeMap<(ChargerId, ChargerId), u32>,
 }
 
 impl Wallet {
@@ -189,6 +197,8 @@ impl Wallet {
             conflicts: Conflicts::default(),
             sessions: Sessions::default(),
             report_time: None,
+            unseen_payments: BTreeMap::new(),
+            abandoned_nonces: BTreeMap::new(),
         }
     }
 
@@ -239,12 +249,14 @@ impl Wallet {
 
     /// Estimates how long a transfer takes where this driver travels, from how long their own receipts stay pending.
     /// Those are spread evenly over the time to finality, so it is twice their median age. A receipt that is older than
-    /// [`CONFIRMATION_TIMEOUT_S`] is from a stalled log, and does not count.
+    /// [`CONFIRMATION_TIMEOUT_S`] is from a stalled log, and does not count. Ages are as of the last report, because
+    /// the wallet does not know what has become final since.
     pub fn estimate_transfer_duration_s(&self, time: i64) -> i64 {
+        let report_time = self.report_time.map_or(time, |report_time| report_time.min(time));
         let pending = Vec::from_iter(self.watched_receipts.iter().filter(|watched| {
             !watched.is_final && !watched.is_disputed && time.saturating_sub(watched.time) < CONFIRMATION_TIMEOUT_S
         }));
-        pending.get(pending.len() / 2).map_or(0, |median| 2 * (time - median.time)).max(TRANSFER_DURATION_S)
+        pending.get(pending.len() / 2).map_or(0, |median| 2 * (report_time - median.time)).max(TRANSFER_DURATION_S)
     }
 
     /// Authorizes `amount_wh`, or as much of it as one channel holds. Returns that amount and the message. Save the

@@ -71,6 +71,7 @@ pub fn measure_contact(world: &mut World, phone: &mut Phone, worker: &mut Worker
         sample.phone_cpu_time += start.elapsed();
     }
     let Some(Ok(receipt)) = &contact.get_outcome().sale else { bail!("no receipt: {:?}", contact.get_outcome()) };
+    phone.mark_outcome_seen(contact.get_outcome())?;
     world.own_claim = Some(Claim { length: receipt.terms.sequence + 1, hash: receipt.terms.entry_hash });
     let inspection = worker.inspect_charger()?;
     world.note_delivery(&inspection.held_lengths, inspection.record_count);

@@ -58,6 +58,7 @@ impl Service {
         delay_stream(charger_side, phone_side)?;
         let connect_duration = start.elapsed();
         let report = run_plug_in(&stream, phone, plug_in, CONTACT_TIMEOUT);
+        phone.mark_outcome_seen(&report.outcome)?;
         ensure!(report.outcome.is_synced, "the contact failed: {report:?}");
         Ok(Visit {
             receipt_latency: connect_duration + report.receipt_latency.context("the charger refused the sale")?,

@@ -86,6 +86,7 @@ fn drive_phone(
         bytes = result.map_err(|cause| error = Some(cause)).unwrap_or_default();
         is_upload = !is_upload;
     }
+    let error = error.or(phone.mark_outcome_seen(contact.get_outcome()).err().map(ContactError::from));
     Exchange { outcome: contact.get_outcome().clone(), error, byte_count }
 }
 

@@ -88,5 +88,6 @@ pub(crate) fn run_garbled_contact(
         }
     }
     exchange.outcome = contact.get_outcome().clone();
+    exchange.error = exchange.error.or(phone.mark_outcome_seen(&exchange.outcome).err().map(ContactError::from));
     Ok(exchange)
 }

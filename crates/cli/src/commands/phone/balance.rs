@@ -62,7 +62,8 @@ pub fn print_balance(phone: &Phone, time: i64) {
     }
     for transit in &balance.in_transit {
         let (amount, name) = (format_kwh(transit.amount_wh), phone.get_directory().format_charger(transit.destination));
-        println!("In transit: {amount} to {name}, expected by {}", format_time(transit.arrival_time));
+        let note = if transit.arrival_time <= time { "; no charger has confirmed its arrival" } else { "" };
+        println!("In transit: {amount} to {name}, expected by {}{note}", format_time(transit.arrival_time));
     }
     if balance.reserve_wh > 0 {
         println!("Reserve: {} at the office, to repay advances", format_kwh(balance.reserve_wh));

@@ -57,6 +57,10 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
     } else {
         print_text(&phone, &report, plug_in.requested_wh, &nearest_credit);
     }
+    if let Err(error) = phone.mark_outcome_seen(&report.outcome) {
+        // The receipt is durable and shown. A failure here would make the driver pay again.
+        eprintln!("warning: cannot save that the receipt was shown: {:#}", anyhow::Error::new(error));
+    }
     match (report.outcome.sale, report.error) {
         (Some(Ok(_)), Some(error)) => {
             eprintln!("warning: the receipt stands, but some updates were not exchanged: {error}")
@@ -66,6 +70,7 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
         (Some(Err(refusal)), _) => {
             let advice = match refusal {
                 Refusal::ConnectorUnavailable if connector == 0 => " Name one with --connector.",
+                Refusal::CreditInTransit => " Plug in again: this phone may have just delivered it.",
                 _ => "",
             };
             bail!("refused: {refusal}.{advice} {}", format_nearest_credit(&phone, &nearest_credit))

@@ -8,7 +8,7 @@ use cowbridge_phone::{Credit, Delivery, Phone, PlanOutlook, PlugIn};
 use cowbridge_protocol::{
     AccountRow, ChargerId, DriverId, Grant, GrantKind, GrantList, Receipt, ReceiptTerms, TopUpRequest,
 };
-use cowbridge_storage::MemoryDisk;
+use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{
     AccountQuery, AccountReport, DEFAULT_WINDOW_BYTES, Message, Offer, ReceiptStatus, Refusal, SessionPhase,
     SessionProgress, StopRequest,
@@ -188,6 +188,53 @@ fn restored_or_replaced_phone_gets_its_balance_and_receipts_back() {
         [1, 0, 1].map(ChargerId).into_iter().for_each(|charger| visit_charger(&mut cooperative, charger));
         assert_eq!(list_paid_amounts(&cooperative), [1_000, 2_000, 4_300], "is_replaced={is_replaced}");
         assert!(cooperative.phones[0].list_receipts().unwrap().iter().all(|stored| stored.delivery.is_some()));
+    }
+}
+
+#[test]
+fn one_charger_returns_all_receipts_to_a_restored_or_replaced_phone() {
+    for is_replaced in [false, true] {
+        let mut cooperative = Cooperative::default();
+        (0..80).for_each(|_| _ = cooperative.buy_energy(DriverId(0), ChargerId(0), 100).unwrap());
+        cooperative.converge();
+        let backup = cooperative.phones[0].back_up_wallet();
+        match is_replaced {
+            true => replace_phone(&mut cooperative),
+            false => restore_on_empty_phone(&mut cooperative, &backup),
+        }
+        (0..6).for_each(|_| visit_charger(&mut cooperative, ChargerId(0)));
+        assert_eq!(list_paid_amounts(&cooperative), [100; 80], "is_replaced={is_replaced}");
+    }
+}
+
+#[test]
+fn receipts_that_outlive_their_wallet_stay_pending() {
+    for case in ["install", "restore", "replace"] {
+        let mut cooperative = Cooperative::default();
+        let backup = cooperative.phones[0].back_up_wallet();
+        cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+        let mut disk = MemoryDisk::new();
+        disk.replace("receipts", &cooperative.phone_disks[0].read("receipts").unwrap()).unwrap();
+        let (region, key) = (cooperative.founding.region.clone(), derive_key("replacement", 0));
+        cooperative.phones[0] = if case == "install" {
+            let mut phone = create_empty_phone(&cooperative);
+            phone.restore_wallet(&backup).unwrap();
+            phone.install_on(Box::new(disk)).unwrap()
+        } else {
+            Phone::create(region, key, Box::new(disk)).unwrap()
+        };
+        let phone = &mut cooperative.phones[0];
+        if case == "restore" {
+            phone.restore_wallet(&backup).unwrap();
+        } else if case == "replace" {
+            let update = AccountKeys::new(&mut cooperative.office).replace_key(DriverId(0), phone.get_public_key(), 0);
+            phone.apply_update(&update.unwrap()).unwrap();
+        }
+        let get_status = |cooperative: &Cooperative| cooperative.phones[0].list_receipts().unwrap()[0].status;
+        assert_eq!(get_status(&cooperative), ReceiptStatus::Pending, "case={case}");
+        cooperative.converge();
+        visit_charger(&mut cooperative, ChargerId(1));
+        assert_eq!(get_status(&cooperative), ReceiptStatus::Final, "case={case}");
     }
 }
 

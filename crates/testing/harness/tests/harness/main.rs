@@ -30,6 +30,7 @@ mod missing_citations;
 mod mixed_closure;
 mod needed_validators;
 mod old_data;
+mod overlapping_sales;
 mod padding;
 mod plan_changes;
 mod plan_closure;

@@ -2,10 +2,12 @@
 //! of 4 chargers. A transfer arrives only when a test sends the courier, days later.
 
 use cowbridge_harness::{Cooperative, OPENING_WH, derive_key};
+use cowbridge_office::AllowanceIssuer;
 use cowbridge_phone::PlanOutlook::{self, Expected, Funded, Late, Unfunded};
 use cowbridge_phone::{BackupFile, Phone, PortableFile, Region};
 use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::Refusal;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -135,6 +137,107 @@ fn overdue_credit_is_ready_only_once_a_charger_has_reported_that() {
 }
 
 #[test]
+fn overdue_credit_stays_in_transit_in_the_balance() {
+    // A transfer from its source, and a request.
+    for charger in [0, 3].map(ChargerId) {
+        let mut cooperative = create_commuter();
+        plan_stop(&mut cooperative, ChargerId(2), 40_000, 12);
+        visit_charger(&mut cooperative, charger);
+        cooperative.time += 7 * DAY_S;
+        assert_eq!(get_available_wh(&cooperative, ChargerId(2)), 0, "charger={charger}");
+        assert_eq!(sum_in_transit_wh(&cooperative, ChargerId(2)), 40_000, "charger={charger}");
+        assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(2), 1_000), Err(Refusal::CreditInTransit));
+    }
+}
+
+#[test]
+fn final_transfer_that_its_destination_lacks_is_in_transit() {
+    for is_purchase in [false, true] {
+        let mut cooperative = create_commuter();
+        plan_stop(&mut cooperative, ChargerId(2), 40_000, 12);
+        visit_charger(&mut cooperative, ChargerId(0));
+        cooperative.gossip_among(&[0, 1, 3].map(ChargerId));
+        visit_charger(&mut cooperative, ChargerId(1));
+        if is_purchase {
+            assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(2), 1_000), Err(Refusal::CreditInTransit));
+        } else {
+            visit_charger(&mut cooperative, ChargerId(2));
+        }
+        assert_eq!(get_available_wh(&cooperative, ChargerId(2)), 0);
+        assert_eq!(sum_in_transit_wh(&cooperative, ChargerId(2)), 40_000);
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 40_000), 40_000);
+    }
+}
+
+#[test]
+fn grant_that_its_charger_lacks_is_in_transit() {
+    let mut cooperative = create_commuter();
+    let mut request = cooperative.phones[0].request_top_up(1, cooperative.time);
+    request.parts_wh = vec![(ChargerId(2), 30_000)];
+    cooperative.office.top_up(&request, "standing order", cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.send_courier(ChargerId(0));
+    visit_charger(&mut cooperative, ChargerId(0));
+    assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(2), 1_000), Err(Refusal::CreditInTransit));
+    assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 30_000), 30_000);
+}
+
+#[test]
+fn lagging_charger_does_not_make_a_transfer_count_twice() {
+    let mut cooperative = Cooperative::default();
+    plan_stop(&mut cooperative, ChargerId(1), 80_000, 6);
+    buy_energy_wh(&mut cooperative, ChargerId(0), 10_000);
+    cooperative.time += 5 * DAY_S;
+    cooperative.gossip_among(&[0, 1, 2].map(ChargerId));
+    assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(1), 60_000), 60_000);
+    visit_charger(&mut cooperative, ChargerId(3));
+    assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 130_000);
+}
+
+#[test]
+fn abandoned_request_that_is_executed_late_stays_in_the_balance() {
+    let mut cooperative = create_commuter();
+    plan_stop(&mut cooperative, ChargerId(2), 30_000, 12);
+    visit_charger(&mut cooperative, ChargerId(3));
+    cooperative.phones[0].cancel_plan(ChargerId(2)).unwrap();
+    cooperative.time += 7 * DAY_S;
+    visit_charger(&mut cooperative, ChargerId(0));
+    assert_eq!(sum_in_transit_wh(&cooperative, ChargerId(2)), 0);
+    deliver_late_requests(&mut cooperative);
+    // Another driver's purchase takes in both transfers, whichever charger was the source.
+    for (source, amount_wh) in [(0, 70_000), (1, 90_000)] {
+        cooperative.phones[2].plan_stop(ChargerId(2), amount_wh, None, cooperative.time).unwrap();
+        cooperative.plug_in(DriverId(2), ChargerId(source), 0, usize::MAX);
+    }
+    cooperative.converge();
+    cooperative.buy_energy(DriverId(2), ChargerId(2), 90_000).unwrap();
+    cooperative.converge();
+    visit_charger(&mut cooperative, ChargerId(0));
+    assert_eq!(get_available_wh(&cooperative, ChargerId(2)), 30_000);
+}
+
+#[test]
+fn idle_days_do_not_make_a_stop_late() {
+    let mut cooperative = Cooperative::default();
+    buy_energy_wh(&mut cooperative, ChargerId(0), 1_000);
+    cooperative.converge();
+    cooperative.time += 6 * DAY_S;
+    assert!(matches!(plan_stop(&mut cooperative, ChargerId(1), 80_000, 16), Expected { .. }));
+}
+
+#[test]
+fn credit_that_a_debt_has_used_up_funds_no_stop() {
+    let mut cooperative = create_commuter();
+    let caps_wh = ChargerId::range(0..4).map(|charger| (charger, 150_000)).collect();
+    AllowanceIssuer::new(&mut cooperative.office).sign_allowances(&caps_wh, 100_000, cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.converge();
+    assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 60_000), 60_000);
+    assert_eq!(plan_stop(&mut cooperative, ChargerId(0), 30_000, 1), Funded);
+    assert_eq!(plan_stop(&mut cooperative, ChargerId(1), 30_000, 2), Unfunded { shortfall_wh: 20_000 });
+}
+
+#[test]
 fn credit_follows_a_change_of_the_usual_chargers() {
     for charger in ChargerId::range(0..4) {
         let mut cooperative = create_commuter();
@@ -223,7 +326,17 @@ fn every_promise_about_random_stops_is_kept() {
 /// `phone plan Quarry --kwh 5 --date 2027-01-18`.
 #[test]
 fn wallet_of_version_2_keeps_its_stops_and_usual_chargers() {
-    let (backup, stop_time) = (BackupFile::decode_file(include_bytes!("wallet-0.2.0.backup")).unwrap(), 1_800_230_400);
+    assert_restored_stops(include_bytes!("wallet-0.2.0.backup"));
+}
+
+/// Release 0.3.0 wrote the backup after it had restored that of 0.2.0.
+#[test]
+fn wallet_of_version_3_keeps_its_stops_and_usual_chargers() {
+    assert_restored_stops(include_bytes!("wallet-0.3.0.backup"));
+}
+
+fn assert_restored_stops(backup: &[u8]) {
+    let (backup, stop_time) = (BackupFile::decode_file(backup).unwrap(), 1_800_230_400);
     let region = Region::new(backup.roster.build_directory().unwrap());
     let mut phone = Phone::create(region, derive_key("restored", 0), Box::new(MemoryDisk::new())).unwrap();
     phone.restore_wallet(&backup.wallet).unwrap();
