@@ -193,8 +193,10 @@ fn top_up_at_a_restored_office_repays_no_forgiven_advance() {
     (1..3).for_each(|charger| cooperative.charge_car(0, charger, DRIVER_LIMIT_WH));
     replace_phone(&mut cooperative, 1);
     run_days(&mut cooperative, 1);
+    // This repays the member's share, at charger 1.
+    cooperative.try_top_up(0, &[(ChargerId(0), 50_000)], "B").unwrap();
     cooperative.restore_office("office", &["mirror"]);
-    cooperative.try_top_up(0, &[(ChargerId(2), 50_000)], "B").unwrap();
+    cooperative.try_top_up(0, &[(ChargerId(2), 50_000)], "C").unwrap();
     run_days(&mut cooperative, 4);
-    assert_eq!(read_balance_wh(&mut cooperative), [120_000, 30_000]);
+    assert_eq!(read_balance_wh(&mut cooperative), [170_000, 30_000]);
 }
