@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
 pub use cowbridge_office::{AutomaticPlan, ForcedStart, PlanReason, ValleyValidators};
-use cowbridge_office::{LogStarter, PlanPublisher, PlannerRoster, ValidatorPlanner, ValidatorSets};
+use cowbridge_office::{LogStarter, PlanPublisher, PlannerRoster, RecordRecovery, ValidatorPlanner, ValidatorSets};
 pub use cowbridge_protocol::ValidatorPolicy;
 use cowbridge_scenario::{DAY_S, load_traffic};
 use cowbridge_slices::{
@@ -55,6 +55,9 @@ impl Command for SetAutomaticPlans {
 
     fn run(self, context: &mut Context) -> anyhow::Result<ValidatorPolicy> {
         let policy = ValidatorPolicy { is_automatic: self.is_automatic, ..context.books.office.get_validator_policy() };
+        if policy == context.books.office.get_validator_policy() && context.books.may_lack_records()? {
+            RecordRecovery::new(&mut context.books.office).repeat_validator_policy(context.time)?;
+        }
         ValidatorPlanner::new(&mut context.books.office).set_validator_policy(policy, context.time)?;
         Ok(policy)
     }

@@ -7,12 +7,13 @@ use cowbridge_office_service::bank_decisions::LinkDebit;
 use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
-use cowbridge_office_service::imports::ImportMembers;
+use cowbridge_office_service::imports::{ImportChargers, ImportMembers};
 use cowbridge_office_service::invitations::{CreateInvitation, ListInvitations, RedeemInvitation, RevokeInvitation};
 use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundPayment, SetOrganization, VoidPayment};
 use cowbridge_office_service::reports::{GetMember, ListMakeGoods, ListUnmatchedGrants};
 use cowbridge_office_service::restore::{ConfirmPayouts, MatchGrant, RecordLostTransfer, Resume};
 use cowbridge_office_service::retirement::CancelRetirement;
+use cowbridge_office_service::validators::{GetValidatorPolicy, SetAutomaticPlans};
 use cowbridge_office_service::{Actor, Collection, ErrorKind, Execute};
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey};
 use cowbridge_treasury::Account::*;
@@ -501,4 +502,54 @@ fn returned_grant_of_a_moved_payment_changes_no_closed_statement() {
     cooperative.call(Resume::default());
     assert_eq!((list_payment_counts(&cooperative), cooperative.export_period(1)), expected);
     assert_eq!(cooperative.get_balances_minor([Bank, UncollectedCredit, PrepaidCredit]), [4_000, 0, -4_000]);
+}
+
+#[test]
+fn automatic_plans_that_are_turned_off_during_the_hold_stay_off() {
+    let mut cooperative = create_cooperative();
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.back_up_office();
+    cooperative.call(SetAutomaticPlans { is_automatic: true });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.spread_updates();
+    assert!(!cooperative.call(GetValidatorPolicy).is_automatic);
+}
+
+#[test]
+#[should_panic(expected = "the cash of the blocked member is not booked")]
+fn lost_desk_top_up_of_a_blocked_member_can_be_entered_again() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.back_up_office();
+    cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], "DESK").unwrap();
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.spread_updates();
+    _ = cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], "DESK");
+    cooperative.call(Resume { writes_off_unmatched: true });
+    assert_eq!(cooperative.get_balances_minor([Cash]), [400], "the cash of the blocked member is not booked");
+}
+
+#[test]
+#[should_panic(expected = "the earlier charger has no host")]
+fn charger_whose_lost_enrolment_is_repeated_keeps_its_host() {
+    let mut cooperative = create_cooperative();
+    cooperative.back_up_office();
+    let enroll_charger = |cooperative: &Cooperative, machine| {
+        cooperative.issue_charger("late", machine);
+        cooperative.call(ImportChargers(build_file("charger_id,payee\nlate,Host")));
+    };
+    enroll_charger(&cooperative, "first");
+    cooperative.spread_updates();
+    cooperative.restore_on_new_machine();
+    enroll_charger(&cooperative, "second");
+    cooperative.spread_updates();
+    let database = rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap();
+    let sql = "SELECT count(*), count(payee) FROM chargers LEFT JOIN sites USING (name) WHERE name LIKE 'late%'";
+    let (charger_count, host_count): (u32, u32) = database.query_row(sql, [], |row| row.try_into()).unwrap();
+    assert_eq!(charger_count, 2);
+    assert_eq!(host_count, 2, "the earlier charger has no host");
 }
