@@ -79,6 +79,9 @@ fn list_awaited_members(
 }
 
 #[cfg(test)]
+mod known_issues;
+
+#[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;

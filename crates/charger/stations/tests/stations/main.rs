@@ -6,6 +6,7 @@ mod correct_meter;
 mod framing;
 mod harness;
 mod idle_samples;
+mod known_issues;
 mod metering;
 mod outages;
 mod progress;

@@ -5,6 +5,7 @@ mod closures;
 mod echo_rule;
 mod first_plans;
 mod generators;
+mod known_issues;
 mod lanes;
 mod model;
 mod non_core;

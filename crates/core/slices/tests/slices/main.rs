@@ -1,5 +1,6 @@
 mod analysis;
 mod files;
+mod known_issues;
 mod limit;
 mod nearby;
 mod plans;

@@ -11,6 +11,7 @@ mod enrolment;
 mod forgiveness;
 mod host_changes;
 mod imports;
+mod known_issues;
 mod late_sales;
 mod lost_decisions;
 mod lost_grants;

@@ -32,6 +32,11 @@ pub fn find_counterexample(system: System, invariant: Condition) -> Vec<Node> {
     nodes
 }
 
+/// Returns whether some reachable state violates `invariant`.
+pub fn can_violate(system: System, invariant: Condition) -> bool {
+    search(system, vec![Property::always(invariant.name, invariant.holds)]).discovery(invariant.name).is_some()
+}
+
 fn search(mut system: System, properties: Vec<Property<System>>) -> impl Checker<System> {
     system.search = Search { properties, action_cache: Mutex::default() };
     system.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-pub use checker::{check_exhaustively, find_counterexample};
+pub use checker::{can_violate, check_exhaustively, find_counterexample};
 pub use head::Head;
 pub use node::{CertificateStorage, Node, Rule, Statement};
 pub use properties::{

@@ -1,0 +1,58 @@
+//! Open bugs of metering. Each test first runs a control without the trigger, and expects only its last assertion to
+//! fail. Remove `should_panic` together with the bug.
+
+use cowbridge_stations::Version;
+use cowbridge_storage::MemoryDisk;
+use serde_json::json;
+
+use crate::harness::Harness;
+
+/// The start reading is 0, the only sample is the lifetime register, and the stop reading is that in Wh or in kWh.
+#[test]
+#[should_panic(expected = "the bill is at most the delivered energy")]
+fn stop_reading_in_kwh_after_a_start_reading_of_zero_does_not_overbill() {
+    const DELIVERED_WH: u32 = 100;
+    let [control, billed_wh] = [800_100, 800].map(|stop_reading| {
+        let mut harness = Harness::new_started_at(Version::V16, 5_000, 0);
+        harness.send_readings([800_010]);
+        harness.advance_time(90);
+        harness.send_stop(json!(stop_reading));
+        harness.list_billed_wh()[0]
+    });
+    assert!(control <= DELIVERED_WH, "control={control}");
+    assert!(billed_wh <= DELIVERED_WH, "the bill is at most the delivered energy: billed_wh={billed_wh}");
+}
+
+/// The register is frozen, and the connector delivers the payment within 100 s.
+#[test]
+#[should_panic(expected = "the station gets a remote stop")]
+fn station_that_falsely_reports_a_pause_is_stopped() {
+    let [control, is_stopped] = ["Charging", "SuspendedEV"].map(|state| {
+        let mut harness = Harness::new_started(Version::V16, 1_000);
+        harness.send_charging_state(state);
+        harness.send_readings([1_000; 360]);
+        harness.has_remote_stop()
+    });
+    assert!(control, "control");
+    assert!(is_stopped, "the station gets a remote stop");
+}
+
+#[test]
+#[should_panic(expected = "the bill is the delivered energy")]
+fn session_is_billed_in_full_after_the_loss_of_the_state_file() {
+    let [control, billed_wh] = [false, true].map(|is_state_lost| {
+        let mut harness = Harness::new_started(Version::V16, 5_000);
+        harness.send_readings([1_100, 1_200, 1_300]);
+        if is_state_lost {
+            harness.disk = MemoryDisk::new();
+        }
+        harness.restart();
+        harness.send_status("Charging");
+        harness.send_readings([1_400, 1_500, 1_600]);
+        harness.send_stop(json!(1_600));
+        harness.advance_time(3_600);
+        harness.list_billed_wh()
+    });
+    assert_eq!(control, [600], "control");
+    assert_eq!(billed_wh, [600], "the bill is the delivered energy");
+}

@@ -1,0 +1,252 @@
+//! Open bugs of voting, plans and proofs. Each test first runs a control without the trigger, and expects only its last
+//! assertion to fail. Remove `should_panic` together with the bug.
+
+use std::sync::LazyLock;
+
+use cowbridge_fba::{QuorumPolicy, QuorumRule, QuorumSet};
+use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone, UniformDraft};
+use cowbridge_node::{Disks, provision_identity};
+use cowbridge_office::{ChargerLifecycle, LogStarter, MemoryLease, Office, PlanPublisher, Replacements, ValidatorSets};
+use cowbridge_protocol::{ChargerId, DriverId, MAX_ENTRY_BYTES, Scope};
+use cowbridge_storage::MemoryDisk;
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
+
+use crate::automatic_plans::DAY_S;
+
+/// The only Byzantine charger. It is one of the four founding validators.
+const TAMPERED: ChargerId = ChargerId(3);
+const HONEST_VALIDATORS: [ChargerId; 3] = [ChargerId(0), ChargerId(1), ChargerId(2)];
+
+static EIGHT_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
+
+fn publish_plan(cooperative: &mut Cooperative, validators: [ChargerId; 4]) {
+    let sets = [("valley", &QuorumSet::new_flat(3, validators))];
+    let plans = ValidatorSets::new(&cooperative.office).draft_plans(&sets.into(), true).unwrap();
+    PlanPublisher::new(&mut cooperative.office).publish_plans(plans, cooperative.time).unwrap();
+}
+
+/// Gossips for longer than every timeout in the node.
+fn gossip_for_two_weeks(cooperative: &mut Cooperative, chargers: &[ChargerId]) {
+    for _ in 0..14 {
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(chargers);
+        cooperative.time += DAY_S;
+    }
+}
+
+fn deliver_branch(cooperative: &mut Cooperative, charger: ChargerId, branch: &Branch) {
+    let node = cooperative.machines[charger].charger.get_node_mut();
+    node.receive_segments(&branch.encode()).unwrap();
+    node.commit(cooperative.time).unwrap();
+}
+
+/// Boots the office on `[data, secure]`, without a mirror. A file system snapshot preserves the directory's ID.
+fn boot_office(cooperative: &mut Cooperative, [data, secure]: [MemoryDisk; 2], directory_id: u8, random: u32) {
+    let (disks, policy) =
+        (Disks { data: Box::new(data), secure: Box::new(secure) }, cooperative.office.get_node().get_policy().clone());
+    cooperative.office = Office::open(cooperative.founding.network.clone(), policy, disks, cooperative.time).unwrap();
+    cooperative.office.lease_epoch_from(MemoryLease::new(random));
+    cooperative.hold_all_keys();
+    LogStarter::new(&mut cooperative.office).bind_directory([directory_id; _], true);
+    cooperative.office.note_missing_mirror().unwrap();
+}
+
+/// The office publishes a first plan, returns to its earlier disks, and publishes another. The tampered charger shows
+/// each plan's validators one branch. Returns the number of distinct final branches.
+fn count_final_branches_after_rollback(keeps_directory_id: bool) -> usize {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(10).defer_first_plans());
+    let (mut cooperative, mut disks) = (Cooperative::new(&FOUNDING), [MemoryDisk::new(), MemoryDisk::new()]);
+    provision_identity(&mut disks[1], &FOUNDING.office_identity).unwrap();
+    boot_office(&mut cooperative, disks.clone(), 0, 1);
+    ChargerId::range(3..10).for_each(|charger| cooperative.issue_key(charger));
+    let (snapshot, mut final_claims) = (disks.each_ref().map(MemoryDisk::copy_contents), Vec::new());
+    for (variant, first_validator) in [(1, 4), (2, 7)] {
+        let validators = Vec::from_iter(ChargerId::range(first_validator..first_validator + 3));
+        publish_plan(&mut cooperative, [TAMPERED, validators[0], validators[1], validators[2]]);
+        let mut branch = Branch::new(&FOUNDING, TAMPERED);
+        branch.append_filler(1, variant);
+        cooperative.replace_courier();
+        cooperative.send_courier_to_office();
+        deliver_branch(&mut cooperative, validators[0], &branch);
+        cooperative.gossip_among(&validators);
+        final_claims.push(cooperative.machines[validators[0]].list_final_claims()[TAMPERED]);
+        let disks = snapshot.each_ref().map(MemoryDisk::copy_contents);
+        boot_office(&mut cooperative, disks, u8::from(!keeps_directory_id), 2);
+    }
+    final_claims.retain(|claim| claim.length > 0);
+    final_claims.dedup();
+    final_claims.len()
+}
+
+#[test]
+#[should_panic(expected = "only one branch is final after a rollback of the office")]
+fn rolled_back_office_gives_no_log_a_second_first_plan() {
+    assert_eq!(count_final_branches_after_rollback(false), 1, "control");
+    assert_eq!(count_final_branches_after_rollback(true), 1, "only one branch is final after a rollback of the office");
+}
+
+/// Returns whether a validator is convicted for echoes of two branches, `distance` entries of the greatest size apart.
+fn is_double_vote_convicted(distance: u32) -> bool {
+    const ORIGIN: ChargerId = ChargerId(4);
+    let mut cooperative = Cooperative::new(&EIGHT_CHARGERS);
+    let mut branches = [0, 1].map(|variant| {
+        let mut branch = Branch::new(&EIGHT_CHARGERS, ORIGIN);
+        branch.append_filler(1, variant);
+        branch
+    });
+    (0..distance).for_each(|_| branches[0].append_bytes(&[0xff; MAX_ENTRY_BYTES], &[]));
+    cooperative.send_courier(ChargerId(0));
+    deliver_branch(&mut cooperative, ChargerId(0), &branches[0]);
+    let (node, quorum_set) =
+        (cooperative.machines[0].charger.get_node_mut(), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
+    for (counter, branch) in (1..).zip(&branches) {
+        let mut claims = [[None]; ORIGIN.to_index() + 1];
+        claims[ORIGIN] = [Some(branch.get_claim(branch.get_length()))];
+        let draft =
+            UniformDraft { signer: TAMPERED, counter, quorum_set, claims: &claims, singles: &[(ORIGIN, false)] };
+        node.receive_statement(EIGHT_CHARGERS.sign_statement(&draft).as_bytes(), 0).unwrap();
+        node.commit(0).unwrap();
+        node.receive_branches(&branch.encode()).unwrap();
+        node.commit(0).unwrap();
+    }
+    cooperative.gossip_among(&HONEST_VALIDATORS);
+    cooperative.machines[1].get_node().get_evidence().contains_key(&TAMPERED)
+}
+
+#[test]
+#[should_panic(expected = "a double vote convicts at any distance")]
+fn double_vote_convicts_if_its_claims_are_more_than_255_kib_apart() {
+    assert!(is_double_vote_convicted(900), "control");
+    assert!(is_double_vote_convicted(1_100), "a double vote convicts at any distance");
+}
+
+/// Validator 2 is silent, so the quorums of valley-0 need the non-core members behind the oversized set of charger 3.
+/// Returns whether a sale becomes final at charger 0 within 16 days. If it `lags_daily`, the statements of valley-1
+/// reach it each day before the entry that they accept.
+fn is_final_through_non_core_members(lags_daily: bool) -> bool {
+    const VALLEY_SIZE: u32 = 4 + 70;
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[VALLEY_SIZE as usize, 3]));
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    let neighbours = Vec::from_iter(ChargerId::range(VALLEY_SIZE..VALLEY_SIZE + 3));
+    for (id, machine) in ChargerId::enumerate(&mut cooperative.machines) {
+        machine.policy = QuorumPolicy::from(match id {
+            ChargerId(0..3) => QuorumSet::new_flat(3, ChargerId::range(0..4)),
+            ChargerId(3) => QuorumSet::new_flat(VALLEY_SIZE - 3, ChargerId::range(3..VALLEY_SIZE)),
+            _ => QuorumSet::new_flat(4, ChargerId::range(0..4).chain([id])),
+        });
+        let rule = QuorumRule::new(QuorumSet::new_flat(3, neighbours.clone()));
+        machine.policy.valley_rules.insert("valley-1".into(), rule);
+        machine.restart(0);
+    }
+    cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+    (0..16).any(|day| {
+        cooperative.time += DAY_S;
+        cooperative.buy_energy(DriverId(1), neighbours[0], 100).unwrap();
+        cooperative.gossip_among(&neighbours);
+        if lags_daily {
+            let board = cooperative.machines[neighbours[0]].get_node().get_statements();
+            let statements = Vec::from_iter(board.list_statements().cloned());
+            let node = cooperative.machines[0].charger.get_node_mut();
+            for statement in statements.iter().filter(|statement| neighbours.contains(&statement.signer)) {
+                node.receive_statement(statement.as_bytes(), cooperative.time).unwrap();
+            }
+            node.commit(cooperative.time).unwrap();
+            assert!(node.get_status().missing_entry_count > 0, "day={day}");
+        }
+        for charger in ChargerId::range(0..VALLEY_SIZE).filter(|&id| id != ChargerId(2)) {
+            assert!(cooperative.send_courier(charger).outcome.is_synced);
+        }
+        assert_eq!(cooperative.machines[0].get_node().get_status().missing_entry_count, 0, "day={day}");
+        !cooperative.machines[0].list_final_payments(ChargerId(0)).is_empty()
+    })
+}
+
+#[test]
+#[should_panic(expected = "a lag in another valley does not stop finality")]
+fn charger_that_lags_at_every_daily_check_follows_the_non_core_members() {
+    assert!(is_final_through_non_core_members(false), "control");
+    assert!(is_final_through_non_core_members(true), "a lag in another valley does not stop finality");
+}
+
+/// Validator 1 gets the first entry of the tampered log, a payment. Only validator 0 gets the second, and echoes it.
+fn echo_withheld_entry(loses_data: bool) -> Cooperative {
+    let (mut cooperative, mut branch) = (Cooperative::default(), Branch::new(Founding::get_default(), TAMPERED));
+    cooperative.gossip_among(&HONEST_VALIDATORS);
+    for charger in [1, 0].map(ChargerId) {
+        branch.append_payment(DriverId(0), 1_000, DriverId(0));
+        deliver_branch(&mut cooperative, charger, &branch);
+    }
+    assert_eq!(cooperative.machines[0].get_node().get_log_status(TAMPERED).unwrap().voted, 2);
+    if loses_data {
+        cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+    }
+    cooperative
+}
+
+#[test]
+#[should_panic(expected = "three honest validators of four finalize the payment")]
+fn validator_that_loses_its_data_votes_for_the_prefix_of_its_lost_echo() {
+    let [control, is_final] = [false, true].map(|loses_data| {
+        let mut cooperative = echo_withheld_entry(loses_data);
+        gossip_for_two_weeks(&mut cooperative, &HONEST_VALIDATORS);
+        !cooperative.machines[1].list_final_payments(TAMPERED).is_empty()
+    });
+    assert!(control, "control");
+    assert!(is_final, "three honest validators of four finalize the payment");
+}
+
+#[test]
+#[should_panic(expected = "the office replaces the stranded credit")]
+fn stranded_credit_is_replaced_after_a_validator_has_lost_its_vote() {
+    let [control, is_replaced] = [false, true].map(|loses_data| {
+        let mut cooperative = echo_withheld_entry(loses_data);
+        ChargerLifecycle::new(&mut cooperative.office).retire_charger(TAMPERED, cooperative.time).unwrap();
+        gossip_for_two_weeks(&mut cooperative, &HONEST_VALIDATORS);
+        !Replacements::new(&mut cooperative.office).replace_stranded_credit(cooperative.time).unwrap().is_empty()
+    });
+    assert!(control, "control");
+    assert!(is_replaced, "the office replaces the stranded credit");
+}
+
+#[test]
+#[should_panic(expected = "a new plan restores finality")]
+fn blocked_validator_set_can_be_replaced() {
+    let [control, is_final] = [1, 2].map(|destroyed_count| {
+        let (mut cooperative, seller) = (Cooperative::new(&EIGHT_CHARGERS), ChargerId(4));
+        publish_plan(&mut cooperative, [4, 5, 6, 7].map(ChargerId));
+        for charger in ChargerId::range(0..destroyed_count) {
+            ChargerLifecycle::new(&mut cooperative.office).retire_charger(charger, cooperative.time).unwrap();
+        }
+        let running = Vec::from_iter(ChargerId::range(destroyed_count..8));
+        gossip_for_two_weeks(&mut cooperative, &running);
+        let closed = PlanPublisher::new(&mut cooperative.office).close_plans(true, cooperative.time).unwrap();
+        assert_eq!(closed, ["valley"]);
+        cooperative.buy_energy(DriverId(0), seller, 1_000).unwrap();
+        gossip_for_two_weeks(&mut cooperative, &running);
+        !cooperative.machines[seller].list_final_payments(seller).is_empty()
+    });
+    assert!(control, "control");
+    assert!(is_final, "a new plan restores finality");
+}
+
+#[test]
+#[should_panic(expected = "a charger that no quorum set names publishes no statements")]
+fn forged_interest_makes_no_charger_publish_statements() {
+    let [control, is_voter] = [false, true].map(|is_forged| {
+        let (mut cooperative, follower) = (Cooperative::new(&EIGHT_CHARGERS), ChargerId(7));
+        let charger = &mut cooperative.machines[0].charger;
+        let mut phone = ScriptedPhone::connect(&EIGHT_CHARGERS, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
+        let answers = phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]);
+        let Some(Message::Summary(wire)) = answers.unwrap().pop() else { panic!("the charger sent no summary") };
+        let (signer, scope) = (follower, Scope::Primary);
+        let interest = StatementPosition { signer, scope, counter: 0, fingerprint: 0, interest_age_hours: 1 };
+        let summary = Summary { statements: Vec::from_iter(is_forged.then_some(interest)), ..Summary::default() };
+        let wire = summary.encode(Some(&Summary::decode(*wire, None).unwrap()));
+        phone.exchange(charger, &[Message::Summary(wire)]).unwrap();
+        phone.disconnect(charger);
+        cooperative.gossip_among(&[ChargerId(0), follower]);
+        cooperative.machines[follower].get_node().get_status().is_voter
+    });
+    assert!(!control, "control");
+    assert!(!is_voter, "a charger that no quorum set names publishes no statements");
+}

@@ -1,0 +1,171 @@
+//! Open bugs of lost, old and damaged disks, and of bounded state. Each test first runs a control without the trigger,
+//! and expects only its last assertion to fail. Remove `should_panic` together with the bug.
+
+use std::sync::LazyLock;
+
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, derive_key};
+use cowbridge_node::RecordLookup;
+use cowbridge_office::{AccountKeys, LedgerKeyChanger, Office, OfficeError};
+use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest, WalletUpdate, codec};
+use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_sync::Refusal;
+
+use crate::disks::sign_filler_records;
+
+const SELLER: ChargerId = ChargerId(0);
+const VALIDATORS: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3)];
+
+pub fn top_up_at(cooperative: &mut Cooperative, driver: DriverId, charger: ChargerId) -> WalletUpdate {
+    cooperative.time += 1;
+    let (key, parts_wh) = (derive_key("driver", driver.0).get_public_key(), vec![(charger, 1_000)]);
+    let request = TopUpRequest { key, parts_wh, last_record: None, records: Vec::new() };
+    cooperative.office.top_up(&request, &cooperative.time.to_string(), cooperative.time).unwrap()
+}
+
+pub fn deliver_office_records(cooperative: &mut Cooperative, charger: ChargerId) {
+    let records = cooperative.list_office_records();
+    let node = cooperative.machines[charger].charger.get_node_mut();
+    records.into_iter().for_each(|record| node.receive_record(record, cooperative.time).unwrap());
+    node.commit(cooperative.time).unwrap();
+}
+
+/// The payer's phone makes no further contact. The guard holds about 8 kB of pending entries.
+#[test]
+#[should_panic(expected = "every receipted sale becomes final")]
+fn sale_survives_damage_to_its_only_journal_frame() {
+    let [control, final_count] = [20, 700].map(|sale_count| {
+        let mut cooperative = Cooperative::default();
+        (0..sale_count).for_each(|_| _ = cooperative.buy_energy(DriverId(0), SELLER, 10).unwrap());
+        cooperative.machines[SELLER].data.flip_bit("journal", 8 * 40);
+        cooperative.machines[SELLER].restart(0);
+        (0..2).for_each(|_| cooperative.gossip_among(&VALIDATORS));
+        cooperative.machines[1].list_final_payments(SELLER).len()
+    });
+    assert_eq!(control, 20, "control");
+    assert_eq!(final_count, 700, "every receipted sale becomes final");
+}
+
+#[test]
+#[should_panic(expected = "a lost data directory unblocks no phone")]
+fn oldest_of_4097_revocations_survives_a_lost_data_directory() {
+    let [control, sale] = [4_096, 4_097].map(|revocation_count| {
+        let mut cooperative = Cooperative::default();
+        let block_accounts = |office: &mut Office| {
+            let mut keys = AccountKeys::new(office);
+            keys.block_account(DriverId(0), 0)?;
+            for driver in DriverId::range(3..revocation_count + 2) {
+                keys.enroll_driver(derive_key("driver", driver.0).get_public_key(), 0)?;
+                keys.block_account(driver, 0)?;
+            }
+            Ok::<_, OfficeError>(())
+        };
+        cooperative.office.sign_batch(block_accounts).unwrap();
+        deliver_office_records(&mut cooperative, SELLER);
+        assert_eq!(cooperative.buy_energy(DriverId(0), SELLER, 10), Err(Refusal::AccountBlocked));
+        cooperative.machines[SELLER].replace_data_disk(MemoryDisk::new());
+        cooperative.buy_energy(DriverId(0), SELLER, 10)
+    });
+    assert_eq!(control, Err(Refusal::Recovering), "control");
+    assert_eq!(sale, Err(Refusal::Recovering), "a lost data directory unblocks no phone");
+}
+
+/// The office, the payer's phone and the seller's data directory are lost. The guard holds 3.5 kB of cited records.
+#[test]
+#[should_panic(expected = "the charger sells to other drivers")]
+fn charger_sells_after_every_copy_of_a_cited_record_is_lost() {
+    let [control, sale] = [2, 50].map(|grant_count| {
+        let mut cooperative = Cooperative::default();
+        for _ in 0..grant_count {
+            let update = top_up_at(&mut cooperative, DriverId(0), SELLER);
+            cooperative.phones[0].apply_update(&update).unwrap();
+            cooperative.buy_energy(DriverId(0), SELLER, 10).unwrap();
+        }
+        let length = cooperative.machines[SELLER].get_node().get_replica().get_held_length(SELLER);
+        cooperative.restore_office();
+        cooperative.machines[SELLER].replace_data_disk(MemoryDisk::new());
+        for _ in 0..2 {
+            cooperative.gossip_among(&VALIDATORS);
+            cooperative.send_courier_to_office();
+        }
+        assert!(cooperative.machines[SELLER].get_node().get_replica().get_held_length(SELLER) >= length);
+        cooperative.buy_energy(DriverId(1), SELLER, 10).map(drop)
+    });
+    assert_eq!(control, Ok(()), "control");
+    assert_eq!(sale, Ok(()), "the charger sells to other drivers");
+}
+
+#[test]
+#[should_panic(expected = "an honest charger is not convicted")]
+fn restored_disk_image_starts_no_second_history() {
+    let [control, convicted] = [false, true].map(|restores_secure_disk| {
+        let mut cooperative = Cooperative::default();
+        let image = cooperative.machines[SELLER].duplicate().unwrap();
+        cooperative.buy_energy(DriverId(0), SELLER, 1_000).unwrap();
+        cooperative.converge();
+        if restores_secure_disk {
+            cooperative.machines[SELLER] = image;
+        } else {
+            cooperative.machines[SELLER].replace_data_disk(image.data);
+        }
+        _ = cooperative.buy_energy(DriverId(1), SELLER, 2_000);
+        cooperative.gossip_among(&VALIDATORS);
+        cooperative.machines[1].get_node().get_status().convicted
+    });
+    assert_eq!(control, [], "control");
+    assert_eq!(convicted, [], "an honest charger is not convicted");
+}
+
+/// Release 0.2.0 stores records that it cannot read. The journal of a validator stands for such a data directory.
+#[test]
+#[should_panic(expected = "the charger reports a grant under the second key")]
+fn upgraded_charger_indexes_a_stored_record_under_a_later_key() {
+    const UPGRADED: ChargerId = ChargerId(4);
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(7));
+    let [control, is_listed] = [false, true].map(|gets_first_key| {
+        let (mut cooperative, mut pages) = (Cooperative::new(&FOUNDING), Vec::new());
+        for thief in [5, 6].map(ChargerId) {
+            LedgerKeyChanger::new(&mut cooperative.office).report_theft(thief, cooperative.time).unwrap();
+            pages.extend(cooperative.office.get_node().seal_keys(|_, charger| charger == UPGRADED));
+            for _ in 0..2 {
+                cooperative.send_courier_to_office();
+                cooperative.gossip_among(&VALIDATORS);
+            }
+        }
+        let number = top_up_at(&mut cooperative, DriverId(0), SELLER).grants[0].record.value.number;
+        deliver_office_records(&mut cooperative, SELLER);
+        let data = cooperative.machines[SELLER].data.copy_contents();
+        cooperative.machines[UPGRADED].replace_data_disk(data);
+        let node = cooperative.machines[UPGRADED].charger.get_node_mut();
+        for page in &pages[usize::from(!gets_first_key)..] {
+            node.receive_key_page(page);
+            node.commit(cooperative.time).unwrap();
+        }
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&[SELLER, UPGRADED]);
+        let lookup = RecordLookup::new(cooperative.machines[UPGRADED].get_node().get_replica());
+        lookup.list_grants(DriverId(0), 0).grants.contains_key(&number)
+    });
+    assert!(control, "control");
+    assert!(is_listed, "the charger reports a grant under the second key");
+}
+
+#[test]
+#[should_panic(expected = "the snapshot holds no balance in plaintext")]
+fn snapshot_is_encrypted() {
+    let mut cooperative = Cooperative::default();
+    let paid_wh = 12_345;
+    cooperative.buy_energy(DriverId(0), SELLER, paid_wh).unwrap();
+    cooperative.converge();
+    let machine = &mut cooperative.machines[1];
+    machine.restart(0);
+    let node = machine.charger.get_node_mut();
+    node.receive_records(sign_filler_records(Founding::get_default()), cooperative.time).unwrap();
+    node.commit(cooperative.time).unwrap();
+    let (snapshot, escrow_wh) = (machine.data.read("snapshot").unwrap(), OPENING_WH - paid_wh);
+    let [control, is_readable] = [escrow_wh + 1, escrow_wh].map(|amount_wh| {
+        let encodings = [codec::encode(&amount_wh), amount_wh.to_le_bytes().into()];
+        encodings.iter().any(|bytes| snapshot.windows(bytes.len()).any(|window| window == bytes))
+    });
+    assert!(!snapshot.is_empty() && !control, "control");
+    assert!(!is_readable, "the snapshot holds no balance in plaintext");
+}
