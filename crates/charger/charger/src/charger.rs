@@ -54,10 +54,12 @@ impl Charger {
     pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
         let node = Node::open(network, policy, disks)?;
         let Peer::Charger(id) = node.get_identity().peer else { return Err(Unavailable::NoLog.into()) };
-        let sessions = match node.get_guarded_data() {
+        let mut sessions: Vec<Session> = match node.get_guarded_data() {
             [] => Vec::new(),
             bytes => decode(bytes).map_err(NodeError::GuardedData)?,
         };
+        let stop_requests = node.load_stop_requests()?;
+        sessions.iter_mut().for_each(|session| session.is_stop_requested = stop_requests.contains(&session.sequence));
         Ok(Self {
             node,
             id,

@@ -1,5 +1,5 @@
-//! Passes a session's progress from the meter to its payer, and the payer's stop request to the meter. Both are
-//! volatile: after a restart the meter reports again, and the payer's next contact repeats the request.
+//! Passes a session's progress from the meter to its payer, and the payer's stop request to the meter. The
+//! progress is volatile: after a restart the meter reports again.
 
 use cowbridge_protocol::DriverId;
 use cowbridge_sync::{SessionPhase, SessionProgress, SessionStatus, StopRequest};
@@ -20,8 +20,10 @@ impl Charger {
     }
 
     /// Applies `stop` to the sessions that the authenticated `driver` has paid for, and returns their statuses.
+    /// A new request is durable by then.
     pub fn control_sessions(&mut self, driver: DriverId, stop: Option<StopRequest>) -> Vec<SessionStatus> {
         let Ok(state) = self.node.get_own_state() else { return Vec::new() };
+        let request_count = self.list_stop_requests().count();
         let is_paid_by_driver = |session: &&mut Session| {
             let open = state.list_open_sessions().iter().find(|open| open.sequence == session.sequence);
             open.is_some_and(|open| state.get_driver(open.account) == Some(driver))
@@ -39,6 +41,14 @@ impl Charger {
             progress.delivered_wh = progress.delivered_wh.min(paid_wh);
             SessionStatus { sequence, connector, paid_wh, progress }
         };
-        self.sessions.iter_mut().filter(is_paid_by_driver).map(control_session).collect()
+        let statuses = self.sessions.iter_mut().filter(is_paid_by_driver).map(control_session).collect();
+        let sequences = Vec::from_iter(self.list_stop_requests().map(|session| session.sequence));
+        // After a failed write the node sends nothing more, so the statuses do not reach the payer.
+        if sequences.len() > request_count
+            && let Err(error) = self.node.save_stop_requests(&sequences)
+        {
+            tracing::error!(%error, "cannot save the stop requests");
+        }
+        statuses
     }
 }

@@ -354,7 +354,7 @@ impl LogState {
     }
 
     /// Returns the driver of `account`, as the operation at `operation_index` of an applied entry names it.
-    fn find_driver(&self, entry: &Entry, operation_index: usize, account: u32) -> Option<DriverId> {
+    pub fn find_driver(&self, entry: &Entry, operation_index: usize, account: u32) -> Option<DriverId> {
         match account {
             OPENED_ACCOUNT => entry.find_opened_driver(operation_index),
             _ => self.get_driver(account),

@@ -24,7 +24,7 @@ pub struct Delivery {
     pub amount_wh: u64,
     /// Drivers whom the treasurer's delivery has skipped, because their phones may hold lost grants.
     pub deferred_driver_count: usize,
-    /// One message for each driver whose grant was refused. The others have been credited.
+    /// One message for each driver whose grant was refused or has no destination. The others have been credited.
     pub failures: Vec<String>,
 }
 
@@ -80,6 +80,11 @@ impl DeliveryQueue {
             let directory = books.office.get_node().get_replica().get_directory();
             let region = self.region.get_or_insert_with(|| Region::new(directory.clone()));
             let parts_wh = choose_parts(books, region, driver, amount_wh, time)?;
+            if parts_wh.is_empty() {
+                let cause = "nothing shows where they charge; their phone must collect the payment";
+                delivery.failures.push(format!("cannot credit driver={driver}: {cause}"));
+                continue;
+            }
             let request = TopUpRequest { key, parts_wh, last_record: Some(RecordNumber::MAX), records: Vec::new() };
             match TopUps::new(books, time).credit_payments(driver, &request) {
                 Ok(collection) => collections.push(collection),
@@ -113,12 +118,9 @@ fn choose_parts(
         Destinations::new(&books.office).can_hold_credit(charger)
     });
     if visits.is_empty() {
+        // The top-up leaves out or replaces the chargers that can hold no credit.
         let parts_wh = Deliveries::new(&books.treasury).list_requested_parts(driver)?;
-        let has_destination = |charger| is_usable(Destinations::new(&books.office).redirect_credit(charger));
-        return Ok(parts_wh
-            .into_iter()
-            .filter(|&(charger, part_wh)| part_wh > 0 && has_destination(charger))
-            .collect());
+        return Ok(parts_wh.into_iter().filter(|&(_, part_wh)| part_wh > 0).collect());
     }
     visits.iter_mut().for_each(|(_, charger, _)| *charger = Destinations::new(&books.office).redirect_credit(*charger));
     let convert_amount = |amount_wh: i64| amount_wh.min(MAX_AMOUNT_WH.into()) as u32;

@@ -10,7 +10,7 @@ mod version_1;
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{Record, SegmentReader, SegmentWriter};
+use cowbridge_protocol::{Record, RecordNumber, SegmentReader, SegmentWriter};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{StorageError, load_value, save_value};
 use cowbridge_sync::{RequestedHead, Salt, StatementPosition};
@@ -24,6 +24,10 @@ use crate::{Phone, PhoneError, Region};
 
 const RELAY_VERSION: u16 = 2;
 const RELAY_FILE: &str = "relay";
+/// A second copy of the public records. Without an enrolment the wallet takes its credit at that charger for stranded,
+/// so they must outlive the cache.
+const PUBLIC_RECORDS_FILE: &str = "public-records";
+const PUBLIC_RECORDS_VERSION: u16 = 1;
 /// Fewer obsolete bytes are not worth a rewrite.
 const MIN_COMPACTION_BYTES: usize = 32 * 1_024;
 
@@ -44,6 +48,20 @@ pub(crate) struct RelayStore {
     file_sizes: Vec<Option<usize>>,
     baseline: Baseline,
     save_time: i64,
+    /// The records in [`PUBLIC_RECORDS_FILE`].
+    public_record_numbers: Vec<RecordNumber>,
+}
+
+fn list_record_numbers(records: &[Arc<Record>]) -> Vec<RecordNumber> {
+    records.iter().map(|record| record.value.number).collect()
+}
+
+/// Other phones and chargers bring the content of a damaged file again.
+fn ignore_damage(result: Result<(), StorageError>) -> Result<(), StorageError> {
+    match result {
+        Err(StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. }) => Ok(()),
+        result => result,
+    }
 }
 
 impl Phone {
@@ -80,6 +98,11 @@ impl Phone {
             evidence: relay.evidence.clone(),
             visits: relay.visits.clone(),
         };
+        let numbers = list_record_numbers(&register.public_records);
+        if numbers != relay.store.public_record_numbers {
+            save_value(&mut *self.disk, PUBLIC_RECORDS_FILE, PUBLIC_RECORDS_VERSION, &register.public_records)?;
+            relay.store.public_record_numbers = numbers;
+        }
         save_value(&mut *self.disk, RELAY_FILE, RELAY_VERSION, &register)
     }
 
@@ -105,20 +128,28 @@ impl Phone {
 
     /// Loads the register. The partitions follow on demand.
     pub(crate) fn load_relay(&mut self) -> Result<(), PhoneError> {
+        let records = load_value::<Vec<Arc<Record>>>(&*self.disk, PUBLIC_RECORDS_FILE, PUBLIC_RECORDS_VERSION);
+        ignore_damage(records.map(Option::unwrap_or_default).map(|records| {
+            self.relay.store.public_record_numbers = list_record_numbers(&records);
+            self.apply_public_records(&records);
+        }))?;
         let result = match load_value(&*self.disk, RELAY_FILE, RELAY_VERSION) {
             Err(StorageError::UnsupportedVersion { found: 1, .. }) => self.load_relay_version_1(),
             result => result.map(|register| register.into_iter().for_each(|register| self.apply_register(register))),
         };
-        match result {
-            Ok(()) | Err(StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
+        Ok(ignore_damage(result)?)
+    }
+
+    fn apply_public_records(&mut self, records: &[Arc<Record>]) {
+        if !records.is_empty() {
+            records.iter().for_each(|record| _ = self.region.directory.apply_record(record));
+            self.region = Region::new(self.region.directory.clone());
         }
     }
 
     fn apply_register(&mut self, register: RelayRegister) {
-        if !register.public_records.is_empty() {
-            register.public_records.iter().for_each(|record| _ = self.region.directory.apply_record(record));
-            self.region = Region::new(self.region.directory.clone());
+        if list_record_numbers(&register.public_records) != self.relay.store.public_record_numbers {
+            self.apply_public_records(&register.public_records);
         }
         let (reader, relay) = (SegmentReader::new(&self.region.directory), &mut self.relay);
         relay.branches = reader.read_stored(&register.branches, |_, _| None).unwrap_or_default().into();

@@ -19,7 +19,7 @@ pub struct KnownSession {
 }
 
 impl KnownSession {
-    /// A charger that restarts may lose a request that it has acknowledged, so the wallet repeats that too.
+    /// A charger with a damaged disk may lose a request that it has acknowledged, so the wallet repeats that too.
     fn is_stop_requested(&self) -> bool {
         self.is_stop_unanswered || self.reading.is_some_and(|(progress, _)| progress.phase == SessionPhase::Stopping)
     }

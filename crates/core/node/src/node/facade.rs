@@ -29,9 +29,10 @@ impl Node {
         known_transfers: &[EntryId],
         entry_budget: &mut u32,
     ) -> AccountRows {
-        let mut rows =
-            AccountReporter::new(&self.replica).describe_accounts(driver, logs, known_transfers, entry_budget);
-        rows.iter_mut().for_each(|(&log, row)| row.is_stopped = !self.is_in_good_standing(log));
+        let reporter = AccountReporter::new(&self.replica);
+        let mut rows = reporter.describe_accounts(driver, logs, known_transfers, entry_budget);
+        let stopped_rows = rows.iter_mut().filter(|(log, _)| !self.is_in_good_standing(**log));
+        stopped_rows.for_each(|(&log, row)| reporter.mark_stopped(driver, log, row));
         rows
     }
 

@@ -9,6 +9,7 @@ mod own_log;
 mod release_files;
 mod reporting;
 mod status;
+mod stop_requests;
 #[cfg(feature = "tamper")]
 mod tamper;
 

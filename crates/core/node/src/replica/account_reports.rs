@@ -52,6 +52,24 @@ impl<'a> AccountReporter<'a> {
         })
     }
 
+    /// Marks the `row` of `log` as stopped. A recall that is not final there will not reach the reserve: the office
+    /// replaces its credit with the rest of the escrow.
+    pub(crate) fn mark_stopped(&self, driver: DriverId, log: ChargerId, row: &mut AccountRow) {
+        row.is_stopped = true;
+        let Some(state) = self.replica.get_checked_state(log).filter(|_| row.recalled_wh > 0) else { return };
+        let sequences = self.replica.get_final_length(log)..state.get_length();
+        for entry in sequences.filter_map(|sequence| self.replica.read_entry(log, sequence)) {
+            for (index, operation) in entry.operations.iter().enumerate() {
+                if let Operation::Recall { account, amount_wh, .. } = *operation
+                    && state.find_driver(&entry, index, account) == Some(driver)
+                {
+                    row.recalled_wh = row.recalled_wh.saturating_sub(amount_wh);
+                    row.escrow_wh = row.escrow_wh.saturating_add(amount_wh);
+                }
+            }
+        }
+    }
+
     /// Returns the logs in which the driver has an account or an opening balance. It scans the driver of every account.
     pub fn list_logs_with_account(&self, driver: DriverId) -> impl Iterator<Item = ChargerId> {
         self.replica.list_log_ids().filter(move |&log| {

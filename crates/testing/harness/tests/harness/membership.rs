@@ -5,7 +5,7 @@ use cowbridge_node::Identity;
 use cowbridge_office::{AccountKeys, ChargerLifecycle};
 use cowbridge_phone::Phone;
 use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest};
-use cowbridge_storage::MemoryDisk;
+use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::Refusal;
 
 #[test]
@@ -34,6 +34,20 @@ fn late_charger_sells_at_once_and_catches_up() {
         cooperative.machines[charger].replace_data_disk(MemoryDisk::new());
         cooperative.converge();
     }
+}
+
+#[test]
+fn phone_knows_a_late_charger_without_its_relay_cache() {
+    let mut cooperative = Cooperative::default();
+    let charger = Founding::describe_charger(ChargerId(4));
+    let (id, _) = ChargerLifecycle::new(&mut cooperative.office).enroll_charger(charger, 0).unwrap();
+    let (phone, mut disk) = (&mut cooperative.phones[0], cooperative.phone_disks[0].clone());
+    let request = TopUpRequest { parts_wh: vec![(id, 8_000)], ..phone.request_top_up(1, 0) };
+    phone.apply_update(&cooperative.office.top_up(&request, "a", 0).unwrap()).unwrap();
+    phone.save_relay(0).unwrap();
+    ["relay", "relay.0", "relay.1"].into_iter().for_each(|file| disk.replace(file, &[]).unwrap());
+    let balance = Phone::open(cooperative.founding.region.clone(), Box::new(disk)).unwrap().get_balance(0);
+    assert_eq!((balance.get_total_wh(), balance.stranded), (4 * i64::from(OPENING_WH) + 8_000, Vec::new()));
 }
 
 #[test]

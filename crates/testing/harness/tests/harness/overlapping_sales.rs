@@ -4,6 +4,7 @@ use cowbridge_charger::BlockingContact;
 use cowbridge_harness::{Cooperative, run_contact};
 use cowbridge_phone::{Phone, PhoneContact, PlugIn};
 use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_storage::Disk;
 use cowbridge_sync::{Refusal, StopRequest};
 
 const AMOUNT_WH: u32 = 20_000;
@@ -147,6 +148,11 @@ fn acknowledged_stop_survives_a_restart_of_the_charger() {
     visit_charger(&mut cooperative, AMOUNT_WH);
     begin_stop(&mut cooperative, 6);
     cooperative.machines[0].restart(0);
+    assert_eq!(cooperative.machines[0].charger.list_stop_requests().count(), 1);
+    // If the charger loses the request, the wallet repeats it.
+    cooperative.machines[0].data.write_register("stop-requests", b"damaged").unwrap();
+    cooperative.machines[0].restart(0);
+    assert_eq!(cooperative.machines[0].charger.list_stop_requests().count(), 0);
     visit_charger(&mut cooperative, 0);
     assert_eq!(cooperative.machines[0].charger.list_stop_requests().count(), 1);
 }

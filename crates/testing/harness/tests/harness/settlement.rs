@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone, derive_key};
 use cowbridge_ledger::{Citations, Rejection, Violation};
 use cowbridge_node::NodeError;
-use cowbridge_office::{AccountKeys, AllowanceBalance, AllowanceIssuer, Balances, SettlementReport, Settlements};
+use cowbridge_office::{
+    AccountKeys, AllowanceBalance, AllowanceIssuer, Balances, ChargerLifecycle, SettlementReport, Settlements,
+};
 use cowbridge_protocol::{
     Annex, ChannelId, ChargerId, DriverId, Entry, Grant, GrantKind, LedgerFormat, LedgerKey, OPENED_ACCOUNT, Operation,
     PrivateRecord, RecordContent, RecordNumber, SingleUsePayment, TopUpRequest, TransferOrder,
@@ -261,6 +263,29 @@ fn recall_for_a_repaid_debt_takes_no_credit_that_arrives_later() {
     cooperative.machines[0].charger.close_session(sequence, 80_000, cooperative.time).unwrap();
     cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
     assert_eq!(cooperative.machines[0].get_node().get_own_state().unwrap().get_recalled(NEWCOMER), None);
+}
+
+#[test]
+fn recall_that_a_retired_log_never_finalizes_is_no_reserve() {
+    let mut cooperative = create_cooperative(0);
+    borrow_energy(&mut cooperative, ChargerId(1), 30_000);
+    synchronize_office(&mut cooperative);
+    cooperative.time += 10 * DAY_S;
+    Settlements::new(&mut cooperative.office).settle_advances(cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    let spare_courier = cooperative.founding.create_phone(DriverId(20), &MemoryDisk::new());
+    let recall_courier = std::mem::replace(&mut cooperative.courier, spare_courier);
+    ChargerLifecycle::new(&mut cooperative.office).retire_charger(ChargerId(0), cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.gossip_among(&[1, 2, 3].map(ChargerId));
+    // Charger 0 writes the recall before it hears of its retirement.
+    cooperative.courier = recall_courier;
+    cooperative.gossip_among(&[0, 1, 2, 3].map(ChargerId));
+    let state = cooperative.machines[1].get_node().get_replica().get_checked_state(ChargerId(0)).unwrap();
+    assert_eq!(state.get_recalled(NEWCOMER).unwrap().total_wh, 30_000);
+    cooperative.plug_in(NEWCOMER, ChargerId(1), 0, usize::MAX);
+    let balance = cooperative.phones[NEWCOMER].get_balance(cooperative.time);
+    assert_eq!((balance.reserve_wh, balance.stranded[0].amount_wh), (0, 100_000));
 }
 
 #[test]
