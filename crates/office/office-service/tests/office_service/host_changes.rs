@@ -197,6 +197,7 @@ fn plug_in_with_lag(cooperative: &mut Cooperative, phone: usize, requested_wh: u
         let reply = server.receive(charger, &bytes, time - lag_s).unwrap();
         bytes = if reply.is_empty() { reply } else { client.receive(phone, &reply).unwrap() };
     }
+    phone.mark_outcome_seen(client.get_outcome()).unwrap();
     server.disconnect(charger, time - lag_s).unwrap();
 }
 
