@@ -244,7 +244,7 @@ fn payment_without_a_usable_destination_is_delivered_or_reported() {
     let mut cooperative = Cooperative::new(2);
     cooperative.try_collect(0, ChargerId(5)).unwrap();
     cooperative.call(Collect { request: cooperative.build_request(1, &[]), member: Some("M1".into()) });
-    crate::retirements::schedule_retirement(&mut cooperative, "C5", 30);
+    crate::retirements::schedule_retirement(&cooperative, "C5", 30);
     cooperative.import_payments("A,M0,4.00\nB,M1,8.00");
     let delivery = cooperative.call(DeliverPayments);
     assert_eq!((delivery.amount_wh, delivery.failures.len()), (10_000, 1));
