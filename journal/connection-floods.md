@@ -14,3 +14,6 @@ At first a charger opened the contact only at the first byte. That lost the orde
 **Cost.** A thread for each console connection. With a hard limit of 1,024 files, the member API holds 256 connections instead of 384. A visitor who sends bytes can still evict an anonymous phone at the office.
 
 **Tests.** `tests/office/test_connection_floods.py`, and those in `connection_pool.rs`.
+
+**A fault of the first fix.** An independent test of it, by a model, showed that a grace period of 50 ms let 140 silent connections evict a phone whose first segment was retransmitted.
+One second from the `accept` would hold a phone behind a full queue for 32 s. The period is now 1 s from the TCP handshake, which `TCP_INFO` gives (`silent_connection_keeps_its_slot_for_the_grace_period`).

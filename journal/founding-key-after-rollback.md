@@ -13,3 +13,5 @@ A [reservation](index-reservations.md) cannot serve here, because the first foun
 **Cost.** An office without a mirror needs `--never-issued` for each founding charger after its first reboot. Its guard has version 4.
 
 **Test.** `reboot_needs_the_treasurers_word_for_a_founding_key_unless_a_mirror_would_show_a_rollback`.
+
+**A fault of the first fix.** An independent test of it, by a model, cleared the note by setting up a mirror and restoring from it, which makes a new guard. The treasury now has the note too.

@@ -29,3 +29,6 @@ a rival, and counts as one of the faulty third. `--only-office` is the treasurer
 
 **Tests.** `validators_never_accept_two_reservations_of_one_index` and `original_office_takes_no_index_that_a_copy_can_reserve` in the harness;
 `office_that_may_be_a_copy_enrols_only_at_an_index_that_the_validators_have_accepted` in the office service.
+
+**A fault of the first fix.** An independent test of it, by a model, showed that a validator which had archived a reservation under 0.3.0 never acknowledged it after its upgrade. A new store version would make it
+read its archive again, but 0.3.0 would refuse that build's writes in its trial. So the office signs a new reservation after a week (`reservation_that_a_week_has_not_accepted_is_signed_anew`).

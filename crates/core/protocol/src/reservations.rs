@@ -17,6 +17,8 @@ pub struct Reservation {
     pub charger: ChargerId,
     pub key: PublicKey,
     pub machine_key: [u8; 32],
+    /// When it was signed.
+    pub time: i64,
 }
 
 /// By index, and then by record number.

@@ -11,8 +11,27 @@ use socket2::SockRef;
 
 use crate::{TransportError, spawn_connections};
 
-/// A client's first bytes follow its connection at once. This also bounds the rate of evictions.
-const OPENING_GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// Enough to retransmit a client's first bytes twice. It includes the wait in the accept queue, so a long queue of silent
+/// connections drains at once.
+const OPENING_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Returns when the client last sent data, or else connected.
+#[cfg(target_os = "linux")]
+fn find_last_input_time(stream: &TcpStream) -> Option<Instant> {
+    use nix::{getsockopt_impl, sockopt_impl};
+
+    // The length of `tcp_info` depends on the kernel, so this reads it only up to that field.
+    const INDEX: usize = std::mem::offset_of!(libc::tcp_info, tcpi_last_data_recv) / size_of::<u32>();
+    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; INDEX + 1]);
+    let silence_ms = nix::sys::socket::getsockopt(stream, TcpInfo).ok()?[INDEX];
+    Instant::now().checked_sub(Duration::from_millis(silence_ms.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn find_last_input_time(_: &TcpStream) -> Option<Instant> {
+    None
+}
 
 #[derive(Clone, Copy)]
 pub struct ConnectionLimits {
@@ -38,13 +57,12 @@ struct Slot {
 
 impl Slot {
     /// Unread input shows that the handler is late, not the client.
-    fn is_evictable(&self) -> bool {
+    fn is_waiting_for_client(&self) -> bool {
         let peek_byte = || {
             SockRef::from(&self.stream)
                 .recv_with_flags(&mut [MaybeUninit::uninit()], libc::MSG_PEEK | libc::MSG_DONTWAIT)
         };
-        matches!(self.phase, Phase::Opening(start) if start.elapsed() >= OPENING_GRACE_PERIOD)
-            && !matches!(peek_byte(), Ok(1))
+        matches!(self.phase, Phase::Opening(_)) && !matches!(peek_byte(), Ok(1))
     }
 
     fn evict_connection(&mut self) {
@@ -68,16 +86,19 @@ impl ConnectionPool {
 
     /// Blocks until there is room for `stream`.
     pub fn admit_connection(&self, stream: Arc<TcpStream>) -> Connection<'_> {
+        let start = find_last_input_time(&stream).unwrap_or_else(Instant::now);
         let mut slots = self.slots.lock();
         let count_opening =
             |slots: &[Slot]| slots.iter().filter(|slot| matches!(slot.phase, Phase::Opening(_))).count();
         while slots.len() >= self.limits.max_count || count_opening(&slots) >= self.limits.max_opening_count {
-            if let Some(slot) = slots.iter_mut().find(|slot| slot.is_evictable()) {
+            if let Some(slot) = slots.iter_mut().find(|slot| slot.is_waiting_for_client())
+                && matches!(slot.phase, Phase::Opening(start) if start.elapsed() >= OPENING_GRACE_PERIOD)
+            {
                 slot.evict_connection();
             }
-            self.vacancy.wait_for(&mut slots, OPENING_GRACE_PERIOD);
+            self.vacancy.wait_for(&mut slots, EVICTION_RETRY_DELAY);
         }
-        slots.push(Slot { stream: stream.clone(), phase: Phase::Opening(Instant::now()) });
+        slots.push(Slot { stream: stream.clone(), phase: Phase::Opening(start) });
         Connection { stream, pool: self }
     }
 }
@@ -157,6 +178,11 @@ mod tests {
         address
     }
 
+    fn connect_client(address: SocketAddr) -> TcpStream {
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).map(|()| stream).unwrap()
+    }
+
     fn exchange_byte(mut stream: &TcpStream) -> io::Result<()> {
         stream.write_all(&[1]).and_then(|()| stream.read_exact(&mut [0]))
     }
@@ -168,14 +194,24 @@ mod tests {
                 _ = io::copy(&mut &*connection.stream, &mut &*connection.stream);
             }
         });
-        let client = TcpStream::connect(address).unwrap();
+        let client = connect_client(address);
         exchange_byte(&client).unwrap();
-        let silent_streams = Vec::from_iter((0..20).map(|_| TcpStream::connect(address).unwrap()));
+        let silent_streams = Vec::from_iter((0..20).map(|_| connect_client(address)));
         for mut stream in &silent_streams[..17] {
             assert_eq!(stream.read(&mut [0]).unwrap(), 0);
         }
         exchange_byte(&client).unwrap();
-        exchange_byte(&TcpStream::connect(address).unwrap()).unwrap();
+        exchange_byte(&connect_client(address)).unwrap();
+    }
+
+    #[test]
+    fn silent_connection_keeps_its_slot_for_the_grace_period() {
+        let address = start_server(|connection| _ = connection.wait_for_input(Duration::from_secs(600)));
+        let start = Instant::now();
+        let streams = Vec::from_iter((0..=LIMITS.max_count).map(|_| connect_client(address)));
+        assert_eq!((&streams[0]).read(&mut [0]).unwrap(), 0);
+        // The kernel counts in ticks.
+        assert!(start.elapsed() >= Duration::from_millis(950));
     }
 
     #[test]
@@ -189,7 +225,7 @@ mod tests {
             drop(SERVER_LOCK.lock());
             OPEN_COUNT.fetch_sub(1, Ordering::SeqCst);
         });
-        let streams = Vec::from_iter((0..40).map(|_| TcpStream::connect(address).unwrap()));
+        let streams = Vec::from_iter((0..40).map(|_| connect_client(address)));
         let mut counts = Vec::from_iter(open_counts.iter().take(LIMITS.max_count));
         assert_eq!((&streams[0]).read(&mut [0]).unwrap(), 0);
         drop(busy_server);

@@ -22,6 +22,9 @@ use crate::{Command, Context};
 /// The issued identities, which only their machines can read, so that a lost answer can be written again.
 pub(crate) const ISSUED_DIRECTORY: &str = "issued";
 
+/// A reservation that is not accepted by then is signed anew: a validator that stored it under release 0.3.0 never reads it.
+const RESERVATION_RENEWAL_S: u64 = 7 * 86_400;
+
 /// Seals the charger's key to the machine of `request`. Repeating it with the same request returns an equivalent file.
 #[derive(Deserialize, Serialize)]
 pub struct EnrollCharger {
@@ -132,8 +135,11 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
 
     /// A restored office may lack the secret key of a reservation.
     fn find_reservation(&self) -> Option<ReservationStatus> {
-        let mut statuses = IndexReservations::new(&self.context.books.office).list_statuses(self.request.get_key());
-        statuses.find(|status| self.context.directory.get_key_path(&status.reservation.key).exists())
+        let statuses = IndexReservations::new(&self.context.books.office).list_statuses(self.request.get_key());
+        let statuses = statuses.filter(|status| self.context.directory.get_key_path(&status.reservation.key).exists());
+        let is_recent =
+            |status: &ReservationStatus| self.context.time.abs_diff(status.reservation.time) < RESERVATION_RENEWAL_S;
+        statuses.filter(|status| status.is_accepted() || is_recent(status)).max_by_key(ReservationStatus::is_accepted)
     }
 
     /// Returns the key of this request's accepted reservation. If there is no open one, it signs one, which outlasts the error.

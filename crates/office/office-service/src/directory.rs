@@ -107,9 +107,10 @@ impl OfficeDirectory {
         load_checkpoint(self, &mut books)?;
         let (metadata, is_restored) =
             (self.path.join(SECURE_DIRECTORY).metadata()?, RestoreHold::new(&books.treasury).has_been_held()?);
+        let may_be_rolled_back = RestoreHold::new(&books.treasury).may_be_rolled_back()?;
         let office_key = &books.office.get_node().get_identity().secret_key;
         let directory_id = office_key.derive("directory", &(metadata.ino(), metadata.created().ok()));
-        LogStarter::new(&mut books.office).bind_directory(directory_id, !is_restored);
+        LogStarter::new(&mut books.office).bind_directory(directory_id, !is_restored && !may_be_rolled_back);
         if books.mirror.is_none() {
             books.office.note_missing_mirror()?;
         }

@@ -89,7 +89,9 @@ impl<'a> ChargerLifecycle<'a> {
     pub fn reserve_index(&mut self, key: PublicKey, machine_key: [u8; 32], time: i64) -> Result<(), OfficeError> {
         RecordStatus::new(self.office).require_all_records()?;
         let charger = self.allocate_charger(&key, true, time).ok_or(OfficeError::RosterFull)?;
-        self.office.sign_public(&PublicRecord::ReserveIndex(Reservation { charger, key, machine_key }), time).map(drop)
+        self.office
+            .sign_public(&PublicRecord::ReserveIndex(Reservation { charger, key, machine_key, time }), time)
+            .map(drop)
     }
 
     fn allocate_charger(&mut self, key: &PublicKey, is_reservation: bool, time: i64) -> Option<ChargerId> {

@@ -76,6 +76,11 @@ impl<'a> RecordStatus<'a> {
         !subtract_records(&unknown, &self.office.guard.abandoned).is_empty()
     }
 
+    /// See [`Office::note_missing_mirror`].
+    pub fn may_be_rolled_back(self) -> bool {
+        self.office.guard.may_be_rolled_back
+    }
+
     /// Returns whether no copy of this directory can have signed a record that it lacks.
     pub(crate) fn has_complete_history(self) -> bool {
         let guard = &self.office.guard;

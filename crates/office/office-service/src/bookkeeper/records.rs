@@ -37,6 +37,9 @@ impl Bookkeeper {
     /// Stores and books the records that the database lacks. Its cost does not depend on the size of the ledger.
     pub fn store_records(&mut self, time: i64) -> Result<()> {
         let Self { office, treasury, position, .. } = self;
+        if RecordStatus::new(office).may_be_rolled_back() {
+            RestoreHold::new(treasury).store_possible_rollback()?;
+        }
         let registry = office.get_registry()?;
         let applied = registry.list_applied_records();
         for &number in position.unstored_records.iter().chain(&applied[position.record_count..]) {

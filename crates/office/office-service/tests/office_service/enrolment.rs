@@ -212,6 +212,8 @@ fn reboot_needs_the_treasurers_word_for_a_founding_key_unless_a_mirror_would_sho
             cooperative.start_mirror();
             cooperative.restart_office();
             cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
+            cooperative.restore_office("office", &["mirror"]);
+            cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
         }
     }
 }
@@ -236,4 +238,17 @@ fn founding_records_from_a_visitor_put_no_office_on_hold() {
         assert_eq!(cooperative.reconcile_books().caveats, [], "is_through_charger={is_through_charger}");
         cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
     }
+}
+
+#[test]
+fn reservation_that_a_week_has_not_accepted_is_signed_anew() {
+    let mut cooperative = Cooperative::new(1);
+    reboot_office(&mut cooperative);
+    let messages = [0, 6, 1].map(|day_count| {
+        cooperative.advance_time(day_count * 86_400);
+        cooperative.try_call(build_default_enrolment(&cooperative, "late", "first")).unwrap_err().message
+    });
+    assert!(messages[0] == messages[1] && messages[1] != messages[2], "{messages:?}");
+    cooperative.spread_updates();
+    cooperative.call(build_default_enrolment(&cooperative, "late", "first"));
 }

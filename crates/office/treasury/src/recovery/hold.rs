@@ -176,6 +176,15 @@ impl<'a> RestoreHold<'a> {
         self.load_payment_hold().map(|hold| hold.is_active() || hold.restore_time.is_some())
     }
 
+    /// Returns whether the office has ever been unable to notice a rollback. Its mirror may then lack records too.
+    pub fn may_be_rolled_back(self) -> Result<bool> {
+        self.treasury.query_row("SELECT may_be_rolled_back FROM status", [])
+    }
+
+    pub fn store_possible_rollback(self) -> Result<()> {
+        self.treasury.execute("UPDATE status SET may_be_rolled_back = 1 WHERE NOT may_be_rolled_back", []).map(drop)
+    }
+
     pub fn load_payment_hold(self) -> Result<PaymentHold> {
         self.treasury.query_row(
             "SELECT held_payment_id, resumed_payment_id, restore_time, is_stale_copy,

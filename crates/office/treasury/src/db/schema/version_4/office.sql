@@ -2,3 +2,6 @@
 
 -- A console session is valid only while this is as it was at the login.
 ALTER TABLE staff ADD COLUMN disable_count INTEGER NOT NULL DEFAULT 0;
+
+-- A copy of the note in the office's guard, which a restore does not bring back.
+ALTER TABLE status ADD COLUMN may_be_rolled_back INTEGER NOT NULL DEFAULT 0;
