@@ -86,13 +86,15 @@ class Export:
 
 @dataclass
 class DamagedOpen:
-    """One attempt to open a directory in which the current value of `register` is damaged."""
+    """One attempt to open a directory in which the pointer or the current value of `register` is damaged."""
 
     owner: str
     register: str
     # `None` if a server has started.
     exit_code: int | None
     output: str
+    # Only the pointer was damaged, and the process has continued from the newest value.
+    is_recovered: bool
 
 
 @dataclass
@@ -120,6 +122,7 @@ class History:
     # The output of each `office replace-charger` that has succeeded.
     replacements: list[Any] = field(default_factory=list)
     # The rest is recorded after the drain.
+    final_late_sales: list[Any] = field(default_factory=list)
     final_phones: list[str] = field(default_factory=list)
     final_purchases: list[Purchase] = field(default_factory=list)
     final_ledgers: dict[str, Ledger] = field(default_factory=dict)

@@ -292,8 +292,10 @@ class LoadRun:
             if result.returncode == 0:
                 history.final_proofs[name] = json.loads(result.stdout)["charger"]
         deployment.run_office("run-duties")
+        deployment.record_reconciliation()
+        history.final_late_sales = deployment.run_office("late-sales")
         # The books are compared with the final ledger, so the treasurer rejects what a retirement has overtaken.
-        for name in {sale["charger"] for sale in deployment.run_office("late-sales") if sale["state"] == "open"}:
+        for name in {sale["charger"] for sale in history.final_late_sales if sale["state"] == "open"}:
             deployment.require_command("office", "late-sales", "reject", name)
         deployment.record_reconciliation()
         history.final_stranded_credits = deployment.run_office("stranded")

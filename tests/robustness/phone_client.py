@@ -142,13 +142,23 @@ class Phone:
         self.history.vanished_receipts += previous.keys() - current.keys()
         self.history.receipt_statuses[self.name] = current
 
+    def read_wallet(self) -> bytes:
+        """Return the wallet's value as the product reads it. Neither `backup` nor `receipts` writes the wallet."""
+        path = self.deployment.directory / f"{self.name}.wallet"
+        path.unlink(missing_ok=True)
+        self.require_command("backup", path.name)
+        return path.read_bytes()
+
     def inject_storage_fault(self) -> None:
-        """A damaged wallet must be refused. A torn write and a damaged relay cache must not stop the phone."""
+        """A damaged wallet must never roll back. A torn write and a damaged relay cache must not stop the phone."""
         wallet, relay = (self.deployment.directory / self.name / name for name in ["wallet", "relay"])
         fault = self.random.choice(["damage_pointer", "damage_current_slot"])
+        newest_value = self.read_wallet()
         with damage_register_temporarily(wallet, fault, self.random):
             result = self.deployment.run_command("phone", f"--directory={self.name}", "receipts")
-            self.history.damaged_opens.append(DamagedOpen(self.name, wallet.name, result.returncode, result.stderr))
+            is_recovered = fault == "damage_pointer" and result.returncode == 0 and self.read_wallet() == newest_value
+        attempt = DamagedOpen(self.name, wallet.name, result.returncode, result.stderr, is_recovered)
+        self.history.damaged_opens.append(attempt)
         tear_spare_slot(wallet, self.random)
         self.deployment.record_fault("damage_wallet", self.name)
         if is_register_intact(relay):

@@ -8,6 +8,8 @@ from history import (
     FORKED_CHARGER,
     HONEST_CHARGERS,
     OPEN_SESSION_CHARGER,
+    RETIRED_CHARGER,
+    STOLEN_CHARGER,
     STOPPED_CHARGERS,
     UNDAMAGED_CHARGER,
     History,
@@ -196,6 +198,11 @@ def check_books_balance(history: History) -> Iterator[str]:
     yield from (f"not replaced: {credit}" for credit in history.final_stranded_credits if credit["waiting_wh"] > 0)
     ledger = get_reference_ledger(history)
     spent_wh, payments = sum_spending(ledger), list_payments(ledger)
+    final_entries = {(payment.charger, payment.sequence) for payment in payments}
+    for sale in history.final_late_sales:
+        charger = sale["charger"]
+        if charger not in [RETIRED_CHARGER, STOLEN_CHARGER] or (charger, sale["sequence"]) in final_entries:
+            yield f"a late sale is final, or its charger is not retired: {sale}"
     for driver, statement in history.final_statements.items():
         if statement["status"]["problem"]:
             yield f"the office has not recovered: {statement['status']}"
@@ -208,9 +215,12 @@ def check_books_balance(history: History) -> Iterator[str]:
 
 
 def check_damaged_registers_are_refused(history: History) -> Iterator[str]:
-    """A damaged guard or wallet gives an error that names it. Its earlier value, in the spare slot, is never used."""
+    """A damaged guard or wallet gives an error that names it, unless its pointer is recovered to the newest value.
+
+    Its earlier value, in the spare slot, is never used.
+    """
     for attempt in history.damaged_opens:
-        if attempt.exit_code != 1 or attempt.register not in attempt.output:
+        if not attempt.is_recovered and (attempt.exit_code != 1 or attempt.register not in attempt.output):
             yield f"no error names the damaged register: {attempt}"
 
 

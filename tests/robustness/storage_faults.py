@@ -19,6 +19,8 @@ REGISTER_FAULTS = ["damage_pointer", "damage_current_slot", "interrupt_register_
 INDEX_FAULTS = ["flip_index_bit", "truncate_index_page"]
 # A frame header, then 64 optional varints.
 INDEX_PAGE_PATTERN = re.compile(rb"(..)\0\0....(\x40(?:\0|\x01[\x80-\xff]*[\0-\x7f]){64})", re.DOTALL)
+# A frame header, the slot's generation and the checksum of its value. Matches may overlap.
+TRAILER_PATTERN = re.compile(rb"(?=(\x0c\0\0\0.{16}))", re.DOTALL)
 POLL_INTERVAL_S = 0.0001
 # Ends the wait for a write that the load does not cause.
 WRITE_TIMEOUT_S = 20
@@ -43,9 +45,12 @@ def read_pointer(register: Path) -> tuple[Path, Path, int]:
     return current_slot, spare_slot, int.from_bytes(payload[1:], "little")
 
 
-def is_frame_intact(path: Path, length: int | None = None) -> bool:
-    frame = path.read_bytes()[:length] if path.exists() else b""
+def has_valid_checksum(frame: bytes) -> bool:
     return frame[4:FRAME_HEADER_BYTES] == zlib.crc32(frame[:4] + frame[FRAME_HEADER_BYTES:]).to_bytes(4, "little")
+
+
+def is_frame_intact(path: Path, length: int | None = None) -> bool:
+    return path.exists() and has_valid_checksum(path.read_bytes()[:length])
 
 
 def is_register_intact(register: Path) -> bool:
@@ -56,11 +61,8 @@ def is_register_intact(register: Path) -> bool:
 
 
 def damage_register(register: Path, fault: str, generator: random.Random) -> tuple[Path, bytes]:
-    """Make the current value unreadable. Return the damaged file and its previous content."""
-    current_slot, spare_slot, value_length = read_pointer(register)
-    # Two intact slots would restore the pointer.
-    if fault == "damage_pointer" and spare_slot.exists():
-        spare_slot.write_bytes(b"")
+    """Damage the pointer or the current value. Return the damaged file and its previous content."""
+    current_slot, _, value_length = read_pointer(register)
     path, byte_range = (register, None) if fault == "damage_pointer" else (current_slot, range(value_length))
     content = path.read_bytes()
     damage_file(path, generator.choice(DAMAGE_KINDS), generator, byte_range)
@@ -69,10 +71,44 @@ def damage_register(register: Path, fault: str, generator: random.Random) -> tup
 
 @contextmanager
 def damage_register_temporarily(register: Path, fault: str, generator: random.Random) -> Iterator[None]:
-    """The product cannot repair a guard or a wallet, so the test restores the file in order to continue."""
+    """The product cannot repair a damaged value, so the test restores the file in order to continue."""
     path, content = damage_register(register, fault, generator)
     yield
     path.write_bytes(content)
+
+
+def read_files(paths: list[Path]) -> list[bytes]:
+    return [path.read_bytes() if path.exists() else b"" for path in paths]
+
+
+def find_max_generation(slots: list[bytes]) -> int:
+    frames = [frame for slot in slots for frame in TRAILER_PATTERN.findall(slot) if has_valid_checksum(frame)]
+    return max((int.from_bytes(frame[FRAME_HEADER_BYTES:-4], "little") for frame in frames), default=0)
+
+
+def has_kept_newest_value(before: list[bytes], after: list[bytes]) -> bool:
+    """`before` and `after` are the pointer, the slot that was current and the one that was spare.
+
+    A process that has opened the newest value writes the spare slot first. After a fallback it writes the other first.
+    From the third write after a fallback, the files no longer show it.
+    """
+    if after[2] == before[2]:
+        return after == before
+    return after[1] == before[1] or find_max_generation(after[1:]) >= find_max_generation(before[1:]) + 2
+
+
+def start_with_damaged_register(server: Server, register: Path, fault: str, generator: random.Random) -> DamagedOpen:
+    """Leave `server` stopped, and `register` readable."""
+    paths = [register, *read_pointer(register)[:2]]
+    before = read_files(paths)
+    path, content = damage_register(register, fault, generator)
+    exit_code, output = server.try_start_process()
+    server.kill_process()
+    is_recovered = fault == "damage_pointer" and exit_code is None and has_kept_newest_value(before, read_files(paths))
+    # A server that has started may have written since, so the old pointer would be a rollback.
+    if not is_recovered:
+        path.write_bytes(content)
+    return DamagedOpen(server.name, register.name, exit_code, output, is_recovered)
 
 
 def tear_spare_slot(register: Path, generator: random.Random) -> None:
@@ -114,13 +150,10 @@ def inject_register_fault(server: Server, fault: str, generator: random.Random) 
     if fault == "interrupt_register_write":
         interrupt_register_write(server, generator)
         return
-    register = generator.choice(SECURE_REGISTERS)
+    register = server.directory / "secure" / generator.choice(SECURE_REGISTERS)
     server.kill_process()
     with server.lock_directory():
-        with damage_register_temporarily(server.directory / "secure" / register, fault, generator):
-            exit_code, output = server.try_start_process()
-            server.deployment.history.damaged_opens.append(DamagedOpen(server.name, register, exit_code, output))
-            server.kill_process()
+        server.deployment.history.damaged_opens.append(start_with_damaged_register(server, register, fault, generator))
         server.start_process()
 
 

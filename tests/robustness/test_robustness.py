@@ -8,6 +8,8 @@
 """
 
 import copy
+import struct
+import zlib
 from collections import Counter
 from collections.abc import Callable
 
@@ -17,7 +19,7 @@ import pytest
 from history import FORKED_CHARGER, OPEN_SESSION_CHARGER, UNDAMAGED_CHARGER, History, Row, digest_log
 from load_run import LoadRun
 from server_faults import AWAIT_ARCHIVES, DISK_FAULTS, PROCESS_FAULTS
-from storage_faults import INDEX_FAULTS, REGISTER_FAULTS
+from storage_faults import INDEX_FAULTS, REGISTER_FAULTS, has_kept_newest_value
 
 pytest_plugins = ["office_fixtures"]
 
@@ -33,6 +35,7 @@ def test_run_covers_every_fault_and_operation(history: History) -> None:
     outcomes = Counter("receipt" if item.receipt else item.refusal or "unknown" for item in history.purchases)
     exports = Counter("refused" if export.error else "written" for export in history.exports)
     print(f"\n{faults=}\n{operations=}\n{outcomes=}\n{exports=}\ntop_up_count={len(history.top_ups)}")
+    print(f"recovered_registers={Counter(item.register for item in history.damaged_opens if item.is_recovered)}")
     other_faults = ["cut_link", "kill_phone", "clone_wallet", "restore_wallet", "fork"]
     assert set(faults) >= {*PROCESS_FAULTS, *DISK_FAULTS, *other_faults, "damaged_journal"}
     assert AWAIT_ARCHIVES not in faults or {"damaged_archive", "damaged_snapshot"} & set(faults)
@@ -46,6 +49,20 @@ def test_run_covers_every_fault_and_operation(history: History) -> None:
 @pytest.mark.parametrize("check", checks.CHECKS + balance_checks.BALANCE_CHECKS)
 def test_promise_holds(history: History, check: checks.Check) -> None:
     checks.assert_no_violations(history, check)
+
+
+def encode_slot(generation: int, value: bytes = b"value") -> bytes:
+    length, trailer = struct.pack("<I", 12), struct.pack("<QI", generation, zlib.crc32(value))
+    return value + length + struct.pack("<I", zlib.crc32(length + trailer)) + trailer
+
+
+def test_fallback_to_the_spare_slot_is_detected() -> None:
+    before = [b"first", encode_slot(5), encode_slot(4)]
+    # After 0, 1 and 2 writes.
+    recoveries = [before, [b"second", encode_slot(5), encode_slot(6)], [b"first", encode_slot(7), encode_slot(6)]]
+    fork = encode_slot(5, b"other")
+    fallbacks = [[b"second", *before[1:]], [b"first", fork, encode_slot(4)], [b"second", fork, encode_slot(6)]]
+    assert [has_kept_newest_value(before, after) for after in recoveries + fallbacks] == 3 * [True] + 3 * [False]
 
 
 def get_rows(history: History, holder: str = UNDAMAGED_CHARGER) -> list[Row]:
@@ -106,7 +123,11 @@ def lose_one_watt_hour(history: History) -> None:
 
 
 def start_with_damaged_register(history: History) -> None:
-    history.damaged_opens[0].exit_code = None
+    next(attempt for attempt in history.damaged_opens if not attempt.is_recovered).exit_code = None
+
+
+def list_late_sale_of_honest_charger(history: History) -> None:
+    history.final_late_sales.append({"charger": UNDAMAGED_CHARGER, "sequence": 1_000_000})
 
 
 def refuse_after_drain(history: History) -> None:
@@ -146,6 +167,7 @@ def post_entry_twice(history: History) -> None:
         (charge_twice, checks.check_payments_were_requested),
         (credit_twice, checks.check_top_ups_credit_once),
         (lose_one_watt_hour, checks.check_books_balance),
+        (list_late_sale_of_honest_charger, checks.check_books_balance),
         (start_with_damaged_register, checks.check_damaged_registers_are_refused),
         (refuse_after_drain, checks.check_service_recovers),
         (show_one_watt_hour_more, balance_checks.check_phone_balances_equal_books),
