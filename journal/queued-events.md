@@ -12,3 +12,6 @@ An event with a new `seqNo` restarts the timeout if it was queued, or if a car i
 **Cost.** None. The stored state keeps its format.
 
 **Tests.** `queued_events_are_billed_after_the_status_that_shows_the_departure`, `queued_departure_still_keeps_a_second_car_off_the_payment` and `paused_transaction_that_sends_events_survives_a_boot`, in `crates/charger/stations/tests/stations/outages.rs`.
+
+**A fault of the first fix.** An independent test of it, by a model, showed that a later status or boot put a confirmed departure in doubt again, so the next car was billed.
+Nothing does once the car has departed (`no_later_status_or_boot_unconfirms_a_departure`).

@@ -13,3 +13,6 @@ Ending the predecessor at once was rejected: its stop may still be retried, and 
 **Cost.** A station that never names its transaction is not metered for two sampling intervals after an outage. The next sample includes that energy.
 
 **Tests.** `lost_stop_does_not_bill_the_next_car` and `idle_consumption_after_a_reboot_neither_extends_nor_bills_the_session`, in `crates/charger/stations/tests/stations/outages.rs`.
+
+**A fault of the first fix.** An independent test of it, by a model, showed that the wait for the queue used up the time that a new connection gets for a sample, so a slow car was stopped as frozen.
+That time is now twice as long after an outage (`slow_car_with_unnamed_samples_is_not_stopped_after_a_long_outage`).

@@ -11,7 +11,7 @@ use crate::frame::{Frame, FrameError, Version, encode_result};
 use crate::ledger::{Close, OpenSession};
 use crate::link::Link;
 use crate::message::{Message, Report};
-use crate::state::{Flag, Phase, Session, State};
+use crate::state::{Flag, Phase, Session, State, Transaction};
 use crate::status::{SessionProgress, Status};
 use crate::transactions::{Context, Outcome};
 
@@ -176,7 +176,7 @@ impl CentralSystem {
         if matches!(message, Message::Boot) {
             *link = Link::new(version, list_setup_commands(&self.config, station, version), now);
             let transactions = self.state.transactions.iter_mut();
-            transactions.filter(|other| other.station_id == station_id).for_each(|other| other.is_in_doubt = true);
+            transactions.filter(|other| other.station_id == station_id).for_each(Transaction::mark_in_doubt);
         }
         link.record_call();
         match &message {
@@ -292,8 +292,11 @@ impl CentralSystem {
             let is_exhausted = bound.energy_wh > 0
                 && remaining_s <= u64::from(self.config.sample_interval_s + self.config.stop_latency_s);
             // The payment may be used up without a reading that shows it. A new connection first gets time for a sample.
+            // After an outage, one that names no transaction counts only once the queue has been quiet for as long.
+            let sample_timeout_s =
+                rating.sample_timeout_s * if link.connected_at > transaction.started_at { 2 } else { 1 };
             let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s)
-                && now - link.connected_at > rating.sample_timeout_s;
+                && now - link.connected_at > sample_timeout_s;
             let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
             self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_frozen;
             if is_frozen {

@@ -77,7 +77,9 @@ impl State {
             // After an outage the status overtakes the queue, which may still hold the stop.
             if has_car && transaction.has_departed && !context.may_have_queued(transaction.started_at) {
                 self.expire_transaction(index, context.config, context.now);
-            } else if let Some(activity) = activity {
+            } else if let Some(activity) =
+                activity.filter(|&activity| activity != Activity::Departed || !transaction.has_departed)
+            {
                 self.apply_activity(index, context, activity);
                 // The transaction's own events have yet to confirm the departure.
                 self.transactions[index].is_in_doubt |= activity == Activity::Departed;
@@ -101,7 +103,7 @@ impl State {
                 transaction.is_in_doubt = true;
                 transaction.meter.set_charging(false, context.now.monotonic_s);
             }
-            Activity::NoTransaction => transaction.is_in_doubt = true,
+            Activity::NoTransaction => transaction.mark_in_doubt(),
             Activity::Deauthorized => (transaction.is_stop_due, transaction.is_deauthorized) = (true, true),
             Activity::NoCar | Activity::Departed => {
                 (transaction.is_stop_due, transaction.has_departed, transaction.is_in_doubt) = (true, true, false);

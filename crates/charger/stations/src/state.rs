@@ -88,7 +88,8 @@ pub(crate) struct Transaction {
     pub event_number: Option<u32>,
     /// The origin of its charging profile.
     pub started_at: u64,
-    /// True if a boot or a status suggests that the station has discarded it.
+    /// True if a boot or a status suggests that the station has discarded it. With `has_departed`, true while none of its
+    /// own events has confirmed that departure.
     pub is_in_doubt: bool,
     /// True if it must end. Remote stops are sent until it does.
     pub is_stop_due: bool,
@@ -218,6 +219,10 @@ impl Transaction {
             meter,
             phase: Phase::Running,
         }
+    }
+
+    pub fn mark_in_doubt(&mut self) {
+        self.is_in_doubt |= !self.has_departed;
     }
 
     pub fn is_running_on(&self, station_id: &str, ocpp_id: Option<u32>) -> bool {

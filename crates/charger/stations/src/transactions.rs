@@ -98,8 +98,9 @@ impl State {
     /// Returns the transaction that a sample names, unless it has ended without a stop and another has followed.
     pub(crate) fn find_named_transaction(&self, station: &StationConfig, report: &Report) -> Option<usize> {
         self.find_transaction_by_id(station, report).filter(|&index| {
-            let Transaction { phase, is_in_doubt, .. } = self.transactions[index];
-            !((phase == Phase::Expired || phase == Phase::Running && is_in_doubt) && self.has_successor(index))
+            let Transaction { phase, is_in_doubt, has_departed, .. } = self.transactions[index];
+            !((phase == Phase::Expired || phase == Phase::Running && (is_in_doubt || has_departed))
+                && self.has_successor(index))
         })
     }
 
@@ -309,7 +310,7 @@ impl State {
         // A connector has one transaction at a time, so the stop of an earlier one is missing.
         let predecessors =
             self.transactions.iter_mut().filter(|other| other.is_running_on(&context.station.id, report.ocpp_id));
-        predecessors.filter(|_| connector.is_some()).for_each(|predecessor| predecessor.is_in_doubt = true);
+        predecessors.filter(|_| connector.is_some()).for_each(Transaction::mark_in_doubt);
         let age_s = if report.is_online_start { 0 } else { context.config.offline_timeout_s };
         let earliest_at = now.saturating_sub(age_s.into());
         self.transactions.push(context.create_transaction(id, report.ocpp_id, report, earliest_at));

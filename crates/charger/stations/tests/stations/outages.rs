@@ -183,3 +183,33 @@ fn profile_of_a_transaction_that_began_at_plug_in_ends_with_the_payment_by_the_s
         send_event(&mut harness, "Updated", register_wh + 50, json!({"triggerReason": "RemoteStop"}));
     }
 }
+
+#[test]
+fn slow_car_with_unnamed_samples_is_not_stopped_after_a_long_outage() {
+    let mut harness = Harness::new_started(Version::V16, 2_000);
+    interrupt_link(&mut harness, 300);
+    for register_wh in (1_310..1_400).step_by(10) {
+        harness.advance_time(10);
+        send_unnamed_sample(&mut harness, register_wh);
+    }
+    assert!(!harness.has_remote_stop());
+}
+
+#[test]
+fn no_later_status_or_boot_unconfirms_a_departure() {
+    for has_boot in [false, true] {
+        let mut harness = Harness::new_started(Version::V201, 5_000);
+        harness.send_charging_state("Charging");
+        harness.send_readings([1_100]);
+        harness.send_event("Updated", json!([]), json!({"triggerReason": "EVDeparted"}));
+        harness.send_status("Available");
+        interrupt_link(&mut harness, 120);
+        if has_boot {
+            harness.send_call("BootNotification", json!({}));
+        }
+        let fields = json!({"offline": true, "transactionInfo": {"chargingState": "Charging"}});
+        harness.send_event("Updated", json!([{"value": 1_200}]), fields);
+        harness.send_stop(json!(1_900));
+        assert_eq!(harness.list_billed_wh(), [100], "has_boot={has_boot}");
+    }
+}
