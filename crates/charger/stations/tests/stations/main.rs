@@ -7,6 +7,7 @@ mod framing;
 mod harness;
 mod idle_samples;
 mod known_issues;
+mod known_issues_power_cut;
 mod metering;
 mod outages;
 mod progress;

@@ -12,6 +12,8 @@ mod forgiveness;
 mod host_changes;
 mod imports;
 mod known_issues;
+mod known_issues_operation;
+mod known_issues_restores;
 mod late_sales;
 mod lost_decisions;
 mod lost_grants;

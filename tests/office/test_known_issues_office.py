@@ -1,0 +1,174 @@
+"""Open bugs of the console, the commands and the manual. Remove `expect_failure` together with the bug."""
+
+import json
+import re
+import shutil
+import subprocess
+import unicodedata
+from pathlib import Path
+from typing import Any
+
+import pytest
+from console_page import JOB_TIMEOUT_MS, log_in, submit_form
+from cooperative import ANY_PORT, Cooperative
+from playwright.sync_api import Page, expect
+from tooling import report_missing_tool
+
+pytest_plugins = ["office_fixtures"]
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
+    """Call this just before the last assertion, so that a failed set-up still fails the test."""
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def run_unchecked(cooperative: Cooperative, *arguments: str) -> subprocess.CompletedProcess[str]:
+    command = [cooperative.executable, *arguments]
+    return subprocess.run(command, cwd=cooperative.directory, capture_output=True, text=True, timeout=120)
+
+
+def found_office(cooperative: Cooperative, charger_name: str) -> list[str]:
+    """Found a second office whose roster has `charger_name`, and return the arguments that select it."""
+    roster = "charger_id,valley\n" + "".join(f'"{name}",Upper\n' for name in [charger_name, "C1", "C2", "C3"])
+    arguments = ["office", "--directory=second"]
+    cooperative.run_command(*arguments, "init", cooperative.write_file("second.csv", roster))
+    return arguments
+
+
+@pytest.mark.parametrize(("cap_kwh", "charger"), [("100", "C3"), ("4000000", "C0")], ids=["retired", "excessive"])
+def test_allowance_preview_refuses_what_the_confirmation_refuses(
+    cooperative: Cooperative, page: Page, request: pytest.FixtureRequest, cap_kwh: str, charger: str
+) -> None:
+    cooperative.run_office("retire", "C3", "--stolen", "--grace-days=0")
+    cooperative.run_office("run-duties")
+    cooperative.run_office("allowance", "sign", "--kwh=100", "--charger=C0")
+    cooperative.get_office_error("allowance", "sign", f"--kwh={cap_kwh}", f"--charger={charger}")
+    log_in(page, cooperative.start_office(), path="allowances")
+    page.get_by_role("link", name="Set allowances").click()
+    submit_form(page, cap=cap_kwh, chargers=charger)
+    expect(page.locator("#preview, [role=alert]").first).to_be_visible(timeout=JOB_TIMEOUT_MS)
+    preview_count = page.locator("#preview").count()
+    expect_failure(request, "the preview does not validate allowances")
+    assert preview_count == 0
+
+
+def test_password_change_throttles_wrong_passwords(
+    cooperative: Cooperative, page: Page, request: pytest.FixtureRequest
+) -> None:
+    console = cooperative.start_office()
+    log_in(page, console)
+    messages = []
+    # The login refuses the sixth attempt.
+    for _ in range(6):
+        page.goto(console.url + "staff/change-password")
+        submit_form(page, current_password="wrong", password="a long password", repetition="a long password")
+        messages.append(page.get_by_role("alert").inner_text(timeout=JOB_TIMEOUT_MS))
+    assert "current password is incorrect" in messages[0]
+    expect_failure(request, "the password change has no throttle")
+    assert "current password is incorrect" not in messages[-1]
+
+
+def test_charger_status_prints_the_last_entry(cooperative: Cooperative, request: pytest.FixtureRequest) -> None:
+    cooperative.fund_phone()
+    cooperative.start_charger("C0")
+    cooperative.plug_in("phone", "C0", "--kwh=1")
+    status = cooperative.run_command("charger", "--config=C0/charger.toml", "status")
+    assert "entries final" in status
+    expect_failure(request, "`charger status` omits the argument of `retire --last-entry`")
+    assert re.search(r"last entry\D*\d", status, re.IGNORECASE)
+
+
+def test_usual_charger_can_have_a_comma_in_its_name(cooperative: Cooperative, request: pytest.FixtureRequest) -> None:
+    found_office(cooperative, "Inn, North")
+    cooperative.run_command("phone", "-d", "phone", "init", "second/roster")
+    cooperative.run_command("phone", "-d", "phone", "usual-chargers", "C1")
+    result = run_unchecked(cooperative, "phone", "-d", "phone", "usual-chargers", "Inn, North")
+    expect_failure(request, "`phone usual-chargers` splits a name at its comma")
+    assert result.returncode == 0, result.stderr
+
+
+def test_roster_name_matches_in_any_unicode_form(cooperative: Cooperative, request: pytest.FixtureRequest) -> None:
+    name = "Brücke"
+    arguments = [*found_office(cooperative, unicodedata.normalize("NFD", name)), "enroll-charger", "--listen", ANY_PORT]
+    cooperative.run_command(*arguments, "C1", "--output-directory=control")
+    result = run_unchecked(cooperative, *arguments, unicodedata.normalize("NFC", name), "--output-directory=bridge")
+    expect_failure(request, "charger names are compared without Unicode normalization")
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("year", [1927, 2072])
+def test_payment_with_an_implausible_date_is_reported(
+    cooperative: Cooperative, request: pytest.FixtureRequest, year: int
+) -> None:
+    cooperative.import_payments()
+    path = cooperative.write_file("dated.csv", f"reference,member_id,amount,date\nA,M1,20.00,{year}-01-05\n")
+    result = run_unchecked(cooperative, "office", "import-payments", path)
+    expect_failure(request, "`import-payments` accepts any date")
+    assert str(year) in result.stdout + result.stderr
+
+
+def test_wallet_places_no_credit_at_a_charger_that_is_not_installed(
+    cooperative: Cooperative, request: pytest.FixtureRequest
+) -> None:
+    office = found_office(cooperative, "Barn")
+    for name in ["C1", "C2", "C3"]:
+        cooperative.run_command(*office, "enroll-charger", name, f"--output-directory=second-{name}")
+    cooperative.run_command(
+        *office, "set-price", "--currency=CHF", "--price-minor-per-kwh=40", "--payout-minor-per-kwh=30"
+    )
+    phone = ["phone", "--directory=phone"]
+    cooperative.run_command(*phone, "init", "second/roster")
+    cooperative.run_command(*phone, "usual-chargers", "C1,Barn")
+    cooperative.run_command(*phone, "top-up", "request", "--kwh=200", "--output=request")
+    cooperative.run_command(*office, "enroll-driver", "request")
+    cooperative.run_command(*office, "top-up", "request", "--kwh=200", "--reference=A", "--output=answer")
+    cooperative.run_command(*phone, "top-up", "apply", "answer")
+    balance = json.loads(cooperative.run_command(*phone, "balance", "--json"))
+    chargers = [credit["charger"] for credit in balance["available"]]
+    assert "C1" in chargers
+    expect_failure(request, "neither the wallet nor the office avoids chargers that have no keys yet")
+    assert "Barn" not in chargers
+
+
+def format_control(package: str, version: str) -> str:
+    """Return the control file of an empty package, with the dependency on cowbridge that the real one has."""
+    script = (REPOSITORY_DIRECTORY / "packaging/build-deb.sh").read_text()
+    dependencies = re.findall(r"^Depends: cowbridge \(.*?\)", script, re.MULTILINE) if package != "cowbridge" else []
+    fields = [
+        f"Package: {package}",
+        f"Version: {version}",
+        "Architecture: all",
+        "Maintainer: Test",
+        "Description: Test",
+    ]
+    return "".join(f"{line}\n" for line in [*fields, *dependencies]).replace("$version", version)
+
+
+def test_documented_upgrade_keeps_the_office_package(tmp_path: Path, request: pytest.FixtureRequest) -> None:
+    if not shutil.which("apt-get"):
+        report_missing_tool("apt-get on PATH")
+    options: Any = {"cwd": tmp_path, "check": True, "capture_output": True, "text": True}
+    packages = ["cowbridge", "cowbridge-office"]
+    for package in packages:
+        (tmp_path / package / "DEBIAN").mkdir(0o755, parents=True)
+        (tmp_path / package / "DEBIAN/control").write_text(format_control(package, "2"))
+        subprocess.run(["dpkg-deb", "--build", "--nocheck", package, f"{package}_2_all.deb"], **options)
+    status_path = tmp_path / "status"
+    status_path.write_text("".join(format_control(name, "1") + "Status: install ok installed\n\n" for name in packages))
+
+    def simulate_installation(arguments: str) -> str:
+        settings = [f"State::status={status_path}", f"State={tmp_path}", f"Cache={tmp_path}", f"Etc={tmp_path}"]
+        command = " ".join(
+            ["apt-get --simulate", *(f"-o Dir::{setting}" for setting in settings), "install", arguments]
+        )
+        return str(subprocess.run(command, shell=True, **options).stdout)
+
+    assert "Inst cowbridge-office" in simulate_installation("./*.deb")
+    manual = (REPOSITORY_DIRECTORY / "docs/upgrading.md").read_text()
+    arguments = re.findall(r"^sudo apt install (.*)", manual, re.MULTILINE)[-1]
+    output = simulate_installation(arguments.replace("VERSION", "2").replace("ARCHITECTURE", "all"))
+    assert "Inst cowbridge " in output
+    expect_failure(request, "the manual's command names only the package cowbridge")
+    assert "Remv cowbridge-office" not in output
