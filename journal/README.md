@@ -112,3 +112,138 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Cluster runs of release 0.1.0 and its predecessors](cluster-runs-0.1.0.md)
 - [What broke at full size](scale.md)
 - [The large runs of release 0.3.0](release-runs.md)
+
+## Bugs
+
+One file each: who found it, its cause, the fix and its cost.
+
+- [Abandoned logins hashed 64 passwords at once](abandoned-logins.md)
+- [An acknowledged stop was lost in a restart](acknowledged-stop-was-lost.md)
+- [A delivered sale lost its authorization](authorizations-of-pending-receipts.md)
+- [A backup that was copied back in place started](backup-copied-in-place.md)
+- [A bare total failed the bank's balance](bank-bare-totals.md)
+- [A corrected member of a doubtful row was ignored](bank-corrected-doubtful-rows.md)
+- [The desk could take money out of the books](bank-desk-role.md)
+- [Two equal payments in two notifications](bank-equal-payments-in-two-files.md)
+- [Pending, debit and foreign rows were credited](bank-marked-rows.md)
+- [A moved payment was credited again](bank-moved-payments.md)
+- [The true duplicate was not among the candidates](bank-omitted-candidates.md)
+- [Statements in pages were not checked](bank-paginated-statements.md)
+- [A payment by hand after a rejection](bank-payment-by-hand.md)
+- [Payments had the price or the date of another day](bank-payment-dates.md)
+- [A repeated `bank confirm` executed a rejected transfer](bank-repeated-confirmation.md)
+- [Payments skipped as sums, and footers refused](bank-rows-without-dates.md)
+- [Payments with several references](bank-several-references.md)
+- [A split batch was credited again](bank-split-batches.md)
+- [Standing orders in payment lists](bank-standing-orders.md)
+- [One reason code decided a whole pain.002](bank-status-reports.md)
+- [A truncated export credited a part of an amount](bank-truncated-exports.md)
+- [A two-digit year under `%Y`](bank-two-digit-years.md)
+- [A returned transfer went to another host](bank-wrapped-transfer-ids.md)
+- [Existing tests that the fixes have changed](changed-tests.md)
+- [A charger without a position blocked `export-cdrs` for good](charger-without-position.md)
+- [Credit in doubt was given back and refunded again](compensation-refunded-again.md)
+- [Compensated credit in doubt was replaced, or offered again](compensation-replaced-again.md)
+- [Held connections ended the office, and locked stations out](connection-floods.md)
+- [An allowance plan was invisible](console-allowance-plan.md)
+- [A charger that "cannot retire" was retired](console-cannot-retire.md)
+- [The preview for a lost phone promised a revocation](console-lost-phone-preview.md)
+- [Transactions were missing on a member's page, and not filtered](console-transactions.md)
+- [A cut-off office reported all other validators as silent](cut-off-office-blames-validators.md)
+- [A damaged `stations` register stopped a charger](damaged-stations-register.md)
+- [A delayed payment was taken after the wallet had checked it](delayed-payment-followed-its-check.md)
+- [A disabled account's sessions came back](disabled-account-sessions.md)
+- [A dispute at a convicted charger was credited twice](dispute-close-after-conviction.md)
+- [A leaver lost a dispute that they had won](dispute-lost-by-leaver.md)
+- [A dispute moved to another member's session](dispute-other-branch.md)
+- [An empty connection hid the alarm `no_updates`](empty-contacts.md)
+- [Two equal purchases shared one receipt](equal-purchases-shared-a-receipt.md)
+- [A failed command took effect without saying so](failed-commands.md)
+- [A restart trusted the page cache after a failed fsync](failed-fsync.md)
+- [A carried release could leave a secure store that the package cannot open](fallback-to-the-package.md)
+- [The daily fitting raised a cap far above the signed total](fitting-restores-old-allowance-cap.md)
+- [A forgiven advance kept the member from its charger for good](forgiven-debt-locks-member-out.md)
+- [A forgiven advance was collected later](forgiven-debt-returns.md)
+- [A rolled-back office issued one founding key twice](founding-key-after-rollback.md)
+- [A public founding record put the office on hold for good](founding-records.md)
+- [Evicted WebRTC peers kept their sockets](gateway-eviction.md)
+- [Damage unblocked a phone](guarded-revocations.md)
+- [A period without traffic made healthy validators silent](holiday-drops-validators.md)
+- [The first price counted a former host's sessions twice](host-change-before-first-price.md)
+- [A session just before a host change was paid to the new host](host-change-minute.md)
+- [A corrected host was debited for its predecessor's session](host-correction-late-close.md)
+- [`takes_earnings` was ignored on a second import](host-correction-second-import.md)
+- [A former host's account could not be corrected](host-former-account.md)
+- [A late host with a VAT number unbalanced the books](host-late-vat.md)
+- [A charger with a slow clock earned for its former host](host-slow-clock.md)
+- [A host's VAT number could not be removed](host-vat-number-removal.md)
+- [Idle days made a feasible plan late](idle-days-made-plans-late.md)
+- [Two restores gave two chargers one index](index-reservations.md)
+- [An interrupted plug-in paid twice](interrupted-plug-in-paid-twice.md)
+- [An interrupted `phone init` could not be repeated](interrupted-wallet-creation.md)
+- [A key change silenced a retired validator that a log needed](key-change-silences-needed-validator.md)
+- [A lagging charger made the wallet count a transfer twice](lagging-report-counted-transfer-twice.md)
+- [An orderly retirement billed the last session in full](last-session-before-retirement.md)
+- [A retirement lost the sales that arrived after it](late-sales.md)
+- [Credit that an abandoned request moved left the balance](late-transfer-left-the-balance.md)
+- [A restore from the mirror forgot convictions, keys and issued identities](ledger-facts-in-the-mirror.md)
+- [Waiting times that never ended](ledger-time.md)
+- [A session just after midnight had the old rates](ledger-whole-minutes.md)
+- [A member erased their own debts with "Lock out other phones"](lock-out-erases-own-debts.md)
+- [A lost refund was paid twice](lost-refund.md)
+- [A lost relay cache showed good credit as stranded](lost-relay-cache-stranded-credit.md)
+- [A lost return of a payment kept the office on hold](lost-return.md)
+- [A lost stop of two sessions was repeated for one](lost-stop-repeated-for-one-session.md)
+- [A make-good with a void reference recorded nothing](make-good-void-reference.md)
+- [`validators publish --slices` signed a blocked set](manual-plan-names-unusable-validators.md)
+- [A report migrated the treasury under an old server](migration-under-a-server.md)
+- [An abandoned mirror replaced a newer treasury](mirror-history.md)
+- [A copy of the office changed the books of the original](mirror-owner.md)
+- [Stopping a mirror broke it, or left it looking current](mirror-stop-mark.md)
+- [A mirror that was moved went stale](moved-mirror.md)
+- [A new valley started under a destroyed set](new-log-under-destroyed-validators.md)
+- [Old records and idle logs never reached a charger](old-data.md)
+- [A restored or upgraded office planned with dead chargers](old-signatures-revive-dead-chargers.md)
+- [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)
+- [A poll that overlapped a purchase made its retry pay twice](overlapping-poll-paid-twice.md)
+- [A bank payment was never delivered](payment-was-never-delivered.md)
+- [Rejecting a reused reference reopened earlier payouts](payout-reused-reference.md)
+- [A plan was funded by credit that a debt had used up](plan-funded-despite-debt.md)
+- [An automatic plan named chargers that could not read the ledger](plan-names-outdated-chargers.md)
+- [A replaced first price still valued payments](price-replaced-first.md)
+- [The profile cut the power early if the transaction began at plug-in](profile-origin.md)
+- [A charger held entries that it never finalized](public-records.md)
+- [Queued OCPP 2.0.1 events ended their own session](queued-events.md)
+- [A phone had the receipt, but could not deliver its entry](receipted-entries.md)
+- [A refund went to a third party's account](refund-payer-of-spent-credit.md)
+- [A refund ignored a pending session](refund-pending-session.md)
+- [A refusal advised a top-up for credit that the phone was delivering](refusal-advised-needless-top-up.md)
+- [A recall for a repaid debt took later credit](repaid-debt-is-recalled-again.md)
+- [A repair deleted intact sales](repairs-keep-own-entries.md)
+- [A repeated desk top-up was credited twice, or at another price](repeated-desk-top-ups.md)
+- [Replaced credit went to a charger that was not installed](replacement-destination.md)
+- [A restart ended the pause of automatic plans](restart-ends-pause-of-plans.md)
+- [A wrong clock at a restore credited payments twice, or held them for a year](restore-clock.md)
+- [After a restore, a top-up repaid a forgiven advance](restore-collects-forgiven-debt.md)
+- [A restore showed pending receipts as final](restore-marked-receipts-final.md)
+- [A restore dropped newer files and kept damaged ones](restored-files.md)
+- [A restored phone that visited one charger got no receipts back](restored-phone-got-no-receipts.md)
+- [A restored office signed a retirement that was waiting for sales](retirement-after-restore.md)
+- [A retirement overtook a sale behind a closure of 96 days](retirement-behind-closure.md)
+- [Retirements removed validators that a log still needed](retirement-removes-needed-validator.md)
+- [A returned grant changed closed statements](returned-grant-in-closed-period.md)
+- [Revocations were lost around a restore](revocations-after-a-restore.md)
+- [A late close kept the price of the whole payment](session-late-close-price.md)
+- [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
+- [A stale mirror paid a host twice](stale-mirror.md)
+- [An old payment started another driver's car](stale-remote-start.md)
+- [`finality_stalled` named healthy validators under a closed plan](stall-alarm-names-wrong-plan.md)
+- [A start on a full disk deadlocked](start-on-full-disk.md)
+- [Statements listed a session's energy twice](statement-energy-across-close.md)
+- [A replacement that two copies of the office signed doubled the credit](surplus-credit.md)
+- [A top-up repaid all of a thief's advances](top-up-repays-thiefs-advances.md)
+- [A torn pointer ended a charger](torn-pointer.md)
+- [Commits behind a hole in the treasury's log](treasury-log-after-failed-fsync.md)
+- [A recall at a retired charger inflated the wallet's reserve](unfinal-recall-inflated-the-reserve.md)
+- [A sample without a transaction billed the previous driver](unnamed-samples.md)
+- [Files that a command reported and did not sync](unsynced-output-files.md)
