@@ -146,7 +146,7 @@ def format_control(package: str, version: str) -> str:
     return "".join(f"{line}\n" for line in [*fields, *dependencies]).replace("$version", version)
 
 
-def test_documented_upgrade_keeps_the_office_package(tmp_path: Path, request: pytest.FixtureRequest) -> None:
+def test_documented_upgrade_keeps_the_office_package(tmp_path: Path) -> None:
     if not shutil.which("apt-get"):
         report_missing_tool("apt-get on PATH")
     options: Any = {"cwd": tmp_path, "check": True, "capture_output": True, "text": True}
@@ -170,5 +170,4 @@ def test_documented_upgrade_keeps_the_office_package(tmp_path: Path, request: py
     arguments = re.findall(r"^sudo apt install (.*)", manual, re.MULTILINE)[-1]
     output = simulate_installation(arguments.replace("VERSION", "2").replace("ARCHITECTURE", "all"))
     assert "Inst cowbridge " in output
-    expect_failure(request, "the manual's command names only the package cowbridge")
     assert "Remv cowbridge-office" not in output
