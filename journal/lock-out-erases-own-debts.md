@@ -12,4 +12,4 @@ Rejected: marking the clerk's replacement by a block before it. Replacements tha
 
 **Test.** `own_key_change_forgives_nothing_until_a_clerk_confirms_it` and `thiefs_key_changes_share_one_driver_limit` in `forgiveness.rs` of the office service.
 
-**Cost.** One record per key change, of a kind that older chargers ignore. Key changes of earlier releases still count as decisions. A member who changes keys repeatedly with debts looks like a thief, and a clerk's next decision forgives those too.
+**Cost.** One record per key change, of a kind that older chargers ignore. Key changes of earlier releases still count as decisions. A member who changes keys while owing more than one limit looks like a thief, and a clerk's decision within 30 days forgives the excess.

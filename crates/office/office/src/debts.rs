@@ -1,9 +1,10 @@
 //! What each driver owes according to the final ledger, and how much of it is theirs to repay.
 //!
 //! A clerk's block or replacement of a key is a *decision*. Of the advances under the keys since the previous decision
-//! that no grant covered at their revocation, the member bears one driver limit, and the rest is forgiven. That amount
-//! depends on no later record. It is the sum of the write-offs, which stay on the chargers' caps, and of the grants
-//! with [`FORGIVENESS_GRANT`], which repay a write-off or return what the member has repaid.
+//! that no grant covered, the member bears one driver limit, and the rest is forgiven. They are summed at the decision
+//! and at each key change within [`REPORT_TIMEOUT_S`] before it, and the highest sum counts. That amount depends on no
+//! later record. It is the sum of the write-offs, which stay on the chargers' caps, and of the grants with
+//! [`FORGIVENESS_GRANT`], which repay a write-off or return what the member has repaid.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -13,16 +14,20 @@ use cowbridge_node::RecordLookup;
 use cowbridge_protocol::{ChargerId, DriverId, GrantKind, RecordNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::{CreditPositions, Member, Office};
+use crate::{AccountReader, CreditPositions, Member, Office};
 
 /// The kind of the grants that the cooperative pays for forgiven advances. Any other reference is a keyed hash.
 pub const FORGIVENESS_GRANT: GrantKind = GrantKind::TopUp { reference: *b"forgiven" };
+/// How long after a wallet's own key change a decision still counts as the report of a theft before that change.
+const REPORT_TIMEOUT_S: u64 = 30 * 86_400;
 
 /// The advances of one account while it was bound to one key.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
 struct KeyPeriod {
     key_record: Option<RecordNumber>,
     advanced_wh: i64,
+    /// What closes have subtracted from `required_total_wh`.
+    returned_wh: i64,
     /// The length of the log after the last advance.
     log_length: u32,
     /// The running total of grants and transfers that repays the last advance, less what closes have returned since.
@@ -34,7 +39,7 @@ struct KeyPeriod {
 /// The advances of one driver at one charger.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Loan {
-    /// Every period with an advance, oldest first.
+    /// The first period with an advance, and every later one with an advance or a transfer.
     periods: Vec<KeyPeriod>,
     /// The transfers into the account since its first advance.
     taken_in_wh: i64,
@@ -59,11 +64,12 @@ pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, 
     let is_current = |period: &mut KeyPeriod| period.key_record == account.get_key_record();
     match *kind {
         PostingKind::Advance { amount_wh } => {
-            let earlier_wh = loan.periods.pop_if(is_current).map_or(0, |period| period.advanced_wh);
+            let earlier = loan.periods.pop_if(is_current).unwrap_or_default();
             let net_debt_wh = i64::from(state.get_advances().get_debt_wh(driver)) - i64::from(account.escrow_wh);
             loan.periods.push(KeyPeriod {
                 key_record: account.get_key_record(),
-                advanced_wh: earlier_wh + i64::from(amount_wh),
+                advanced_wh: earlier.advanced_wh + i64::from(amount_wh),
+                returned_wh: earlier.returned_wh,
                 log_length: state.get_length(),
                 required_total_wh: i64::from(account.deposited_wh) + loan.taken_in_wh + net_debt_wh,
                 taken_in_wh: loan.taken_in_wh,
@@ -74,11 +80,16 @@ pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, 
             for period in &mut loan.periods {
                 if (payment_sequence + 1..state.get_length()).contains(&period.log_length) {
                     period.required_total_wh -= i64::from(returned_wh);
+                    period.returned_wh = (period.returned_wh + i64::from(returned_wh)).min(period.advanced_wh);
                 }
             }
         }
         PostingKind::TransferIn { amount_wh, .. } => {
             loan.taken_in_wh += i64::from(amount_wh);
+            if let Some(&last) = loan.periods.last().filter(|period| period.key_record != account.get_key_record()) {
+                let key_record = account.get_key_record();
+                loan.periods.push(KeyPeriod { key_record, advanced_wh: 0, returned_wh: 0, ..last });
+            }
             if let Some(period) = loan.periods.last_mut()
                 && is_current(period)
                 && period.log_length < state.get_length()
@@ -111,6 +122,8 @@ struct RevokedAdvances {
     charger: ChargerId,
     decision: RecordNumber,
     amount_wh: i64,
+    /// The part of `amount_wh` that was still uncovered at `decision`, and at each recent key change before it.
+    uncovered_wh: Vec<(RecordNumber, i64)>,
     /// Of the allowance in force at `decision`.
     driver_limit_wh: i64,
     /// A close may still lower `amount_wh`.
@@ -165,6 +178,13 @@ impl<'a> Debts<'a> {
         member.key.is_some() && account.is_some_and(|account| member.find_decision(account.get_key_record()).is_none())
     }
 
+    /// Returns whether `key_record` is `decision`, or precedes it by at most [`REPORT_TIMEOUT_S`].
+    fn is_reported_by(self, key_record: RecordNumber, decision: RecordNumber) -> bool {
+        let find_time = |record| AccountReader::new(self.office).find_signing_time(record);
+        let find_age_s = || Some(find_time(decision)?.abs_diff(find_time(key_record)?));
+        key_record == decision || key_record < decision && find_age_s().is_some_and(|age_s| age_s <= REPORT_TIMEOUT_S)
+    }
+
     fn list_revoked_advances(self, driver: DriverId, charger: ChargerId, loan: &Loan) -> Vec<RevokedAdvances> {
         let (state, member) = (&self.office.books.states[charger], &self.office.registry.members[&driver]);
         let mut previous_total_wh = 0;
@@ -172,14 +192,20 @@ impl<'a> Debts<'a> {
             let counted_wh = std::mem::replace(&mut previous_total_wh, period.required_total_wh);
             let decision = member.find_decision(period.key_record)?;
             let (revocation, _) = member.list_revocations(period.key_record).next()?;
-            let covered_wh = counted_wh.max(sum_earlier_grants_wh(member, charger, revocation) + period.taken_in_wh);
-            let amount_wh =
-                Some((period.required_total_wh - covered_wh).min(period.advanced_wh)).filter(|&wh| wh > 0)?;
+            let compute_uncovered_wh = |record: RecordNumber| {
+                let last_period = loan.periods.iter().rfind(|it| it.key_record < Some(record)).unwrap_or(period);
+                let credit_wh = sum_earlier_grants_wh(member, charger, record) + last_period.taken_in_wh;
+                (period.required_total_wh - counted_wh.max(credit_wh)).clamp(0, period.advanced_wh)
+            };
+            let amount_wh = Some(compute_uncovered_wh(revocation)).filter(|&wh| wh > 0)?;
+            let records = member.list_revocations(period.key_record).map(|(record, _)| record);
+            let records = records.filter(|&record| self.is_reported_by(record, decision));
+            let uncovered_wh = records.map(|record| (record, compute_uncovered_wh(record))).collect();
             let driver_limit_wh = self.office.registry.allowances.get(&charger)?.get_driver_limit_wh(decision).into();
             let has_open_session = state.list_open_sessions().iter().any(|session| {
                 session.sequence < period.log_length && state.get_driver(session.account) == Some(driver)
             });
-            Some(RevokedAdvances { charger, decision, amount_wh, driver_limit_wh, has_open_session })
+            Some(RevokedAdvances { charger, decision, amount_wh, uncovered_wh, driver_limit_wh, has_open_session })
         };
         loan.periods.iter().filter_map(assess_period).collect()
     }
@@ -193,7 +219,8 @@ impl<'a> Debts<'a> {
             Vec::from_iter(loans.iter().flat_map(|(&charger, loan)| self.list_revoked_advances(driver, charger, loan)));
         let signed_wh = BTreeMap::from_iter(RecordLookup::new(node.get_replica()).list_write_offs(driver));
         let mut rest_wh = sum_forgiven_wh(&revoked) - member.forgiveness_wh;
-        // A signed write-off stands, whatever has happened since.
+        let sum_revoked_wh =
+            |charger| revoked.iter().filter(|it| it.charger == charger).map(|it| it.amount_wh).sum::<i64>();
         let mut accounts = Vec::from_iter(loans.iter().filter_map(|(&charger, loan)| {
             let debt_wh =
                 Some(i64::from(books.states[charger].get_advances().get_debt_wh(driver))).filter(|&wh| wh > 0)?;
@@ -201,15 +228,24 @@ impl<'a> Debts<'a> {
             let uncovered_wh = (debt_wh - credit_wh.max(0)).max(0);
             // A stopped log takes no repayment, so the credit there is replaced in full.
             let unpaid_wh = if node.is_in_good_standing(charger) { uncovered_wh } else { debt_wh };
-            let write_off_wh = unpaid_wh.min(signed_wh.get(&charger).copied().unwrap_or(0).into());
+            let write_off_wh =
+                unpaid_wh.min(signed_wh.get(&charger).copied().unwrap_or(0).into()).min(sum_revoked_wh(charger));
             rest_wh -= write_off_wh;
             Some((charger, loan.minute, uncovered_wh as u32, unpaid_wh, write_off_wh))
         }));
         accounts.sort_by_key(|&(charger, ..)| (node.is_in_good_standing(charger), Reverse(charger)));
+        // A signed write-off stands although a restored ledger lacks other advances. Only a close can lower it.
+        let periods = loans.values().flat_map(|loan| &loan.periods);
+        let revoked_periods = periods.filter(|period| member.find_decision(period.key_record).is_some());
+        let mut excess_wh = (-rest_wh).clamp(0, revoked_periods.map(|period| period.returned_wh).sum());
+        for (.., write_off_wh) in accounts.iter_mut().rev() {
+            let reduction_wh = excess_wh.min(*write_off_wh);
+            *write_off_wh -= reduction_wh;
+            excess_wh -= reduction_wh;
+        }
         let mut debts = Vec::new();
         for (charger, minute, uncovered_wh, unpaid_wh, signed_wh) in accounts {
-            let revoked_wh: i64 = revoked.iter().filter(|it| it.charger == charger).map(|it| it.amount_wh).sum();
-            let added_wh = (unpaid_wh.min(revoked_wh) - signed_wh).min(rest_wh).max(0);
+            let added_wh = (unpaid_wh.min(sum_revoked_wh(charger)) - signed_wh).min(rest_wh).max(0);
             rest_wh -= added_wh;
             let collectible_wh =
                 if node.is_in_good_standing(charger) { uncovered_wh - (signed_wh + added_wh) as u32 } else { 0 };
@@ -235,8 +271,14 @@ impl<'a> Debts<'a> {
 fn sum_forgiven_wh(revoked: &[RevokedAdvances]) -> i64 {
     let mut decisions = BTreeMap::new();
     for advances in revoked {
-        let (amount_wh, limit_wh) = decisions.entry(advances.decision).or_insert((0, advances.driver_limit_wh));
-        (*amount_wh, *limit_wh) = (*amount_wh + advances.amount_wh, advances.driver_limit_wh.min(*limit_wh));
+        let (sums_wh, limit_wh) =
+            decisions.entry(advances.decision).or_insert((BTreeMap::<_, i64>::new(), advances.driver_limit_wh));
+        *limit_wh = advances.driver_limit_wh.min(*limit_wh);
+        for &(record, uncovered_wh) in &advances.uncovered_wh {
+            *sums_wh.entry(record).or_default() += uncovered_wh;
+        }
     }
-    decisions.into_values().map(|(amount_wh, limit_wh)| (amount_wh - limit_wh).max(0)).sum()
+    let excesses_wh =
+        decisions.into_values().map(|(sums_wh, limit_wh)| sums_wh.into_values().max().unwrap_or(0) - limit_wh);
+    excesses_wh.map(|excess_wh| excess_wh.max(0)).sum()
 }

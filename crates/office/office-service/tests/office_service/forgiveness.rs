@@ -61,6 +61,14 @@ fn read_balance_wh(cooperative: &mut Cooperative) -> [i64; 2] {
     [wallet_wh, statement.forgiven_wh]
 }
 
+/// Returns the statement's credit and what has been forgiven, once the duties have followed the block.
+fn block_member(cooperative: &mut Cooperative) -> [i64; 2] {
+    cooperative.call(Block { member: "M0".into() });
+    run_days(cooperative, 3);
+    let statement = cooperative.get_statement(0, None);
+    [statement.closing.credit_wh, statement.forgiven_wh]
+}
+
 #[test]
 fn top_up_before_the_advances_are_final_pays_one_driver_limit() {
     let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 3]);
@@ -199,4 +207,59 @@ fn top_up_at_a_restored_office_repays_no_forgiven_advance() {
     cooperative.try_top_up(0, &[(ChargerId(2), 50_000)], "C").unwrap();
     run_days(&mut cooperative, 4);
     assert_eq!(read_balance_wh(&mut cooperative), [170_000, 30_000]);
+}
+
+#[test]
+fn block_returns_no_advances_that_were_repaid_between_key_changes() {
+    let mut cooperative = create_cooperative(&[]);
+    for (spare, reference) in [(1, "B"), (2, "C")] {
+        cooperative.charge_car(0, 1, DRIVER_LIMIT_WH);
+        rotate_key(&mut cooperative, spare);
+        cooperative.try_top_up(0, &[(ChargerId(1), DRIVER_LIMIT_WH)], reference).unwrap();
+        run_days(&mut cooperative, 2);
+    }
+    assert_eq!(block_member(&mut cooperative), [100_000, 0]);
+}
+
+#[test]
+fn decision_confirms_no_old_key_change_unless_it_names_that_key() {
+    for is_confirmed in [false, true] {
+        let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
+        rotate_key(&mut cooperative, 1);
+        cooperative.try_top_up(0, &[1, 2].map(|charger| (ChargerId(charger), DRIVER_LIMIT_WH)), "B").unwrap();
+        run_days(&mut cooperative, 2);
+        cooperative.advance_time(30 * DAY_S);
+        if is_confirmed {
+            replace_phone(&mut cooperative, 0);
+        }
+        let forgiven_wh = if is_confirmed { 30_000 } else { 0 };
+        assert_eq!(block_member(&mut cooperative), [100_000 + forgiven_wh, forgiven_wh]);
+    }
+}
+
+#[test]
+fn write_off_for_an_undelivered_session_covers_no_own_advance() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH]);
+    let sequence = cooperative.start_session(0, 2, DRIVER_LIMIT_WH);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[(ChargerId(1), 30_000)], "B").unwrap();
+    run_days(&mut cooperative, 2);
+    assert_eq!(read_balance_wh(&mut cooperative), [100_000, 30_000]);
+    cooperative.close_session(2, sequence, 0);
+    cooperative.charge_car(0, 2, 20_000);
+    run_days(&mut cooperative, 3);
+    assert_eq!(read_balance_wh(&mut cooperative), [80_000, 0]);
+}
+
+#[test]
+fn close_at_another_charger_lowers_a_signed_write_off() {
+    let mut cooperative = create_cooperative(&[]);
+    let sequence = cooperative.start_session(0, 1, DRIVER_LIMIT_WH);
+    cooperative.charge_car(0, 2, DRIVER_LIMIT_WH);
+    replace_phone(&mut cooperative, 1);
+    run_days(&mut cooperative, 2);
+    assert_eq!(read_balance_wh(&mut cooperative), [70_000, 30_000]);
+    cooperative.close_session(1, sequence, 10_000);
+    run_days(&mut cooperative, 3);
+    assert_eq!(read_balance_wh(&mut cooperative), [70_000, 10_000]);
 }
