@@ -6,7 +6,7 @@
 
 **Cause.** Every debit of a lost file counted, also one that a clerk had linked to its credit.
 
-**Fix.** A linked debit counts as explained, and the error names `bank link`.
+**Fix.** The amount of a linked credit counts as explained, and the error names `bank link`.
 
 **Cost.** None.
 

@@ -3,7 +3,7 @@
 use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, RevokeAllowances, SignAllowances};
 use cowbridge_office_service::bank::{CreatePaymentFile, ImportBankFile, SetBankAccount};
-use cowbridge_office_service::bank_decisions::LinkDebit;
+use cowbridge_office_service::bank_decisions::{LinkDebit, UndoDecision};
 use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
@@ -460,6 +460,63 @@ fn debit_of_a_lost_return_is_explained_by_its_credit() {
     cooperative.call(Resume::default());
     cooperative.call(ConfirmPayouts);
     assert_eq!(cooperative.get_balances_minor([Bank, Suspense]), [0, 0]);
+}
+
+const LOST_FILE_ID: &str = "COWB1-20270101000000";
+
+/// Restores a backup with the unmatched credits B0, B1 and so on, and imports the debit DEBIT of the lost `order_id`.
+fn import_lost_debit(credits_minor: &[i64], debit_minor: i64, order_id: &str) -> Cooperative {
+    let mut cooperative = create_cooperative();
+    for (index, &amount_minor) in credits_minor.iter().enumerate() {
+        import_entry(&cooperative, &format!("B{index}"), amount_minor, "");
+    }
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    import_entry(&cooperative, "DEBIT", -debit_minor, &format!("<Refs><EndToEndId>{order_id}</EndToEndId></Refs>"));
+    cooperative
+}
+
+fn build_link(cooperative: &Cooperative, credit_index: usize) -> LinkDebit {
+    let date = &cooperative.format_dated_payment("")[1..];
+    LinkDebit { id: format!("{date}/D/DEBIT"), target_id: format!("{date}/C/B{credit_index}") }
+}
+
+#[test]
+fn linked_credit_explains_only_its_amount_of_a_collective_debit() {
+    for (order_id, payout_minor, expected) in
+        [(LOST_FILE_ID, 90_000, "900.00"), (LOST_FILE_ID, 300, "3.00"), ("COWB1-20270101000000-1", 90_000, "900.00")]
+    {
+        let cooperative = import_lost_debit(&[25_000], 25_000 + payout_minor, order_id);
+        cooperative.call(build_link(&cooperative, 0));
+        cooperative.assert_refusal(Resume::default(), expected);
+        cooperative.assert_refusal(ConfirmPayouts, expected);
+        let file_id = LOST_FILE_ID.into();
+        cooperative.call(RecordLostTransfer { file_id, holder: get_host(), amount_minor: payout_minor });
+        cooperative.call(Resume::default());
+        cooperative.call(ConfirmPayouts);
+    }
+}
+
+#[test]
+fn linked_debit_of_one_lost_transfer_may_include_charges() {
+    let cooperative = import_lost_debit(&[25_000], 25_300, "COWB1-20270101000000-1");
+    cooperative.assert_refusal(Resume::default(), "253.00");
+    cooperative.call(build_link(&cooperative, 0));
+    cooperative.call(Resume::default());
+}
+
+#[test]
+fn collective_debit_of_a_lost_file_is_linked_to_each_returned_credit() {
+    let cooperative = import_lost_debit(&[25_000, 7_000, 8_000], 32_000, LOST_FILE_ID);
+    cooperative.call(build_link(&cooperative, 0));
+    cooperative.assert_refusal(Resume::default(), "70.00");
+    cooperative.assert_refusal(build_link(&cooperative, 2), "80.00");
+    cooperative.call(build_link(&cooperative, 1));
+    cooperative.call(UndoDecision { id: build_link(&cooperative, 0).target_id });
+    cooperative.assert_refusal(Resume::default(), "250.00");
+    cooperative.call(build_link(&cooperative, 0));
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_balances_minor([Bank, Suspense]), [8_000, -8_000]);
 }
 
 #[test]

@@ -184,23 +184,43 @@ impl<'a> Bookings<'a> {
         }
         credit.counterpart_id = debit_id;
         self.set_state(credit, Reversed, None)?;
-        let Some(debit) = debit else { return Ok(()) };
+        debit.map_or(Ok(()), |debit| self.update_chargeback(debit, &credit.id))
+    }
+
+    /// Returns the credits that `debit` reverses, and the amount by which it exceeds them.
+    pub fn list_reversed_credits(self, debit: &BankTransactionRow) -> Result<(Vec<BankTransactionRow>, i64)> {
+        let sql = "SELECT * FROM bank_transactions WHERE counterpart_id = ? AND +state = 'reversed' ORDER BY rowid";
+        let credits: Vec<BankTransactionRow> = self.treasury.query_rows(sql, [&debit.id])?;
+        let excess_minor = -debit.amount_minor - credits.iter().map(|credit| credit.amount_minor).sum::<i64>();
+        Ok((credits, excess_minor))
+    }
+
+    /// Derives the state of `debit` from its credits, after the link to `changed_id` has been added or removed.
+    fn update_chargeback(self, debit: &mut BankTransactionRow, changed_id: &str) -> Result<()> {
+        let (credits, excess_minor) = self.list_reversed_credits(debit)?;
+        let Some(credit) = credits.iter().max_by_key(|credit| credit.id == changed_id) else {
+            (debit.member_id, debit.counterpart_id, debit.is_manual) = (None, None, true);
+            return self.set_state(debit, Unmatched, Some(format!("It does not reverse {changed_id}.")));
+        };
         (debit.member_id, debit.counterpart_id) = (credit.member_id.clone(), Some(credit.id.clone()));
-        let charges = match -debit.amount_minor - credit.amount_minor {
+        let charges = match excess_minor {
             0 => String::new(),
-            charges_minor => {
-                format!(", with charges of {}", Prices::new(self.treasury).get_currency()?.format_amount(charges_minor))
+            _ => {
+                let amount = Prices::new(self.treasury).get_currency()?.format_amount(excess_minor);
+                let kind = if debit.order_id.is_empty() { "charges" } else { "other transfers or charges" };
+                format!(", with {kind} of {amount}")
             }
         };
-        self.set_state(debit, Chargeback, Some(format!("Reverses {}{charges}.", credit.id)))
+        let credit_ids = Vec::from_iter(credits.iter().map(|credit| credit.id.as_str())).join(", ");
+        self.set_state(debit, Chargeback, Some(format!("Reverses {credit_ids}{charges}.")))
     }
 
     /// The inverse of [`Self::reverse_credit`].
     pub fn reinstate_credit(self, credit: &mut BankTransactionRow) -> Result<()> {
         if let Some(debit_id) = credit.counterpart_id.take() {
-            let mut debit = BankTransactions::new(self.treasury).get_transaction(&debit_id)?;
-            (debit.member_id, debit.counterpart_id, debit.is_manual) = (None, None, true);
-            self.set_state(&mut debit, Unmatched, Some(format!("It does not reverse {}.", credit.id)))?;
+            let transactions = BankTransactions::new(self.treasury);
+            transactions.save_transaction(credit)?;
+            self.update_chargeback(&mut transactions.get_transaction(&debit_id)?, &credit.id)?;
         }
         let note = match (credit.previous_state.take(), credit.member_id.clone()) {
             (Some(state @ (Refunded | Returned)), _) => {

@@ -73,18 +73,25 @@ impl<'a> Decisions<'a> {
     }
 
     /// Books a debit as the reversal of the credit `target_id`, or as the execution of the order `target_id`. What it
-    /// has beyond their amount is the bank's charges.
+    /// has beyond their amount is the bank's charges. The debit of a lost payment file may have returned several credits.
     pub fn link_debit(self, id: &str, target_id: &str) -> Result<BankTransactionRow> {
         let mut debit = self.transactions.get_transaction(id)?;
-        if !matches!(debit.state, Unmatched | Outgoing) || debit.amount_minor >= 0 {
+        let is_further_credit = debit.state == Chargeback
+            && !debit.order_id.is_empty()
+            && self.transfers.list_transfers(&debit.order_id)?.is_empty()
+            && self.transfers.list_transfers(target_id)?.is_empty();
+        if !(is_further_credit || matches!(debit.state, Unmatched | Outgoing)) || debit.amount_minor >= 0 {
             return Err(debit.reject_action("linked, which takes a debit that reverses nothing yet"));
         }
-        let (currency, debit_minor) = (Prices::new(self.treasury).get_currency()?, -debit.amount_minor);
+        let currency = Prices::new(self.treasury).get_currency()?;
+        let (_, debit_minor) = self.bookings.list_reversed_credits(&debit)?;
         let check_amount = |target_minor: i64| match target_minor {
             _ if (1..=debit_minor).contains(&target_minor) => Ok(()),
             _ => Err(BankingError::reject_amounts(&currency, [(id, -debit_minor), (target_id, target_minor)])),
         };
-        self.bookings.remove_booking(&mut debit, "linked")?;
+        if !is_further_credit {
+            self.bookings.remove_booking(&mut debit, "linked")?;
+        }
         if self.transfers.list_transfers(target_id)?.is_empty() {
             let mut credit = self.transactions.get_original(target_id)?;
             check_amount(credit.amount_minor)?;

@@ -73,13 +73,19 @@ impl<'a> LostTransfers<'a> {
         Ok(())
     }
 
-    /// A transfer whose return has been dismissed does not count, so its payee stays owed. Nor does one that a clerk has
-    /// linked to the credit that it sent back.
+    /// A transfer whose return has been dismissed does not count, so its payee stays owed. Nor do the credits that a
+    /// clerk has linked to a debit, and that debit's charges. Those are the ones that the bank reports, or the rest of a
+    /// debit that quotes one transfer, if the credits are more than half of it.
     fn list_lost_payment_files(self) -> Result<Vec<(String, i64)>> {
-        let sql = "SELECT substr(order_id, 1, instr(order_id, '-') + 14) AS lost_id, -sum(amount_minor)
-                   FROM bank_transactions WHERE order_id != ''
-                   AND iif(amount_minor < 0, state NOT IN ('duplicate', 'chargeback'), state = 'dismissed')
-                   AND lost_id NOT IN (SELECT file_id FROM payment_files) GROUP BY lost_id";
+        let sql = "SELECT lost_id, sum(CASE WHEN linked_minor IS NULL THEN -amount_minor
+                                            WHEN order_id != lost_id AND 2 * linked_minor > -amount_minor THEN 0
+                                            ELSE max(0, -amount_minor - linked_minor - charges_minor) END)
+                   FROM (SELECT order_id, substr(order_id, 1, instr(order_id, '-') + 14) AS lost_id, amount_minor, charges_minor,
+                                (SELECT sum(credit.amount_minor) FROM bank_transactions credit
+                                 WHERE credit.counterpart_id = entry.id AND credit.state = 'reversed') AS linked_minor
+                         FROM bank_transactions entry WHERE order_id != ''
+                         AND iif(amount_minor < 0, state != 'duplicate', state = 'dismissed'))
+                   WHERE lost_id NOT IN (SELECT file_id FROM payment_files) GROUP BY lost_id";
         self.treasury.query_rows(sql, [])
     }
 
