@@ -6,8 +6,8 @@
 
 **Cause.** A stop put the hash of the database into the manifest. That needs space, and the next commit invalidates it. Its failure went to the server's log.
 
-**Fix.** A stop renames the manifest, and renames it back if the location cannot be stored. The office refuses a mirror with that mark. The old mirror is looked for before the new one is written, and one that cannot be marked is reported. `restore` accepts a mirror that 0.3.0 has broken in this way, which it knows by its rollback journal.
+**Fix.** A stop renames the manifest, and renames it back if the location cannot be stored. The office refuses a mirror with that mark. The old mirror is looked for before the new one is written, and one that cannot be marked is reported. `restore` accepts a mirror that 0.3.0 has broken in this way. [A later fix](damaged-stopped-mirror.md) brought the hash back.
 
-**Cost.** The database of a stopped mirror has only SQLite's structural check, like that of a mirror in use. After a kill in the middle of a stop, the command has to be repeated.
+**Cost.** After a kill in the middle of a stop, the command has to be repeated.
 
 **Tests.** `mirror_at_the_path_of_a_lost_one_is_restorable`, `stop_needs_no_free_space_in_the_mirror`, `mirror_is_marked_while_it_is_unlinked_and_not_after_a_failure`.

@@ -6,17 +6,20 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
+use cowbridge_protocol::Hash;
 use cowbridge_runtime::{FileFormat, PortableFile};
 use cowbridge_storage::sync_parent_directory;
-use cowbridge_treasury::{Treasury, TreasuryError};
+use cowbridge_treasury::{DatabaseCopy, Treasury, TreasuryError};
 use serde::{Deserialize, Serialize};
 
 use crate::OfficeDirectory;
-use crate::backup::{MANIFEST_FILE, Manifest, get_database_file};
+use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file};
 use crate::directory::SECURE_DIRECTORY;
 
 /// The name of the manifest in a mirror that has been stopped. A rename needs no free space.
 pub(crate) const STOPPED_MANIFEST_FILE: &str = "stopped-manifest";
+/// With the hash of its database appended, the name of an empty file in a stopped mirror. It needs no data block.
+const HASH_FILE_PREFIX: &str = "treasury-hash-";
 const LOCATION_FILE: &str = "mirror-location";
 /// In the mirror, and with the same contents in the office, where a copy of the directory inherits it.
 const OWNER_FILE: &str = "mirror-owner";
@@ -57,6 +60,16 @@ impl MirrorOwner {
     fn is_directory(&self, path: &Path) -> bool {
         Self::identify_directory(path).is_ok_and(|directory| directory.id == self.id)
     }
+}
+
+/// Returns the database hash of the stopped mirror at `path`. A stop by an interrupted process may have stored none.
+pub(crate) fn read_stopped_hash(path: &Path) -> anyhow::Result<Option<Hash>> {
+    for entry in fs::read_dir(path)? {
+        if let Some(text) = entry?.file_name().to_string_lossy().strip_prefix(HASH_FILE_PREFIX) {
+            return Ok(Some(blake3::Hash::from_hex(text)?.into()));
+        }
+    }
+    Ok(None)
 }
 
 /// A mirror as one office directory sees it.
@@ -125,18 +138,39 @@ impl Mirror {
             .attach_mirror(&path, &|has_newer_commits| self.take_ownership(has_newer_commits).map_err(convert_error))
     }
 
-    /// Returns whether a restore could take the directory for a current mirror, and no other office keeps it so.
-    fn needs_stop_mark(&self) -> bool {
-        let is_foreign = matches!(MirrorOwner::read_from(&self.path), Ok(Some(_))) && !self.is_owned();
-        !is_foreign && !self.path.join(STOPPED_MANIFEST_FILE).exists()
+    /// Call it only once no office can commit to the mirror any more. It keeps an existing hash.
+    fn write_stopped_hash(&self) -> anyhow::Result<()> {
+        if read_stopped_hash(&self.path)?.is_some() {
+            return Ok(());
+        }
+        let database_path = self.path.join(get_database_file());
+        // Opening rolls back the hot journal of a failed commit, which changes the file.
+        DatabaseCopy::open(&database_path)?;
+        let hash = blake3::Hash::from_bytes(hash_file(&database_path)?);
+        let path = self.path.join(format!("{HASH_FILE_PREFIX}{hash}"));
+        fs::File::create(&path)?;
+        Ok(sync_parent_directory(&path)?)
     }
 
     /// Marks the mirror as stopped, and then calls `unlink_mirror`. The other order could leave a stale mirror that passes
     /// as current. Returns false if the mark is needed and could not be written.
     pub fn stop_mirror(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
-        if !self.needs_stop_mark() {
+        let is_foreign = matches!(MirrorOwner::read_from(&self.path), Ok(Some(_))) && !self.is_owned();
+        if is_foreign {
             return unlink_mirror().map(|()| true);
         }
+        let is_marked = if self.path.join(STOPPED_MANIFEST_FILE).exists() {
+            unlink_mirror().map(|()| true)?
+        } else {
+            self.mark_and_unlink(unlink_mirror)?
+        };
+        if is_marked && let Err(error) = self.write_stopped_hash() {
+            tracing::warn!(%error, path = %self.path.display(), "cannot store the database hash of the stopped mirror");
+        }
+        Ok(is_marked)
+    }
+
+    fn mark_and_unlink(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
         let rename_manifest = |source: &str, target: &str| {
             fs::rename(self.path.join(source), self.path.join(target))?;
             sync_parent_directory(&self.path.join(target))

@@ -11,7 +11,7 @@ use jiff::Timestamp;
 
 use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file, is_descendant};
 use crate::directory::DATA_DIRECTORY;
-use crate::mirror::STOPPED_MANIFEST_FILE;
+use crate::mirror::{STOPPED_MANIFEST_FILE, read_stopped_hash};
 
 pub(crate) struct Source<'a> {
     pub path: &'a Path,
@@ -27,19 +27,28 @@ impl<'a> Source<'a> {
     /// Fails if the manifest or the database is damaged. Any other file may be intact elsewhere.
     pub fn open(path: &'a Path) -> anyhow::Result<Self> {
         let is_stopped = path.join(STOPPED_MANIFEST_FILE).exists();
-        let manifest = Manifest::read(&path.join(if is_stopped { STOPPED_MANIFEST_FILE } else { MANIFEST_FILE }))
-            .context("this is not a complete backup")?;
+        let manifest_path = path.join(if is_stopped { STOPPED_MANIFEST_FILE } else { MANIFEST_FILE });
+        let manifest = Manifest::read(&manifest_path).context("this is not a complete backup")?;
         let (database_path, mut damaged_files) = (path.join(get_database_file()), Vec::new());
-        // Only a mirror has a rollback journal. Release 0.3.0 could hash the database of one that stayed in use.
-        let has_journal = database_path.with_extension("sqlite-journal").exists();
+        let has_hash = |file_path: &Path, hash| hash_file(file_path).is_ok_and(|it| it == hash);
+        let describe_damage = |file_path: &Path| format!("{} is damaged; nothing was restored", file_path.display());
+        let mut manifest_hash = None;
         for (file, hash) in &manifest.files {
-            let is_inside = is_descendant(file);
-            let (file_path, is_database) = (path.join(file), *file == get_database_file());
-            let is_intact =
-                is_inside && (is_database && has_journal || hash_file(&file_path).is_ok_and(|it| it == *hash));
-            ensure!(is_intact || is_inside && !is_database, "{} is damaged; nothing was restored", file_path.display());
-            damaged_files.extend((!is_intact).then(|| file.clone()));
+            ensure!(is_descendant(file), describe_damage(&path.join(file)));
+            if *file == get_database_file() {
+                // Each stop by release 0.3.0 has appended one.
+                manifest_hash = Some(*hash);
+            } else if !has_hash(&path.join(file), *hash) {
+                damaged_files.push(file.clone());
+            }
         }
+        let is_intact = match read_stopped_hash(path)? {
+            Some(hash) => has_hash(&database_path, hash),
+            None => manifest_hash.is_none_or(|hash| {
+                has_hash(&database_path, hash) || has_later_commit(&database_path, &manifest_path).unwrap_or(false)
+            }),
+        };
+        ensure!(is_intact, describe_damage(&database_path));
         let database = DatabaseCopy::open(&database_path)
             .with_context(|| format!("the database in {} is damaged, or in use by a running office", path.display()))?;
         Ok(Self { path, is_mirror: !is_stopped && !manifest.has_database(), manifest, database, damaged_files })
@@ -52,6 +61,16 @@ impl<'a> Source<'a> {
     pub fn has_intact_ledger(&self) -> bool {
         !self.damaged_files.iter().any(|file| file.starts_with(DATA_DIRECTORY))
     }
+}
+
+/// Returns whether the database has a commit from after the manifest was written: release 0.3.0 could hash the database
+/// of a mirror that stayed in use. Each commit truncates the rollback journal. A copy of the directory may reorder the
+/// modification times, so the database's own time of its last change must agree.
+fn has_later_commit(database_path: &Path, manifest_path: &Path) -> anyhow::Result<bool> {
+    let manifest_time = manifest_path.metadata()?.modified()?;
+    Ok(database_path.with_extension("sqlite-journal").metadata()?.modified()? > manifest_time
+        && DatabaseCopy::open(database_path)?.find_last_change_time()
+            >= Some(Timestamp::try_from(manifest_time)?.as_second()))
 }
 
 /// Returns the path of the newest intact copy of `file`. `sources` are sorted from the newest to the oldest.

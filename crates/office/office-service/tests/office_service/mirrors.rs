@@ -1,6 +1,7 @@
 //! Mirrors that are replaced, moved, stopped, abandoned or shared with a copy of the office.
 
 use std::fs;
+use std::time::SystemTime;
 
 use cowbridge_office_service::OfficeDirectory;
 use cowbridge_office_service::RetirementCause;
@@ -145,6 +146,55 @@ fn stop_needs_no_free_space_in_the_mirror() {
     assert!(cooperative.restore_office("office", &["mirror"]).is_held);
 }
 
+/// Flips a bit of the header's application ID, which SQLite's structural check ignores.
+fn flip_database_bit(cooperative: &Cooperative, source: &str) {
+    let path = cooperative.get_path(source).join("treasury/treasury.sqlite");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[71] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn assert_damage_is_detected(cooperative: &mut Cooperative, source: &str) {
+    for name in ["first", "second"] {
+        assert!(restore_into(cooperative, name, &[source]).unwrap().is_held);
+        cooperative.restart_office();
+    }
+    flip_database_bit(cooperative, source);
+    let error = restore_into(cooperative, "third", &[source]).unwrap_err();
+    assert!(error.to_string().contains("treasury.sqlite is damaged"), "{error}");
+}
+
+#[test]
+fn restore_refuses_a_stopped_mirror_with_a_flipped_bit() {
+    for next_name in [None, Some("next")] {
+        let mut cooperative = create_cooperative();
+        let next = next_name.map(|name| BackUp { output_directory: cooperative.get_path(name), passphrase: None });
+        cooperative.call(SetMirror(next));
+        assert_damage_is_detected(&mut cooperative, "mirror");
+    }
+}
+
+#[test]
+fn restore_refuses_a_mirror_stopped_by_0_3_0_with_a_flipped_bit() {
+    let mut cooperative = create_cooperative();
+    // Such a mirror is a backup with an empty rollback journal.
+    fs::write(cooperative.get_path("backup/treasury/treasury.sqlite-journal"), "").unwrap();
+    assert_damage_is_detected(&mut cooperative, "backup");
+}
+
+#[test]
+fn restore_accepts_a_mirror_that_0_3_0_has_hashed_and_kept_in_use() {
+    let mut cooperative = create_cooperative();
+    cooperative.back_up_office();
+    fs::File::open(cooperative.get_path("backup/manifest")).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let sql = "PRAGMA journal_mode = truncate; UPDATE status SET commit_count = commit_count + 1";
+    let database_path = cooperative.get_path("backup/treasury/treasury.sqlite");
+    rusqlite::Connection::open(database_path).unwrap().execute_batch(sql).unwrap();
+    assert!(cooperative.restore_office("office", &["backup"]).is_held);
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_balances_minor([Bank]), [100]);
+}
+
 #[test]
 fn trial_restore_leaves_the_mirror_to_its_office() {
     let mut cooperative = create_cooperative();
@@ -232,6 +282,27 @@ fn top_up_that_fails_after_its_signature_says_so_and_can_be_repeated() {
     execute_on_mirror(&mut cooperative, "DROP TRIGGER fail_grant");
     assert!(cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap().is_repeated);
     assert_eq!(cooperative.get_balances_minor([Cash, PrepaidCredit]), [200, -200]);
+}
+
+#[test]
+#[should_panic(expected = "the failed top-up has left a grant without a payment")]
+fn top_up_whose_mirror_commit_fails_leaves_no_grant_without_a_payment() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.start_mirror();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let sql = "CREATE TRIGGER fail_commit BEFORE UPDATE OF commit_count ON status WHEN EXISTS (SELECT 1 FROM grants)
+               BEGIN SELECT raise(ABORT, 'disk I/O error'); END";
+    execute_on_mirror(&mut cooperative, sql);
+    let message = cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap_err().message;
+    assert!(message.contains("disk I/O error"), "{message}");
+    execute_on_mirror(&mut cooperative, "DROP TRIGGER fail_commit");
+    cooperative.call(RunDuties);
+    let statement = cooperative.get_statement(0, None);
+    assert_eq!(
+        statement.balance.granted_wh > 0,
+        !statement.payments.is_empty(),
+        "the failed top-up has left a grant without a payment"
+    );
 }
 
 #[test]
