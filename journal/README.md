@@ -125,8 +125,10 @@ One file each: who found it, its cause, the fix and its cost.
 - [A corrected member of a doubtful row was ignored](bank-corrected-doubtful-rows.md)
 - [The desk could take money out of the books](bank-desk-role.md)
 - [Two equal payments in two notifications](bank-equal-payments-in-two-files.md)
+- [A list that 0.3.0 had imported was refused](bank-list-dated-in-utc.md)
 - [Pending, debit and foreign rows were credited](bank-marked-rows.md)
 - [A moved payment was credited again](bank-moved-payments.md)
+- [A return was refused if a number followed its ID](bank-number-after-transfer-id.md)
 - [The true duplicate was not among the candidates](bank-omitted-candidates.md)
 - [Statements in pages were not checked](bank-paginated-statements.md)
 - [A payment by hand after a rejection](bank-payment-by-hand.md)
@@ -136,9 +138,11 @@ One file each: who found it, its cause, the fix and its cost.
 - [Payments with several references](bank-several-references.md)
 - [A split batch was credited again](bank-split-batches.md)
 - [Standing orders in payment lists](bank-standing-orders.md)
+- [A row marked "To be paid" was credited](bank-status-phrases.md)
 - [One reason code decided a whole pain.002](bank-status-reports.md)
 - [A truncated export credited a part of an amount](bank-truncated-exports.md)
 - [A two-digit year under `%Y`](bank-two-digit-years.md)
+- [One negative amount hid unsigned debits](bank-unsigned-debits.md)
 - [A returned transfer went to another host](bank-wrapped-transfer-ids.md)
 - [Existing tests that the fixes have changed](changed-tests.md)
 - [A charger without a position blocked `export-cdrs` for good](charger-without-position.md)
@@ -156,6 +160,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A dispute at a convicted charger was credited twice](dispute-close-after-conviction.md)
 - [A leaver lost a dispute that they had won](dispute-lost-by-leaver.md)
 - [A dispute moved to another member's session](dispute-other-branch.md)
+- [A dispute paid cash for a gift or a reversed payment](dispute-refunded-gift.md)
 - [An empty connection hid the alarm `no_updates`](empty-contacts.md)
 - [Two equal purchases shared one receipt](equal-purchases-shared-a-receipt.md)
 - [A failed command took effect without saying so](failed-commands.md)
@@ -177,6 +182,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A late host with a VAT number unbalanced the books](host-late-vat.md)
 - [A charger with a slow clock earned for its former host](host-slow-clock.md)
 - [A host's VAT number could not be removed](host-vat-number-removal.md)
+- [A phone's wrong clock moved sales to another host](host-visitor-clock.md)
 - [Idle days made a feasible plan late](idle-days-made-plans-late.md)
 - [Two restores gave two chargers one index](index-reservations.md)
 - [An interrupted plug-in paid twice](interrupted-plug-in-paid-twice.md)
@@ -202,6 +208,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Stopping a mirror broke it, or left it looking current](mirror-stop-mark.md)
 - [A mirror that was moved went stale](moved-mirror.md)
 - [A new valley started under a destroyed set](new-log-under-destroyed-validators.md)
+- [The manual's upgrade command removed the office's package](office-package-upgrade.md)
 - [Old records and idle logs never reached a charger](old-data.md)
 - [A restored or upgraded office planned with dead chargers](old-signatures-revive-dead-chargers.md)
 - [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)

@@ -6,11 +6,8 @@
 
 **Cause.** The office's time of the change was compared with the charger's time of the session.
 
-**Fix.** The index keeps each reported clock offset with its sequence number, and corrects the start by it. A charger reports
-to its third visitor, so a new lag also covers the two sales before the report, which are attributed again. The latest offset
-alone would have moved all pending sales from before the outage.
+**Failed attempt.** Each start was corrected by the clock offset that the charger had reported. That let
+[one phone move other drivers' sales](host-visitor-clock.md), so it was removed. The bug is open. A fix needs a time that the
+office has signed, in the charger's log.
 
-**Test.** `charger_with_a_slow_clock_earns_for_its_new_host`.
-
-**Cost.** One table. Up to two sales around a jump of the clock can still go to the other host, because the log does not show
-the restart. An offset under 15 minutes is not reported.
+**Test.** `charger_with_a_slow_clock_earns_for_its_new_host`, an expected failure.

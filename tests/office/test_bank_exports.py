@@ -21,6 +21,10 @@ MARKERS = [
     ("State", "REVERTED"),
     ("State", "Canceled"),
     ("Buchungsstatus", "in Arbeit"),
+    ("Status", "To be paid"),
+    ("Status", "Wird ausgeführt"),
+    ("Status", "Refund completed"),
+    ("Status", "Paid back"),
     ("Info", "Umsatz vorgemerkt"),
     ("Info", "nicht gebucht"),
     ("Pending", "true"),
@@ -32,6 +36,7 @@ CONFIRMATIONS = [
     ("Soll/Haben", "H"),
     ("Info", "Umsatz gebucht"),
     ("State", "COMPLETED"),
+    ("Status", "Payment received"),
     ("State", "GR"),
     ("Whrg.", "Fr."),
     ("Original currency", "EUR"),
@@ -60,6 +65,13 @@ def test_refuses_a_credit_that_another_column_contradicts(cooperative: Cooperati
     assert import_file(cooperative, export) == {"credited": 5_000}
     cooperative.import_payments(f"reference;member_id;amount;{titles}\nA;M2;7;{values}\n")
     assert get_uncollected_minor(cooperative) == [5_000, 700]
+
+
+def test_negative_amount_does_not_hide_unsigned_debits(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    export = f"date;amount;text;code\n{BOOKING_DATE};40;{REFERENCE};S\n{BOOKING_DATE};-2;Fee;S\n"
+    assert 'column code: value "S"' in get_import_error(cooperative, f"{export}{BOOKING_DATE};30;{REFERENCE};H\n")
+    assert get_uncollected_minor(cooperative) == [0, 0]
 
 
 def test_refuses_a_year_of_two_digits_under_a_format_of_four(cooperative: Cooperative) -> None:

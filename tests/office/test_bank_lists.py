@@ -1,6 +1,8 @@
 """Each row of `import-payments` is at most one stored payment, and none is dropped."""
 
+import sqlite3
 import zipfile
+from contextlib import closing
 from typing import Any
 
 import pytest
@@ -35,6 +37,15 @@ def test_only_one_transaction_id_is_the_payment_that_had_none(cooperative: Coope
     cooperative.run_office("bank", "separate", "T2")
     assert import_standing_order(cooperative, "T1", "T2", "T3", "T4")["new_minor"] == 10_000
     assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([20_000, 0], [])
+
+
+def test_recognizes_a_row_that_an_earlier_release_has_dated_in_utc(cooperative: Cooperative) -> None:
+    rows = f"{HEADER},transaction_id,date\nA,M1,50,T1,{BOOKING_DATE}T00:00:00+01:00\n"
+    cooperative.import_payments(rows)
+    with closing(sqlite3.connect(cooperative.directory / "office/treasury/treasury.sqlite")) as database, database:
+        database.execute("UPDATE payments SET time = time - 3600")
+    assert cooperative.import_payments(f"{rows}B,M2,7,T2,{BOOKING_DATE}\n")["new_minor"] == 700
+    assert get_uncollected_minor(cooperative) == [5_000, 700]
 
 
 def test_dated_payment_without_an_id_takes_only_the_first_id(cooperative: Cooperative) -> None:

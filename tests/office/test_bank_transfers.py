@@ -160,6 +160,15 @@ def test_return_with_a_wrapped_or_truncated_id_goes_to_its_own_payee(
     assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Payee 21", "29.00"]]
 
 
+def test_return_from_another_account_may_have_a_number_after_its_id(cooperative: Cooperative) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "confirm", file_id)
+    import_rows(cooperative, f"4;Return {file_id}-1 12.01.2027;GB82WEST12345698765432")
+    [credit] = list_unmatched(cooperative)
+    cooperative.run_office("bank", "return", credit["id"])
+    assert list_states(cooperative, file_id) == ["returned", "executed"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office cannot recall a transfer")
 def test_rejected_transfer_that_the_bank_executes_after_its_replacement_is_paid_once(cooperative: Cooperative) -> None:
     file_id = write_payouts(cooperative)

@@ -22,6 +22,9 @@ const STATUS_TITLES: &str = "STS STATE STATO ETAT STATUT ZUSTAND";
 const BOOKED_WORDS: &str = "BOOKED BOOK COMPLETED COMPLETE SETTLED PAID POSTED CLEARED SUCCESS SUCCESSFUL SUCCEEDED OK \
     EXECUTED RECEIVED CREDITED RECONCILED GEBUCHT VERBUCHT AUSGEFUHRT AUSGEFUEHRT ABGESCHLOSSEN BEZAHLT COMPTABILISE \
     EXECUTE TERMINE CONTABILIZZATO ESEGUITO";
+/// The only other words that a status may have. Any further one can change its meaning, as in `To be paid`.
+const NEUTRAL_WORDS: &str = "PAYMENT TRANSACTION TRANSFER FUNDS FULLY IN FULL SUCCESSFULLY ZAHLUNG UMSATZ BUCHUNG \
+    ERFOLGREICH DEFINITIV PAIEMENT PAGAMENTO";
 const UNBOOKED_WORDS: &str = "PDNG PENDING UNBOOKED UNPAID SCHEDULED PROCESSING FAILED REJECTED RJCT DECLINED DENIED \
     CANCELLED CANCELED REVERSED REVERTED VOID VOIDED EXPIRED VORGEMERKT VORMERKUNG AUSSTEHEND PENDENT PROVISORISCH \
     RESERVIERT STORNIERT ABGELEHNT FEHLGESCHLAGEN ATTENTE ANNULE REJETE REFUSE SOSPESO ANNULLATO RIFIUTATO STORNATO";
@@ -64,6 +67,8 @@ struct ColumnKind {
     is_foreign: bool,
     /// `State` is also a part of an address.
     may_be_region: bool,
+    /// Whether a row has a value such as `H` here, so that `S` marks a debit even if other debits have a sign.
+    has_credit_code: bool,
 }
 
 impl ColumnKind {
@@ -89,6 +94,7 @@ impl ColumnKind {
             is_free_text: has_part(FREE_TEXT_TITLE_PARTS),
             is_foreign: has_part(FOREIGN_TITLE_PARTS),
             may_be_region: name == "STATE",
+            has_credit_code: false,
         }
     }
 }
@@ -114,6 +120,14 @@ impl<'a> MarkerFinder<'a> {
         Self { currency_code, has_known_directions, columns }
     }
 
+    /// Notes the columns in which `row` is marked as a credit. Call it for all rows before [`Self::find_marker`].
+    pub fn record_credit_codes(&mut self, row: &Row) {
+        for (index, kind) in &mut self.columns {
+            let text = row.get_cell_at(*index).get_text().unwrap_or_default();
+            kind.has_credit_code |= is_listed(CREDIT_WORDS, &text.to_uppercase());
+        }
+    }
+
     /// Returns the first cell that contradicts a booked credit in the currency of the books.
     pub fn find_marker<'row>(&self, row: &'row Row<'row>) -> Option<(Cell<'row>, RowMarker)> {
         self.columns.iter().find_map(|(index, kind)| {
@@ -131,7 +145,8 @@ impl<'a> MarkerFinder<'a> {
                 RowMarker::Direction => text == "+" || is_listed(CREDIT_WORDS, &code),
                 RowMarker::Status if column.may_be_region && code.len() == 2 => true,
                 RowMarker::Status => {
-                    has_word(BOOKED_WORDS) && ![UNBOOKED_WORDS, DEBIT_WORDS, NEGATIONS].into_iter().any(has_word)
+                    has_word(BOOKED_WORDS)
+                        && words.iter().all(|word| is_listed(BOOKED_WORDS, word) || is_listed(NEUTRAL_WORDS, word))
                 }
                 RowMarker::Currency => !is_other_currency,
             };
@@ -149,8 +164,9 @@ impl<'a> MarkerFinder<'a> {
         } else if is_phrase && is_unbooked || is_listed(column.unbooked_values, &code) {
             Some(RowMarker::Status)
         } else {
-            (is_listed(DIRECTION_DEBIT_WORDS, &code) || may_be_debit && !self.has_known_directions)
-                .then_some(RowMarker::Direction)
+            let is_debit =
+                is_listed(DIRECTION_DEBIT_WORDS, &code) || column.has_credit_code && is_listed(DEBIT_CODES, &code);
+            (is_debit || may_be_debit && !self.has_known_directions).then_some(RowMarker::Direction)
         }
     }
 }

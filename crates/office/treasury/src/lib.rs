@@ -45,7 +45,6 @@ pub use db::paging::{PAGE_SIZE, Paged};
 pub use error::TreasuryError;
 pub use index::balances::BalanceIndex;
 pub use index::chargers::ChargerIndex;
-use index::clock_offsets::ClockOffsets;
 pub use index::late_sales::{LateSaleError, LateSaleIndex, LateSaleRow, LateSaleState};
 pub use index::ledger_facts::LedgerFacts;
 pub use index::ledger_time::LedgerClock;

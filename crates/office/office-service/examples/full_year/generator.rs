@@ -157,6 +157,7 @@ pub fn generate_office(directory: &OfficeDirectory, month_count: u32) -> Result<
                 member_id: format!("M{driver}"),
                 amount_minor: (PART_COUNT * PART_WH * PRICE_MINOR_PER_KWH / 1_000).into(),
                 booking_time: Some(time),
+                utc_time: None,
                 text: None,
             }));
             let list = PaymentList::new(&books.treasury, &payments, true, time)?;

@@ -4,7 +4,7 @@ use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::lookup::GetCharger;
-use cowbridge_office_service::money::{MakeGood, RefundAccount, RefundPayment, VoidPayment};
+use cowbridge_office_service::money::{ChargeBack, MakeGood, RefundAccount, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::{ListMakeGoods, ListPayables};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Account, Correction, Disputes, SessionKey, Treasury, format_doubt_reference};
@@ -101,6 +101,62 @@ fn leaver_is_refunded_a_dispute_whenever_it_is_decided() {
         }
         cooperative.assert_refusal(build_decision(sequence, 10_000), "no open dispute");
         assert_eq!(refund_account(&cooperative), 2_000, "step={step}");
+    }
+}
+
+/// Lets M0 use 25 kWh at C5, and opens a dispute of that session. Returns its sequence number.
+fn dispute_new_session(cooperative: &mut Cooperative) -> u32 {
+    let sequence = cooperative.start_session(0, 5, 25_000);
+    cooperative.close_session(5, sequence, 25_000);
+    cooperative.spread_updates();
+    open_dispute(cooperative, sequence);
+    sequence
+}
+
+#[test]
+fn disputed_gift_is_never_refunded() {
+    for step in ["collected", "uncollected", "closed", "refunded"] {
+        let mut cooperative = create_cooperative();
+        cooperative.call(build_make_good(40_000, "G"));
+        cooperative.try_collect(0, ChargerId(5)).unwrap();
+        cooperative.spread_updates();
+        let sequences = [(); 3].map(|()| dispute_new_session(&mut cooperative));
+        let is_closed_first = ["closed", "refunded"].contains(&step);
+        if is_closed_first {
+            close_account(&cooperative);
+        }
+        if step == "refunded" {
+            assert_eq!(refund_account(&cooperative), 0);
+        }
+        for sequence in sequences {
+            cooperative.call(build_decision(sequence, 25_000));
+            let refund = || cooperative.call(RefundPayment { reference: format!("dispute C5, entry {sequence}") });
+            match step {
+                "collected" => _ = cooperative.try_collect(0, ChargerId(5)).unwrap(),
+                "uncollected" => assert_eq!(refund().amount_minor, refund().amount_minor),
+                _ => {}
+            }
+        }
+        if !is_closed_first {
+            close_account(&cooperative);
+        }
+        assert_eq!(refund_account(&cooperative), 2_000, "step={step}");
+    }
+}
+
+#[test]
+fn dispute_of_a_leaver_first_repays_a_chargeback() {
+    for is_refunded_first in [false, true] {
+        let mut cooperative = create_cooperative();
+        let sequence = dispute_new_session(&mut cooperative);
+        cooperative.call(ChargeBack { reference: "A".into() });
+        close_account(&cooperative);
+        if is_refunded_first {
+            assert_eq!(refund_account(&cooperative), 0);
+        }
+        cooperative.call(build_decision(sequence, 25_000));
+        assert_eq!(refund_account(&cooperative), 0, "is_refunded_first={is_refunded_first}");
+        assert_eq!(cooperative.get_balances_minor([Account::Chargebacks, Account::Losses]), [0, 0]);
     }
 }
 

@@ -186,22 +186,40 @@ fn vat_number_is_removed_by_none_and_an_empty_cell_is_reported() {
     assert_eq!(cooperative.get_balances_minor([Account::HostCosts]), [1_500]);
 }
 
-/// Lets a phone buy at C5, whose clock is `lag_s` behind.
-fn plug_in_with_lag(cooperative: &mut Cooperative, phone: usize, requested_wh: u32, lag_s: i64) {
-    let (time, phone, charger) =
-        (cooperative.advance_time(60), &mut cooperative.phones[phone], &mut cooperative.chargers[5]);
-    let mut server = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, time - lag_s).unwrap();
+/// Lets a phone buy at C5. The clocks of the charger and of the phone are behind by `lags_s`.
+fn plug_in_with_lags(cooperative: &mut Cooperative, phone: usize, requested_wh: u32, lags_s: [i64; 2]) {
+    let time = cooperative.advance_time(60);
+    let [charger_time, time] = lags_s.map(|lag_s| time - lag_s);
+    let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[5]);
+    let mut server = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, charger_time).unwrap();
     let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES };
     let (mut client, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
     while !bytes.is_empty() {
-        let reply = server.receive(charger, &bytes, time - lag_s).unwrap();
+        let reply = server.receive(charger, &bytes, charger_time).unwrap();
         bytes = if reply.is_empty() { reply } else { client.receive(phone, &reply).unwrap() };
     }
     phone.mark_outcome_seen(client.get_outcome()).unwrap();
-    server.disconnect(charger, time - lag_s).unwrap();
+    server.disconnect(charger, charger_time).unwrap();
 }
 
 #[test]
+fn wrong_clock_of_a_phone_moves_no_sale_to_another_host() {
+    for phone_lag_s in [60 * DAY_S, -DAY_S / 2] {
+        let mut cooperative = create_cooperative();
+        cooperative.advance_time(60 * DAY_S);
+        cooperative.charge_car(0, 5, 10_000);
+        set_host(&cooperative, "Inn");
+        cooperative.advance_time(3_600);
+        (0..9).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [0, phone_lag_s]));
+        cooperative.charge_car(0, 5, 5_000);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [300, 150], "phone_lag_s={phone_lag_s}");
+    }
+}
+
+/// Only visitors could show that the clock is slow, and they are not trusted.
+#[test]
+#[should_panic(expected = "three sales follow the change")]
 fn charger_with_a_slow_clock_earns_for_its_new_host() {
     const LAG_S: i64 = 14 * DAY_S;
     let mut cooperative = create_cooperative();
@@ -210,16 +228,16 @@ fn charger_with_a_slow_clock_earns_for_its_new_host() {
     cooperative.advance_time(LAG_S);
     set_host(&cooperative, "Inn");
     for _ in 0..3 {
-        plug_in_with_lag(&mut cooperative, 0, 1_000, LAG_S);
-        (0..2).for_each(|_| plug_in_with_lag(&mut cooperative, 1, 0, LAG_S));
+        plug_in_with_lags(&mut cooperative, 0, 1_000, [LAG_S, 0]);
+        (0..2).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
         cooperative.spread_updates_among(0..5);
     }
-    assert_eq!(close_period(&cooperative), [300, 90]);
+    let payables_minor = close_period(&cooperative);
+    assert_eq!(payables_minor.iter().sum::<i64>(), 390);
+    assert_eq!(payables_minor, [300, 90], "three sales follow the change");
 }
 
-/// The log does not show whether the clock fell behind before or after the last two sales that precede its report.
 #[test]
-#[should_panic(expected = "the sale precedes the change")]
 fn pending_sale_just_before_a_clock_falls_behind_is_paid_to_the_former_host() {
     const LAG_S: i64 = 14 * DAY_S;
     let mut cooperative = create_cooperative();
@@ -227,11 +245,9 @@ fn pending_sale_just_before_a_clock_falls_behind_is_paid_to_the_former_host() {
     cooperative.advance_time(LAG_S / 2);
     set_host(&cooperative, "Inn");
     cooperative.advance_time(LAG_S / 2);
-    (0..6).for_each(|_| plug_in_with_lag(&mut cooperative, 1, 0, LAG_S));
+    (0..6).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
     cooperative.spread_updates_among(0..5);
-    let payables_minor = close_period(&cooperative);
-    assert_eq!(payables_minor.iter().sum::<i64>(), 300);
-    assert_eq!(payables_minor, [300, 0], "the sale precedes the change");
+    assert_eq!(close_period(&cooperative), [300, 0]);
 }
 
 #[test]

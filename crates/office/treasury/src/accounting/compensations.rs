@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::credit::DriverCredit;
 use crate::accounting::payments::Payment;
-use crate::{Prices, Result, Treasury, TreasuryError, compute_match_key};
+use crate::{Credits, Prices, Result, Treasury, TreasuryError, compute_match_key};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct MakeGoodOutcome {
@@ -19,6 +19,14 @@ pub struct MakeGoodOutcome {
 /// Returns a reference that limits its make-good to the credit in doubt at `charger`.
 pub fn format_doubt_reference(charger: &str, suffix: &str) -> String {
     format!("in doubt/{charger}/{suffix}")
+}
+
+/// The energy, the value, whether it is a make-good, and the energy that returns the member's own credit.
+type CollectedPayment = (i64, i64, bool, i64);
+
+/// Returns the part of a payment that was bought or given, and compensates nothing.
+fn build_original_lot((energy_wh, value_minor, is_gift, returned_wh): CollectedPayment) -> Lot {
+    Lot::new(energy_wh, value_minor, is_gift).split_off(energy_wh - returned_wh)
 }
 
 #[derive(Clone, Copy)]
@@ -86,20 +94,44 @@ impl<'a> Compensations<'a> {
         self.treasury.query_row(sql, (driver, charger))
     }
 
+    fn list_collected_payments(self, driver: DriverId) -> Result<Vec<CollectedPayment>> {
+        let sql = "SELECT amount_wh, value_minor, kind = 'make_good', iif(
+                       id IN (SELECT payment FROM disputes WHERE driver = ?1), amount_wh,
+                       (SELECT coalesce(sum(energy_wh), 0) FROM doubt_make_goods WHERE payment = id))
+                   FROM payments WHERE (member_id = (SELECT member_id FROM members WHERE driver = ?1) OR driver = ?1)
+                   AND record NOT NULL ORDER BY record";
+        self.treasury.query_rows(sql, [driver])
+    }
+
+    fn sum_compensated_wh(self, driver: DriverId) -> Result<i64> {
+        self.treasury.query_row("SELECT coalesce(sum(energy_wh), 0) FROM compensations WHERE driver = ?", [driver])
+    }
+
+    /// Stores and returns the energy of a dispute's make-good that its refund does not pay. Without the refunded
+    /// disputes' sessions, the credit that was spent last would be left. Gifts and overdrafts in it were never bought.
+    pub(crate) fn lapse_unbought_energy(self, driver: DriverId, make_good: &Payment) -> Result<i64> {
+        let sql = "SELECT coalesce(sum(made_good_wh), 0), coalesce(sum(lapsed_wh), 0) FROM disputes
+                   JOIN payments ON id = payment WHERE disputes.driver = ? AND void_kind = 'refunded' AND id != ?";
+        let (earlier_wh, earlier_lapsed_wh): (i64, i64) = self.treasury.query_row(sql, (driver, make_good.id))?;
+        let undelivered_wh = Credits::new(self.treasury).load_credit(driver)?.sum_undelivered_wh();
+        let overdrawn_wh = (-undelivered_wh).max(0);
+        let mut lots = Lots::default();
+        lots.append(self.list_collected_payments(driver)?.into_iter().map(build_original_lot));
+        lots.take_newest(undelivered_wh - self.sum_compensated_wh(driver)?);
+        let disputed = lots.take_newest(earlier_wh + make_good.amount_wh - overdrawn_wh);
+        let gift_wh: i64 = disputed.0.iter().filter(|lot| lot.is_gift).map(|lot| lot.energy_wh).sum();
+        let lapsed_wh = (gift_wh + overdrawn_wh - earlier_lapsed_wh).clamp(0, make_good.amount_wh);
+        self.treasury.execute("UPDATE disputes SET lapsed_wh = ? WHERE payment = ?", (lapsed_wh, make_good.id))?;
+        Ok(lapsed_wh)
+    }
+
     /// Returns what the member has paid for the written-off lots of a closed account.
     ///
     /// After a compensation, that is what would be left of their payments and gifts if neither it nor its cause had
     /// happened: the newest of them, at their own prices.
     pub(crate) fn compute_refundable_minor(self, driver: DriverId, credit: &DriverCredit) -> Result<i64> {
         let sum_bought_minor = |lots: &Lots| lots.0.iter().filter(|lot| !lot.is_gift).map(|lot| lot.value_minor).sum();
-        let sql = "SELECT amount_wh, value_minor, kind = 'make_good', iif(
-                       id IN (SELECT payment FROM disputes WHERE driver = ?1), amount_wh,
-                       (SELECT coalesce(sum(energy_wh), 0) FROM doubt_make_goods WHERE payment = id))
-                   FROM payments WHERE (member_id = (SELECT member_id FROM members WHERE driver = ?1) OR driver = ?1)
-                   AND record NOT NULL ORDER BY record";
-        let payments: Vec<(i64, i64, bool, i64)> = self.treasury.query_rows(sql, [driver])?;
-        let sql = "SELECT coalesce(sum(energy_wh), 0) FROM compensations WHERE driver = ?";
-        let compensated_wh: i64 = self.treasury.query_row(sql, [driver])?;
+        let (payments, compensated_wh) = (self.list_collected_payments(driver)?, self.sum_compensated_wh(driver)?);
         if compensated_wh == 0 && payments.iter().all(|&(.., returned_wh)| returned_wh == 0) {
             return Ok(sum_bought_minor(&credit.written_off));
         }
@@ -109,9 +141,7 @@ impl<'a> Compensations<'a> {
         let unspent_wh = refunded_wh + credit.written_off.sum_energy_wh();
         let mut lots = Lots::default();
         lots.append([Lot::from_price(unspent_wh, opening_price)]);
-        lots.append(payments.into_iter().map(|(energy_wh, value_minor, is_gift, returned_wh)| {
-            Lot::new(energy_wh, value_minor, is_gift).split_off(energy_wh - returned_wh)
-        }));
+        lots.append(payments.into_iter().map(build_original_lot));
         let mut unspent = lots.take_newest(unspent_wh - compensated_wh);
         unspent.take_newest(refunded_wh - compensated_wh);
         Ok(sum_bought_minor(&unspent))

@@ -124,7 +124,7 @@ impl<'a> Disputes<'a> {
     }
 
     /// Gives the member `made_good_wh`, which is 0 for a rejected complaint. Returns its share of the session's cost in
-    /// minor units. A member whose account is closed is refunded that instead.
+    /// minor units. A member whose account is closed is refunded instead, as far as they have paid for that energy.
     pub fn resolve_dispute(self, key: &SessionKey, made_good_wh: u32, resolution: &str, time: i64) -> Result<i64> {
         let mut disputes = self.list_disputes_at(key)?.into_iter();
         let dispute = disputes.rfind(|dispute| dispute.resolution.is_none() || dispute.is_voided);
@@ -184,7 +184,7 @@ impl<'a> Disputes<'a> {
         let resolution = "This receipt is not billed: another session has become final under its number.";
         self.treasury.execute(sql, (resolution, &key.charger, key.sequence))?;
         let row = (&key.charger, key.sequence, driver, time, complaint);
-        self.treasury.execute("INSERT INTO disputes VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, NULL)", row).map(drop)
+        self.treasury.execute("INSERT INTO disputes VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, NULL, 0)", row).map(drop)
     }
 
     /// Converts the disputes of schema version 3, which found their make-goods by reference.

@@ -4,7 +4,7 @@ use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::sales::Session;
-use crate::{ClockOffsets, Periods, Result, Treasury};
+use crate::{Periods, Result, Treasury};
 
 /// A session's start time is rounded down to this.
 const START_TIME_RESOLUTION_S: i64 = 60;
@@ -150,8 +150,8 @@ impl<'a> Hosts<'a> {
         if hosts.is_empty() {
             return Ok(None);
         }
-        let start_time = ClockOffsets::new(self.treasury).correct_start_time(session)?;
-        let host = hosts.iter().find(|host| session.sequence < host.held_length || start_time <= host.end_time);
+        // A reported clock offset comes from anonymous visitors, so it must not correct the start.
+        let host = hosts.iter().find(|host| session.sequence < host.held_length || session.start_time <= host.end_time);
         if is_late_close {
             // A charger that had no host at the close has the recipient of its late statement.
             let sql = "SELECT period, coalesce(payee, (
@@ -168,7 +168,7 @@ impl<'a> Hosts<'a> {
     }
 
     /// Attributes the open period's sales at `charger` again.
-    pub fn reattribute_sales(self, charger: ChargerId) -> Result<()> {
+    fn reattribute_sales(self, charger: ChargerId) -> Result<()> {
         let sql = "DELETE FROM former_host_earnings WHERE period IN open_period AND charger = ? AND tariff NOT NULL";
         self.treasury.execute(sql, [charger])?;
         let list_sessions = |condition| {

@@ -54,6 +54,7 @@ impl<'a> PaymentImporter<'a> {
                 member_id: parse_identifier(member_cell)?,
                 amount_minor: amount_cell.parse_amount(currency.decimal_places, &currency.code)?,
                 booking_time: row.get_cell(date_column).parse_optional(parse_booking_time)?,
+                utc_time: row.get_cell(date_column).parse_optional(Cell::parse_date_time)?,
                 text: row.get_cell("reference").parse_optional(parse_identifier)?.filter(|_| id_column != "reference"),
             })
         };

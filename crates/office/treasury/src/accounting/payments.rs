@@ -104,7 +104,7 @@ impl Payment {
     /// date to a void payment corrects it.
     pub(crate) fn matches_payment(&self, new: &NewPayment, owner: &MemberRow) -> bool {
         let matches_date = |time: i64| match self.is_dated {
-            true => time.div_euclid(DAY_S) == self.get_day(),
+            true => time.div_euclid(DAY_S) == self.get_day() || new.utc_time == Some(self.time),
             false => time <= self.time + MAX_BOOKING_DELAY_S && self.void_kind.as_deref() != Some("void"),
         };
         self.belongs_to(owner) && self.amount_minor == new.amount_minor && new.booking_time.is_none_or(matches_date)
@@ -127,6 +127,8 @@ pub struct NewPayment {
     /// The cooperative's local date and time, in seconds as if they were UTC. Selects the price. Without it, the price
     /// at the time of recording applies.
     pub booking_time: Option<i64>,
+    /// The Unix time of a listed date, which release 0.3.0 has stored instead of `booking_time`.
+    pub utc_time: Option<i64>,
     /// The payer's own reference, if `id` is a transaction ID.
     pub text: Option<String>,
 }

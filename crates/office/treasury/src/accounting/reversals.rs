@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::money::scale_rounded;
 use crate::accounting::payments::Payment;
 use crate::accounting::payouts::Repayment;
 use crate::{Account, Compensations, Credits, Disputes, Journal, Members, Payments, Result, Treasury, TreasuryError};
@@ -42,17 +43,47 @@ impl<'a> Reversals<'a> {
         payment.ok_or_else(|| TreasuryError::NotVoidable(reference.into()))
     }
 
-    /// The make-good of a dispute is refunded at its value.
     pub(crate) fn refund_payment(self, reference: &str) -> Result<Reversal> {
         let payment = self.get_uncollected_payment(reference)?;
-        let payment = match Disputes::new(self.treasury).has_make_good(&payment)? {
-            true => Payment { amount_minor: payment.value_minor, ..payment },
-            false => payment.require_money()?,
-        };
+        if Disputes::new(self.treasury).has_make_good(&payment)? {
+            return self.refund_dispute(&payment);
+        }
+        let payment = payment.require_money()?;
         if payment.void_kind.is_none() {
             Repayment::for_payment(&payment).add_amount(self.treasury, payment.amount_minor)?;
         }
         self.reverse_payment(&payment, "refunded", Account::RefundsOwed, &payment.reference)
+    }
+
+    /// Refunds the make-good of a dispute like the credit of a closed account: what was not bought lapses, and the rest
+    /// first repays any chargeback, even one that the account's refund has written off.
+    fn refund_dispute(self, payment: &Payment) -> Result<Reversal> {
+        let (Self { treasury, time }, owner, refund) = (self, payment.format_owner(), Repayment::for_payment(payment));
+        self.reverse_payment(payment, "refunded", Account::RefundsOwed, &payment.reference)?;
+        if payment.void_kind.is_none() {
+            let driver = Members::new(treasury).get_driver(&owner)?;
+            let lapsed_wh = Compensations::new(treasury).lapse_unbought_energy(driver, payment)?;
+            let bought_minor = payment.value_minor - scale_rounded(payment.value_minor, lapsed_wh, payment.amount_wh);
+            let repaid_minor = Credits::new(treasury).change_credit(driver, time, |credit| {
+                let repaid_minor = credit.chargeback_minor.clamp(0, bought_minor);
+                credit.chargeback_minor -= repaid_minor;
+                repaid_minor
+            })?;
+            let sql = "SELECT coalesce(sum(iif(debit = ?2, amount_minor, -amount_minor)), 0) FROM journal
+                       WHERE party = ?1 AND (debit, credit) IN (VALUES (?2, ?3), (?3, ?2))";
+            let lost_minor: i64 =
+                treasury.query_row(sql, (&owner, Account::Losses.get_name(), Account::Chargebacks.get_name()))?;
+            let recovered_minor = lost_minor.clamp(0, bought_minor - repaid_minor);
+            let entry = Journal::new(treasury)
+                .begin_entry("refund", time)
+                .with_party(&owner)
+                .with_reference(&payment.reference);
+            entry.post(Account::RefundsOwed, Account::MakeGoods, payment.value_minor - bought_minor)?;
+            entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;
+            entry.post(Account::RefundsOwed, Account::Chargebacks, repaid_minor + recovered_minor)?;
+            refund.add_amount(treasury, bought_minor - repaid_minor - recovered_minor)?;
+        }
+        self.describe_reversal(&owner, refund.sum_amounts(treasury)?.0, payment.amount_wh)
     }
 
     /// Repeating a reversal of the same `kind` changes nothing.

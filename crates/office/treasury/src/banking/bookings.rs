@@ -83,6 +83,7 @@ impl<'a> Bookings<'a> {
             member_id: member_id.into(),
             amount_minor: row.amount_minor,
             booking_time: Some(row.booking_time),
+            utc_time: None,
             text: None,
         };
         self.credit_payment(row, &payment)

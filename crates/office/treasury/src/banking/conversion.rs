@@ -112,6 +112,7 @@ fn convert_listed_payments(treasury: &Treasury) -> Result<()> {
             member_id: payment.format_owner(),
             amount_minor: payment.amount_minor,
             booking_time: payment.is_dated.then_some(payment.time),
+            utc_time: None,
             text: payment.text.clone(),
         };
         let (mut row, report) = convert_payment(&listed, "", payment.time);

@@ -275,11 +275,15 @@ impl<'a> Transfers<'a> {
             return Ok(transfers);
         }
         let text = String::from_iter(credit.text.to_uppercase().split_whitespace());
-        narrow_transfers(&mut transfers, |transfer| text.contains(&transfer.end_to_end_id));
+        let is_in_text = |transfer: &Transfer| text.contains(&transfer.end_to_end_id);
+        let has_amount_match = transfers.iter().any(has_amount);
+        narrow_transfers(&mut transfers, is_in_text);
         narrow_transfers(&mut transfers, has_amount);
         let is_single = transfers.len() == 1;
-        transfers
-            .retain(|transfer| has_account(transfer) || credit.iban.is_empty() && is_single || has_amount(transfer));
+        transfers.retain(|transfer| {
+            let is_identified = is_single && (credit.iban.is_empty() || is_in_text(transfer) && !has_amount_match);
+            is_identified || has_account(transfer) || has_amount(transfer)
+        });
         Ok(transfers)
     }
 

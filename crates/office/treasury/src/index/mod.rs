@@ -2,7 +2,6 @@
 
 pub(crate) mod balances;
 pub(crate) mod chargers;
-pub(crate) mod clock_offsets;
 pub(crate) mod late_sales;
 pub(crate) mod ledger_facts;
 pub(crate) mod ledger_time;

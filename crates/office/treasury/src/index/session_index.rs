@@ -11,8 +11,7 @@ use serde::Deserialize;
 
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
-use crate::index::clock_offsets::ClockReport;
-use crate::{ClockOffsets, DAY_S, LateSaleIndex, Prices, Result, Sales, Treasury};
+use crate::{DAY_S, LateSaleIndex, Prices, Result, Sales, Treasury};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
 const MAX_LAG_HOURS: i64 = 30 * 24;
@@ -54,7 +53,6 @@ pub struct Postings {
     totals: BTreeMap<(ChargerId, u32), ChargerTotal>,
     debts_wh: BTreeMap<DriverId, i64>,
     lag_counts: BTreeMap<i64, u32>,
-    clock_reports: Vec<ClockReport>,
 }
 
 impl Postings {
@@ -158,18 +156,9 @@ impl<'a> SessionIndex<'a> {
                 continue;
             }
             begin_log(charger.to_index(), replica.count_logs() as usize);
-            let get_offset =
-                |state: &LogState| state.get_last_report().map_or(0, |last| last.report.clock_offset_minutes);
-            let mut previous_offset_minutes = get_offset(state);
             let is_replayed = replica.replay_final_entries(Arc::make_mut(state), |entry| {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let location = EntryLocation { charger, sequence: entry.sequence, time: entry_time };
-                let (sequence, offset_minutes) = (entry.sequence, get_offset(entry.state));
-                if std::mem::replace(&mut previous_offset_minutes, offset_minutes) != offset_minutes
-                    && sequence >= cursor
-                {
-                    postings.clock_reports.push(ClockReport { charger, sequence, entry_time, offset_minutes });
-                }
                 let is_booked_as_late_sale = |posting: &Posting| match posting.kind {
                     PostingKind::Payment { .. } => accepted_sales.contains_key(&(charger, entry.sequence)),
                     PostingKind::Close { payment_sequence, .. } => {
@@ -236,7 +225,6 @@ impl<'a> SessionIndex<'a> {
                 (time.div_euclid(DAY_S), lag_hours, session_count),
             )?;
         }
-        Sales::new(self.treasury).book_sales(&postings.sessions, &postings.late_closes, time)?;
-        postings.clock_reports.iter().try_for_each(|report| ClockOffsets::new(self.treasury).store_report(report, time))
+        Sales::new(self.treasury).book_sales(&postings.sessions, &postings.late_closes, time)
     }
 }

@@ -6,22 +6,15 @@ CREATE INDEX payables_by_file ON payables (file_id);
 -- The mean price of the delivered energy, if the close was indexed later than the payment.
 ALTER TABLE sessions ADD COLUMN closed_price_minor_per_kwh INTEGER;
 
--- From the entry `sequence` on, the charger's clock was `offset_minutes` ahead.
-CREATE TABLE clock_offsets (
-    charger INTEGER NOT NULL, sequence INTEGER NOT NULL, offset_minutes INTEGER NOT NULL, PRIMARY KEY (charger, sequence)
-) STRICT, WITHOUT ROWID;
-INSERT INTO clock_offsets SELECT charger, length, clock_offset_minutes FROM chargers JOIN cursors USING (charger)
-WHERE clock_offset_minutes != 0 AND news_time - 60 * clock_offset_minutes <= (SELECT refresh_time + 86400 FROM status);
-
 -- A charger that has forked can have given two drivers one sequence number. `payment` is the make-good, and `billed_wh`
--- the session's energy at the time of that decision.
+-- the session's energy at the time of that decision. `lapsed_wh` is the part of a refunded make-good that was not bought.
 ALTER TABLE disputes RENAME TO v3_disputes;
 CREATE TABLE disputes (
     charger TEXT NOT NULL, sequence INTEGER NOT NULL, driver INTEGER NOT NULL, time INTEGER NOT NULL,
     complaint TEXT NOT NULL, resolution TEXT, made_good_wh INTEGER NOT NULL, payment INTEGER, billed_wh INTEGER,
-    PRIMARY KEY (charger, sequence, driver)
+    lapsed_wh INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (charger, sequence, driver)
 ) STRICT;
-INSERT INTO disputes SELECT *, NULL, NULL FROM v3_disputes;
+INSERT INTO disputes SELECT *, NULL, NULL, 0 FROM v3_disputes;
 DROP TABLE v3_disputes;
 
 -- The part of a make-good that compensates credit in doubt at `charger`.
