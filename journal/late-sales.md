@@ -17,6 +17,6 @@
 
 A sale that some validators had echoed can become final after its acceptance. The index then skips its payment and close, and the office stops adding them.
 
-**Cost.** A table, a command, an alarm and a fourth status of receipts. An undecided sale holds up `close-period`. The receipt stays `late` after the decision. Convicted and contested logs have no late sales, and a late close of a final payment still needs a dispute.
+**Cost.** A table, a command, an alarm and a fourth status of receipts. An undecided sale holds up `close-period`. The receipt stays `late` after the decision. Convicted and contested logs have no late sales, and a late close of a final payment needs a dispute unless an accepted sale [follows it](late-sale-after-close.md).
 
 **Tests.** `late_sales.rs` of the office service, and `tests/office/test_late_sales.py`.

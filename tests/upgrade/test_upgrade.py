@@ -1,11 +1,13 @@
 """A cooperative that an earlier release left in the middle of everything continues after all parties upgrade."""
 
 import json
+import sqlite3
 import subprocess
 import tempfile
 import time
 import tomllib
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -97,3 +99,15 @@ def test_unfinished_business_completes_after_the_upgrade(upgraded: RecordedCoope
     assert (receipt["paid_wh"], receipt["advanced_wh"]) == (5_000, 0)
     upgraded.spread_updates()
     assert upgraded.get_terms_wh("M1") == [60_000, 1_500, 58_500, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "upgraded", [archive for archive in ARCHIVES if archive.name.startswith("0.3.0")], indirect=True
+)
+def test_upgrade_keeps_a_long_grace_period(upgraded: RecordedCooperative) -> None:
+    path, due_time = upgraded.directory / "office/treasury/treasury.sqlite", upgraded.state["time"] + 120 * 86_400
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("REPLACE INTO retirements VALUES (3, ?, NULL, 1)", [due_time])
+    upgraded.run_office("run-duties")
+    with closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("SELECT due_time FROM retirements WHERE charger = 3").fetchall() == [(due_time,)]

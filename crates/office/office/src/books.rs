@@ -12,7 +12,7 @@ use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
 use crate::debts::{Debt, Loans, track_loan};
-use crate::late_sales::{AcceptedSales, sum_late_spending_wh};
+use crate::late_sales::{AcceptedSales, sum_accepted_spending_wh, sum_late_spending_wh};
 use crate::{Debts, Office, OfficeError, Replacements};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -83,9 +83,9 @@ pub(crate) struct Position {
     pub funded_wh: i64,
     escrow_wh: i64,
     in_transit_wh: i64,
-    /// Spent by accepted late sales.
+    /// Spent by accepted late sales, less what the closes before them have returned.
     late_wh: i64,
-    /// What replacements, settlements and late sales have taken beyond the credit that was here.
+    /// What replacements, settlements and late sales have taken beyond the credit that was here and not compensated.
     surplus_wh: i64,
 }
 
@@ -240,13 +240,19 @@ impl<'a> CreditPositions<'a> {
         };
         let cancelled_wh = replaced_wh + position.late_wh;
         position.cancel_credit(cancelled_wh);
-        position.surplus_wh = (-position.escrow_wh).min(cancelled_wh).max(0);
+        // The driver has got compensated credit back already, so it stays in doubt and pays for no late sale.
+        let compensated_wh = self.office.books.compensations_wh.get(&(driver, charger)).map_or(0, |&amount_wh| {
+            amount_wh.min(position.sum_credit_wh() + sum_accepted_spending_wh(self.office, driver, charger))
+        });
+        let missing_wh = (-position.escrow_wh).min(cancelled_wh).max(0);
+        position.surplus_wh =
+            if compensated_wh > 0 { missing_wh.max(compensated_wh - position.sum_credit_wh()) } else { missing_wh };
         position.escrow_wh += position.surplus_wh;
         position
     }
 
     /// Returns the drivers with credit that they have got twice, and its amount. Either two copies of the office have
-    /// moved the same credit, or a late sale has spent replaced credit.
+    /// moved the same credit, or a late sale has spent replaced or compensated credit.
     pub fn list_surplus_credit(self) -> BTreeMap<DriverId, i64> {
         let members = self.office.registry.members.iter();
         let replaced = members.flat_map(|(&driver, member)| member.replaced_wh.keys().map(move |&id| (driver, id)));

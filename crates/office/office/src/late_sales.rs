@@ -7,7 +7,7 @@ use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Deserialize;
 
 use crate::stopped_log::StoppedLog;
-use crate::{CreditPositions, Office, OfficeError, PendingEntries, PendingSession};
+use crate::{CreditPositions, Office, OfficeError, PendingClose, PendingEntries, PendingSales, PendingSession};
 
 /// A payment in the log of a retired charger that is not final.
 #[derive(Clone, Debug)]
@@ -18,7 +18,15 @@ pub struct LateSale {
     pub is_authorized: bool,
 }
 
-/// A late sale that the treasurer has accepted.
+/// What retirements have overtaken, by charger and sequence.
+#[derive(Default)]
+pub struct LateEntries {
+    pub sales: Vec<LateSale>,
+    /// The closes of final payments.
+    pub closes: Vec<(ChargerId, PendingClose)>,
+}
+
+/// A late sale that the treasurer has accepted, or a final payment whose close precedes one.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct AcceptedSale {
     pub charger: ChargerId,
@@ -27,6 +35,8 @@ pub struct AcceptedSale {
     pub paid_wh: u32,
     /// `None` until the close arrives.
     pub returned_wh: Option<u32>,
+    /// `false` if only the close is late.
+    pub has_late_payment: bool,
 }
 
 pub(crate) type AcceptedSales = BTreeMap<(DriverId, ChargerId), Vec<AcceptedSale>>;
@@ -47,21 +57,24 @@ impl<'a> LateSales<'a> {
         }
     }
 
-    /// Returns the sales of enrolled drivers, by charger and sequence.
-    pub fn list_late_sales(&mut self) -> Result<Vec<LateSale>, OfficeError> {
+    /// Returns the sales and closes of enrolled drivers.
+    pub fn list_late_entries(&mut self) -> Result<LateEntries, OfficeError> {
         self.office.catch_up_books()?;
-        let (office, mut sales) = (&*self.office, Vec::new());
+        let (office, mut entries) = (&*self.office, LateEntries::default());
         let replica = office.node.get_replica();
         for charger in replica.list_log_ids().filter(|&log| self.has_overtaken_entries(log)) {
             let checked_length = replica.get_checked_state(charger).map_or(0, |state| state.get_length());
-            let sessions = PendingEntries::new(office).list_pending_sales(charger).sessions.into_iter();
-            sales.extend(
+            let PendingSales { sessions, closes } = PendingEntries::new(office).list_pending_sales(charger);
+            let closes = closes.into_iter().filter(|close| office.registry.members.contains_key(&close.driver));
+            entries.closes.extend(closes.map(|close| (charger, close)));
+            entries.sales.extend(
                 sessions
+                    .into_iter()
                     .filter(|session| office.registry.members.contains_key(&session.driver))
                     .map(|session| LateSale { charger, is_authorized: session.sequence < checked_length, session }),
             );
         }
-        Ok(sales)
+        Ok(entries)
     }
 
     /// Returns whether `log` is retired with entries that are not final, and no other entries can take their sequence
@@ -78,6 +91,13 @@ impl<'a> LateSales<'a> {
                 || CreditPositions::new(office).list_drivers_at(log).into_iter().any(has_replacement)
                 || StoppedLog::load(office, log).is_some_and(|log| log.list_decidable_heads().is_some()))
     }
+}
+
+/// Returns what the driver's accepted sales at `charger` have spent, including those that have become final since.
+pub(crate) fn sum_accepted_spending_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
+    let sales = office.books.accepted_sales.get(&(driver, charger)).into_iter().flatten();
+    let sales = sales.filter(|sale| sale.has_late_payment);
+    sales.map(|sale| i64::from(sale.paid_wh) - i64::from(sale.returned_wh.unwrap_or(0))).sum()
 }
 
 /// Returns what the driver's accepted sales at `charger` have spent beyond the final entries. A sale that the validators

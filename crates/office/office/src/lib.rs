@@ -50,7 +50,7 @@ use debts::Debts;
 pub use debts::FORGIVENESS_GRANT;
 pub use duties::{Duty, DutyKind, DutyOutcome, Hold, LedgerDuty, list_duties};
 pub use error::OfficeError;
-pub use late_sales::{AcceptedSale, LateSale, LateSales};
+pub use late_sales::{AcceptedSale, LateEntries, LateSale, LateSales};
 pub use ledger_key::{LedgerKeyChanger, LedgerKeyStatus};
 pub use memory_lease::MemoryLease;
 pub use office::{Office, create_genesis};

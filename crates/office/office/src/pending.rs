@@ -22,6 +22,8 @@ pub struct PendingSession {
 /// The close of a session whose payment is final.
 #[derive(Clone, Copy, Debug)]
 pub struct PendingClose {
+    /// Of the entry with the close.
+    pub sequence: u32,
     pub payment_sequence: u32,
     pub driver: DriverId,
     pub returned_wh: u32,
@@ -74,9 +76,13 @@ impl<'a> PendingEntries<'a> {
                                 (session.returned_wh, session.duration_minutes) =
                                     (Some(returned_wh), Some(duration_minutes))
                             }
-                            None => {
-                                closes.push(PendingClose { payment_sequence, driver, returned_wh, duration_minutes })
-                            }
+                            None => closes.push(PendingClose {
+                                sequence: entry.sequence,
+                                payment_sequence,
+                                driver,
+                                returned_wh,
+                                duration_minutes,
+                            }),
                         }
                     }
                     _ => {}

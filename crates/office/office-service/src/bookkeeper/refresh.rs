@@ -20,7 +20,8 @@ impl Bookkeeper {
             books.refresh_chargers(time)?;
             Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
             LateSaleIndex::new(&books.treasury)
-                .store_late_sales(LateSales::new(&mut books.office).list_late_sales()?)?;
+                .store_late_entries(LateSales::new(&mut books.office).list_late_entries()?)?;
+            SessionIndex::new(&books.treasury).book_late_closes(time)?;
             books.load_retirements()?;
             books.load_compensations()?;
             books.refresh_balances(time)?;

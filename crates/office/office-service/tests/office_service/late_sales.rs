@@ -1,17 +1,19 @@
 //! Sales that reach the office after their charger's retirement.
 
+use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
-use cowbridge_office_service::money::ClosePeriod;
+use cowbridge_office_service::money::{ClosePeriod, MakeGood};
 use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
 use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
 use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::ChargerId;
 use cowbridge_sync::ReceiptStatus;
-use cowbridge_treasury::Account::{Chargebacks, Losses, Overdrafts, PrepaidCredit, RefundsOwed};
-use cowbridge_treasury::{Caveat, LateSaleState};
+use cowbridge_treasury::Account::{Chargebacks, Losses, Overdrafts, PrepaidCredit, RefundsOwed, WrittenOffCredit};
+use cowbridge_treasury::{Caveat, Correction, LateSaleState, SessionKey};
 
-use crate::cooperative::Cooperative;
+use crate::cooperative::{Cooperative, build_price};
 use crate::retirements::{list_alarm_kinds, schedule_retirement};
 
 /// Member 0 has 100 kWh at C5.
@@ -172,4 +174,107 @@ fn accepted_sale_that_becomes_final_is_not_booked_again() {
         );
     }
     assert!(final_count > 0, "no sale has become final after its acceptance");
+}
+
+#[test]
+fn member_owes_what_a_late_sale_spends_of_compensated_credit() {
+    for (compensated_wh, debt_minor) in [(99_000, 2_000), (60_000, 440), (49_000, 0)] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 100_000);
+        cooperative.close_session(5, sequence, 1_000);
+        cooperative.spread_updates();
+        cooperative.plug_in(0, 5, 50_000).unwrap();
+        retire_charger(&mut cooperative);
+        let correction = Correction { reference: "G".into(), reason: "in doubt".into() };
+        cooperative.call(MakeGood { member: "M0".into(), amount_wh: compensated_wh, correction });
+        deliver_entries(&mut cooperative);
+        cooperative.call(build_decision(None, true));
+        for _ in 0..2 {
+            assert_eq!(cooperative.get_balances_minor([Chargebacks, Overdrafts, Losses]), [debt_minor, 0, 0]);
+            assert_eq!(cooperative.call(ListStrandedCredit)[0].in_doubt_wh, i64::from(compensated_wh));
+            cooperative.restart_office();
+            cooperative.spread_updates_among(0..5);
+        }
+    }
+}
+
+/// Member 0 pays for 100 kWh, which is final, and gets 1 kWh. The close shares an entry with a late sale of 50 kWh to
+/// `buyer`. Returns the sequence number of the final payment too.
+fn create_late_sale_after_close(buyer: usize) -> (Cooperative, u32) {
+    let mut cooperative = Cooperative::new(2);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    (0..2).for_each(|member| cooperative.buy_credit(member, ChargerId(5), &format!("P{member}"), "40.00"));
+    cooperative.spread_updates();
+    let sequence = cooperative.plug_in(0, 5, 100_000).unwrap().sequence;
+    cooperative.spread_updates();
+    cooperative.close_session(5, sequence, 1_000);
+    assert_eq!(cooperative.plug_in(buyer, 5, 50_000).unwrap().paid_wh, 50_000);
+    schedule_retirement(&cooperative, "C5", 0);
+    assert_eq!(cooperative.call(RunDuties).retired_chargers, ["C5"]);
+    (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.plug_in(buyer, 0, 0);
+    cooperative.spread_updates_among(0..5);
+    (cooperative, sequence)
+}
+
+#[test]
+fn accepted_sale_books_the_close_that_precedes_it() {
+    for (buyer, spent_wh) in [(0, 51_000), (1, 1_000)] {
+        let (mut cooperative, _) = create_late_sale_after_close(buyer);
+        cooperative.call(build_price(20, 15));
+        let sequence = cooperative.call(build_decision(None, false))[0].sequence;
+        assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 100_000);
+        cooperative.call(build_decision(Some(sequence), true));
+        for _ in 0..2 {
+            let debt_minor = if buyer == 0 { 0 } else { 1_000 };
+            assert_eq!(cooperative.get_balances_minor([Chargebacks, Overdrafts, Losses]), [debt_minor, 0, 0]);
+            let balance = cooperative.get_statement(0, None).balance;
+            assert_eq!((balance.spent_wh, balance.written_off_wh), (spent_wh, 100_000 - spent_wh));
+            assert_eq!(sum_payouts_minor(&cooperative), 1_530);
+            cooperative.restart_office();
+            cooperative.spread_updates_among(0..5);
+        }
+    }
+}
+
+#[test]
+fn close_before_a_late_sale_returns_no_credit_that_a_dispute_has_returned() {
+    let (mut cooperative, sequence) = create_late_sale_after_close(0);
+    let session = SessionKey { charger: "C5".into(), sequence };
+    cooperative.call(OpenDispute { session: session.clone(), complaint: "no energy".into() });
+    cooperative.call(ResolveDispute { session, made_good_wh: 99_000, resolution: "granted".into() });
+    cooperative.call(build_decision(None, true));
+    for _ in 0..2 {
+        assert_eq!(cooperative.get_balances_minor([Chargebacks, Overdrafts, Losses]), [2_000, 0, 0]);
+        let balance = cooperative.get_statement(0, None).balance;
+        assert_eq!((balance.spent_wh, balance.written_off_wh), (51_000, 99_000));
+        cooperative.spread_updates_among(0..5);
+    }
+}
+
+#[test]
+fn falling_surplus_keeps_the_value_of_other_credit() {
+    for (price_minor, is_closed) in [(20, false), (80, false), (20, true)] {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.plug_in(0, 5, 100_000).unwrap().sequence;
+        retire_charger(&mut cooperative);
+        cooperative.buy_credit(0, ChargerId(0), "B", "8.00");
+        cooperative.call(build_price(price_minor, 15));
+        deliver_entries(&mut cooperative);
+        cooperative.call(build_decision(None, true));
+        if is_closed {
+            cooperative.call(Block { member: "M0".into() });
+            cooperative.spread_updates_among(0..5);
+            cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+        }
+        cooperative.close_session(5, sequence, 1_000);
+        cooperative.spread_updates();
+        let [debt_minor, credit_minor, written_off_minor, loss_minor] =
+            cooperative.get_balances_minor([Chargebacks, PrepaidCredit, WrittenOffCredit, Losses]);
+        assert_eq!(
+            (debt_minor + credit_minor + written_off_minor, loss_minor),
+            (-4_760, 0),
+            "price_minor={price_minor} is_closed={is_closed}"
+        );
+    }
 }

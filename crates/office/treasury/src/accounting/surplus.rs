@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_balance::{Lot, scale_rounded};
+use cowbridge_balance::{Lot, Lots};
 use cowbridge_protocol::DriverId;
 
 use crate::accounting::payouts::Repayment;
@@ -22,41 +22,58 @@ impl<'a> SurplusCredit<'a> {
 
     /// Books the changes that make each driver's surplus equal `surplus_wh`. It falls if a close or a transfer arrives.
     pub fn book_surplus_credit(self, mut surplus_wh: BTreeMap<DriverId, i64>, time: i64) -> Result<()> {
-        let rows = self.treasury.query_rows::<(DriverId, i64, i64)>("SELECT * FROM surplus_credit", [])?;
-        let booked =
-            BTreeMap::from_iter(rows.into_iter().map(|(driver, energy_wh, minor)| (driver, (energy_wh, minor))));
-        booked.keys().for_each(|&driver| _ = surplus_wh.entry(driver).or_default());
+        let rows = self.treasury.query_rows::<(DriverId, String)>("SELECT * FROM surplus_credit", [])?;
+        let mut booked = BTreeMap::<DriverId, Lots>::new();
+        for (driver, json) in rows {
+            booked.insert(driver, serde_json::from_str(&json)?);
+            surplus_wh.entry(driver).or_default();
+        }
         for (driver, energy_wh) in surplus_wh {
-            let (booked_wh, booked_minor) = booked.get(&driver).copied().unwrap_or_default();
-            let value_minor = match energy_wh - booked_wh {
+            let mut lots = booked.remove(&driver).unwrap_or_default();
+            match energy_wh - lots.sum_energy_wh() {
                 0 => continue,
-                added_wh @ 1.. => booked_minor + self.charge_surplus(driver, added_wh, time)?,
-                change_wh => {
-                    let value_minor = scale_rounded(booked_minor, energy_wh, booked_wh);
-                    self.reverse_surplus(driver, -change_wh, booked_minor - value_minor, time)?;
-                    value_minor
-                }
-            };
-            self.treasury.execute("REPLACE INTO surplus_credit VALUES (?, ?, ?)", (driver, energy_wh, value_minor))?;
+                added_wh @ 1.. => lots.append([self.charge_surplus(driver, added_wh, time)?]),
+                change_wh => self.reverse_surplus(driver, &lots.take_newest(-change_wh), time)?,
+            }
+            self.treasury
+                .execute("REPLACE INTO surplus_credit VALUES (?, ?)", (driver, serde_json::to_string(&lots)?))?;
         }
         Ok(())
     }
 
-    /// Returns the value.
-    fn charge_surplus(self, driver: DriverId, energy_wh: i64, time: i64) -> Result<i64> {
+    fn charge_surplus(self, driver: DriverId, energy_wh: i64, time: i64) -> Result<Lot> {
         let value_minor = Prices::new(self.treasury).load_tariffs()?.get_at(time).compute_value_minor(energy_wh);
         let entry = Journal::new(self.treasury).begin_entry("surplus credit", time).with_driver(driver)?;
         entry.with_energy(energy_wh).post(Account::Chargebacks, Account::PrepaidCredit, value_minor)?;
+        let lot = Lot::new(energy_wh, value_minor, false);
         Credits::new(self.treasury).change_credit(driver, time, |credit| {
-            credit.lots.append([Lot::new(energy_wh, value_minor, false)]);
+            credit.lots.append([lot]);
             credit.chargeback_minor += value_minor;
-            value_minor
+            lot
         })
     }
 
-    /// What the member has already repaid of `value_minor` is refunded.
-    fn reverse_surplus(self, driver: DriverId, energy_wh: i64, value_minor: i64, time: i64) -> Result<()> {
-        Credits::new(self.treasury).remove_credit(driver, energy_wh, REVERSAL_KIND, Account::Losses, time)?;
+    /// Removes `surplus` from the driver's lots of the same price, so that their other credit keeps its value. Only the
+    /// part that is spent comes from the oldest lots.
+    fn remove_surplus(self, driver: DriverId, surplus: &Lots, time: i64) -> Result<()> {
+        let mut missing = surplus.clone();
+        let (unspent, written_off) = Credits::new(self.treasury).change_credit(driver, time, |credit| {
+            (
+                take_matching_lots(&mut credit.lots, &mut missing),
+                take_matching_lots(&mut credit.written_off, &mut missing),
+            )
+        })?;
+        let entry = Journal::new(self.treasury).begin_entry(REVERSAL_KIND, time).with_driver(driver)?;
+        for (lots, account) in [(unspent, Account::PrepaidCredit), (written_off, Account::WrittenOffCredit)] {
+            entry.clone().with_energy(lots.sum_energy_wh()).post(account, Account::Losses, lots.sum_value_minor())?;
+        }
+        Credits::new(self.treasury).remove_credit(driver, missing.sum_energy_wh(), REVERSAL_KIND, Account::Losses, time)
+    }
+
+    /// What the member has already repaid of the value of `surplus` is refunded.
+    fn reverse_surplus(self, driver: DriverId, surplus: &Lots, time: i64) -> Result<()> {
+        self.remove_surplus(driver, surplus, time)?;
+        let value_minor = surplus.sum_value_minor();
         let owed_minor = Credits::new(self.treasury).change_credit(driver, time, |credit| {
             let owed_minor = credit.chargeback_minor.clamp(0, value_minor);
             credit.chargeback_minor -= owed_minor;
@@ -68,4 +85,22 @@ impl<'a> SurplusCredit<'a> {
         Repayment::for_surplus(Members::new(self.treasury).get_owner(driver)?.format_key())
             .add_amount(self.treasury, value_minor - owed_minor)
     }
+}
+
+/// Removes from both `lots` and `requested` the energy that they hold at the same price, and returns that of `lots`,
+/// newest first. Gifts stay.
+fn take_matching_lots(lots: &mut Lots, requested: &mut Lots) -> Lots {
+    let mut taken = Lots::default();
+    for request in &mut requested.0 {
+        for lot in lots.0.iter_mut().rev().filter(|lot| !lot.is_gift) {
+            if let energy_wh @ 1.. = lot.energy_wh.min(request.energy_wh)
+                && Lots(vec![*lot, *request]).has_one_price()
+            {
+                request.split_off(energy_wh);
+                taken.append([lot.split_off(energy_wh)]);
+            }
+        }
+    }
+    [lots, requested].into_iter().for_each(|lots| lots.0.retain(|lot| lot.energy_wh > 0));
+    taken
 }

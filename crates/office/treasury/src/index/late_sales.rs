@@ -1,7 +1,7 @@
 //! Sales that a retirement has overtaken, and the treasurer's decisions. A retired charger's key may be stolen, so none is
 //! booked by itself.
 
-use cowbridge_office::{AcceptedSale, LateSale, PendingSession};
+use cowbridge_office::{AcceptedSale, LateEntries, LateSale, PendingClose, PendingSession};
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::{Deserialize, Serialize};
 
@@ -63,8 +63,8 @@ impl<'a> LateSaleIndex<'a> {
         Self { treasury }
     }
 
-    /// Adds new sales, and the closes and authorizations of known ones.
-    pub fn store_late_sales(self, sales: Vec<LateSale>) -> Result<()> {
+    /// Adds new sales and closes, and the closes and authorizations of known ones.
+    pub fn store_late_entries(self, LateEntries { sales, closes }: LateEntries) -> Result<()> {
         for LateSale { charger, session, is_authorized } in sales {
             let PendingSession { sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, .. } = session;
             self.treasury.execute(
@@ -73,6 +73,18 @@ impl<'a> LateSaleIndex<'a> {
                      is_authorized = is_authorized OR ?8
                  WHERE (driver, start_time, paid_wh) = (?3, ?4, ?5)",
                 (charger, sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, is_authorized),
+            )?;
+        }
+        for (charger, PendingClose { sequence, payment_sequence, driver, returned_wh, duration_minutes }) in closes {
+            self.treasury.execute(
+                "INSERT OR IGNORE INTO late_closes VALUES (?, ?, ?, ?, ?, ?)",
+                (charger, payment_sequence, sequence, driver, returned_wh, duration_minutes),
+            )?;
+            // The payment of a late sale can become final before its close arrives.
+            self.treasury.execute(
+                "UPDATE late_sales SET (returned_wh, duration_minutes) = (?, ?)
+                 WHERE (charger, sequence, driver) = (?, ?, ?) AND returned_wh IS NULL",
+                (returned_wh, duration_minutes, charger, payment_sequence, driver),
             )?;
         }
         Ok(())
@@ -86,7 +98,7 @@ impl<'a> LateSaleIndex<'a> {
     }
 
     pub fn list_accepted_sales(self) -> Result<Vec<AcceptedSale>> {
-        self.treasury.query_rows("SELECT * FROM late_sales WHERE state = 'accepted'", [])
+        self.treasury.query_rows("SELECT * FROM accepted_sales", [])
     }
 
     pub fn list_late_sales(self) -> Result<Vec<LateSaleRow>> {

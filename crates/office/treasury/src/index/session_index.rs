@@ -182,13 +182,27 @@ impl<'a> SessionIndex<'a> {
         Ok(postings)
     }
 
-    /// Books the payments and closes of accepted late sales that `sessions` lacks.
+    /// Books the accepted closes of payments that are in `sessions`. Call it before the balances are refreshed: surplus
+    /// credit and write-offs depend on what the closes return.
+    pub fn book_late_closes(self, time: i64) -> Result<()> {
+        self.book_accepted_sales(
+            "sessions.charger NOT NULL AND late.returned_wh NOT NULL AND sessions.returned_wh IS NULL",
+            time,
+        )
+    }
+
+    /// Books the accepted late sales that `sessions` lacks.
     pub fn book_late_sales(self, time: i64) -> Result<()> {
-        let sql = "SELECT late.*, sessions.charger NOT NULL AS is_payment_booked
-                   FROM late_sales AS late LEFT JOIN sessions USING (charger, sequence) WHERE state = 'accepted'
-                   AND (sessions.charger IS NULL OR late.returned_wh NOT NULL AND sessions.returned_wh IS NULL)
-                   ORDER BY late.charger, late.sequence";
-        let sales = self.treasury.query_rows::<UnbookedSale>(sql, [])?;
+        self.book_accepted_sales("sessions.charger IS NULL", time)
+    }
+
+    fn book_accepted_sales(self, condition: &str, time: i64) -> Result<()> {
+        let sql = format!(
+            "SELECT late.*, sessions.charger NOT NULL AS is_payment_booked
+             FROM accepted_sales AS late LEFT JOIN sessions USING (charger, sequence) WHERE {condition}
+             ORDER BY late.charger, late.sequence"
+        );
+        let sales = self.treasury.query_rows::<UnbookedSale>(&sql, [])?;
         if sales.is_empty() {
             return Ok(());
         }

@@ -1,10 +1,12 @@
 -- Changes of version 4 to the index of the ledger: chargers, waiting times and late sales.
 
 -- `start_time` is when the grace period began. Version 3 did not store it, so the default period is assumed.
+-- A longer one began no later than the last refresh, by the office's clock or by validators' clocks that could have dated it.
 -- `cut_off_time` is the last time after the grace period at which the charger's valley was cut off.
 ALTER TABLE retirements ADD COLUMN start_time INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE retirements ADD COLUMN cut_off_time INTEGER;
-UPDATE retirements SET start_time = due_time - has_grace_period * 30 * 86400;
+UPDATE retirements SET start_time = min(due_time - has_grace_period * 30 * 86400, (
+    SELECT max(coalesce(refresh_time, 0), iif(ledger_time <= due_time, ledger_time, 0)) FROM status));
 
 -- Whether each validator's statement counter runs like a clock. The arrival times are by the office's clock.
 CREATE TABLE statement_clocks (
@@ -25,5 +27,20 @@ CREATE VIEW open_late_sales AS
 SELECT late_sales.*, name, paid_wh - coalesce(returned_wh, 0) AS energy_wh FROM late_sales CROSS JOIN chargers USING (charger)
 WHERE state = 'open' AND standing = 'retired';
 
--- Credit that a driver has got twice, and what they were charged for it.
-CREATE TABLE surplus_credit (driver INTEGER PRIMARY KEY, energy_wh INTEGER NOT NULL, value_minor INTEGER NOT NULL) STRICT;
+-- Closes of retired chargers that were not final, although their payments were. `sequence` is the close's own entry.
+CREATE TABLE late_closes (
+    charger INTEGER NOT NULL, payment_sequence INTEGER NOT NULL, sequence INTEGER NOT NULL, driver INTEGER NOT NULL,
+    returned_wh INTEGER NOT NULL, duration_minutes INTEGER NOT NULL, PRIMARY KEY (charger, payment_sequence)
+) STRICT, WITHOUT ROWID;
+
+-- The sessions whose payment or close the treasurer has accepted. A sale is accepted with the closes that precede it.
+CREATE VIEW accepted_sales AS
+SELECT charger, sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, 1 AS has_late_payment
+FROM late_sales WHERE state = 'accepted'
+UNION ALL SELECT closes.charger, payment_sequence, closes.driver, start_time, paid_wh, closes.returned_wh, closes.duration_minutes, 0
+FROM late_closes AS closes CROSS JOIN sessions ON (sessions.charger, sessions.sequence) = (closes.charger, payment_sequence)
+WHERE closes.sequence <= (SELECT max(sequence) FROM late_sales WHERE charger = closes.charger AND state = 'accepted')
+AND payment_sequence NOT IN (SELECT sequence FROM late_sales WHERE charger = closes.charger AND state = 'accepted');
+
+-- Credit that a driver has got twice, at the prices that they were charged for it. `lots` is JSON.
+CREATE TABLE surplus_credit (driver INTEGER PRIMARY KEY, lots TEXT NOT NULL) STRICT;
