@@ -8,8 +8,12 @@ use std::collections::BTreeSet;
 use cowbridge_fba::{PlanId, QuorumSet, Succession};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{ChargerId, Scope};
+use cowbridge_scenario::DAY_S;
 
 use crate::{CreditPositions, Destinations, Fleet, Office, Partitions, PendingLogs};
+
+/// A signature is overdue after four days, so a charger that is overdue for this long has been unheard for a week.
+const MAX_OVERDUE_S: i64 = 3 * DAY_S;
 
 /// Tells which chargers can vote, as far as records, evidence and reports show.
 #[derive(Clone, Copy)]
@@ -35,6 +39,28 @@ impl<'a> Voters<'a> {
             && !self.office.node.get_replica().get_directory().get_key_changes().is_excluded(charger)
             && !self.is_outdated(charger)
             && !PendingLogs::new(self.office).is_unissued(charger)
+    }
+
+    fn find_overdue_time(self, charger: ChargerId) -> Option<i64> {
+        self.office.node.get_charger_activities().get(&charger)?.overdue_time
+    }
+
+    /// Returns whether the signatures of other chargers have arrived for a week without one of `charger`.
+    fn is_unheard(self, charger: ChargerId) -> bool {
+        self.find_overdue_time(charger).is_some_and(|overdue_time| {
+            let mut activities = self.office.node.get_charger_activities().values();
+            activities.any(|activity| activity.signature_time - overdue_time >= MAX_OVERDUE_S)
+        })
+    }
+
+    /// Returns whether `charger` is unheard although its valley is heard, so that no closed road explains it.
+    fn is_unheard_in_reachable_valley(self, charger: ChargerId) -> bool {
+        let (node, directory) = (&self.office.node, self.office.node.get_replica().get_directory());
+        let is_heard = |id| node.get_charger_activities().get(&id).is_some_and(|it| it.overdue_time.is_none());
+        self.is_unheard(charger)
+            && directory.get_charger(charger).is_some_and(|own| {
+                directory.list_chargers().any(|(id, info)| info.valley == own.valley && is_heard(id))
+            })
     }
 
     /// Returns whether `charger` can vote, and is neither retired nor about to be.
@@ -129,8 +155,11 @@ impl<'a> NeededSets<'a> {
         })
     }
 
+    /// No validator lags in a valley without new entries, so a retiring or retired one is judged by its signatures too.
     fn is_silent(&self, id: ChargerId) -> bool {
         self.status.absent_validators.silent.contains(&id)
+            || !Destinations::new(self.office).can_hold_credit(id)
+                && Voters::new(self.office).is_unheard_in_reachable_valley(id)
     }
 
     /// A validator that the office cannot hear because of its own isolation is taken to vote.
@@ -144,12 +173,15 @@ impl<'a> NeededSets<'a> {
     }
 
     fn is_remaining(&self, id: ChargerId) -> bool {
-        Voters::new(self.office).is_eligible(id) && !self.is_silent(id)
+        let voters = Voters::new(self.office);
+        voters.is_eligible(id) && !self.is_silent(id) && !voters.is_unheard(id)
     }
 
     /// Only such a validator justifies the removal of another.
     fn is_confirmed(&self, id: ChargerId) -> bool {
-        self.is_remaining(id) && !self.status.absent_validators.unconfirmed.contains(&id)
+        self.is_remaining(id)
+            && !self.status.absent_validators.unconfirmed.contains(&id)
+            && Voters::new(self.office).find_overdue_time(id).is_none()
     }
 
     /// Returns whether a set cannot do without `charger` and the other retiring validators.

@@ -244,3 +244,37 @@ fn office_that_hears_only_its_own_valley_blames_and_retires_no_validator() {
     assert_eq!(get_validators(&cooperative).remaining_slack, None);
     assert!(ValidatorPlanner::new(&mut cooperative.office).must_delay_retirement(ChargerId(3)));
 }
+
+/// Charger 7 is alone in its valley, which has no new entries, so no validator lags there.
+fn create_quiet_valley() -> Cooperative {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[7, 1]));
+    let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    for valley in ["valley-0", "valley-1"] {
+        publish_plan(&mut cooperative, valley, 3, &[0, 4, 5, 6]);
+    }
+    run_days(&mut cooperative, 3, &[0, 1, 2, 3, 4, 5, 6]);
+    cooperative
+}
+
+#[test]
+fn unheard_validator_justifies_no_retirement_in_a_quiet_valley() {
+    let mut cooperative = create_quiet_valley();
+    run_days(&mut cooperative, 9, &[0, 1, 2, 4, 5, 6]);
+    assert_eq!(ValidatorSets::new(&cooperative.office).list_validators()[1].remaining_slack, Some(0));
+    set_retiring_chargers(&mut cooperative, 2..3);
+    assert!(ValidatorPlanner::new(&mut cooperative.office).must_delay_retirement(ChargerId(2)));
+    run_days(&mut cooperative, 2, &[0, 1, 2, 3, 4, 5, 6]);
+    assert!(!is_needed(&mut cooperative, 2));
+}
+
+#[test]
+fn quiet_valley_delays_the_retirement_of_an_unheard_validator_for_a_week_only() {
+    let mut cooperative = create_quiet_valley();
+    set_retiring_chargers(&mut cooperative, 2..4);
+    for is_delayed in [true, false] {
+        run_days(&mut cooperative, 5, &[0, 1, 2, 4, 5, 6]);
+        let planner = ValidatorPlanner::new(&mut cooperative.office);
+        assert_eq!([2, 3].map(|charger| planner.must_delay_retirement(ChargerId(charger))), [true, is_delayed]);
+    }
+}
