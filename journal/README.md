@@ -146,8 +146,10 @@ One file each: who found it, its cause, the fix and its cost.
 - [A returned transfer went to another host](bank-wrapped-transfer-ids.md)
 - [Existing tests that the fixes have changed](changed-tests.md)
 - [A charger without a position blocked `export-cdrs` for good](charger-without-position.md)
+- [A member who left was refunded their own repaid advances](closure-refunds-repaid-advances.md)
 - [Credit in doubt was given back and refunded again](compensation-refunded-again.md)
 - [Compensated credit in doubt was replaced, or offered again](compensation-replaced-again.md)
+- [`confirm-move` accepted a RAM disk](confirm-move-ram-disk.md)
 - [Held connections ended the office, and locked stations out](connection-floods.md)
 - [An allowance plan was invisible](console-allowance-plan.md)
 - [A charger that "cannot retire" was retired](console-cannot-retire.md)
@@ -155,6 +157,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Transactions were missing on a member's page, and not filtered](console-transactions.md)
 - [A cut-off office reported all other validators as silent](cut-off-office-blames-validators.md)
 - [A damaged `stations` register stopped a charger](damaged-stations-register.md)
+- [A stopped mirror with a flipped bit was restored](damaged-stopped-mirror.md)
 - [A delayed payment was taken after the wallet had checked it](delayed-payment-followed-its-check.md)
 - [A disabled account's sessions came back](disabled-account-sessions.md)
 - [A dispute at a convicted charger was credited twice](dispute-close-after-conviction.md)
@@ -166,6 +169,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A failed command took effect without saying so](failed-commands.md)
 - [A restart trusted the page cache after a failed fsync](failed-fsync.md)
 - [A carried release could leave a secure store that the package cannot open](fallback-to-the-package.md)
+- [A falling surplus revalued the member's own credit](falling-surplus.md)
 - [The daily fitting raised a cap far above the signed total](fitting-restores-old-allowance-cap.md)
 - [A forgiven advance kept the member from its charger for good](forgiven-debt-locks-member-out.md)
 - [A forgiven advance was collected later](forgiven-debt-returns.md)
@@ -190,11 +194,14 @@ One file each: who found it, its cause, the fix and its cost.
 - [A key change silenced a retired validator that a log needed](key-change-silences-needed-validator.md)
 - [A lagging charger made the wallet count a transfer twice](lagging-report-counted-transfer-twice.md)
 - [An orderly retirement billed the last session in full](last-session-before-retirement.md)
+- [A late sale was booked without the close before it](late-sale-after-close.md)
+- [A late sale was paid from credit that a make-good had returned](late-sale-of-compensated-credit.md)
 - [A retirement lost the sales that arrived after it](late-sales.md)
 - [Credit that an abandoned request moved left the balance](late-transfer-left-the-balance.md)
 - [A restore from the mirror forgot convictions, keys and issued identities](ledger-facts-in-the-mirror.md)
 - [Waiting times that never ended](ledger-time.md)
 - [A session just after midnight had the old rates](ledger-whole-minutes.md)
+- [One linked credit explained a whole lost payment file](linked-collective-debit.md)
 - [A member erased their own debts with "Lock out other phones"](lock-out-erases-own-debts.md)
 - [A lost refund was paid twice](lost-refund.md)
 - [A lost relay cache showed good credit as stranded](lost-relay-cache-stranded-credit.md)
@@ -221,10 +228,12 @@ One file each: who found it, its cause, the fix and its cost.
 - [The profile cut the power early if the transaction began at plug-in](profile-origin.md)
 - [A charger held entries that it never finalized](public-records.md)
 - [Queued OCPP 2.0.1 events ended their own session](queued-events.md)
+- [A valley without new entries hid dead validators](quiet-valley-hides-dead-validators.md)
 - [A phone had the receipt, but could not deliver its entry](receipted-entries.md)
 - [A refund went to a third party's account](refund-payer-of-spent-credit.md)
 - [A refund ignored a pending session](refund-pending-session.md)
 - [A refusal advised a top-up for credit that the phone was delivering](refusal-advised-needless-top-up.md)
+- [A reinstalled charger could not open its data](reinstallation-owner.md)
 - [A recall for a repaid debt took later credit](repaid-debt-is-recalled-again.md)
 - [A repair deleted intact sales](repairs-keep-own-entries.md)
 - [A repeated desk top-up was credited twice, or at another price](repeated-desk-top-ups.md)
@@ -244,6 +253,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
 - [A stale mirror paid a host twice](stale-mirror.md)
 - [An old payment started another driver's car](stale-remote-start.md)
+- [The write-off for an undelivered session made the member's own advance free](stale-write-off-covers-own-advance.md)
 - [`finality_stalled` named healthy validators under a closed plan](stall-alarm-names-wrong-plan.md)
 - [A start on a full disk deadlocked](start-on-full-disk.md)
 - [Statements listed a session's energy twice](statement-energy-across-close.md)
@@ -251,6 +261,8 @@ One file each: who found it, its cause, the fix and its cost.
 - [A top-up repaid all of a thief's advances](top-up-repays-thiefs-advances.md)
 - [A torn pointer ended a charger](torn-pointer.md)
 - [Commits behind a hole in the treasury's log](treasury-log-after-failed-fsync.md)
+- [A trial lengthened the watchdog's timeout to 15 minutes](trial-watchdog-timeout.md)
 - [A recall at a retired charger inflated the wallet's reserve](unfinal-recall-inflated-the-reserve.md)
 - [A sample without a transaction billed the previous driver](unnamed-samples.md)
 - [Files that a command reported and did not sync](unsynced-output-files.md)
+- [An upgrade cut a long grace period to 30 days](upgraded-grace-period.md)

@@ -142,8 +142,11 @@ impl Cooperative {
 
     /// Starts a command that listens for phones.
     pub fn start_process(&mut self, name: &str, arguments: &str) {
+        self.start_command(name, self.build_command(arguments));
+    }
+
+    pub fn start_command(&mut self, name: &str, mut command: Command) {
         let log = File::create(self.get_path(&format!("{name}.log"))).unwrap();
-        let mut command = self.build_command(arguments);
         let mut process = ChargerProcess { child: command.stderr(log).spawn().unwrap(), address: String::new() };
         let event = wait_until("the charger listens", || {
             assert!(process.child.try_wait().unwrap().is_none(), "{}", self.read_log(name));

@@ -140,6 +140,18 @@ fn charger_that_has_moved_to_another_disk_keeps_its_identity() {
 }
 
 #[test]
+fn move_to_a_ram_disk_cannot_be_confirmed() {
+    let mut cooperative = Cooperative::create();
+    cooperative.start_charger("a");
+    cooperative.kill_charger("a");
+    let ram_disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = ram_disk.path().to_str().unwrap();
+    cooperative.copy_files("a/secure", path);
+    cooperative.edit_config("a", r#"secure_directory = "secure""#, &format!("secure_directory = {path:?}"));
+    cooperative.assert_failure("charger confirm-move -c a/charger.toml", "tmpfs cannot keep");
+}
+
+#[test]
 fn leftover_or_outdated_copy_cannot_be_confirmed() {
     let mut cooperative = Cooperative::create();
     cooperative.copy_files("a", "leftover");
@@ -441,4 +453,10 @@ fn packaged_installation_sets_owners_and_enables_the_services() {
         |file| cooperative.get_path("machine").join(file).metadata().map(|it| (it.uid(), it.gid())).unwrap();
     let files = ["etc/cowbridge/genesis", "var/lib/cowbridge", "var/lib/cowbridge-secure/binding"];
     assert_eq!(files.map(get_owner), [(0, 902), (901, 902), (901, 902)]);
+
+    // A new system gives the user another ID, and the data directory has survived.
+    cooperative.write_file("machine/var/lib/cowbridge/builds/a", "");
+    cooperative.write_file("machine/etc/passwd", "cowbridge:x:903:904:::\n");
+    cooperative.run_command(command);
+    assert_eq!(["var/lib/cowbridge/builds", "var/lib/cowbridge/builds/a"].map(get_owner), [(903, 904); 2]);
 }

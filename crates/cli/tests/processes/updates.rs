@@ -2,6 +2,7 @@
 //! version and sometimes a fault.
 
 use std::net::TcpStream;
+use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
@@ -367,6 +368,39 @@ fn crash_in_the_session_that_passed_the_trial_is_a_failure() {
     fleet.wait_for_version(FOLLOWER, OLD_VERSION);
     fleet.stop_session(FOLLOWER);
     fleet.assert_receipts_become_final();
+}
+
+#[test]
+fn trial_keeps_a_short_watchdog_timeout_and_its_failure_allows_for_a_start() {
+    let mut fleet = Fleet::start();
+    let socket_path = fleet.cooperative.get_path("notify");
+    let (socket, (sender, timeouts_s)) = (UnixDatagram::bind(&socket_path).unwrap(), std::sync::mpsc::channel());
+    thread::spawn(move || {
+        let mut buffer = [0; 64];
+        while let Ok(length) = socket.recv(&mut buffer) {
+            if let Some(value) = str::from_utf8(&buffer[..length]).unwrap().trim().strip_prefix("WATCHDOG_USEC=") {
+                _ = sender.send(value.parse::<u64>().unwrap() / 1_000_000);
+            }
+        }
+    });
+    fleet.kill_charger(FOLLOWER);
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("WATCHDOG_PID=$$ exec '{BINARY}' charger run --json -c {FOLLOWER}/charger.toml")]);
+    command
+        .current_dir(fleet.cooperative.get_path(""))
+        .env("NOTIFY_SOCKET", socket_path)
+        .env("WATCHDOG_USEC", "120000000");
+    fleet.cooperative.start_command(FOLLOWER, command);
+    fleet.publish_release(NEW_VERSION, NO_FAULT);
+    fleet.visit_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "on trial");
+    wait_until("a heartbeat shortens the timeout", || timeouts_s.try_iter().find(|&timeout_s| timeout_s == 180));
+
+    fleet.cooperative.run_command("office withdraw-release");
+    fleet.cooperative.run_command(&format!("phone plug-in {}", fleet.office.address));
+    fleet.visit_charger(FOLLOWER);
+    let receive_change = || wait_until("the timeout changes", || timeouts_s.try_iter().find(|&it| it != 180));
+    assert_eq!([receive_change(), receive_change()], [900, 120]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub use quorum_config::QuorumConfig;
 pub use transport::{
     CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, Responder, TransportError, run_contact, serve_contact,
 };
-pub use watchdog::{extend_watchdog_for_start, start_watchdog};
+pub use watchdog::{extend_watchdog_for_start, restart_watchdog_timer, start_watchdog};
 
 /// Returns the system clock in Unix seconds. No safety rule depends on it.
 pub fn get_unix_time() -> i64 {

@@ -8,7 +8,7 @@ use sd_notify::NotifyState;
 /// The checks within one `WatchdogSec`.
 const CHECK_COUNT: u32 = 4;
 /// The `TimeoutStartSec` of the charger's unit.
-const START_TIMEOUT_US: u32 = 15 * 60 * 1_000_000;
+const START_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 fn notify_systemd(state: NotifyState) {
     if let Err(error) = sd_notify::notify(false, &[state]) {
@@ -19,8 +19,13 @@ fn notify_systemd(state: NotifyState) {
 /// Restarts the watchdog's timer with the timeout of a start, for a process that is about to open its stores again. The
 /// next [`start_watchdog`] restores the unit's timeout.
 pub fn extend_watchdog_for_start() {
+    restart_watchdog_timer(START_TIMEOUT);
+}
+
+/// Restarts the watchdog's timer with `timeout`, until the next call or [`start_watchdog`].
+pub fn restart_watchdog_timer(timeout: Duration) {
     if sd_notify::watchdog_enabled(false, &mut 0) {
-        notify_systemd(NotifyState::WatchdogUsec(START_TIMEOUT_US));
+        notify_systemd(NotifyState::Custom(&format!("WATCHDOG_USEC={}", timeout.as_micros())));
     }
 }
 
@@ -29,7 +34,7 @@ pub fn start_watchdog(mut wait_until_responsive: impl FnMut() + Send + 'static) 
     notify_systemd(NotifyState::Ready);
     let mut timeout_us = 0;
     if sd_notify::watchdog_enabled(false, &mut timeout_us) {
-        notify_systemd(NotifyState::Custom(&format!("WATCHDOG_USEC={timeout_us}")));
+        restart_watchdog_timer(Duration::from_micros(timeout_us));
         thread::spawn(move || {
             loop {
                 wait_until_responsive();

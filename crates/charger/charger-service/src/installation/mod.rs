@@ -6,6 +6,7 @@ mod system;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use cowbridge_node::{NodeError, load_identity, provision_identity};
@@ -16,7 +17,7 @@ use cowbridge_runtime::{
 use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
-use self::file_system::{FileSystems, UNFIT_FOR_TRIALS, check_file_system};
+use self::file_system::{FileSystems, UNFIT_FOR_SERVICE, UNFIT_FOR_TRIALS, check_file_system};
 pub use self::site::{Site, Station, StationNetwork};
 pub use self::system::{ACCESS_POINT_ADDRESS, AccessPoint, System};
 use crate::ChargerConfig;
@@ -237,7 +238,10 @@ pub fn confirm_move(config: &ChargerConfig) -> Result<bool, RuntimeError> {
         let reason = "it is older than the data directory; empty it and use `office replace-charger`";
         return Err(RuntimeError::reject_file(directory, reason));
     }
-    check_file_system(directory, UNFIT_FOR_TRIALS)?;
+    // A trial may keep both directories on one volatile file system.
+    let read_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+    let is_beside_data = read_device(directory) == read_device(&config.data_directory);
+    check_file_system(directory, if is_beside_data { UNFIT_FOR_TRIALS } else { UNFIT_FOR_SERVICE })?;
     write_binding(directory, Stage::Service).map(|()| true)
 }
 

@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
-use std::os::unix::fs::{PermissionsExt, lchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -121,6 +121,7 @@ impl System {
                 .read_dir()
                 .and_then(|mut entries| entries.try_for_each(|entry| change_owner(&entry?.path())))
                 .map_err(RuntimeError::from_io(&secure_directory))?;
+            change_tree_owner(&self.root.join(DATA_DIRECTORY), user, group)?;
         }
         set_access(&secure_directory, owner, 0o700)?;
         set_access(&self.root.join(DATA_DIRECTORY), owner, 0o700)
@@ -162,13 +163,28 @@ impl System {
         if !self.is_running() {
             command.arg("--root").arg(&self.root);
         }
-        let output = command.args([verb, unit]).output().map_err(RuntimeError::from_io(Path::new("systemctl")))?;
-        if output.status.success() {
-            return Ok(());
-        }
-        let message = String::from_utf8_lossy(&output.stderr);
-        Err(io::Error::other(format!("`systemctl {verb} {unit}` failed: {}", message.trim())).into())
+        run_program(command.args([verb, unit]), &format!("systemctl {verb} {unit}"))
     }
+}
+
+fn run_program(command: &mut Command, description: &str) -> Result<(), RuntimeError> {
+    let output = command.output().map_err(RuntimeError::from_io(Path::new(command.get_program())))?;
+    if output.status.success() {
+        return Ok(());
+    }
+    let message = String::from_utf8_lossy(&output.stderr);
+    Err(io::Error::other(format!("`{description}` failed: {}", message.trim())).into())
+}
+
+/// A new system may have given the service's user another ID. The files of a running service are left alone.
+fn change_tree_owner(directory: &Path, user: u32, group: u32) -> Result<(), RuntimeError> {
+    let entries = directory.read_dir().map_err(RuntimeError::from_io(directory))?;
+    if entries.filter_map(|entry| entry.ok()?.metadata().ok()).all(|metadata| metadata.uid() == user) {
+        return Ok(());
+    }
+    // It follows no symbolic link, even one that replaces a directory meanwhile.
+    let mut command = Command::new("chown");
+    run_program(command.args(["-R", "-h", &format!("{user}:{group}")]).arg(directory), "chown -R")
 }
 
 fn set_access(path: &Path, owner: Option<(u32, u32)>, mode: u32) -> Result<(), RuntimeError> {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use cowbridge_protocol::SoftwareVersion;
-use cowbridge_runtime::{ChildProcess, extend_watchdog_for_start};
+use cowbridge_runtime::{ChildProcess, extend_watchdog_for_start, restart_watchdog_timer};
 use cowbridge_storage::FileDisk;
 
 use super::launcher::Role;
@@ -19,9 +19,10 @@ use super::verdict::{ServiceCounts, TrialRules};
 use super::write_check::WriteCheck;
 use crate::ChargerConfig;
 
-/// Below the timeout that [`extend_watchdog_for_start`] sets.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Lets the supervisor end an unresponsive candidate before systemd ends both.
+const WATCHDOG_MARGIN: Duration = Duration::from_secs(60);
 
 /// Runs the candidate until it passes, and then becomes it. After an error the candidate has ended.
 pub(super) fn supervise_trial(
@@ -45,6 +46,8 @@ pub(super) fn supervise_trial(
             supervisor.serve_until_exit()
         });
     if let Err(error) = result {
+        // This build opens the stores next.
+        extend_watchdog_for_start();
         build.record_failure(&mut slots, &error)?;
         return Err(error);
     }
@@ -86,7 +89,7 @@ impl Supervisor {
     }
 
     fn serve_until_heartbeat(&mut self, timeout: Duration) -> anyhow::Result<ServiceCounts> {
-        extend_watchdog_for_start();
+        restart_watchdog_timer(timeout + WATCHDOG_MARGIN);
         let deadline = Instant::now() + timeout;
         while let Some(remaining) = deadline.checked_duration_since(Instant::now()).filter(|time| !time.is_zero()) {
             self.stream.get_ref().set_read_timeout(Some(remaining))?;
