@@ -59,7 +59,7 @@ Apart from the agreed confirmation of a theft by a clerk:
 | Promise | Change |
 | --- | --- |
 | The loss is at most the sum of the exposures | Plus the grants for forgiven advances |
-| A former host keeps its earnings | Except around the minute of the change, which is an open bug |
+| A former host keeps its earnings | Except around the minute of the change, or at a charger with a wrong clock. Both are open bugs |
 | With the mirror nothing is lost | A mirror that was stopped while unreachable looks current; only payment files wait |
 | The ledger key changes after a retirement or conviction, once the last change is 7 days old | It waits without a limit while a log needs a retired validator. Under format 3 that also delays the exclusion of a convicted charger |
 | A replacement charger gets its host, top-ups and stops at once | After a restore, or a reboot without a mirror, its enrolment takes days |
