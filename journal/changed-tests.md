@@ -23,6 +23,7 @@ Every test and check with a removed or changed line since 0.3.0 was checked by a
 
 | Test | Verdict |
 | --- | --- |
+| The lifecycle swarm | Stricter: every script changes keys. Five of 3,000 new runs then stalled. Two had published a plan that `validators publish` refuses; such a plan is skipped (4 in those runs). In three, a log waited for its first plan, which is new; the drain now publishes one. The swarm does not show that the planner does: `new_log_does_not_start_under_destroyed_validators` does |
 | `validator_whose_clock_was_years_ahead_*`, `silent_validators_are_replaced_beyond_*`, `test_stall_is_shown_*` | As strict: the same eight days, with traffic in the middle |
 | `office_warns_of_a_silent_validator_*` | Stricter: the same nine days, and no warning after five |
 | `charger_that_claims_to_hold_nothing_*` | As strict: the peer offers only the log under test |

@@ -26,6 +26,7 @@ const IDLE_CHARGER_COUNT: usize = 22;
 /// Longer than every timeout in the node.
 const MAX_DRAIN_DAYS: usize = 14;
 const FORCED_START_DAY: usize = 3;
+const FIRST_PLAN_DAY: usize = 8;
 const DRAIN_TOURS_PER_DAY: usize = 2;
 const TRANSFER_WH: u32 = 1_000;
 
@@ -312,7 +313,32 @@ impl Execution {
         Ok(())
     }
 
+    /// Stands for the planner, which does not run here. In a rollout, a log waits to start while its valley's published
+    /// plan has no quorum in good standing.
+    fn publish_awaited_first_plan(&mut self, valley: usize) -> anyhow::Result<()> {
+        let node = self.cooperative.office.get_node();
+        let is_pending = |&log| node.get_replica().get_directory().get_first_plan(log) == PlanId::PENDING;
+        let is_blocked = node.list_plan_statuses().any(|status| {
+            status.valley == format_valley(valley)
+                && !status.quorum_set.is_satisfied_by(&|id| node.is_in_good_standing(id))
+        });
+        if !is_blocked || !VALLEYS[valley].iter().any(is_pending) {
+            return Ok(());
+        }
+        self.metrics.add("awaited_first_plans", 1);
+        let validators =
+            ChargerId::range(0..CHARGER_COUNT).filter(|&id| id != TAMPERED && node.is_in_good_standing(id));
+        self.publish_plan(valley, &Vec::from_iter(validators.take(4)))
+    }
+
+    /// `validators publish` refuses every retired validator. This skips only a plan whose honest validators are no quorum
+    /// because a key change has excluded one.
     fn publish_plan(&mut self, valley: usize, validators: &[ChargerId]) -> anyhow::Result<()> {
+        let key_changes = self.cooperative.office.get_node().get_replica().get_directory().get_key_changes();
+        if validators.iter().filter(|&&id| id != TAMPERED && !key_changes.is_excluded(id)).count() < 3 {
+            self.metrics.add("skipped_plans", 1);
+            return Ok(());
+        }
         let (office, set) = (&mut self.cooperative.office, QuorumSet::new_flat(3, validators.iter().copied()));
         let plans = ValidatorSets::new(office).draft_plans(&[(&*format_valley(valley), &set)].into(), true)?;
         PlanPublisher::new(office).publish_plans(plans, self.cooperative.time)?;
@@ -357,6 +383,9 @@ impl Execution {
             RecordRecovery::new(&mut self.cooperative.office).accept_records(self.cooperative.time)?;
             if self.is_rollout && day == FORCED_START_DAY {
                 self.force_start()?;
+            }
+            if day == FIRST_PLAN_DAY {
+                (0..VALLEYS.len()).try_for_each(|valley| self.publish_awaited_first_plan(valley))?;
             }
             self.run_tours(&route, DRAIN_TOURS_PER_DAY).context("in the drain")?;
             self.cooperative.time += DAY_S;
