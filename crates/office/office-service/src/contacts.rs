@@ -198,7 +198,8 @@ mod tests {
             anyhow::Ok(later)
         });
         drop(books);
-        assert_eq!(transaction.unwrap().try_recv(), Ok(None));
+        // The worker thread answers it.
+        assert_eq!(transaction.unwrap().recv(), Ok(None));
     }
 
     #[test]
