@@ -101,10 +101,12 @@ impl Command for TopUp {
             f64::from(amount_wh) / 1e3
         );
         let summary = TopUps::new(context.books, context.time).top_up_at_desk(&request, amount_wh, reference)?;
-        Ok(Answer {
-            summary,
-            update: AccountReader::new(&context.books.office).build_update(request.key, request.last_record)?,
-        })
+        let reader = AccountReader::new(&context.books.office);
+        let update = match context.books.office.get_registry()?.find_driver(&request.key) {
+            Some(_) => reader.build_update(request.key, request.last_record)?,
+            None => reader.build_empty_update(request.key)?,
+        };
+        Ok(Answer { summary, update })
     }
 }
 

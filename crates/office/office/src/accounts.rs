@@ -121,6 +121,15 @@ impl<'a> AccountReader<'a> {
         let key_record = key_record.and_then(|record| self.office.read_signed_record(record));
         Ok(WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary })
     }
+
+    /// Returns an answer for a revoked `key`, which repeats its enrolment and tells nothing about the account.
+    pub fn build_empty_update(self, key: PublicKey) -> Result<WalletUpdate, OfficeError> {
+        let driver = self.office.get_registry()?.find_key_owner(&key).ok_or(OfficeError::UnknownKey)?;
+        let enrolment = self.office.registry.members[&driver].key_records.iter().rfind(|(_, held)| **held == Some(key));
+        let key_record = enrolment.and_then(|(&record, _)| self.office.read_signed_record(record));
+        let (is_replacement, grants, rows, summary) = Default::default();
+        Ok(WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary })
+    }
 }
 
 /// Signs the records that enrol, move, block and close an account.

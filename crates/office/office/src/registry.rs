@@ -164,6 +164,11 @@ impl Registry {
         self.keys.get(key).copied().filter(|&driver| self.members[&driver].key == Some(*key))
     }
 
+    /// Returns the driver who has or has had `key`.
+    pub fn find_key_owner(&self, key: &PublicKey) -> Option<DriverId> {
+        self.keys.get(key).copied()
+    }
+
     /// Returns the records in the order in which this process has applied them. The list only grows.
     pub fn list_applied_records(&self) -> &[RecordNumber] {
         &self.applied

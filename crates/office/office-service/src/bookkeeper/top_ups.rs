@@ -95,14 +95,17 @@ impl<'a> TopUps<'a> {
     }
 
     /// Records a payment at the desk for `amount_wh` at the current price, and credits it. If `reference` is already
-    /// recorded, it must be this driver's and for this energy.
+    /// recorded, it must be this driver's and for this energy. A revoked key can only repeat a credited top-up.
     pub fn top_up_at_desk(&mut self, request: &TopUpRequest, amount_wh: u32, reference: &str) -> Result<DeskTopUp> {
-        let driver = self.books.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownWallet)?;
+        let registry = self.books.office.get_registry()?;
         let credited = self
             .books
             .office
             .find_top_up(&compute_match_key(reference))?
             .or(self.books.office.find_top_up(reference)?);
+        let is_credited = |&driver: &DriverId| credited.is_some_and(|(credited_driver, _)| credited_driver == driver);
+        let driver = registry.find_driver(&request.key).or(registry.find_key_owner(&request.key).filter(is_credited));
+        let driver = driver.ok_or(TreasuryError::UnknownWallet)?;
         let (treasury, owner) = (&self.books.treasury, Members::new(&self.books.treasury).get_owner(driver)?);
         let stored = Payments::new(treasury).list_payments(reference)?.pop();
         let record_payment = |time| Payments::new(treasury).insert_desk_payment(reference, &owner, amount_wh, time);

@@ -586,7 +586,6 @@ fn automatic_plans_that_are_turned_off_during_the_hold_stay_off() {
 }
 
 #[test]
-#[should_panic(expected = "the cash of the blocked member is not booked")]
 fn lost_desk_top_up_of_a_blocked_member_can_be_entered_again() {
     let mut cooperative = create_cooperative();
     cooperative.try_collect(0, ChargerId(0)).unwrap();
@@ -602,7 +601,6 @@ fn lost_desk_top_up_of_a_blocked_member_can_be_entered_again() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier charger has no host")]
 fn charger_whose_lost_enrolment_is_repeated_keeps_its_host() {
     let mut cooperative = create_cooperative();
     cooperative.back_up_office();

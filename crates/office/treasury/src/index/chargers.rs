@@ -68,6 +68,18 @@ impl<'a> ChargerIndex<'a> {
                 ],
             )?;
         }
+        self.copy_sites()?;
         LedgerFacts::new(self.treasury).store_facts(node)
+    }
+
+    /// Gives each charger `NAME#INDEX` without a site that of `NAME`, whose enrolment has repeated its own.
+    pub(crate) fn copy_sites(self) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO sites
+                   SELECT chargers.name, payee, address, city, postal_code, evse_id, connector_standard, connector_format,
+                          connector_power_type
+                   FROM chargers CROSS JOIN sites
+                   ON sites.name = substr(chargers.name, 1, length(chargers.name) - length('#' || charger))
+                   WHERE chargers.name LIKE '%#' || charger";
+        self.treasury.execute(sql, []).map(drop)
     }
 }

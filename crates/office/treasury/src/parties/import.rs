@@ -10,7 +10,7 @@ use rusqlite::params_from_iter;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::hosts::{HostChange, Hosts};
-use crate::{HostStatements, Periods, Result, Treasury};
+use crate::{ChargerIndex, HostStatements, Periods, Result, Treasury};
 
 const MAX_IDENTIFIER_LENGTH: usize = 140;
 const MAX_NAME_LENGTH: usize = 255;
@@ -152,6 +152,7 @@ impl<'a> CsvImporter<'a> {
             let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
             summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
         }
+        ChargerIndex::new(self.treasury).copy_sites()?;
         Periods::new(self.treasury).freeze_locations()?;
         HostStatements::new(self.treasury).issue_late_host_statements(time)?;
         Ok(ImportSummary { host_changes, ..summary })
