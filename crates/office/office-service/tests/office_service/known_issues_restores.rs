@@ -3,17 +3,16 @@
 
 use std::fs;
 
-use cowbridge_bank::{CsvMapping, format_creditor_reference};
 use cowbridge_office_service::accounts::Block;
 use cowbridge_office_service::backup::SetMirror;
-use cowbridge_office_service::bank::{ImportBankFile, SaveBankMapping};
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::restore::Resume;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::DAY_S;
 
-use crate::cooperative::{Cooperative, build_file};
+use crate::cooperative::Cooperative;
 use crate::lost_decisions::collect_by_phone;
+use crate::lost_grants::deliver_recent_payment_of_backup;
 
 /// Backs up, and delivers M0's payment A of 4.00. Its grant reaches the chargers, and not M0's phone.
 fn deliver_after_backup() -> Cooperative {
@@ -28,11 +27,10 @@ fn deliver_after_backup() -> Cooperative {
 
 #[test]
 #[should_panic(expected = "the payment is not credited again")]
-fn early_resume_on_a_new_machine_credits_no_payment_twice() {
+fn early_resume_credits_no_undated_payment_of_the_last_day_twice() {
     let [control, collected_wh] = [false, true].map(|is_resume_early| {
-        let mut cooperative = deliver_after_backup();
+        let mut cooperative = deliver_recent_payment_of_backup();
         cooperative.restore_on_new_machine();
-        cooperative.import_dated_payment("A,M0,4.00");
         if !is_resume_early {
             cooperative.spread_updates();
         }
@@ -80,47 +78,6 @@ fn block_that_no_phone_has_carried_survives_a_restore() {
     });
     assert!(!control, "control");
     assert!(!is_sold, "the blocked phone cannot pay");
-}
-
-/// Imports a bank file with one payment. All such payments have the same date and ID.
-fn import_bank_payment(cooperative: &Cooperative, member: usize, amount: u32) {
-    let reference = format_creditor_reference(&format!("M{member}"));
-    let text = format!("date;id;amount;text\n2026-12-01;1;{amount};{reference} for {amount}\n");
-    cooperative.call(ImportBankFile { file: build_file(&text), mapping: None });
-}
-
-#[test]
-#[should_panic(expected = "each member has the credit of their own payment")]
-fn returned_grant_is_matched_to_its_own_payment_after_an_early_resume() {
-    let [control, granted_wh] = [[(0, 8), (1, 4)], [(1, 4), (0, 8)]].map(|payments| {
-        let mut cooperative = Cooperative::new(2);
-        let mapping = CsvMapping {
-            date_column: "date".into(),
-            amount_column: "amount".into(),
-            id_column: Some("id".into()),
-            text_column: Some("text".into()),
-            ..CsvMapping::default()
-        };
-        cooperative.call(SaveBankMapping { name: "local".into(), mapping });
-        (0..2).for_each(|member| _ = cooperative.try_collect(member, ChargerId(0)).unwrap());
-        cooperative.back_up_office();
-        import_bank_payment(&cooperative, 0, 8);
-        assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 20_000);
-        cooperative.spread_updates();
-        cooperative.restore_office("office", &["backup"]);
-        cooperative.call(Resume::default());
-        for (member, amount) in payments {
-            import_bank_payment(&cooperative, member, amount);
-            cooperative.spread_updates();
-        }
-        cooperative.advance_time(8 * DAY_S);
-        [0, 1].map(|member| {
-            collect_by_phone(&mut cooperative, member);
-            cooperative.get_statement(member, None).balance.granted_wh
-        })
-    });
-    assert_eq!(control, [20_000, 10_000], "control");
-    assert_eq!(granted_wh, [20_000, 10_000], "each member has the credit of their own payment");
 }
 
 #[test]

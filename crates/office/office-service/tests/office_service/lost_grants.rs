@@ -1,5 +1,7 @@
 //! Payments that the lost office may have credited, and grants that come back late.
 
+use cowbridge_bank::{CsvMapping, format_creditor_reference};
+use cowbridge_office_service::bank::{ImportBankFile, SaveBankMapping};
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::money::{ChargeBack, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::{ListMakeGoods, ListUnmatchedGrants};
@@ -8,7 +10,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::DAY_S;
 
-use crate::cooperative::Cooperative;
+use crate::cooperative::{Cooperative, build_file};
 use crate::lost_decisions::collect_by_phone;
 use crate::recovery::lose_first_of_two_grants;
 
@@ -18,6 +20,17 @@ fn deliver_after_backup() -> Cooperative {
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     cooperative.back_up_office();
     cooperative.import_payments("A,M0,4.00");
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
+    cooperative.spread_updates();
+    cooperative
+}
+
+/// Like [`deliver_after_backup`], for an undated payment that is recorded just before the backup.
+pub fn deliver_recent_payment_of_backup() -> Cooperative {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.import_payments("A,M0,4.00");
+    cooperative.back_up_office();
     assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
     cooperative.spread_updates();
     cooperative
@@ -85,9 +98,8 @@ fn record_that_never_left_the_office_holds_payments_for_seven_days() {
 
 #[test]
 fn manual_delivery_after_an_early_resume_skips_the_released_payments() {
-    let mut cooperative = deliver_after_backup();
+    let mut cooperative = deliver_recent_payment_of_backup();
     cooperative.restore_on_new_machine();
-    cooperative.import_dated_payment("A,M0,4.00");
     cooperative.call(Resume::default());
     let delivery = cooperative.call(DeliverPayments);
     assert_eq!((delivery.payment_count, delivery.deferred_driver_count), (0, 1));
@@ -293,5 +305,60 @@ fn payment_of_written_off_credit_without_a_record_is_not_credited_again() {
         return_grants(&mut cooperative);
         cooperative.call(Resume::default());
         assert_eq!(cooperative.get_balances_minor([MakeGoods, UncollectedCredit, PrepaidCredit]), [0, 0, -100]);
+    }
+}
+
+#[test]
+fn early_resume_on_a_new_machine_credits_no_payment_of_that_day_twice() {
+    let mut cooperative = deliver_after_backup();
+    cooperative.restore_on_new_machine();
+    cooperative.import_dated_payment("A,M0,4.00");
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1);
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 0);
+    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
+    return_grants(&mut cooperative);
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_balances_minor([Bank, PrepaidCredit, UncollectedCredit]), [400, -400, 0]);
+}
+
+/// Imports a bank file with one payment. All such payments have the same date and ID.
+fn import_bank_payment(cooperative: &Cooperative, member: usize, amount: u32) {
+    let reference = format_creditor_reference(&format!("M{member}"));
+    let text = format!("date;id;amount;text\n2026-12-01;1;{amount};{reference} for {amount}\n");
+    cooperative.call(ImportBankFile { file: build_file(&text), mapping: None });
+}
+
+#[test]
+fn returned_grant_takes_no_other_members_payment_after_an_early_resume() {
+    for other_amount in [4, 8] {
+        let mut cooperative = Cooperative::new(2);
+        let mapping = CsvMapping {
+            date_column: "date".into(),
+            amount_column: "amount".into(),
+            id_column: Some("id".into()),
+            text_column: Some("text".into()),
+            ..CsvMapping::default()
+        };
+        cooperative.call(SaveBankMapping { name: "local".into(), mapping });
+        (0..2).for_each(|member| _ = cooperative.try_collect(member, ChargerId(0)).unwrap());
+        cooperative.back_up_office();
+        import_bank_payment(&cooperative, 0, 8);
+        assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 20_000);
+        cooperative.spread_updates();
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.call(Resume::default());
+        for (member, amount) in [(1, other_amount), (0, 8)] {
+            import_bank_payment(&cooperative, member, amount);
+            cooperative.spread_updates();
+        }
+        cooperative.advance_time(8 * DAY_S);
+        assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0, "other_amount={other_amount}");
+        let payment = cooperative.call(ListHeldPayments).pop().unwrap();
+        cooperative.call(MatchGrant { record: payment.record.unwrap(), reference: payment.reference });
+        let granted_wh = [0, 1].map(|member| {
+            collect_by_phone(&mut cooperative, member);
+            cooperative.get_statement(member, None).balance.granted_wh
+        });
+        assert_eq!(granted_wh, [20_000, i64::from(other_amount) * 2_500]);
     }
 }

@@ -103,7 +103,9 @@ impl<'a> Grants<'a> {
             .iter()
             .find(|payment| hash_references(office, payment).contains(&hash))
         {
-            Some(payment) if !ReturnedGrants::new(self.treasury).may_be_other_payment(&grant, payment, false)? => {
+            Some(payment)
+                if !ReturnedGrants::new(self.treasury).may_be_other_payment(&grant, payment, false, time)? =>
+            {
                 self.match_grant(&grant, payment, time)
             }
             _ => self.credit_unmatched_grant(grant, time).map(drop),

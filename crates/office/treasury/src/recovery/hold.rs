@@ -114,7 +114,7 @@ impl PaymentHold {
     /// collect it without knowing of that grant. An undated payment that is entered after the restore can be of any age.
     pub fn may_be_delivered(&self, payment: &Payment) -> bool {
         match (self.count_days_after_restore(payment), self.restore_time) {
-            (Some(day_count), _) => day_count < 0,
+            (Some(day_count), _) => day_count <= 0,
             (None, Some(restore_time)) => !(1..COLLECTION_TIMEOUT_S).contains(&(restore_time - payment.time)),
             (None, None) => false,
         }

@@ -8,6 +8,7 @@ use cowbridge_protocol::{DriverId, RecordNumber};
 
 use crate::accounting::grants::{build_lot, hash_references};
 use crate::accounting::payments::Payment;
+use crate::recovery::hold::GRANT_RETURN_TIMEOUT_S;
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{
     Account, Correction, Credits, Grant, Grants, Journal, Members, MissingCredit, Payments, PhoneLinks, RestoreHold,
@@ -70,7 +71,7 @@ impl<'a> ReturnedGrants<'a> {
         for payment in self.treasury.query_rows::<Payment>(sql, [])? {
             if let Some(grant) = hash_references(office, &payment).iter().find_map(|&hash| grants.remove(&Some(hash)))
                 && !PhoneLinks::new(self.treasury).is_member_missing(grant.driver)?
-                && !self.may_be_other_payment(&grant, &payment, is_resuming)?
+                && !self.may_be_other_payment(&grant, &payment, is_resuming, time)?
                 && (payment.is_uncollected()
                     || payment.belongs_to(&Members::new(self.treasury).get_owner(grant.driver)?))
             {
@@ -87,12 +88,24 @@ impl<'a> ReturnedGrants<'a> {
     }
 
     /// Until the treasurer resumes, the bank file with another transaction of the same reference may still be missing.
-    pub(crate) fn may_be_other_payment(self, grant: &Grant, payment: &Payment, is_resuming: bool) -> Result<bool> {
-        let is_consistent = payment.amount_wh == grant.amount_wh
-            && payment.belongs_to(&Members::new(self.treasury).get_owner(grant.driver)?);
-        let awaits_files =
-            payment.is_dated && !is_resuming && RestoreHold::new(self.treasury).load_payment_hold()?.is_active();
-        Ok(!is_consistent && (awaits_files || self.has_shared_reference(payment)?))
+    /// After an early `resume` it may be too, so a grant moves no payment while lost grants count as on their way back,
+    /// and never one with another energy.
+    pub(crate) fn may_be_other_payment(
+        self,
+        grant: &Grant,
+        payment: &Payment,
+        is_resuming: bool,
+        time: i64,
+    ) -> Result<bool> {
+        let is_same_energy = payment.amount_wh == grant.amount_wh;
+        let is_same_member = payment.belongs_to(&Members::new(self.treasury).get_owner(grant.driver)?);
+        if is_same_energy && is_same_member {
+            return Ok(false);
+        }
+        let hold = RestoreHold::new(self.treasury).load_payment_hold()?;
+        let is_recent = hold.restore_time > Some(time - GRANT_RETURN_TIMEOUT_S);
+        let awaits_files = hold.is_active() || !is_same_member && (is_recent || !is_same_energy);
+        Ok(payment.is_dated && !is_resuming && awaits_files || self.has_shared_reference(payment)?)
     }
 
     /// Records the treasurer's finding that the grant `record` has credited the payment that now has `reference`.
