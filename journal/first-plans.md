@@ -47,8 +47,8 @@ Let the backup know one charger, L. The lost office may have issued a set A, and
 lies, the restored office sees exactly what it would if A did not exist. It must either wait or risk a second decision. We chose to wait, and the treasurer, who knows
 whether A exists, can override that. Ordering the two starts by acknowledgements in the chargers' logs would spare the treasurer the phones, but not A. It is not built.
 
-Three things remain the treasurer's word, as they must: `validators start`, that no key is issued twice, and that no file system snapshot of the office is rolled back
-across a reboot in those days. After two starts the lowest plan stands, so all chargers end with the same terms.
+Two things remain the treasurer's word, as they must: `validators start`, and that no key is issued twice. A reboot without a mirror counts as a
+[rollback](second-first-plan-after-rollback.md). After two starts the lowest plan stands, so all chargers end with the same terms.
 
 Validity does not depend on these records: a log may cite any plan after the one in its enrolment. Only its terms do.
 

@@ -45,7 +45,22 @@ fn redact_value(value: &mut Value) {
     }
 }
 
-fn is_empty(value: &Value) -> bool {
+/// Returns what a report has gained since it was `earlier`. Its counts and lists only grow.
+pub(crate) fn subtract_value(later: &Value, earlier: &Value) -> Value {
+    match (later, earlier) {
+        (Value::Object(fields), _) => {
+            fields.iter().map(|(name, field)| (name.clone(), subtract_value(field, &earlier[name]))).collect()
+        }
+        (Value::Array(items), Value::Array(earlier_items)) => items.iter().skip(earlier_items.len()).cloned().collect(),
+        (Value::Number(_), Value::Number(_)) => {
+            later.as_i64().zip(earlier.as_i64()).map(|(left, right)| left - right).into()
+        }
+        _ if later == earlier => Value::Null,
+        _ => later.clone(),
+    }
+}
+
+pub(crate) fn is_empty(value: &Value) -> bool {
     match value {
         Value::Array(items) => items.is_empty(),
         Value::Object(fields) => fields.values().all(is_empty),

@@ -35,7 +35,7 @@ impl Procedure for DeliverPayments {
         invocation.run_step(|context| Ok(context.books.refresh_if_complete(context.time)?))?;
         let (mut delivery, mut queue) = (Delivery::default(), DeliveryQueue::new(false));
         while !queue.is_done() {
-            invocation.run_step(|context| queue.deliver_batch(context, &mut delivery))?;
+            invocation.run_audited_step(&mut delivery, |context, delivery| queue.deliver_batch(context, delivery))?;
         }
         Ok(delivery)
     }

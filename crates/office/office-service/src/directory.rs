@@ -111,9 +111,7 @@ impl OfficeDirectory {
         let office_key = &books.office.get_node().get_identity().secret_key;
         let directory_id = office_key.derive("directory", &(metadata.ino(), metadata.created().ok()));
         LogStarter::new(&mut books.office).bind_directory(directory_id, !is_restored && !may_be_rolled_back);
-        if books.mirror.is_none() {
-            books.office.note_missing_mirror()?;
-        }
+        books.check_lease()?;
         Ok(books)
     }
 

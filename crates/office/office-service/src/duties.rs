@@ -48,7 +48,10 @@ impl Procedure for RunDuties {
             {
                 report.failures.push(DutyFailure { duty: duty.name.into(), message: format!("{error:#}") });
             }
-            while invocation.run_step(|context| Ok(run_duty_step(duty, context, &mut queue, &mut report)))? {}
+            while invocation
+                .run_audited_step(&mut report, |context, report| Ok(run_duty_step(duty, context, &mut queue, report)))?
+            {
+            }
         }
         let refusals = report.delivery.failures.drain(..);
         report.failures.extend(refusals.map(|message| DutyFailure { duty: "delivery".into(), message }));

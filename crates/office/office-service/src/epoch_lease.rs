@@ -1,7 +1,8 @@
 //! An [`EpochLease`] in shared memory. It outlives a process, so that a series of commands uses one epoch, and it does
-//! not outlive a reboot or follow a copy to another machine.
+//! not outlive a reboot or follow a copy to another machine. A snapshot of a virtual machine's memory includes it, so it
+//! also ends when the clock is stepped, as after such a snapshot is resumed.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -11,11 +12,33 @@ use cowbridge_protocol::{ChargerId, Epoch, RecordNumber, SecretKey};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const CONFIRMED_END_OFFSET: u64 = size_of::<Token>() as u64;
+const BOOT_TIME_OFFSET: u64 = CONFIRMED_END_OFFSET + size_of::<RecordNumber>() as u64;
+/// The boot time is rounded to seconds, and a leap second moves it.
+const MAX_CLOCK_STEP_S: u64 = 2;
 
 /// A keyed hash of the next unclaimed number. Another user of the machine can neither read nor compute it.
 type Token = [u8; 16];
 
-/// One file per epoch, which holds a [`Token`] and the confirmed end, and an empty one per claimed charger index.
+/// Returns the kernel's wall clock less its uptime. Only a step of the clock changes it; slewing and suspending do not.
+fn read_boot_time() -> io::Result<i64> {
+    let text = fs::read_to_string("/proc/stat")?;
+    let boot_time = text.lines().find_map(|line| line.strip_prefix("btime ")?.parse().ok());
+    boot_time.ok_or_else(|| io::Error::other("/proc/stat has no btime"))
+}
+
+/// Fails if the clock has been stepped since the last call for `file`.
+fn update_boot_time(file: &File) -> io::Result<()> {
+    let (boot_time, mut bytes) = (read_boot_time()?, [0; _]);
+    // A new file has none, and neither has one of release 0.3.0.
+    let stored_time = file.read_exact_at(&mut bytes, BOOT_TIME_OFFSET).ok().map(|()| i64::from_le_bytes(bytes));
+    if stored_time.is_some_and(|time| time.abs_diff(boot_time) > MAX_CLOCK_STEP_S) {
+        return Err(io::Error::other("the clock has been stepped"));
+    }
+    file.write_all_at(&boot_time.to_le_bytes(), BOOT_TIME_OFFSET)
+}
+
+/// One file per epoch, which holds a [`Token`], the confirmed end and the boot time, and an empty one per claimed
+/// charger index.
 pub(crate) struct SharedMemoryLease {
     office_key: SecretKey,
     /// The next number of an epoch whose file could not be created, and which only this process can continue.
@@ -44,8 +67,10 @@ impl SharedMemoryLease {
     /// Creates the file of an epoch whose next unclaimed number is `number`.
     fn offer_number(&mut self, number: RecordNumber) {
         let path = self.get_path(Epoch::from_record(number));
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-        if let Err(error) = file.and_then(|file| file.write_all_at(&self.compute_token(number), 0)) {
+        let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&path);
+        let write_file =
+            |file: File| update_boot_time(&file).and_then(|()| file.write_all_at(&self.compute_token(number), 0));
+        if let Err(error) = file.and_then(write_file) {
             tracing::warn!(%error, ?path, "cannot share the epoch; each start of the office will begin a new one");
             self.private_number = Some(number);
         }
@@ -54,6 +79,7 @@ impl SharedMemoryLease {
     fn lock_file(&self, epoch: Epoch) -> io::Result<File> {
         let file = OpenOptions::new().read(true).write(true).open(self.get_path(epoch))?;
         file.try_lock()?;
+        update_boot_time(&file)?;
         Ok(file)
     }
 
@@ -100,7 +126,7 @@ impl EpochLease for SharedMemoryLease {
     fn find_confirmed_end(&self, epoch: Epoch) -> Option<RecordNumber> {
         let mut bytes = [0; _];
         self.lock_file(epoch).ok()?.read_exact_at(&mut bytes, CONFIRMED_END_OFFSET).ok()?;
-        Some(RecordNumber::from_le_bytes(bytes)).filter(|&end| Epoch::from_record(end) == epoch)
+        Some(RecordNumber::from_le_bytes(bytes)).filter(|&end| end > 0 && Epoch::from_record(end) == epoch)
     }
 }
 
@@ -119,7 +145,7 @@ mod tests {
         assert_eq!(original.find_confirmed_end(epoch), None);
         copy.confirm_numbers(first + 2);
         assert_eq!(original.find_confirmed_end(epoch), Some(first + 2));
-        std::fs::remove_file(copy.get_path(epoch)).unwrap();
+        fs::remove_file(copy.get_path(epoch)).unwrap();
         assert!(!copy.claim_number(first + 2));
     }
 }

@@ -57,8 +57,16 @@ impl MirrorOwner {
         Ok(path.try_exists()?.then(|| Self::read(&path)).transpose()?)
     }
 
-    fn is_directory(&self, path: &Path) -> bool {
+    /// A block-level copy of the owner's disk has its `id` too.
+    fn has_id_of(&self, path: &Path) -> bool {
         Self::identify_directory(path).is_ok_and(|directory| directory.id == self.id)
+    }
+
+    /// Returns whether the stored path leads to the directory at `path`. Device numbers can change at a reboot, so only
+    /// current ones are compared.
+    fn has_path_of(&self, path: &Path) -> bool {
+        let find_file_id = |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+        find_file_id(path).is_some_and(|id| Some(id) == find_file_id(&self.path))
     }
 }
 
@@ -82,13 +90,18 @@ pub(crate) struct Mirror {
 impl Mirror {
     /// Returns whether this office directory is the last one that has attached the mirror.
     fn is_owned(&self) -> bool {
-        matches!(MirrorOwner::read_from(&self.path), Ok(Some(owner)) if owner.is_directory(&self.office_path))
+        let Ok(Some(owner)) = MirrorOwner::read_from(&self.path) else { return false };
+        let has_moved = || {
+            !owner.has_id_of(&owner.path)
+                && matches!(MirrorOwner::read_from(&self.office_path), Ok(Some(stored)) if stored == owner)
+        };
+        owner.has_id_of(&self.office_path) && (owner.has_path_of(&self.office_path) || has_moved())
     }
 
     /// Returns the owner's path, if that is another office directory and still exists on this machine.
     pub fn find_other_owner(&self) -> Option<PathBuf> {
         let owner = MirrorOwner::read_from(&self.path).ok()??;
-        (!owner.is_directory(&self.office_path) && owner.is_directory(&owner.path)).then_some(owner.path)
+        (!owner.has_path_of(&self.office_path) && owner.has_id_of(&owner.path)).then_some(owner.path)
     }
 
     pub fn write_owner(&self) -> anyhow::Result<()> {

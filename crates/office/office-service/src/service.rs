@@ -1,6 +1,6 @@
 //! Runs requests against one open office.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,9 +10,11 @@ use anyhow::{Context as _, ensure};
 use cowbridge_runtime::get_unix_time;
 use cowbridge_treasury::{AuditLog, Overviews, Progress, ProgressTracker, Treasury, TreasuryError};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard, RwLock};
+use serde::Serialize;
+use serde_json::Value;
 
 use crate::access::authorize_action;
-use crate::audit_log::{build_record, summarize_value};
+use crate::audit_log::{build_record, is_empty, subtract_value, summarize_value};
 use crate::bookkeeper::{Scheduler, Worker};
 use crate::collection_queue::CollectionQueue;
 use crate::duties::DutyFailure;
@@ -205,7 +207,16 @@ impl OfficeService {
         authorize_action(&self.directory, &actor, &action)?;
         let (action_name, is_read_only) = (action.get_name(), action.is_read_only());
         let requires_booking = matches!(actor, Actor::Staff(_)) && is_idempotent_booking(&action);
-        action.dispatch(&Invocation { service: self, actor, is_dry_run, action_name, is_read_only, requires_booking })
+        let audited_output = RefCell::default();
+        action.dispatch(&Invocation {
+            service: self,
+            actor,
+            is_dry_run,
+            action_name,
+            is_read_only,
+            requires_booking,
+            audited_output,
+        })
     }
 
     /// After a panic, memory may be ahead of the disk. Every thread then panics here, which ends the process.
@@ -250,13 +261,42 @@ pub struct Invocation<'a> {
     is_read_only: bool,
     /// Whether the command fails unless it adds a journal entry.
     requires_booking: bool,
+    /// The output of a [`Procedure`] at its last audit record.
+    audited_output: RefCell<Value>,
 }
 
 impl Invocation<'_> {
+    /// Like [`Self::run_step`], for a step that adds to `output`. Its transaction puts that part into the audit log.
+    pub(crate) fn run_audited_step<O: Serialize, T>(
+        &self,
+        output: &mut O,
+        run: impl FnOnce(&mut Context, &mut O) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.run_step(|context| {
+            let value = run(context, output)?;
+            self.audit_output(context, output, false).map(|()| value)
+        })
+    }
+
+    /// Logs what `output` has gained since the last record. The `is_last` call also logs a procedure that has done nothing.
+    fn audit_output(&self, context: &Context, output: &impl Serialize, is_last: bool) -> anyhow::Result<()> {
+        let (output, mut audited_output) = (serde_json::to_value(output)?, self.audited_output.borrow_mut());
+        let result = subtract_value(&output, &audited_output);
+        if (!is_empty(&result) || is_last && audited_output.is_null())
+            && let Some(record) =
+                build_record(context.time, &self.actor, self.action_name, Value::Null, summarize_value(&result))
+        {
+            AuditLog::new(&context.books.treasury).append_audit_record(&record)?;
+            *audited_output = output;
+        }
+        Ok(())
+    }
+
     /// Runs one step of a [`Procedure`] in a transaction of its own. Other threads get the office before the next.
     pub(crate) fn run_step<T>(&self, run: impl FnOnce(&mut Context) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut books = self.service.lock_books();
         let time = books.fixed_time.get().unwrap_or_else(|| self.service.get_time());
+        books.check_lease()?;
         books
             .run_transaction(false, time, |books| run(&mut Context::new(self.service, books, &self.actor, false, time)))
     }
@@ -264,7 +304,7 @@ impl Invocation<'_> {
 
 impl Dispatcher for Invocation<'_> {
     fn run_command<C: Command>(&self, command: C) -> anyhow::Result<C::Output> {
-        let &Self { service, ref actor, is_dry_run, action_name, is_read_only, requires_booking } = self;
+        let &Self { service, ref actor, is_dry_run, action_name, is_read_only, requires_booking, .. } = self;
         ensure!(C::SUPPORTS_DRY_RUN || !is_dry_run, "this command has no dry run");
         let mut books = if is_read_only && matches!(actor, Actor::Staff(_)) {
             service.try_lock_books()?
@@ -275,6 +315,7 @@ impl Dispatcher for Invocation<'_> {
         if is_read_only {
             return command.run(&mut Context::new(service, &mut books, actor, is_dry_run, time));
         }
+        books.check_lease()?;
         let previous_mirror = if C::NEEDS_MIRROR { None } else { books.suspend_mirror(time)? };
         if C::NEEDS_MIRROR && !is_dry_run {
             require_free_space(directory, &books)?;
@@ -307,13 +348,10 @@ impl Dispatcher for Invocation<'_> {
     }
 
     fn run_procedure<P: Procedure>(&self, procedure: P) -> anyhow::Result<P::Output> {
-        let &Self { service, ref actor, is_dry_run, action_name, .. } = self;
+        let &Self { service, ref actor, is_dry_run, .. } = self;
         ensure!(!is_dry_run, "this command has no dry run");
-        let (parameters, output) = (summarize_value(&procedure), procedure.run(self)?);
-        if let Some(record) = build_record(service.get_time(), actor, action_name, parameters, summarize_value(&output))
-        {
-            self.run_step(|context| Ok(AuditLog::new(&context.books.treasury).append_audit_record(&record)?))?;
-        }
+        let output = procedure.run(self)?;
+        self.run_step(|context| self.audit_output(context, &output, true))?;
         service.has_updates.fetch_or(*actor != Actor::Daemon, Ordering::Relaxed);
         Ok(output)
     }

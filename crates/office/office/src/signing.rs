@@ -7,7 +7,7 @@ use cowbridge_protocol::{
     Annex, ChargerId, DriverId, Epoch, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber,
 };
 
-use crate::guard::{LeaseStart, MAX_TAIL_BYTES};
+use crate::guard::{LeaseStart, MAX_TAIL_BYTES, RecordGuard};
 use crate::ledger_key::choose_record_key;
 use crate::{ChargerLifecycle, Office, OfficeError, RecordRecovery};
 
@@ -80,10 +80,18 @@ impl Office {
 
     /// Call it whenever the office has no mirror, which would show a rollback. Only the lease then can.
     pub fn note_missing_mirror(&mut self) -> Result<(), OfficeError> {
-        if !self.has_lease() && !std::mem::replace(&mut self.guard.may_be_rolled_back, true) {
-            self.save_records()?;
+        if self.has_lease() { Ok(()) } else { self.note_possible_rollback() }
+    }
+
+    /// Call it if another copy may have continued from this guard. That copy may have started any waiting log.
+    pub fn note_possible_rollback(&mut self) -> Result<(), OfficeError> {
+        let RecordGuard { may_be_rolled_back, chargers, .. } = &mut self.guard;
+        if *may_be_rolled_back && !chargers.knows_all_issues && chargers.startable_logs.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        *may_be_rolled_back = true;
+        chargers.disown_logs();
+        self.save_records()
     }
 
     /// Returns whether the lease shows where the newest held epoch ends, so that no record can be lost without a trace.

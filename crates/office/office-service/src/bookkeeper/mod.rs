@@ -137,9 +137,20 @@ impl Bookkeeper {
         Ok(())
     }
 
+    /// Call it before each command: a running office loses its lease to a copy, or when it is resumed from a snapshot.
+    pub(crate) fn check_lease(&mut self) -> Result<()> {
+        if self.mirror.is_none() {
+            self.office.note_missing_mirror()?;
+        }
+        Ok(())
+    }
+
     /// Lets transactions run without the mirror, and returns it. A reachable one first repairs a rollback of the office.
     pub(crate) fn suspend_mirror(&mut self, time: i64) -> Result<Option<Mirror>> {
-        if self.mirror.is_none() || self.attach_mirror(time).is_err() {
+        if self.mirror.as_ref().is_some_and(|mirror| mirror.find_other_owner().is_some()) {
+            // The owner goes on from the same guard, and a block-level copy shares its lease.
+            self.office.note_possible_rollback()?;
+        } else if self.mirror.is_none() || self.attach_mirror(time).is_err() {
             self.office.note_missing_mirror()?;
         }
         Ok(self.replace_mirror(None))
@@ -153,7 +164,10 @@ impl Bookkeeper {
 
     fn store_new_records(&mut self, time: i64) -> Result<()> {
         if self.has_unstored_records()? {
-            self.run_atomically(false, |books| books.store_records(time))?;
+            self.run_atomically(false, |books| {
+                books.audit_unstored_records(time)?;
+                books.store_records(time)
+            })?;
         }
         Ok(())
     }

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use cowbridge_office::{AccountReader, RecordRecovery, RecordStatus};
 use cowbridge_protocol::{PrivateRecord, PublicRecord, TopUpRequest};
 use cowbridge_treasury::{
-    BalanceIndex, Grants, PhoneLinks, RecordIndex, RestoreHold, Result, ReturnedGrants, TreasuryError,
+    AuditLog, BalanceIndex, Grants, PhoneLinks, RecordIndex, RestoreHold, Result, ReturnedGrants, TreasuryError,
 };
+use serde_json::{Value, json};
 
 use super::Bookkeeper;
+use crate::Actor;
+use crate::audit_log::{build_record, summarize_value};
 
 impl Bookkeeper {
     /// Gives the office the stored records that its data directory lacks, and notes those that the database lacks.
@@ -32,6 +35,17 @@ impl Bookkeeper {
     pub(crate) fn has_unstored_records(&self) -> Result<bool> {
         let applied_count = self.office.get_registry()?.list_applied_records().len();
         Ok(applied_count > self.position.record_count || !self.position.unstored_records.is_empty())
+    }
+
+    /// Logs the records whose command has not committed in this database: it was killed, or a restore has lost it.
+    pub(super) fn audit_unstored_records(&self, time: i64) -> Result<()> {
+        let registry = self.office.get_registry()?;
+        let applied = &registry.list_applied_records()[self.position.record_count..];
+        let numbers = Vec::from_iter(self.position.unstored_records.iter().chain(applied));
+        let grant_count = numbers.iter().filter(|&&&number| registry.find_grant(number).is_some()).count();
+        let result = summarize_value(&json!({ "records": numbers, "grant_count": grant_count }));
+        let record = build_record(time, &Actor::Daemon, "StoreRecords", Value::Null, result);
+        record.iter().try_for_each(|record| AuditLog::new(&self.treasury).append_audit_record(record))
     }
 
     /// Stores and books the records that the database lacks. Its cost does not depend on the size of the ledger.

@@ -395,9 +395,13 @@ impl Cooperative {
     }
 
     pub fn remove_founding_lease(&self) {
+        fs::remove_file(self.get_founding_lease_path()).unwrap();
+    }
+
+    pub fn get_founding_lease_path(&self) -> PathBuf {
         let identity = load_identity(&FileDisk::open_read_only(&self.get_path("office/secure")).unwrap()).unwrap();
         let name = hex::encode(identity.secret_key.derive::<16>("epoch lease name", &Epoch::FOUNDING));
-        fs::remove_file(format!("/dev/shm/cowbridge-epoch-{name}")).unwrap();
+        format!("/dev/shm/cowbridge-epoch-{name}").into()
     }
 
     /// Deletes `lost_path`, and restores the office from `sources`.

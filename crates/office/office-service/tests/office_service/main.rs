@@ -1,4 +1,5 @@
 mod allowance_plan;
+mod audit_log;
 mod balances;
 mod bank_histories;
 mod books;
@@ -26,5 +27,6 @@ mod restored_files;
 mod retirements;
 mod reused_references;
 mod simulated_bank;
+mod snapshots;
 mod validators;
 mod waiting_times;

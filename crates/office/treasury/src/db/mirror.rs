@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::cmp::Ordering;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rusqlite::Connection;
 use rusqlite::backup::Backup;
@@ -21,6 +21,8 @@ pub(crate) struct Mirror {
     path: PathBuf,
     /// That of the open file.
     file_id: Option<(u64, u64)>,
+    /// That of the file after this connection's last commit.
+    modification_time: Cell<Option<SystemTime>>,
     /// After one failure the two databases may differ, so every later write fails too.
     has_failed: Cell<bool>,
 }
@@ -41,12 +43,23 @@ impl Mirror {
         self.file_id.is_some() && find_file_id(&self.path) == self.file_id
     }
 
+    /// The lock does not outlast a snapshot of the machine's memory, after which the connection's cache is stale.
+    fn is_unmodified(&self) -> bool {
+        find_modification_time(&self.path) == self.modification_time.get()
+    }
+
     pub fn commit(&self) -> Result<()> {
         self.write(|mirror| match self.is_at_path() {
             true => mirror.execute_batch("COMMIT"),
             false => Err(rusqlite::Error::InvalidPath(self.path.clone())),
-        })
+        })?;
+        self.modification_time.set(find_modification_time(&self.path));
+        Ok(())
     }
+}
+
+fn find_modification_time(path: &Path) -> Option<SystemTime> {
+    path.metadata().and_then(|metadata| metadata.modified()).ok()
 }
 
 /// Returns the device and the inode.
@@ -61,9 +74,9 @@ impl Treasury {
 
     /// Returns whether writes reach the mirror at `path`.
     pub fn is_mirrored_to(&self, path: &Path) -> bool {
-        self.mirror
-            .as_ref()
-            .is_some_and(|mirror| mirror.path == path && !mirror.has_failed.get() && mirror.is_at_path())
+        self.mirror.as_ref().is_some_and(|mirror| {
+            mirror.path == path && !mirror.has_failed.get() && mirror.is_at_path() && mirror.is_unmodified()
+        })
     }
 
     /// Starts to mirror to the existing database at `path`, and locks it. The two must have one history, and the older
@@ -82,7 +95,9 @@ impl Treasury {
             Migration::new(self).migrate_schema()?;
             return self.attach_mirror(path, take_ownership).map(|_| true);
         }
-        self.mirror = Some(Mirror { connection, path: path.into(), file_id, has_failed: false.into() });
+        let modification_time = find_modification_time(path).into();
+        self.mirror =
+            Some(Mirror { connection, path: path.into(), file_id, modification_time, has_failed: false.into() });
         Ok(is_replaced)
     }
 

@@ -5,8 +5,10 @@ use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, UniformDraft};
+use cowbridge_node::{Disks, provision_identity};
 use cowbridge_office::{
-    AlarmMonitor, ChargerLifecycle, Fleet, LedgerDuty, PlanPublisher, RecordRecovery, ValidatorPlanner, ValidatorSets,
+    AlarmMonitor, ChargerLifecycle, Fleet, LedgerDuty, LogStarter, MemoryLease, Office, PlanPublisher, RecordRecovery,
+    ValidatorPlanner, ValidatorSets,
 };
 use cowbridge_protocol::{ChargerId, Claim, DriverId, LedgerFormat, Operation, Scope, SegmentWriter, ValidatorPolicy};
 use cowbridge_storage::MemoryDisk;
@@ -330,4 +332,48 @@ fn unissued_chargers_do_not_hold_up_an_activation() {
         chargers.contains(&ChargerId(5)) && chargers.iter().all(|id| [4, 5].map(ChargerId).contains(id)),
         "{chargers:?}"
     );
+}
+
+/// Boots the office on `[data, secure]`, without a mirror. A file system snapshot preserves the directory's ID.
+fn boot_office(cooperative: &mut Cooperative, [data, secure]: [MemoryDisk; 2], directory_id: u8, random: u32) {
+    let (disks, policy) =
+        (Disks { data: Box::new(data), secure: Box::new(secure) }, cooperative.office.get_node().get_policy().clone());
+    cooperative.office = Office::open(cooperative.founding.network.clone(), policy, disks, cooperative.time).unwrap();
+    cooperative.office.lease_epoch_from(MemoryLease::new(random));
+    cooperative.hold_all_keys();
+    LogStarter::new(&mut cooperative.office).bind_directory([directory_id; _], true);
+    cooperative.office.note_missing_mirror().unwrap();
+}
+
+/// The office publishes a first plan, returns to its earlier disks, and publishes another. The tampered charger shows
+/// each plan's validators one branch.
+#[test]
+fn rolled_back_office_gives_no_log_a_second_first_plan() {
+    for keeps_directory_id in [false, true] {
+        let (mut cooperative, mut disks) = (Cooperative::new(&FOUNDING), [MemoryDisk::new(), MemoryDisk::new()]);
+        provision_identity(&mut disks[1], &FOUNDING.office_identity).unwrap();
+        boot_office(&mut cooperative, disks.clone(), 0, 1);
+        ChargerId::range(3..10).for_each(|charger| cooperative.issue_key(charger));
+        let (snapshot, mut final_claims) = (disks.each_ref().map(MemoryDisk::copy_contents), Vec::new());
+        for (variant, first_validator) in [(1, 4), (2, 7)] {
+            let validators = Vec::from_iter(ChargerId::range(first_validator..first_validator + 3));
+            publish_plan(&mut cooperative, [TAMPERED, validators[0], validators[1], validators[2]]);
+            let mut branch = Branch::new(&FOUNDING, TAMPERED);
+            branch.append_filler(1, variant);
+            cooperative.replace_courier();
+            cooperative.send_courier_to_office();
+            let node = cooperative.machines[validators[0]].charger.get_node_mut();
+            node.receive_segments(&branch.encode()).unwrap();
+            node.commit(cooperative.time).unwrap();
+            cooperative.gossip_among(&validators);
+            final_claims.push(cooperative.machines[validators[0]].list_final_claims()[TAMPERED]);
+            let disks = snapshot.each_ref().map(MemoryDisk::copy_contents);
+            boot_office(&mut cooperative, disks, u8::from(!keeps_directory_id), 2);
+        }
+        final_claims.retain(|claim| claim.length > 0);
+        final_claims.dedup();
+        assert_eq!(final_claims.len(), 1, "keeps_directory_id={keeps_directory_id}");
+        let unstarted = &ValidatorSets::new(&cooperative.office).list_validators()[0].unstarted;
+        assert_eq!(unstarted.len(), 7, "keeps_directory_id={keeps_directory_id}");
+    }
 }

@@ -5,8 +5,7 @@ use std::sync::LazyLock;
 
 use cowbridge_fba::{QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone, UniformDraft};
-use cowbridge_node::{Disks, provision_identity};
-use cowbridge_office::{ChargerLifecycle, LogStarter, MemoryLease, Office, PlanPublisher, Replacements, ValidatorSets};
+use cowbridge_office::{ChargerLifecycle, PlanPublisher, Replacements, ValidatorSets};
 use cowbridge_protocol::{ChargerId, DriverId, MAX_ENTRY_BYTES, Scope};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
@@ -38,51 +37,6 @@ fn deliver_branch(cooperative: &mut Cooperative, charger: ChargerId, branch: &Br
     let node = cooperative.machines[charger].charger.get_node_mut();
     node.receive_segments(&branch.encode()).unwrap();
     node.commit(cooperative.time).unwrap();
-}
-
-/// Boots the office on `[data, secure]`, without a mirror. A file system snapshot preserves the directory's ID.
-fn boot_office(cooperative: &mut Cooperative, [data, secure]: [MemoryDisk; 2], directory_id: u8, random: u32) {
-    let (disks, policy) =
-        (Disks { data: Box::new(data), secure: Box::new(secure) }, cooperative.office.get_node().get_policy().clone());
-    cooperative.office = Office::open(cooperative.founding.network.clone(), policy, disks, cooperative.time).unwrap();
-    cooperative.office.lease_epoch_from(MemoryLease::new(random));
-    cooperative.hold_all_keys();
-    LogStarter::new(&mut cooperative.office).bind_directory([directory_id; _], true);
-    cooperative.office.note_missing_mirror().unwrap();
-}
-
-/// The office publishes a first plan, returns to its earlier disks, and publishes another. The tampered charger shows
-/// each plan's validators one branch. Returns the number of distinct final branches.
-fn count_final_branches_after_rollback(keeps_directory_id: bool) -> usize {
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(10).defer_first_plans());
-    let (mut cooperative, mut disks) = (Cooperative::new(&FOUNDING), [MemoryDisk::new(), MemoryDisk::new()]);
-    provision_identity(&mut disks[1], &FOUNDING.office_identity).unwrap();
-    boot_office(&mut cooperative, disks.clone(), 0, 1);
-    ChargerId::range(3..10).for_each(|charger| cooperative.issue_key(charger));
-    let (snapshot, mut final_claims) = (disks.each_ref().map(MemoryDisk::copy_contents), Vec::new());
-    for (variant, first_validator) in [(1, 4), (2, 7)] {
-        let validators = Vec::from_iter(ChargerId::range(first_validator..first_validator + 3));
-        publish_plan(&mut cooperative, [TAMPERED, validators[0], validators[1], validators[2]]);
-        let mut branch = Branch::new(&FOUNDING, TAMPERED);
-        branch.append_filler(1, variant);
-        cooperative.replace_courier();
-        cooperative.send_courier_to_office();
-        deliver_branch(&mut cooperative, validators[0], &branch);
-        cooperative.gossip_among(&validators);
-        final_claims.push(cooperative.machines[validators[0]].list_final_claims()[TAMPERED]);
-        let disks = snapshot.each_ref().map(MemoryDisk::copy_contents);
-        boot_office(&mut cooperative, disks, u8::from(!keeps_directory_id), 2);
-    }
-    final_claims.retain(|claim| claim.length > 0);
-    final_claims.dedup();
-    final_claims.len()
-}
-
-#[test]
-#[should_panic(expected = "only one branch is final after a rollback of the office")]
-fn rolled_back_office_gives_no_log_a_second_first_plan() {
-    assert_eq!(count_final_branches_after_rollback(false), 1, "control");
-    assert_eq!(count_final_branches_after_rollback(true), 1, "only one branch is final after a rollback of the office");
 }
 
 /// Returns whether a validator is convicted for echoes of two branches, `distance` entries of the greatest size apart.
