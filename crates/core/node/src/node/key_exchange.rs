@@ -86,15 +86,16 @@ impl Node {
     /// Takes this charger's key from a page that nobody need have signed.
     pub fn receive_key_page(&mut self, page: &KeyPage) {
         let old_key = self.replica.get_write_key();
+        let old_keys = self.replica.get_ledger_keys().get_changed_keys().keys().copied().collect();
         self.replica.update_keyring(|keyring, directory| keyring.open_page(page, directory, &self.identity));
         self.guard_keys();
         if let Some(id) = self.replica.get_write_key().filter(|&id| Some(id) != old_key) {
             tracing::info!(%id, "received a new ledger key");
             self.replica.mark_all_dirty();
-            // Release 0.2.0 stores records that it cannot read.
-            if old_key.is_none() && self.replica.reapply_rekeyed_records() {
-                self.store.require_snapshot();
-            }
+        }
+        // Release 0.2.0 stores records that it cannot read.
+        if self.replica.reapply_rekeyed_records(&old_keys) {
+            self.store.require_snapshot();
         }
     }
 

@@ -218,14 +218,19 @@ impl Replica {
         }
     }
 
-    /// Applies the held records again that are under a changed key. Returns whether there are any.
-    pub(crate) fn reapply_rekeyed_records(&mut self) -> bool {
-        let records = self.directory.get_key_changes().list_records();
+    /// Applies the held records again that are under a key which is not in `old_keys`. Returns whether there are any.
+    pub(crate) fn reapply_rekeyed_records(&mut self, old_keys: &BTreeSet<KeyId>) -> bool {
+        let keys = self.get_ledger_keys().get_changed_keys().keys();
+        let new_keys = BTreeSet::from_iter(keys.filter(|id| !old_keys.contains(id)).copied());
+        let records = new_keys.iter().filter_map(|&id| self.directory.get_key_changes().find_record(id));
         let start = records.map(|record| record.value.number).min().unwrap_or(RecordNumber::MAX);
         let numbers = Vec::from_iter(self.records.held.iter().flat_map(|run| run.start.max(start)..run.end));
         let mut has_applied = false;
         for number in numbers {
-            if let Some(record) = self.read_record(number).filter(|record| self.read_key_id(record).is_some()) {
+            if let Some(record) = self
+                .read_record(number)
+                .filter(|record| self.read_key_id(record).is_some_and(|id| new_keys.contains(&id)))
+            {
                 self.apply_record(&record);
                 has_applied = true;
             }

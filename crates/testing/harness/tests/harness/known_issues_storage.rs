@@ -1,11 +1,8 @@
 //! Open bugs of lost, old and damaged disks, and of bounded state. Each test first runs a control without the trigger,
 //! and expects only its last assertion to fail. Remove `should_panic` together with the bug.
 
-use std::sync::LazyLock;
-
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, derive_key};
-use cowbridge_node::RecordLookup;
-use cowbridge_office::{AccountKeys, LedgerKeyChanger, Office, OfficeError};
+use cowbridge_office::{AccountKeys, Office, OfficeError};
 use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest, WalletUpdate, codec};
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::Refusal;
@@ -113,40 +110,6 @@ fn restored_disk_image_starts_no_second_history() {
     });
     assert_eq!(control, [], "control");
     assert_eq!(convicted, [], "an honest charger is not convicted");
-}
-
-/// Release 0.2.0 stores records that it cannot read. The journal of a validator stands for such a data directory.
-#[test]
-#[should_panic(expected = "the charger reports a grant under the second key")]
-fn upgraded_charger_indexes_a_stored_record_under_a_later_key() {
-    const UPGRADED: ChargerId = ChargerId(4);
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(7));
-    let [control, is_listed] = [false, true].map(|gets_first_key| {
-        let (mut cooperative, mut pages) = (Cooperative::new(&FOUNDING), Vec::new());
-        for thief in [5, 6].map(ChargerId) {
-            LedgerKeyChanger::new(&mut cooperative.office).report_theft(thief, cooperative.time).unwrap();
-            pages.extend(cooperative.office.get_node().seal_keys(|_, charger| charger == UPGRADED));
-            for _ in 0..2 {
-                cooperative.send_courier_to_office();
-                cooperative.gossip_among(&VALIDATORS);
-            }
-        }
-        let number = top_up_at(&mut cooperative, DriverId(0), SELLER).grants[0].record.value.number;
-        deliver_office_records(&mut cooperative, SELLER);
-        let data = cooperative.machines[SELLER].data.copy_contents();
-        cooperative.machines[UPGRADED].replace_data_disk(data);
-        let node = cooperative.machines[UPGRADED].charger.get_node_mut();
-        for page in &pages[usize::from(!gets_first_key)..] {
-            node.receive_key_page(page);
-            node.commit(cooperative.time).unwrap();
-        }
-        cooperative.send_courier_to_office();
-        cooperative.gossip_among(&[SELLER, UPGRADED]);
-        let lookup = RecordLookup::new(cooperative.machines[UPGRADED].get_node().get_replica());
-        lookup.list_grants(DriverId(0), 0).grants.contains_key(&number)
-    });
-    assert!(control, "control");
-    assert!(is_listed, "the charger reports a grant under the second key");
 }
 
 #[test]

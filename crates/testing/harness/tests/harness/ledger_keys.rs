@@ -17,6 +17,8 @@ use cowbridge_protocol::{
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyDelivery, KeyPosition, Message, OrderResult, Summary};
 
+use crate::known_issues_storage::deliver_office_records;
+
 const VALIDATORS: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3)];
 const SELLER: ChargerId = VALIDATORS[0];
 const REMOTE: ChargerId = ChargerId(4);
@@ -629,4 +631,35 @@ fn credit_moves_from_a_stolen_charger_and_not_to_it() {
         matches!(results[..], [OrderResult::Declined, OrderResult::Executed { .. }, OrderResult::Forwarded]),
         "{results:?}"
     );
+}
+
+/// Release 0.2.0 stores records that it cannot read. The journal of a validator stands for such a data directory.
+#[test]
+fn upgraded_charger_indexes_a_stored_record_under_a_later_key() {
+    let [control, is_listed] = [false, true].map(|gets_first_key| {
+        let (mut cooperative, mut pages) = (Cooperative::new(&FOUNDING), Vec::new());
+        for thief in [THIEF, SECOND_THIEF] {
+            LedgerKeyChanger::new(&mut cooperative.office).report_theft(thief, cooperative.time).unwrap();
+            pages.extend(cooperative.office.get_node().seal_keys(|_, charger| charger == REMOTE));
+            for _ in 0..2 {
+                cooperative.send_courier_to_office();
+                cooperative.gossip_among(&VALIDATORS);
+            }
+        }
+        let number = top_up_at(&mut cooperative, SELLER).value.number;
+        deliver_office_records(&mut cooperative, SELLER);
+        let data = cooperative.machines[SELLER].data.copy_contents();
+        cooperative.machines[REMOTE].replace_data_disk(data);
+        let node = cooperative.machines[REMOTE].charger.get_node_mut();
+        for page in &pages[usize::from(!gets_first_key)..] {
+            node.receive_key_page(page);
+            node.commit(cooperative.time).unwrap();
+        }
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&[SELLER, REMOTE]);
+        let lookup = RecordLookup::new(cooperative.machines[REMOTE].get_node().get_replica());
+        lookup.list_grants(DriverId(0), 0).grants.contains_key(&number)
+    });
+    assert!(control, "control");
+    assert!(is_listed, "the charger reports a grant under the second key");
 }
