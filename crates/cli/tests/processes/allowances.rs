@@ -22,3 +22,16 @@ fn signs_changes_and_revokes_allowances_and_keeps_the_highest_bound() {
     assert_eq!(run_allowance("revoke"), (55_000, vec![0; 4]));
     assert!(cooperative.run_command("office allowance show").contains("bound the loss at 55 kWh"));
 }
+
+#[test]
+fn successor_gets_the_fixed_cap_of_its_site() {
+    let cooperative = Cooperative::create();
+    cooperative.run_command("office allowance sign --kwh 10");
+    cooperative.run_command("office allowance sign --kwh 25 --charger b");
+    cooperative.run_command("office allowance revoke --charger a");
+    for name in ["a", "b"] {
+        cooperative.run_command(&format!("office replace-charger {name} --output-directory {name}-2"));
+    }
+    let (_, caps_wh) = list_caps_wh(&cooperative.run_json("office allowance show"));
+    assert_eq!(caps_wh, [0, 25_000, 10_000, 10_000, 25_000]);
+}

@@ -1,7 +1,7 @@
 //! Replacing a dead charger by a new identity at the same site.
 
 use anyhow::ensure;
-use cowbridge_office::{ChargerLifecycle, KeyIssues};
+use cowbridge_office::{AllowanceIssuer, ChargerLifecycle, KeyIssues};
 use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_runtime::installation::InstallationRequest;
 use cowbridge_treasury::Retirements;
@@ -37,6 +37,8 @@ pub struct ChargerReplacement {
     pub notice: Option<RetirementNotice>,
     /// Only in a dry run: the command would change nothing but to reserve an index, and has to be repeated.
     pub is_awaiting_acceptance: bool,
+    /// The cap that this call has signed for the successor.
+    pub allowance_cap_wh: Option<u32>,
     /// `None` in a dry run.
     pub issued: Option<IssuedCharger>,
 }
@@ -68,6 +70,7 @@ impl Command for ReplaceCharger {
             retirement_time,
             notice,
             is_awaiting_acceptance,
+            allowance_cap_wh: None,
             issued: None,
         };
         if context.is_dry_run {
@@ -90,6 +93,11 @@ impl Command for ReplaceCharger {
             }
         };
         replacement.issued = Some(KeyIssuer::new(context, &self.request)?.answer_request(successor, false)?);
+        // A lost record may have revoked the allowance.
+        if !context.books.may_lack_records()? {
+            replacement.allowance_cap_wh =
+                AllowanceIssuer::new(&mut context.books.office).copy_fixed_allowance(charger, successor, time)?;
+        }
         context.books.refresh_chargers(context.time)?;
         Ok(replacement)
     }

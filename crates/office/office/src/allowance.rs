@@ -133,6 +133,24 @@ impl<'a> AllowanceIssuer<'a> {
         Ok(())
     }
 
+    /// Gives `successor` the fixed allowance of `charger`, unless it has had one of its own. Under a budget the daily fitting
+    /// gives it a cap instead. Returns the signed cap.
+    pub fn copy_fixed_allowance(
+        &mut self,
+        charger: ChargerId,
+        successor: ChargerId,
+        time: i64,
+    ) -> Result<Option<u32>, OfficeError> {
+        let registry = self.office.get_registry()?;
+        let has_budget = registry.allowance_budget.is_some_and(|(_, budget)| budget.is_some());
+        let (_, AllowanceTerms { cap_wh, driver_limit_wh }) =
+            registry.allowances.get(&charger).map(AllowanceHistory::get_newest).unwrap_or_default();
+        if has_budget || cap_wh == 0 || registry.allowances.contains_key(&successor) {
+            return Ok(None);
+        }
+        self.sign_allowances(&[(successor, cap_wh)].into(), driver_limit_wh, time).map(|()| Some(cap_wh))
+    }
+
     /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost
     /// at the creditors with the highest indexes.
     pub fn list_allowance_balances(&mut self) -> Result<Vec<AllowanceBalance>, OfficeError> {

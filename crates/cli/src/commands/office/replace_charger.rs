@@ -36,7 +36,7 @@ pub fn run_command(
         grace_days,
         is_only_office,
     };
-    let ChargerReplacement { successor, retirement_time, notice, is_awaiting_acceptance, issued } =
+    let ChargerReplacement { successor, retirement_time, notice, is_awaiting_acceptance, allowance_cap_wh, issued } =
         client.call(command)?;
     let mut output = match issued {
         Some(issued) => machine.deliver_answer(issued)?,
@@ -50,6 +50,9 @@ pub fn run_command(
         }
         None => format!("\n{charger} is out of service already. Credit that is still there moves to {successor}."),
     };
+    if let Some(energy) = allowance_cap_wh.map(|cap_wh| format_energy(cap_wh.into())) {
+        output.text += &format!("\n{successor} has the same rescue allowance, with a cap of {energy} kWh.");
+    }
     if is_awaiting_acceptance {
         output.text += &format!("\n{ACCEPTANCE_NOTICE}");
     }
