@@ -116,3 +116,11 @@ fn first_plan_after_the_activation_adds_an_echo_rule_to_an_unchanged_set() {
     cooperative.run_command("office activate-format --force");
     assert_eq!([has_new_plan(), has_new_plan()], [true, false]);
 }
+
+#[test]
+fn charger_without_a_report_holds_up_only_an_inactive_format() {
+    let text = Cooperative::create().run_command("office fleet");
+    assert!(text.contains("There is nothing to activate"), "{text}");
+    let text = Cooperative::extract(&format!("{ARCHIVE_DIRECTORY}/0.1.0.tar.gz")).run_command("office fleet");
+    assert!(text.contains("4 chargers need an upgrade"), "{text}");
+}

@@ -56,7 +56,9 @@ impl Command for ListFleet {
                 station_fault_count: report.map_or(0, |report| report.station_fault_count),
                 backlog_entry_count: report.map_or(0, |report| report.resources.backlog_entry_count),
                 free_disk_mib: report.and_then(|report| report.resources.free_disk_mib),
-                is_blocking_activation: blocking.binary_search(&charger).is_ok(),
+                // A charger that reads the active format reports nothing before its first entry.
+                is_blocking_activation: blocking.binary_search(&charger).is_ok()
+                    && (report.is_some() || directory.get_active_format() < release.format),
             }
         };
         let chargers = office.list_chargers_in_good_standing();

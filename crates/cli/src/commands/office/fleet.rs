@@ -12,7 +12,8 @@ pub enum Command {
     Fleet,
     /// Let chargers write the newest ledger format, once all of them read it. This cannot be undone
     ActivateFormat {
-        /// Do not wait for the remaining chargers. They still sell, but stop following other logs until upgraded
+        /// Do not wait for the remaining chargers and phones. Until upgraded, such chargers sell but follow no other log,
+        /// and phones of 0.2.0 carry no votes
         #[arg(long)]
         force: bool,
     },

@@ -6,6 +6,7 @@ mod key_exchange;
 mod missing_data;
 mod outbox;
 mod own_log;
+mod phone_versions;
 mod release_files;
 mod reporting;
 mod status;

@@ -1,0 +1,36 @@
+"""`office activate-format` waits for the phones that carry the votes."""
+
+import os
+from pathlib import Path
+
+from cooperative import CHARGERS, Cooperative
+from tooling import report_missing_tool
+
+pytest_plugins = ["office_fixtures"]
+
+
+def test_activation_waits_while_most_phones_would_carry_no_votes(cowbridge_executable: str, tmp_path: Path) -> None:
+    if "COWBRIDGE_0_2_0" not in os.environ:
+        report_missing_tool("an executable of release 0.2.0 in COWBRIDGE_0_2_0")
+    old_executable = os.environ["COWBRIDGE_0_2_0"]
+    cooperative = Cooperative(old_executable, tmp_path)
+    try:
+        cooperative.executable = cowbridge_executable
+        cooperative.start_all()
+        cooperative.executable = old_executable
+        for name in 3 * [*CHARGERS, "office"]:
+            cooperative.plug_in("courier", name)
+        cooperative.executable = cowbridge_executable
+        assert not any(row["is_blocking_activation"] for row in cooperative.run_office("fleet")["chargers"])
+        assert "3 of the last 3 phones" in cooperative.get_office_error("activate-format")
+
+        cooperative.stop_process("office")
+        assert "3 of the last 3 phones" in cooperative.get_office_error("activate-format")
+
+        cooperative.start_office()
+        for _ in range(3):
+            cooperative.plug_in("courier", "office")
+        assert cooperative.run_office("activate-format")["active_format"] >= 3
+    finally:
+        for name in list(cooperative.processes):
+            cooperative.stop_process(name)
