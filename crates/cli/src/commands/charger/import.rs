@@ -1,5 +1,6 @@
 //! `cowbridge charger import`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -20,6 +21,14 @@ pub struct Arguments {
 pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = &arguments.bundle;
     ensure!(query_live_state(&config.data_directory)?.is_none(), "the charger is running; stop it first");
+    // The service could not open the files that another user creates.
+    let (directory, user_id) = (&config.secure_directory, nix::unistd::geteuid().as_raw());
+    let owner_id = directory.metadata().with_context(|| format!("cannot access {}", directory.display()))?.uid();
+    ensure!(
+        owner_id == user_id,
+        "{} belongs to user_id={owner_id}, not {user_id}; run the command with `sudo -u cowbridge`",
+        directory.display()
+    );
     let progress =
         ProgressBar::new(path.metadata().with_context(|| format!("cannot access {}", path.display()))?.len());
     let mut charger = config.open_charger()?;
