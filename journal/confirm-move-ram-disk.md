@@ -6,8 +6,8 @@
 
 **Cause.** The command refused only the file systems that a trial refuses.
 
-**Fix.** It refuses what `charger install` refuses for a service, unless the data directory is on the same file system, as in a trial under `/tmp`.
+**Fix.** It refuses what `charger install` refuses for a service, except in a trial under `/tmp`: the data directory and the configuration are on the same file system, and it is not the configuration of the service. A first fix looked only at the data directory, and so accepted a move of both directories to one RAM disk.
 
 **Test.** `move_to_a_ram_disk_cannot_be_confirmed`.
 
-**Cost.** None. A move of both directories to one RAM disk is still accepted.
+**Cost.** None.

@@ -165,11 +165,6 @@ impl ChargerService {
         self.event_loop.wait_for_step();
     }
 
-    /// Calls `action` if no session and no contact is open, and keeps it so until `action` returns.
-    pub(crate) fn run_if_idle<T>(&self, action: impl FnOnce() -> T) -> Option<T> {
-        self.access_charger(|charger| charger.is_idle().then(action))
-    }
-
     pub(crate) fn can_sell(&self) -> bool {
         let has_connector =
             self.stations.as_ref().is_none_or(|stations| stations.get_status().has_available_connector());

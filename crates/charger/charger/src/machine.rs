@@ -245,9 +245,14 @@ impl Charger {
 
     /// Returns whether a restart would interrupt no session and no contact, and lose nothing that a phone has delivered.
     pub fn is_idle(&self) -> bool {
+        self.is_between_contacts() && self.list_open_sessions().next().is_none()
+    }
+
+    /// Returns whether no contact is open and no commit is due.
+    pub fn is_between_contacts(&self) -> bool {
         let Scheduler { connections, jobs, .. } = &self.scheduler;
         let is_commit_due = jobs.iter().any(|job| matches!(job, Job::Commit));
-        connections.is_empty() && !is_commit_due && self.list_open_sessions().next().is_none()
+        connections.is_empty() && !is_commit_due
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -149,6 +149,23 @@ fn move_to_a_ram_disk_cannot_be_confirmed() {
     cooperative.copy_files("a/secure", path);
     cooperative.edit_config("a", r#"secure_directory = "secure""#, &format!("secure_directory = {path:?}"));
     cooperative.assert_failure("charger confirm-move -c a/charger.toml", "tmpfs cannot keep");
+
+    let data_disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = data_disk.path().to_str().unwrap();
+    cooperative.copy_files("a/data", path);
+    cooperative.edit_config("a", r#"data_directory = "data""#, &format!("data_directory = {path:?}"));
+    cooperative.assert_failure("charger confirm-move -c a/charger.toml", "tmpfs cannot keep");
+}
+
+#[test]
+fn only_the_owner_of_a_charger_imports_a_bundle() {
+    let cooperative = Cooperative::create();
+    let directory = cooperative.get_path("a/secure");
+    // Only root can give a directory away. For every other user, `/usr` has another owner.
+    if std::os::unix::fs::chown(&directory, Some(directory.metadata().unwrap().uid() + 1), None).is_err() {
+        cooperative.edit_config("a", r#"secure_directory = "secure""#, r#"secure_directory = "/usr""#);
+    }
+    cooperative.assert_failure("charger import -c a/charger.toml bundle", "sudo -u cowbridge");
 }
 
 #[test]

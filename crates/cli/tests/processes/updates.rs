@@ -1,7 +1,7 @@
 //! Chargers install the releases that phones bring. A test's build is a shell script around this build, with another
 //! version and sometimes a fault.
 
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 use std::time::Duration;
@@ -141,6 +141,30 @@ impl Fleet {
     fn restart_charger(&mut self, name: &str) {
         self.kill_charger(name);
         self.cooperative.start_charger(name);
+    }
+
+    fn withdraw_release(&self) {
+        self.cooperative.run_command("office withdraw-release");
+        self.cooperative.run_command(&format!("phone plug-in {}", self.office.address));
+    }
+
+    /// Installs a build with `fault` at the follower, which then hears that the files are withdrawn, and stops.
+    fn install_and_withdraw(&mut self, fault: (&str, &str)) {
+        self.publish_release(NEW_VERSION, fault);
+        self.visit_charger(FOLLOWER);
+        self.complete_trial(FOLLOWER, NEW_VERSION);
+        self.withdraw_release();
+        self.buy_energy(FOLLOWER);
+        self.kill_charger(FOLLOWER);
+    }
+
+    /// Waits until one of `names` has started the trial of `version`, and returns it.
+    fn wait_for_trial(&self, names: &[&'static str], version: &str) -> &'static str {
+        let has_started = |name: &&str| {
+            let log = self.cooperative.read_log(name);
+            log.lines().any(|line| line.contains("starting a trial") && line.contains(version))
+        };
+        wait_until("a trial starts", || names.iter().copied().find(has_started))
     }
 
     fn assert_receipts_become_final(&mut self) {
@@ -295,8 +319,7 @@ fn only_a_newer_published_release_under_the_current_keys_is_installed() {
     fleet.publish_release("9.5.0", NO_FAULT);
     fleet.start_session(FOLLOWER);
     fleet.wait_for_state(FOLLOWER, "once the charger is idle");
-    fleet.cooperative.run_command("office withdraw-release");
-    fleet.cooperative.run_command(&format!("phone plug-in {}", fleet.office.address));
+    fleet.withdraw_release();
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_status(FOLLOWER, "no update", |status| status["update"].is_null());
     fleet.stop_session(FOLLOWER);
@@ -396,8 +419,7 @@ fn trial_keeps_a_short_watchdog_timeout_and_its_failure_allows_for_a_start() {
     fleet.wait_for_state(FOLLOWER, "on trial");
     wait_until("a heartbeat shortens the timeout", || timeouts_s.try_iter().find(|&timeout_s| timeout_s == 180));
 
-    fleet.cooperative.run_command("office withdraw-release");
-    fleet.cooperative.run_command(&format!("phone plug-in {}", fleet.office.address));
+    fleet.withdraw_release();
     fleet.visit_charger(FOLLOWER);
     let receive_change = || wait_until("the timeout changes", || timeouts_s.try_iter().find(|&it| it != 180));
     assert_eq!([receive_change(), receive_change()], [900, 120]);
@@ -409,8 +431,7 @@ fn withdrawal_ends_a_trial() {
     fleet.publish_release(NEW_VERSION, NO_FAULT);
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_state(FOLLOWER, "on trial");
-    fleet.cooperative.run_command("office withdraw-release");
-    fleet.cooperative.run_command(&format!("phone plug-in {}", fleet.office.address));
+    fleet.withdraw_release();
     // One contact brings the withdrawal, and the sale that would pass the trial.
     fleet.buy_energy(FOLLOWER);
     fleet.wait_for_status(FOLLOWER, "no update", |status| status["update"].is_null());
@@ -430,4 +451,118 @@ fn build_whose_secure_store_this_one_cannot_open_gets_no_trial() {
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_state(FOLLOWER, "cannot start on the secure directory that it leaves");
     assert_eq!(fleet.cooperative.find_event(FOLLOWER, "starting a trial"), None);
+}
+
+#[test]
+fn another_file_ends_a_trial() {
+    let mut fleet = Fleet::start();
+    for next_version in [NEW_VERSION, "9.0.1"] {
+        fleet.publish_release(NEW_VERSION, ("", &format!(": replaced by {next_version}")));
+        fleet.visit_charger(FOLLOWER);
+        fleet.wait_for_state(FOLLOWER, "on trial");
+        fleet.publish_release(next_version, ("candidate", "exit 3"));
+        fleet.buy_energy(FOLLOWER);
+        fleet.wait_for_state(FOLLOWER, "it has ended with exit status: 3");
+        assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
+    }
+}
+
+#[test]
+fn trial_that_starts_while_the_stations_are_offline_needs_a_sale() {
+    let mut fleet = Fleet::start();
+    let config_path = fleet.cooperative.get_path("e/charger.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    let lines = config.lines().filter(|line| !line.starts_with("meter") && !line.starts_with("session_duration_s"));
+    fs::write(config_path, Vec::from_iter(lines.chain([OCPP_SECTION])).join("\n")).unwrap();
+    fleet.restart_charger(FOLLOWER);
+    fleet.publish_release(NEW_VERSION, NO_FAULT);
+    fleet.visit_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "on trial");
+    fleet.visit_charger(FOLLOWER);
+    // Several heartbeats, any of which could pass the trial.
+    thread::sleep(Duration::from_secs(1));
+    fleet.withdraw_release();
+    fleet.visit_charger(FOLLOWER);
+    fleet.wait_for_status(FOLLOWER, "no update", |status| status["update"].is_null());
+    assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
+}
+
+#[test]
+fn second_release_starts_in_the_same_wave_or_waits_for_the_first() {
+    let mut fleet = Fleet::start();
+    let publish_to_all = |fleet: &Fleet, version| {
+        fleet.publish_release(version, NO_FAULT);
+        CHARGERS.iter().for_each(|name| fleet.visit_charger(name));
+    };
+    publish_to_all(&fleet, "8.0.0");
+    let first = fleet.wait_for_trial(&CHARGERS, "8.0.0");
+    for version in ["8.0.1", "8.0.2"] {
+        fleet.wait_for_state(first, "on trial");
+        publish_to_all(&fleet, version);
+        assert_eq!(fleet.wait_for_trial(&CHARGERS, version), first, "version={version}");
+    }
+    fleet.complete_trial(first, "8.0.2");
+    fleet.publish_release(NEW_VERSION, NO_FAULT);
+    fleet.visit_charger(first);
+    fleet.wait_for_state(first, "under release 8.0.2");
+}
+
+#[test]
+fn starts_without_the_listen_address_uninstall_nothing() {
+    let mut fleet = Fleet::start();
+    fleet.install_and_withdraw(NO_FAULT);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let used_address = listener.local_addr().unwrap().to_string();
+    fleet.cooperative.edit_config(FOLLOWER, "127.0.0.1:0", &used_address);
+    for _ in 0..12 {
+        fleet.cooperative.assert_failure("charger run -c e/charger.toml", "cannot listen");
+    }
+    fleet.cooperative.edit_config(FOLLOWER, &used_address, "127.0.0.1:0");
+    fleet.cooperative.start_charger(FOLLOWER);
+    assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], NEW_VERSION);
+}
+
+#[test]
+fn fallback_is_reported_and_the_build_is_tried_again_without_a_publication() {
+    let mut fleet = Fleet::start();
+    fleet.install_and_withdraw(("", "[ -e crash ] && exit 3"));
+    fs::write(fleet.cooperative.get_path("crash"), "").unwrap();
+    for _ in 0..10 {
+        assert_eq!(fleet.cooperative.build_command("charger run -c e/charger.toml").status().unwrap().code(), Some(3));
+    }
+    fleet.cooperative.start_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "next attempt in 24 hours: it was restarted 10 times");
+
+    fleet.kill_charger(FOLLOWER);
+    fs::remove_file(fleet.cooperative.get_path("crash")).unwrap();
+    let description_path = fleet.cooperative.get_path("e/data/builds/a.json");
+    let mut description: Value = serde_json::from_slice(&fs::read(&description_path).unwrap()).unwrap();
+    description["age_hours"] = 24.into();
+    fs::write(description_path, description.to_string()).unwrap();
+    fleet.cooperative.start_charger(FOLLOWER);
+    fleet.complete_trial(FOLLOWER, NEW_VERSION);
+    fleet.assert_receipts_become_final();
+
+    fleet.kill_charger(FOLLOWER);
+    fs::remove_dir_all(fleet.cooperative.get_path("e/data")).unwrap();
+    fleet.cooperative.start_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "its slot is lost or damaged");
+}
+
+#[test]
+fn build_that_has_not_passed_on_this_charger_is_never_executed() {
+    let mut fleet = Fleet::start();
+    fleet.install_and_withdraw(NO_FAULT);
+    fleet.cooperative.copy_files(FOLLOWER, "copy");
+    let versions = [FOLLOWER, "copy"].map(|name| fleet.cooperative.get_status(name)["software_version"].take());
+    assert_eq!(versions, [NEW_VERSION, OLD_VERSION]);
+
+    let (slots_directory, build) = (fleet.cooperative.get_path("e/data/builds"), create_build("9.9.9", NO_FAULT));
+    let mut description: Value = serde_json::from_slice(&fs::read(slots_directory.join("a.json")).unwrap()).unwrap();
+    description["blake3"] = blake3::hash(&build).to_string().into();
+    fs::write(slots_directory.join("a"), build).unwrap();
+    fs::write(slots_directory.join("a.json"), description.to_string()).unwrap();
+    assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
+    fleet.cooperative.start_charger(FOLLOWER);
+    assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
 }

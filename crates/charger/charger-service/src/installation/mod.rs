@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::file_system::{FileSystems, UNFIT_FOR_SERVICE, UNFIT_FOR_TRIALS, check_file_system};
 pub use self::site::{Site, Station, StationNetwork};
+pub(crate) use self::system::is_service_config;
 pub use self::system::{ACCESS_POINT_ADDRESS, AccessPoint, System};
 use crate::ChargerConfig;
 use crate::binding::{Binding, Stage, read_binding, write_binding};
@@ -238,10 +239,11 @@ pub fn confirm_move(config: &ChargerConfig) -> Result<bool, RuntimeError> {
         let reason = "it is older than the data directory; empty it and use `office replace-charger`";
         return Err(RuntimeError::reject_file(directory, reason));
     }
-    // A trial may keep both directories on one volatile file system.
+    // A trial may keep all of its files on one volatile file system.
     let read_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
-    let is_beside_data = read_device(directory) == read_device(&config.data_directory);
-    check_file_system(directory, if is_beside_data { UNFIT_FOR_TRIALS } else { UNFIT_FOR_SERVICE })?;
+    let is_trial = !is_service_config(&config.path)
+        && [&config.data_directory, &config.path].iter().all(|path| read_device(path) == read_device(directory));
+    check_file_system(directory, if is_trial { UNFIT_FOR_TRIALS } else { UNFIT_FOR_SERVICE })?;
     write_binding(directory, Stage::Service).map(|()| true)
 }
 

@@ -31,6 +31,12 @@ const HARDWARE_ID_FILES: [&str; 2] = ["sys/class/dmi/id/product_uuid", "sys/firm
 const HOSTAPD_TEMPLATE: &str = include_str!("../../../../../packaging/access-point/hostapd.conf");
 const NETWORK_TEMPLATE: &str = include_str!("../../../../../packaging/access-point/50-cowbridge.network");
 
+/// Returns whether `config_path` is the configuration that this machine's service runs with.
+pub(crate) fn is_service_config(config_path: &Path) -> bool {
+    let service_path = Path::new("/").join(CONFIG_DIRECTORY).join(CONFIG_FILE).canonicalize();
+    service_path.is_ok_and(|service_path| config_path.canonicalize().is_ok_and(|path| path == service_path))
+}
+
 pub struct AccessPoint {
     pub interface: String,
     /// ISO 3166-1 alpha-2.

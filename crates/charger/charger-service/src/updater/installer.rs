@@ -1,6 +1,5 @@
 //! The thread of a running charger that takes a complete release up to the start of its trial.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
@@ -8,16 +7,18 @@ use std::{env, io, thread};
 
 use anyhow::{Context, ensure};
 use cowbridge_node::InstalledBuild;
-use cowbridge_protocol::{ChargerId, PublishedFile, SoftwareVersion};
+use cowbridge_protocol::PublishedFile;
 use cowbridge_release::{Manifest, ReleaseFile, ReleaseKeys, TARGET, hash_executable};
 use cowbridge_storage::FileDisk;
 
-use super::UpdateStatus;
 use super::launcher::Role;
+use super::passed_builds::{BuildId, PassedBuilds};
 use super::release_keys::load_release_keys;
+use super::restart::can_restart;
 use super::self_test::run_self_test;
-use super::slots::{Build, get_slots_directory};
-use super::waves::collect_awaited_validators;
+use super::slots::{Build, compute_build_id, get_slots_directory};
+use super::waves::{Awaited, Upgrade, collect_awaited_validators};
+use super::{UpdateStatus, list_published_files};
 use crate::{ChargerConfig, ChargerService};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,38 +37,60 @@ pub(super) struct Installer {
     keys: Option<ReleaseKeys>,
     /// The published files that have failed verification, with the reasons.
     refusals: Vec<(PublishedFile, String)>,
+    runs_carried_build: bool,
+    /// Whether no slot holds the build that was installed before.
+    is_slot_lost: bool,
 }
 
 /// A stored build, and what this process knows about it.
 struct Installation {
-    file: PublishedFile,
+    /// `None` for a build that was installed before, and is no longer published.
+    file: Option<PublishedFile>,
     slots: FileDisk,
     build: Build,
     hour_start: Instant,
     /// With the contact count and the build's age for which they were computed.
-    awaited: Option<((u64, u32), BTreeSet<ChargerId>)>,
-    has_passed_self_test: bool,
+    awaited: Option<((u64, u32), Awaited)>,
+    /// `None` until it has passed the self-test.
+    self_test_end: Option<Instant>,
 }
 
 impl Installer {
     pub fn new(config: ChargerConfig, service: ChargerService) -> Self {
-        Self { config, service, has_described_build: false, keys: None, refusals: Vec::new() }
+        let runs_carried_build = Build::find_running(&config).is_some();
+        Self {
+            config,
+            service,
+            has_described_build: false,
+            keys: None,
+            refusals: Vec::new(),
+            runs_carried_build,
+            is_slot_lost: false,
+        }
     }
 
     /// Follows the office's publication, so that a withdrawn release starts no trial. No error stops the charger.
     pub fn run(mut self) -> ! {
         let mut installation = None;
+        let newest_passed = PassedBuilds::read(&self.config.secure_directory).into_newest();
+        let uninstalled = newest_passed.filter(|id| id.version > self.config.release.software_version);
         loop {
             thread::sleep(POLL_INTERVAL);
-            let Some(file) = self.select_file() else {
+            let file = self.select_file();
+            installation.take_if(|installation: &mut Installation| installation.file != file);
+            let Some(version) = file.as_ref().map(|file| file.version).or(uninstalled.as_ref().map(|id| id.version))
+            else {
                 self.service.set_update_status(None);
-                installation = None;
                 continue;
             };
-            let result = self.install_release(&file, &mut installation);
+            let result = match (&file, &uninstalled) {
+                (Some(file), _) if self.config.installs_releases => self.install_release(file, &mut installation),
+                (_, Some(id)) if self.config.installs_releases => self.reinstall_build(id, &mut installation),
+                _ => Ok("not installed, because install_releases = false".into()),
+            };
             let delay = if result.is_ok() { Duration::ZERO } else { ERROR_RETRY_DELAY };
             let state = result.unwrap_or_else(|error| format!("cannot be installed: {error:#}"));
-            self.service.set_update_status(Some(UpdateStatus { version: file.version.to_string(), state }));
+            self.service.set_update_status(Some(UpdateStatus { version: version.to_string(), state }));
             thread::sleep(delay);
         }
     }
@@ -108,35 +131,60 @@ impl Installer {
         file: &PublishedFile,
         installation: &mut Option<Installation>,
     ) -> anyhow::Result<String> {
-        if !self.config.installs_releases {
-            return Ok("not installed, because install_releases = false".into());
-        }
         let keys = load_release_keys(&self.config)?;
         if self.keys.as_ref() != Some(&keys) {
             (self.keys, self.refusals, *installation) = (Some(keys.clone()), Vec::new(), None);
         }
-        installation.take_if(|installation| installation.file != *file);
         if installation.is_none() && self.find_refusal(file).is_none() {
             *installation = self.store_release(file, &keys)?;
         }
-        let Some(installation) = installation else {
-            return Ok(format!("refused: {}", self.find_refusal(file).unwrap_or_default()));
-        };
+        match installation {
+            Some(installation) => self.advance_installation(installation),
+            None => Ok(format!("refused: {}", self.find_refusal(file).unwrap_or_default())),
+        }
+    }
+
+    /// Like [`Self::install_release`], for a build that has passed its trial and no longer runs. The office withdraws the
+    /// files once every charger has reported the release, so the slot is the only source.
+    fn reinstall_build(&mut self, id: &BuildId, installation: &mut Option<Installation>) -> anyhow::Result<String> {
+        if !self.service.access_charger(|charger| list_published_files(charger, id.version)).is_empty() {
+            return Ok("was installed before, and waits for a published file that applies to this build".into());
+        }
+        if installation.is_none() && !self.is_slot_lost {
+            let slots = FileDisk::open(&get_slots_directory(&self.config.data_directory))?;
+            *installation = Build::find_candidate(&slots, id).map(|build| Installation::new(None, slots, build));
+            self.is_slot_lost = installation.is_none();
+        }
+        match installation {
+            Some(installation) => self.advance_installation(installation),
+            None => {
+                Ok("was installed before, but its slot is lost or damaged; the office must publish it again".into())
+            }
+        }
+    }
+
+    fn advance_installation(&self, installation: &mut Installation) -> anyhow::Result<String> {
         if installation.hour_start.elapsed() >= HOUR {
             installation.hour_start += HOUR;
-            installation.build.record_hour(&mut installation.slots)?;
+            let is_on_hold = installation
+                .awaited
+                .as_ref()
+                .is_some_and(|(_, awaited)| awaited.version < installation.build.get_version());
+            installation.build.record_hour(&mut installation.slots, is_on_hold)?;
         }
         // The attempt that is under way may be the last one.
-        let suspension = installation.build.explain_suspension().filter(|_| !installation.has_passed_self_test);
+        let suspension = installation.build.explain_suspension().filter(|_| installation.self_test_end.is_none());
         if let Some(reason) = suspension.or_else(|| self.explain_wave(installation)) {
             return Ok(reason);
         }
-        if !installation.has_passed_self_test {
+        let Some(self_test_end) = installation.self_test_end else {
             self.test_build(installation)?;
             return Ok("has had its self-test".into());
-        }
-        if self.service.access_charger(|charger| charger.is_idle()) {
-            self.start_trial(file.version)?;
+        };
+        // A trial fails if all connectors are in use during its first minutes.
+        let wait_duration = if self.service.can_sell() { self_test_end.elapsed() } else { Duration::ZERO };
+        if self.service.access_charger(|charger| can_restart(charger, wait_duration)) {
+            self.start_trial(installation, wait_duration)?;
         }
         Ok("starts its trial once the charger is idle".into())
     }
@@ -150,11 +198,12 @@ impl Installer {
         let base = if file.base_hash.is_some() { self.read_own_executable()? } else { Vec::new() };
         match unpack_release(file, &bytes.context("phones must bring a damaged piece again")?, keys, &base) {
             Ok((executable, next_keys)) => {
-                let build = match Build::find_candidate(&slots, file.version) {
-                    Some(build) if build.has_contents(&executable, next_keys.as_deref()) => build,
-                    _ => Build::store_candidate(&mut slots, file.version, &executable, next_keys)?,
+                let id = compute_build_id(file.version, &executable, next_keys.as_deref());
+                let build = match Build::find_candidate(&slots, &id) {
+                    Some(build) => build,
+                    None => Build::store_candidate(&mut slots, file.version, &executable, next_keys)?,
                 };
-                Ok(Some(Installation::new(file.clone(), slots, build)))
+                Ok(Some(Installation::new(Some(file.clone()), slots, build)))
             }
             Err(error) => {
                 self.refusals.push((file.clone(), format!("{error:#}")));
@@ -164,36 +213,41 @@ impl Installer {
     }
 
     fn explain_wave(&self, installation: &mut Installation) -> Option<String> {
-        let (version, age_hours) = (installation.build.get_version(), installation.build.get_age_hours());
-        let key = (self.service.count_contacts().0, age_hours);
+        let (version, (hold_hours, age_hours)) =
+            (installation.build.get_version(), installation.build.split_age_hours());
+        let key = (self.service.count_contacts().0, hold_hours + age_hours);
         installation.awaited.take_if(|(old_key, _)| *old_key != key);
         self.service.access_charger(|charger| {
             let (node, directory) = (charger.get_node(), charger.get_node().get_replica().get_directory());
-            let collect_awaited = || (key, collect_awaited_validators(node, charger.get_id(), version, age_hours));
-            let (_, awaited) = installation.awaited.get_or_insert_with(collect_awaited);
+            let (own_id, own_version, runs_carried_build) =
+                (charger.get_id(), self.config.release.software_version, self.runs_carried_build);
+            let upgrade = Upgrade { own_id, own_version, runs_carried_build, version, hold_hours, age_hours };
+            let (_, Awaited { version: awaited_version, validators: awaited }) =
+                installation.awaited.get_or_insert_with(|| (key, collect_awaited_validators(node, &upgrade)));
+            let release = if *awaited_version == version { "it".into() } else { format!("release {awaited_version}") };
             let names =
                 Vec::from_iter(awaited.iter().take(MAX_NAMED_VALIDATOR_COUNT).map(|&id| directory.format_charger(id)));
             let suffix = if awaited.len() > names.len() { " and others" } else { "" };
-            (!names.is_empty()).then(|| format!("waits for the votes of {}{suffix} under it", names.join(", ")))
+            (!names.is_empty()).then(|| format!("waits for the votes of {}{suffix} under {release}", names.join(", ")))
         })
     }
 
     fn test_build(&self, installation: &mut Installation) -> anyhow::Result<()> {
-        let Installation { slots, build, has_passed_self_test, .. } = installation;
+        let Installation { slots, build, self_test_end, .. } = installation;
         let path = build.get_path(&self.config.data_directory);
         let file = File::open(&path)?;
         file.set_permissions(Permissions::from_mode(0o700))?;
         file.sync_all()?;
         build.record_attempt(slots)?;
         match run_self_test(&path, build.get_version(), &path.with_file_name("self-test")) {
-            Ok(()) => *has_passed_self_test = true,
+            Ok(()) => *self_test_end = Some(Instant::now()),
             Err(error) => build.record_failure(slots, &error)?,
         }
         Ok(())
     }
 
-    /// Returns only if it fails, or if a phone has connected meanwhile.
-    fn start_trial(&self, version: SoftwareVersion) -> anyhow::Result<()> {
+    /// Returns only if it fails, or if a phone has connected or has changed the publication meanwhile.
+    fn start_trial(&self, installation: &Installation, wait_duration: Duration) -> anyhow::Result<()> {
         // An edit of the configuration since this start must not keep the charger from restarting.
         let config = ChargerConfig::read(&self.config.path)?;
         let (_, policy) = config.load_network()?;
@@ -203,16 +257,19 @@ impl Installer {
             "{} has changed; restart the charger",
             config.path.display()
         );
-        let (role, own_build) =
-            (Role::Supervisor { version, was_selling: self.service.can_sell() }, env::current_exe()?);
-        let error = self.service.run_if_idle(|| role.restart_process(&own_build));
+        let (role, own_build) = (Role::Supervisor { build: installation.build.get_id() }, env::current_exe()?);
+        let error = self.service.access_charger(|charger| {
+            let files = list_published_files(charger, installation.build.get_version());
+            let is_current = installation.file.as_ref().map_or(files.is_empty(), |file| files.contains(file));
+            (is_current && can_restart(charger, wait_duration)).then(|| role.restart_process(&own_build))
+        });
         error.map_or(Ok(()), Err).with_context(|| format!("cannot execute {}", own_build.display()))
     }
 }
 
 impl Installation {
-    fn new(file: PublishedFile, slots: FileDisk, build: Build) -> Self {
-        Self { file, slots, build, hour_start: Instant::now(), awaited: None, has_passed_self_test: false }
+    fn new(file: Option<PublishedFile>, slots: FileDisk, build: Build) -> Self {
+        Self { file, slots, build, hour_start: Instant::now(), awaited: None, self_test_end: None }
     }
 }
 
@@ -231,6 +288,7 @@ fn unpack_release(
 
 #[cfg(test)]
 mod tests {
+    use cowbridge_protocol::SoftwareVersion;
     use cowbridge_release::testing::{create_keys, sign_file};
 
     use super::*;

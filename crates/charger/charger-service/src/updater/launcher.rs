@@ -16,7 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use super::crash_loop::break_crash_loop;
 use super::get_own_release;
+use super::passed_builds::{BuildId, PassedBuilds};
 use super::slots::{Build, get_slots_directory};
+use crate::binding::{Binding, read_binding};
+use crate::installation::is_service_config;
 
 const ROLE_VARIABLE: &str = "COWBRIDGE_ROLE";
 
@@ -25,9 +28,19 @@ const ROLE_VARIABLE: &str = "COWBRIDGE_ROLE";
 #[serde(rename_all = "snake_case", tag = "role")]
 pub(super) enum Role {
     Installed,
-    SelfTest { parent_id: u32 },
-    Supervisor { version: SoftwareVersion, was_selling: bool },
-    Candidate { parent_id: u32, fallback_version: SoftwareVersion, fallback_format: LedgerFormat },
+    SelfTest {
+        parent_id: u32,
+    },
+    Supervisor {
+        build: BuildId,
+    },
+    Candidate {
+        parent_id: u32,
+        fallback_version: SoftwareVersion,
+        fallback_format: LedgerFormat,
+        #[serde(default)]
+        has_passed_before: bool,
+    },
 }
 
 impl Role {
@@ -55,10 +68,11 @@ impl Role {
     }
 }
 
-/// The one key that the launcher reads. A later build's configuration may have keys that this one refuses.
+/// The only keys that the launcher reads. A later build's configuration may have keys that this one refuses.
 #[derive(Deserialize)]
 struct LauncherConfig {
     data_directory: PathBuf,
+    secure_directory: PathBuf,
 }
 
 /// Hands this process's arguments to the build that the charger of `config_path` has installed. Returns if that is no
@@ -73,13 +87,20 @@ pub fn launch_installed_build(config_path: &Path, is_service: bool) {
 }
 
 fn build_launch_command(config_path: &Path, is_service: bool) -> Option<Command> {
-    let data_directory = config_path.parent()?.join(read_toml::<LauncherConfig>(config_path).ok()?.data_directory);
+    let (config, base_directory) = (read_toml::<LauncherConfig>(config_path).ok()?, config_path.parent()?);
+    let [data_directory, secure_directory] =
+        [config.data_directory, config.secure_directory].map(|path| base_directory.join(path));
+    // Whoever has tampered with a charger has also chosen the passed builds in a copy of its files.
+    if !is_service && !is_service_config(config_path) && read_binding(&secure_directory).ok()? != Binding::Original {
+        return None;
+    }
+    let passed = PassedBuilds::read(&secure_directory);
     let slots = FileDisk::open_read_only(&get_slots_directory(&data_directory)).ok()?;
-    let find_build = || Build::find_installed(&slots, get_own_release().software_version);
+    let find_build = || Build::find_installed(&slots, get_own_release().software_version, &passed);
     let (mut build, owner) = (find_build()?, data_directory.metadata().ok()?);
     let is_owner = owner.uid() == nix::unistd::geteuid().as_raw();
     if is_service && is_owner {
-        if let Err(error) = break_crash_loop(config_path, &data_directory) {
+        if let Err(error) = break_crash_loop(config_path, &data_directory, &passed) {
             eprintln!("warning: cannot check the installed build for a crash loop: {error}");
         }
         build = find_build()?;

@@ -7,7 +7,7 @@
 //! | Let the candidate sell and vote in a temporary cooperative | Likewise | `self_test` |
 //! | Run the candidate as the real charger: its *trial* | A child of the old build | `candidate` |
 //! | Approve each of its writes, and judge the trial | The old build | `supervisor`, `write_check`, `verdict` |
-//! | Start the newest build that has passed | The packaged build | `launcher`, `crash_loop` |
+//! | Start the newest build that has passed | The packaged build | `launcher`, `passed_builds`, `crash_loop` |
 //!
 //! No file says that a trial is running, and no step restores a file. After a power loss the old build starts on whatever
 //! the candidate wrote, all of which it has read before it was written.
@@ -17,7 +17,9 @@ mod checked_disk;
 mod crash_loop;
 mod installer;
 mod launcher;
+mod passed_builds;
 mod release_keys;
+mod restart;
 mod self_test;
 mod slots;
 mod supervisor;
@@ -28,13 +30,17 @@ mod write_check;
 
 use std::convert::Infallible;
 
-use cowbridge_protocol::Release;
+use cowbridge_charger::Charger;
+use cowbridge_protocol::{PublishedFile, Release, SoftwareVersion};
+use cowbridge_release::TARGET;
 use cowbridge_runtime::{RuntimeError, allocate_for_other_threads, exit_with_parent};
 use serde::{Deserialize, Serialize};
 
 use self::installer::Installer;
 use self::launcher::Role;
 pub use self::launcher::launch_installed_build;
+use self::passed_builds::PassedBuilds;
+use self::slots::Build;
 pub(crate) use self::trial_link::{StoreDirectory, TrialLink};
 use crate::{ChargerConfig, ChargerService};
 
@@ -56,23 +62,44 @@ pub(crate) fn get_own_release() -> Release {
     Release::get_current()
 }
 
+/// Lists the published files of `version` for this architecture.
+fn list_published_files(charger: &Charger, version: SoftwareVersion) -> Vec<PublishedFile> {
+    let publication = charger.get_node().get_replica().get_directory().get_publication();
+    let files = publication.into_iter().flat_map(|publication| &publication.files);
+    files.filter(|file| file.version == version && file.target == TARGET).cloned().collect()
+}
+
+/// The supervisor of release 0.3.0 records a pass only in the slot, so the build that it has installed lists itself.
+fn record_running_build(config: &ChargerConfig) -> Result<(), RuntimeError> {
+    if Build::find_running(config).is_none()
+        && let Some(build) = Build::find_running_with(config, |_| true)
+    {
+        PassedBuilds::read(&config.secure_directory).with_build(build.get_id()).write(&config.secure_directory)?;
+    }
+    Ok(())
+}
+
 /// Serves until a write fails or a thread panics. The caller must then exit the process. To install a release, the
 /// process executes other builds with its own arguments.
 pub fn run_charger(config: &ChargerConfig) -> Result<Infallible, RuntimeError> {
     match Role::read_from_environment() {
-        Some(Role::Candidate { parent_id, fallback_version, fallback_format }) => {
+        Some(Role::Candidate { parent_id, fallback_version, fallback_format, has_passed_before }) => {
             exit_with_parent(parent_id);
             return candidate::run_trial(
                 config,
                 Release { software_version: fallback_version, format: fallback_format },
+                has_passed_before,
             );
         }
         Some(Role::SelfTest { parent_id }) => exit_with_parent(parent_id),
-        Some(Role::Supervisor { version, was_selling }) => {
-            let Err(error) = supervisor::supervise_trial(config, version, was_selling);
+        Some(Role::Supervisor { build }) => {
+            let Err(error) = supervisor::supervise_trial(config, &build);
             tracing::error!(error = format!("{error:#}"), "the trial has failed; continuing with this build");
         }
         Some(Role::Installed) => {
+            if let Err(error) = record_running_build(config) {
+                tracing::error!(%error, "cannot record the installed build");
+            }
             if let Err(error) = release_keys::adopt_next_keys(config) {
                 tracing::error!(error = format!("{error:#}"), "cannot adopt the release's next keys");
             }
@@ -81,4 +108,5 @@ pub fn run_charger(config: &ChargerConfig) -> Result<Infallible, RuntimeError> {
     }
     let (charger, installer_config) = (allocate_for_other_threads(|| config.open_charger())?, config.clone());
     ChargerService::run(config, charger, move |service| Installer::new(installer_config, service).run())
+        .inspect_err(|error| crash_loop::reset_count_after_bind_error(&config.data_directory, error))
 }

@@ -8,9 +8,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use cowbridge_protocol::SoftwareVersion;
+use cowbridge_protocol::codec::encode;
 use cowbridge_storage::{Disk, FileDisk};
 use serde::{Deserialize, Serialize};
 
+use super::passed_builds::{BuildId, PassedBuilds};
 use crate::ChargerConfig;
 
 const SLOT_NAMES: [&str; 2] = ["a", "b"];
@@ -38,6 +40,9 @@ pub(super) struct Build {
     has_passed: bool,
     /// The charger's uptime since the build was stored. It needs no clock, and survives restarts.
     age_hours: u32,
+    /// The part of `age_hours` in which the charger has waited for the rollout of an earlier release.
+    #[serde(default)]
+    hold_hours: u32,
     attempt_count: u32,
     /// `age_hours` at the last attempt.
     #[serde(default)]
@@ -53,23 +58,39 @@ struct Failure {
 
 impl Build {
     /// Returns the newest intact build that is newer than `own_version` and has passed its trial.
-    pub fn find_installed(disk: &dyn Disk, own_version: SoftwareVersion) -> Option<Self> {
-        Self::find_newest(disk, |build| build.has_passed && build.version > own_version)
+    pub fn find_installed(disk: &dyn Disk, own_version: SoftwareVersion, passed: &PassedBuilds) -> Option<Self> {
+        Self::find_newest(disk, |build| build.can_replace(own_version, passed))
     }
 
-    pub fn find_candidate(disk: &dyn Disk, version: SoftwareVersion) -> Option<Self> {
-        Self::find_newest(disk, |build| !build.has_passed && build.version == version)
+    fn can_replace(&self, own_version: SoftwareVersion, passed: &PassedBuilds) -> bool {
+        self.has_passed && self.version > own_version && passed.contains(&self.get_id())
+    }
+
+    pub fn find_candidate(disk: &dyn Disk, id: &BuildId) -> Option<Self> {
+        Self::find_newest(disk, |build| !build.has_passed && build.get_id() == *id)
     }
 
     /// Returns `None` for the packaged build.
     pub fn find_running(config: &ChargerConfig) -> Option<Self> {
+        let passed = PassedBuilds::read(&config.secure_directory);
+        Self::find_running_with(config, |id| passed.contains(id))
+    }
+
+    pub fn find_running_with(config: &ChargerConfig, is_trusted: impl Fn(&BuildId) -> bool) -> Option<Self> {
         let disk = FileDisk::open_read_only(&get_slots_directory(&config.data_directory)).ok()?;
-        Self::find_newest(&disk, |build| build.has_passed && build.version == config.release.software_version)
+        Self::find_newest(&disk, |build| {
+            build.has_passed && build.version == config.release.software_version && is_trusted(&build.get_id())
+        })
     }
 
     /// Returns what [`Self::find_installed`] would return without this build.
-    pub fn find_predecessor(&self, disk: &dyn Disk, own_version: SoftwareVersion) -> Option<Self> {
-        Self::find_newest(disk, |build| build.has_passed && build.version > own_version && build.slot != self.slot)
+    pub fn find_predecessor(
+        &self,
+        disk: &dyn Disk,
+        own_version: SoftwareVersion,
+        passed: &PassedBuilds,
+    ) -> Option<Self> {
+        Self::find_newest(disk, |build| build.can_replace(own_version, passed) && build.slot != self.slot)
     }
 
     fn find_newest(disk: &dyn Disk, is_eligible: impl Fn(&Self) -> bool) -> Option<Self> {
@@ -95,6 +116,7 @@ impl Build {
             next_keys,
             has_passed: false,
             age_hours: 0,
+            hold_hours: 0,
             attempt_count: 0,
             attempt_age_hours: 0,
             failures: Vec::new(),
@@ -111,12 +133,13 @@ impl Build {
         self.version
     }
 
-    pub fn has_contents(&self, executable: &[u8], next_keys: Option<&str>) -> bool {
-        self.blake3 == blake3::hash(executable).to_string() && self.next_keys.as_deref() == next_keys
+    pub fn get_id(&self) -> BuildId {
+        join_id(self.version, &self.blake3, self.next_keys.as_deref())
     }
 
-    pub fn get_age_hours(&self) -> u32 {
-        self.age_hours
+    /// Returns the hours of waiting for the rollout of an earlier release, and the other hours since it was stored.
+    pub fn split_age_hours(&self) -> (u32, u32) {
+        (self.hold_hours, self.age_hours.saturating_sub(self.hold_hours))
     }
 
     pub fn into_next_keys(self) -> Option<String> {
@@ -144,7 +167,8 @@ impl Build {
             .then(|| format!("failed, next attempt in {} hours: {reason}", due_age_hours - self.age_hours))
     }
 
-    pub fn record_hour(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
+    pub fn record_hour(&mut self, disk: &mut dyn Disk, is_on_hold: bool) -> io::Result<()> {
+        self.hold_hours += u32::from(is_on_hold);
         self.age_hours += 1;
         self.save_description(disk)
     }
@@ -168,6 +192,14 @@ impl Build {
     }
 }
 
+pub(super) fn compute_build_id(version: SoftwareVersion, executable: &[u8], next_keys: Option<&str>) -> BuildId {
+    join_id(version, &blake3::hash(executable).to_string(), next_keys)
+}
+
+fn join_id(version: SoftwareVersion, executable_hash: &str, next_keys: Option<&str>) -> BuildId {
+    BuildId { version, digest: blake3::hash(&encode(&(executable_hash, next_keys))).to_string() }
+}
+
 fn hash_slot(disk: &dyn Disk, slot: &str) -> io::Result<String> {
     let (size, mut hasher) = (disk.get_size(slot)?, blake3::Hasher::new());
     for offset in (0..size).step_by(HASH_CHUNK_BYTES as usize) {
@@ -188,16 +220,24 @@ mod tests {
         SoftwareVersion([1, 0, patch as u32])
     }
 
+    fn create_id(patch: u8) -> BuildId {
+        compute_build_id(create_version(patch), &[patch; 100], None)
+    }
+
+    fn list_all_builds() -> PassedBuilds {
+        (1..=3).fold(PassedBuilds::default(), |passed, patch| passed.with_build(create_id(patch)))
+    }
+
     fn install_build(disk: &mut MemoryDisk, patch: u8) -> io::Result<()> {
         let mut build = Build::store_candidate(disk, create_version(patch), &[patch; 100], None)?;
-        build.record_hour(disk)?;
+        build.record_hour(disk, false)?;
         build.record_attempt(disk)?;
         build.record_pass(disk)
     }
 
     /// Returns the patch number of the build that the launcher selects, after checking that it is that executable.
     fn find_launched_patch(disk: &MemoryDisk) -> u8 {
-        let Some(build) = Build::find_installed(disk, PACKAGED) else { return 0 };
+        let Some(build) = Build::find_installed(disk, PACKAGED, &list_all_builds()) else { return 0 };
         let patch = build.version.0[2] as u8;
         assert_eq!(disk.read(build.slot).unwrap(), [patch; 100]);
         patch
@@ -235,10 +275,10 @@ mod tests {
     #[test]
     fn hash_covers_the_last_chunk_of_a_large_build() {
         let (mut disk, size) = (MemoryDisk::new(), 2 * HASH_CHUNK_BYTES + 1);
-        Build::store_candidate(&mut disk, create_version(1), &vec![1; size as usize], None).unwrap();
-        assert!(Build::find_candidate(&disk, create_version(1)).is_some());
+        let id = Build::store_candidate(&mut disk, create_version(1), &vec![1; size as usize], None).unwrap().get_id();
+        assert!(Build::find_candidate(&disk, &id).is_some());
         disk.flip_bit("a", 8 * size - 1);
-        assert!(Build::find_candidate(&disk, create_version(1)).is_none());
+        assert!(Build::find_candidate(&disk, &id).is_none());
     }
 
     #[test]
@@ -247,7 +287,7 @@ mod tests {
         install_build(&mut disk, 2).unwrap();
         Build::store_candidate(&mut disk, create_version(3), &[3; 100], None).unwrap();
         assert_eq!(
-            [1, 2, 3].map(|patch| Build::find_installed(&disk, create_version(patch)).is_some()),
+            [1, 2, 3].map(|patch| Build::find_installed(&disk, create_version(patch), &list_all_builds()).is_some()),
             [true, false, false]
         );
     }
@@ -260,7 +300,7 @@ mod tests {
             let mut disk = MemoryDisk::new();
             Build::store_candidate(&mut disk, create_version(1), &[1; 100], None).unwrap();
             let attempt_hours = Vec::from_iter((0..1_000).filter(|_| {
-                let mut build = Build::find_candidate(&disk, create_version(1)).unwrap();
+                let mut build = Build::find_candidate(&disk, &create_id(1)).unwrap();
                 let is_attempt_due = build.explain_suspension().is_none();
                 if is_attempt_due {
                     build.record_attempt(&mut disk).unwrap();
@@ -268,7 +308,7 @@ mod tests {
                 if is_attempt_due && is_failure {
                     build.record_failure(&mut disk, &anyhow::anyhow!("exit status: 1")).unwrap();
                 }
-                build.record_hour(&mut disk).unwrap();
+                build.record_hour(&mut disk, false).unwrap();
                 is_attempt_due
             }));
             assert_eq!(attempt_hours, expected_hours);

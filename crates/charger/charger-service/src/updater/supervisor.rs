@@ -8,11 +8,11 @@ use std::process::{self, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use cowbridge_protocol::SoftwareVersion;
 use cowbridge_runtime::{ChildProcess, extend_watchdog_for_start, restart_watchdog_timer};
 use cowbridge_storage::FileDisk;
 
 use super::launcher::Role;
+use super::passed_builds::{BuildId, PassedBuilds};
 use super::slots::{Build, get_slots_directory};
 use super::trial_link::{Reply, Request, read_request, write_line};
 use super::verdict::{ServiceCounts, TrialRules};
@@ -25,22 +25,21 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(120);
 const WATCHDOG_MARGIN: Duration = Duration::from_secs(60);
 
 /// Runs the candidate until it passes, and then becomes it. After an error the candidate has ended.
-pub(super) fn supervise_trial(
-    config: &ChargerConfig,
-    version: SoftwareVersion,
-    was_selling: bool,
-) -> anyhow::Result<Infallible> {
+pub(super) fn supervise_trial(config: &ChargerConfig, id: &BuildId) -> anyhow::Result<Infallible> {
     let (fallback_version, fallback_format) = (config.release.software_version, config.release.format);
     let mut slots = FileDisk::open(&get_slots_directory(&config.data_directory))?;
-    let mut build = Build::find_candidate(&slots, version).context("no slot holds an intact candidate")?;
+    let mut build = Build::find_candidate(&slots, id).context("no slot holds an intact candidate")?;
     let path = build.get_path(&config.data_directory);
-    let role = Role::Candidate { parent_id: process::id(), fallback_version, fallback_format };
-    let rules = TrialRules { min_duration: config.trial_duration, was_selling };
+    let (version, passed) = (id.version, PassedBuilds::read(&config.secure_directory));
+    let has_passed_before = passed.contains(id);
+    let role = Role::Candidate { parent_id: process::id(), fallback_version, fallback_format, has_passed_before };
+    let rules = TrialRules { min_duration: config.trial_duration };
     tracing::info!(%version, "starting a trial");
     let result = WriteCheck::open(config)
         .and_then(|write_check| Supervisor::spawn(role.build_run_command(&path), write_check))
         .and_then(|supervisor| supervisor.run_trial(&rules))
         .and_then(|supervisor| {
+            passed.with_build(id.clone()).write(&config.secure_directory)?;
             build.record_pass(&mut slots)?;
             tracing::info!(%version, "the trial has passed");
             supervisor.serve_until_exit()
@@ -49,6 +48,7 @@ pub(super) fn supervise_trial(
         // This build opens the stores next.
         extend_watchdog_for_start();
         build.record_failure(&mut slots, &error)?;
+        passed.write(&config.secure_directory)?;
         return Err(error);
     }
     Err(Role::Installed.restart_process(&path).into())

@@ -1,6 +1,6 @@
 //! Decides when a validator may try a build, so that a bad one never silences a blocking set.
 //!
-//! All chargers derive the same order from the version. A validator has *proven* the build once its log reports it,
+//! All chargers derive the same order, for every release. A validator has *proven* the build once its log reports it,
 //! which follows the trial, and it has signed a statement since. A validator starts only if, in each set that names it,
 //! it and the unproven validators before it fit into one *wave*: half of those that the set can spare.
 //!
@@ -10,6 +10,11 @@
 //! A validator that has opted out or is dead proves nothing. So with each timeout, one more wave at the start of the
 //! order is *overdue*, and no longer awaited, unless most of those that have reported the build are silent. After a timeout
 //! the bound therefore needs one such report to have arrived. Silent validators always count against blocking.
+//!
+//! No log shows a trial, and a validator that has not heard of a second release continues that of the first. If nobody has
+//! proven the first, only the first wave is trying it, which is also the first wave of the second. Otherwise the second is
+//! *on hold* until all have proven the first, or for one timeout, in which they hear of it. If the first is still published,
+//! the hold has one timeout per wave.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,43 +34,106 @@ enum Progress {
     Proven,
 }
 
-/// Returns the validators that keep `own_id` from trying `version`, which it has held for `age_hours`.
-pub(super) fn collect_awaited_validators(
-    node: &Node,
-    own_id: ChargerId,
+/// One charger's change from `own_version` to `version`.
+#[derive(Clone, Copy)]
+pub(super) struct Upgrade {
+    pub own_id: ChargerId,
+    pub own_version: SoftwareVersion,
+    /// Whether `own_version` has come by phone.
+    pub runs_carried_build: bool,
+    pub version: SoftwareVersion,
+    /// How long the charger has waited for an earlier rollout.
+    pub hold_hours: u32,
+    /// How long it has held `version` apart from that.
+    pub age_hours: u32,
+}
+
+/// The validators that must first prove `version`.
+pub(super) struct Awaited {
+    pub version: SoftwareVersion,
+    pub validators: BTreeSet<ChargerId>,
+}
+
+/// What a validator's log last says.
+#[derive(Clone, Copy)]
+struct Report {
     version: SoftwareVersion,
-    age_hours: u32,
-) -> BTreeSet<ChargerId> {
+    has_voted: bool,
+}
+
+fn get_progress(report: Option<Report>, version: SoftwareVersion) -> Progress {
+    match report.filter(|report| report.version >= version) {
+        Some(Report { has_voted: true, .. }) => Progress::Proven,
+        Some(_) => Progress::Silent,
+        None => Progress::Unreported,
+    }
+}
+
+/// Returns the validators that keep this charger from starting the trial of `upgrade`.
+pub(super) fn collect_awaited_validators(node: &Node, upgrade: &Upgrade) -> Awaited {
     let (replica, members) = (node.get_replica(), node.get_status().members);
     let statement_times = BTreeMap::from_iter(members.iter().map(|member| (member.charger, member.statement_time)));
     let start_time = replica.get_directory().get_roster().start_time;
-    let get_progress = |id| match replica.get_checked_state(id).and_then(|state| state.get_last_report()) {
-        Some(dated) if dated.report.software_version >= version => {
-            let report_time = start_time + 60 * i64::from(dated.minute);
-            let has_voted = statement_times.get(&id).is_some_and(|&time| time >= Some(report_time));
-            if has_voted { Progress::Proven } else { Progress::Silent }
-        }
-        _ => Progress::Unreported,
+    let find_report = |id| {
+        let dated = replica.get_checked_state(id)?.get_last_report()?;
+        let report_time = start_time + 60 * i64::from(dated.minute);
+        let has_voted = statement_times.get(&id).is_some_and(|&time| time >= Some(report_time));
+        Some(Report { version: dated.report.software_version, has_voted })
     };
+    let publication = replica.get_directory().get_publication();
+    let has_earlier_file = publication.is_some_and(|it| it.files.iter().any(|file| file.version < upgrade.version));
     let valleys = replica.get_directory().get_valleys();
     let first_logs = valleys.list_valleys().filter_map(|(_, valley)| valley.logs.first());
     let plans = first_logs.filter_map(|&log| node.find_succession(log)).flat_map(|plans| plans.list_plans());
     let sets = BTreeSet::from_iter(plans.filter(|plan| plan.is_open).map(|plan| plan.federation.get_own_set()));
-    sets.into_iter().flat_map(|set| list_awaited_members(set, own_id, version, age_hours, get_progress)).collect()
+    let mut holds = sets.iter().filter_map(|set| find_earlier_rollout(set, upgrade, has_earlier_file, find_report));
+    holds.next().unwrap_or_else(|| {
+        let &Upgrade { own_id, version, age_hours, .. } = upgrade;
+        let list_members =
+            |set| list_awaited_members(set, own_id, age_hours, |id| get_progress(find_report(id), version));
+        Awaited { version, validators: sets.iter().copied().flat_map(list_members).collect() }
+    })
+}
+
+/// Returns the members that may still be trying an earlier release, unless that rollout is complete or has timed out.
+fn find_earlier_rollout(
+    set: &QuorumSet,
+    upgrade: &Upgrade,
+    has_earlier_file: bool,
+    find_report: impl Fn(ChargerId) -> Option<Report>,
+) -> Option<Awaited> {
+    let &Upgrade { own_id, own_version, .. } = upgrade;
+    let members = BTreeSet::from_iter(set.collect_nodes());
+    let reported = members.iter().filter_map(|&id| Some(find_report(id)?.version));
+    let versions = BTreeSet::from_iter(reported.chain([own_version]).filter(|&version| version < upgrade.version));
+    let version = *versions.last()?;
+    let timeout_count = if has_earlier_file { members.len().div_ceil(count_spare_members(set).div_ceil(2)) } else { 1 };
+    let is_on_hold = members.contains(&own_id)
+        && (upgrade.runs_carried_build || versions.len() > 1)
+        && upgrade.hold_hours < timeout_count as u32 * WAVE_TIMEOUT_HOURS;
+    let is_unproven = |&id: &ChargerId| match id == own_id {
+        true => own_version < version,
+        false => get_progress(find_report(id), version) != Progress::Proven,
+    };
+    let validators = BTreeSet::from_iter(members.into_iter().filter(is_unproven));
+    (is_on_hold && !validators.is_empty()).then_some(Awaited { version, validators })
+}
+
+/// A set that can spare nobody must still be upgraded, one validator at a time.
+fn count_spare_members(set: &QuorumSet) -> usize {
+    set.count_blocking_nodes(&|_| false).saturating_sub(1).max(1)
 }
 
 fn list_awaited_members(
     set: &QuorumSet,
     own_id: ChargerId,
-    version: SoftwareVersion,
     age_hours: u32,
     get_progress: impl Fn(ChargerId) -> Progress,
 ) -> Vec<ChargerId> {
     let mut members = Vec::from_iter(set.collect_nodes());
-    members.sort_by_cached_key(|id| *blake3::hash(&encode(&(version, id))).as_bytes());
+    members.sort_by_cached_key(|id| *blake3::hash(&encode(id)).as_bytes());
     let Some(own_index) = members.iter().position(|&id| id == own_id) else { return Vec::new() };
-    // A set that can spare nobody must still be upgraded, one validator at a time.
-    let spare_count = set.count_blocking_nodes(&|_| false).saturating_sub(1).max(1);
+    let spare_count = count_spare_members(set);
     let wave_size = spare_count.div_ceil(2);
     let progress = Vec::from_iter(members.iter().map(|&id| get_progress(id)));
     let count_members = |expected| progress.iter().filter(|&&progress| progress == expected).count();
@@ -110,10 +178,10 @@ mod tests {
                     Some(start) if start + delay_hours[index][id.to_index()] <= hour => get_outcome(id.to_index()),
                     _ => Progress::Unreported,
                 };
-                let (id, version) = (ChargerId::from_index(index), SoftwareVersion([1, 0, seed]));
+                let id = ChargerId::from_index(index);
                 if start_hours[index].is_none()
                     && arrival_hour <= hour
-                    && list_awaited_members(&set, id, version, hour - arrival_hour, get_progress).is_empty()
+                    && list_awaited_members(&set, id, hour - arrival_hour, get_progress).is_empty()
                 {
                     start_hours[index] = Some(hour);
                 }
@@ -151,6 +219,28 @@ mod tests {
         }
     }
 
+    /// Validator 0 has proven release 1, and validators 1 to 3 have reported `other_version`.
+    #[test]
+    fn second_release_waits_for_the_rollout_of_the_first() {
+        let (set, create_version) =
+            (QuorumSet::new_flat(3, ChargerId::range(0..4)), |patch| SoftwareVersion([1, 0, patch]));
+        let count_waiting = |other_version: Option<u32>, has_earlier_file, hold_hours| {
+            let find_version = |id| if id == ChargerId(0) { Some(1) } else { other_version };
+            let find_report = |id| Some(Report { version: create_version(find_version(id)?), has_voted: true });
+            let is_waiting = |&own_id: &ChargerId| {
+                let patch = find_version(own_id).unwrap_or(0);
+                let (own_version, version) = (create_version(patch), create_version(2));
+                let upgrade =
+                    Upgrade { own_id, own_version, runs_carried_build: patch > 0, version, hold_hours, age_hours: 0 };
+                find_earlier_rollout(&set, &upgrade, has_earlier_file, find_report).is_some()
+            };
+            ChargerId::range(0..5).filter(is_waiting).count()
+        };
+        assert_eq!([None, Some(0), Some(1)].map(|version| count_waiting(version, false, 0)), [4, 4, 0]);
+        assert_eq!([71, 72].map(|hours| count_waiting(Some(0), false, hours)), [4, 0]);
+        assert_eq!([287, 288].map(|hours| count_waiting(Some(0), true, hours)), [4, 0]);
+    }
+
     #[test]
     fn small_and_nested_sets_start_no_blocking_set_and_other_chargers_start_at_once() {
         let create_group = |first| QuorumSet::new_flat(3, ChargerId::range(first..first + 4));
@@ -158,9 +248,7 @@ mod tests {
             QuorumSet { threshold: 3, validators: Vec::new(), inner_sets: [0, 4, 8, 12].map(create_group).into() };
         let unanimous = QuorumSet::new_flat(2, ChargerId::range(0..2));
         for (set, expected_count) in [(create_group(0), 16 + 1), (nested, 4 + 2), (unanimous, 18 + 1)] {
-            let can_start = |&id: &ChargerId| {
-                list_awaited_members(&set, id, SoftwareVersion([1; 3]), 0, |_| Progress::Unreported).is_empty()
-            };
+            let can_start = |&id: &ChargerId| list_awaited_members(&set, id, 0, |_| Progress::Unreported).is_empty();
             assert_eq!(ChargerId::range(0..20).filter(can_start).count(), expected_count, "{set:?}");
         }
     }

@@ -10,8 +10,7 @@ fn silent_validator_of_four_only_delays_the_others() {
     let set = QuorumSet::new_flat(3, ChargerId::range(0..4));
     let [control, has_started] = [Progress::Unreported, Progress::Silent].map(|progress| {
         let get_progress = |id| if id == ChargerId(0) { progress } else { Progress::Unreported };
-        ChargerId::range(1..4)
-            .any(|id| list_awaited_members(&set, id, SoftwareVersion([1; 3]), 365 * 24, get_progress).is_empty())
+        ChargerId::range(1..4).any(|id| list_awaited_members(&set, id, 365 * 24, get_progress).is_empty())
     });
     assert!(control, "control");
     assert!(has_started, "another validator starts its trial within a year");
