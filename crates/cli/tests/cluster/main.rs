@@ -4,3 +4,4 @@
 mod fixture;
 mod many_hosts;
 mod one_host;
+mod run_record;

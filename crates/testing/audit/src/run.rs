@@ -25,6 +25,8 @@ pub struct Run<'a> {
     pub caps_wh: Vec<i64>,
     /// Indexed by driver: the sum of debits in the final ledger.
     pub spent_wh: Vec<i64>,
+    /// The same in the office's ledger.
+    pub office_spent_wh: Vec<i64>,
     /// Indexed by charger: the rows of its log, sorted by sequence number.
     pub logs: Vec<Vec<&'a LedgerRow>>,
     /// The same, followed by its rows of the late ledger: all that is applied at any surviving honest charger.
@@ -64,7 +66,8 @@ impl<'a> Run<'a> {
             survivors,
             is_cheating: (0..driver_count as u32).map(|driver| scenario.is_cheating(driver)).collect(),
             caps_wh: vec![0; driver_count],
-            spent_wh: vec![0; driver_count],
+            spent_wh: sum_debits(&record.ledger, driver_count),
+            office_spent_wh: sum_debits(record.office_ledger.as_ref().unwrap_or(&record.ledger), driver_count),
             logs: vec![Vec::new(); charger_count],
             extended_logs: Vec::new(),
             conviction_times: BTreeMap::new(),
@@ -76,12 +79,7 @@ impl<'a> Run<'a> {
         for grant in record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup) {
             run.caps_wh[grant.driver as usize] += grant.amount_wh as i64;
         }
-        for row in &record.ledger {
-            run.logs[row.charger].push(row);
-            if let Some(driver) = row.driver {
-                run.spent_wh[driver as usize] += row.debit_wh;
-            }
-        }
+        record.ledger.iter().for_each(|row| run.logs[row.charger].push(row));
         run.extended_logs = run.logs.clone();
         record.late_ledger.iter().for_each(|row| run.extended_logs[row.charger].push(row));
         run.logs.iter_mut().chain(&mut run.extended_logs).for_each(|log| log.sort_by_key(|row| row.sequence));
@@ -157,6 +155,13 @@ impl<'a> Run<'a> {
         self.record.tampered_finality.iter().filter(|row| !self.is_tampered[row.observer])
     }
 
+    /// Returns the rows of honest observers whose entries must be in the ledger: the sampled ones, and those of tampered
+    /// logs up to the middle of the drain.
+    pub fn iterate_due_finality(&self) -> impl Iterator<Item = &'a Finality> {
+        let tampered_rows = self.iterate_tampered_finality().filter(|row| row.time <= self.drain_midpoint_time);
+        self.iterate_honest_finality().chain(tampered_rows)
+    }
+
     /// Returns the log ends at surviving honest observers.
     pub fn iterate_surviving_log_ends(&self) -> impl Iterator<Item = &'a LogEnd> {
         self.record.log_ends.iter().filter(|end| self.is_survivor[end.observer])
@@ -207,4 +212,13 @@ impl<'a> Run<'a> {
         let (driver, charger) = (self.get_driver_id(plug_in.driver), self.get_charger_id(plug_in.charger));
         format!("time={} driver_id={driver} charger_id={charger}", plug_in.time)
     }
+}
+
+/// Returns the sum of debits per driver.
+pub fn sum_debits(rows: &[LedgerRow], driver_count: usize) -> Vec<i64> {
+    let mut sums_wh = vec![0; driver_count];
+    for row in rows {
+        row.driver.into_iter().for_each(|driver| sums_wh[driver as usize] += row.debit_wh);
+    }
+    sums_wh
 }

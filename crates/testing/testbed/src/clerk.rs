@@ -7,7 +7,7 @@ use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::{LogState, PostingKind};
-use cowbridge_node::Disks;
+use cowbridge_node::{Disks, Replica};
 use cowbridge_office::{
     AccountKeys, Balances, ChargerLifecycle, DutyKind, DutyOutcome, LedgerDuty, Office, OfficeContact,
     OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties,
@@ -18,6 +18,7 @@ use cowbridge_protocol::{ChargerId, DriverId, PublicKey, TopUpRequest, WalletUpd
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::MemoryDisk;
 
+use crate::observer::read_ledger;
 use crate::treasurer::Treasurer;
 use crate::world::derive_key;
 use crate::{OfficeCommand, Radio, World, run_contact};
@@ -236,6 +237,16 @@ impl OfficeClerk {
             written_off_wh: balance.written_off_wh,
         };
         Ok(Balances::new(&mut self.office).list_balances()?.into_iter().map(convert).collect())
+    }
+
+    /// Returns the office's final ledger, unless it has applied the same entries as `first_replica`.
+    pub fn read_differing_ledger(&self, first_replica: &Replica) -> anyhow::Result<Option<Vec<audit::LedgerRow>>> {
+        let replica = self.office.get_node().get_replica();
+        let find_hash = |replica: &Replica, log| {
+            replica.get_applied_claim(log).filter(|claim| claim.length > 0).map(|claim| claim.hash)
+        };
+        let is_equal = replica.list_log_ids().all(|log| find_hash(replica, log) == find_hash(first_replica, log));
+        (!is_equal).then(|| read_ledger(replica, &self.driver_indexes, &mut Metrics::default())).transpose()
     }
 
     fn visit_office(&mut self, plug_in: PlugIn) -> anyhow::Result<()> {

@@ -147,8 +147,12 @@ impl Observer {
     }
 }
 
-/// Orders the rows that observers have added, and keeps only the earliest one for each entry of a tampered log.
-pub(crate) fn sort_observations(record: &mut audit::RunRecord) {
+/// Orders the rows that observers have added, and keeps only the earliest one for each entry of a tampered log. It drops
+/// those about chargers that the office has enrolled during the run, for which `scenario` has no identifier.
+pub(crate) fn sort_observations(record: &mut audit::RunRecord, scenario: &Scenario) {
+    let is_in_scenario = |charger: ChargerId| charger.to_index() < scenario.chargers.len();
+    record.updates.retain(|row| row.peer.is_none_or(is_in_scenario));
+    record.differences.retain(|row| is_in_scenario(row.charger));
     for rows in [&mut record.finality, &mut record.applied, &mut record.tampered_finality] {
         rows.sort_by_key(|row| (row.time, row.observer, row.charger, row.sequence));
     }
@@ -233,7 +237,7 @@ impl ReplicaReport {
         }
     }
 
-    /// `ledger_ends` are those of the first charger. `driver_indexes` is as in [`read_ledger`].
+    /// Call it after the observations have been added. `ledger_ends` are those of the first charger. `driver_indexes` is as in [`read_ledger`].
     pub fn add_all_to_record(
         reports: impl IntoIterator<Item = Self>,
         record: &mut audit::RunRecord,
@@ -241,7 +245,22 @@ impl ReplicaReport {
         driver_indexes: &BTreeMap<DriverId, u32>,
     ) {
         let mut recorded_lengths = Vec::from_iter(ledger_ends.iter().map(|end| u64::from(end.final_length)));
+        let late_logs: BTreeSet<_> = (record.finality.iter().chain(&record.tampered_finality))
+            .filter(|row| row.sequence >= recorded_lengths[row.charger])
+            .map(|row| row.charger)
+            .collect();
         for report in reports {
+            for &charger in &late_logs {
+                let (observer, end) = (report.replica.charger, &report.compact_ends[charger]);
+                let final_length = end.final_length + end.unapplied_count;
+                if final_length > ledger_ends[charger].final_length {
+                    record.late_lengths.push(audit::LateLength {
+                        observer,
+                        charger,
+                        final_length: final_length.into(),
+                    });
+                }
+            }
             for entry in report.late_rows.chunk_by(|a, b| (a.charger, a.sequence) == (b.charger, b.sequence)) {
                 let recorded_length = &mut recorded_lengths[entry[0].charger];
                 if entry[0].sequence >= *recorded_length {
@@ -257,15 +276,18 @@ impl ReplicaReport {
             record.replicas.push(report.replica);
         }
         record.late_ledger.sort_by_key(|row| (row.charger, row.sequence));
+        record.late_lengths.sort_by_key(|end| (end.observer, end.charger));
     }
 }
 
-/// Where one log stands at one node, in about seven bytes: a cluster collects one per pair of chargers.
+/// Where one log stands at one node, in about eight bytes: a cluster collects one per pair of chargers.
 #[derive(Deserialize, Serialize)]
 pub struct LogEnd {
     final_length: u32,
     final_hash_prefix: Option<[u8; 3]>,
     pending_count: u32,
+    /// The pending entries that are final.
+    unapplied_count: u32,
 }
 
 pub fn list_log_ends(replica: &Replica) -> Vec<LogEnd> {
@@ -273,6 +295,7 @@ pub fn list_log_ends(replica: &Replica) -> Vec<LogEnd> {
         final_length: replica.get_applied_length(log),
         final_hash_prefix: replica.get_applied_claim(log).and_then(|claim| claim.hash.first_chunk().copied()),
         pending_count: replica.get_held_length(log).saturating_sub(replica.get_applied_length(log)),
+        unapplied_count: replica.get_final_length(log) - replica.get_applied_length(log),
     };
     replica.list_log_ids().map(describe_log).collect()
 }

@@ -383,6 +383,7 @@ impl Simulation<'_> {
         let mut record = RunRecord {
             plug_ins: self.plug_ins.into_iter().filter_map(OnceLock::into_inner).collect(),
             ledger: read_ledger(first_replica, &clerk.driver_indexes, &mut metrics)?,
+            office_ledger: clerk.read_differing_ledger(first_replica)?,
             balances: Some(clerk.list_balances()?),
             voting_rules: self.voting_rules,
             grants: clerk.grants,
@@ -393,11 +394,12 @@ impl Simulation<'_> {
             let get_common_length = |log| first_replica.get_applied_length(log);
             Some(ReplicaReport::new(charger, get_replica(charger)?, &self.observation_scope, get_common_length))
         });
-        ReplicaReport::add_all_to_record(reports, &mut record, &list_log_ends(first_replica), &clerk.driver_indexes);
+        let (reports, ledger_ends) = (Vec::from_iter(reports), list_log_ends(first_replica));
         sites.iter_mut().for_each(|site| site.observer.take_observation().add_to_record(&mut record));
+        ReplicaReport::add_all_to_record(reports, &mut record, &ledger_ends, &clerk.driver_indexes);
         sites.into_par_iter().for_each(drop);
         self.drivers.into_par_iter().for_each(drop);
-        sort_observations(&mut record);
+        sort_observations(&mut record, scenario);
         Ok(record)
     }
 }

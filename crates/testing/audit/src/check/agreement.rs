@@ -15,6 +15,12 @@ pub fn check_conflicts(run: &Run, findings: &mut Findings) {
             format!("the ledger has two hashes for {}", run.describe_entry(entry[0].charger, entry[0].sequence))
         });
     }
+    for row in run.record.office_ledger.iter().flatten() {
+        let is_equal = run.find_extended_hash(row.charger, row.sequence).is_none_or(|hash| hash == row.entry_hash);
+        findings.require(is_equal, || {
+            format!("office_ledger.csv has another entry for {}", run.describe_entry(row.charger, row.sequence))
+        });
+    }
     let mut first_observations: HashMap<(ChargerId, u64), (ChargerId, Hash)> = HashMap::new();
     let last_entries = run.iterate_surviving_log_ends().filter_map(|end| {
         let (time, sequence) = (run.scenario.get_end_time(), end.final_length.checked_sub(1)?);
@@ -69,8 +75,7 @@ pub fn check_sequences(run: &Run, findings: &mut Findings) {
 }
 
 pub fn check_reversals(run: &Run, findings: &mut Findings) {
-    let (due_rows, late_rows): (Vec<&Finality>, Vec<_>) =
-        run.iterate_tampered_finality().partition(|row| row.time <= run.drain_midpoint_time);
+    let late_rows = run.iterate_tampered_finality().filter(|row| row.time > run.drain_midpoint_time);
     // A late entry need not have reached the first charger, but its observer must still hold it as final.
     let final_lengths: HashMap<_, _> = run
         .iterate_surviving_log_ends()
@@ -83,9 +88,22 @@ pub fn check_reversals(run: &Run, findings: &mut Findings) {
             format!("{entry} was final at observer_id={observer}, which ends with final_length={final_length}")
         });
     }
-    for row in run.iterate_honest_finality().chain(due_rows) {
+    // An entry that the first charger has yet to apply fails `equal_ledgers`. It is not reversed while its observer holds
+    // it as final, or for a destroyed observer, while any surviving one does.
+    let mut late_lengths: HashMap<(Option<ChargerId>, ChargerId), u64> = HashMap::new();
+    for end in run.record.late_lengths.iter().filter(|end| run.is_survivor[end.observer]) {
+        for observer in [Some(end.observer), None] {
+            let length = late_lengths.entry((observer, end.charger)).or_default();
+            *length = end.final_length.max(*length);
+        }
+    }
+    let is_still_final = |row: &Finality| {
+        let observer = run.is_survivor[row.observer].then_some(row.observer);
+        late_lengths.get(&(observer, row.charger)).is_some_and(|&length| row.sequence < length)
+    };
+    for row in run.iterate_due_finality() {
         let final_hash = run.find_final_hash(row.charger, row.sequence);
-        findings.require(final_hash == Some(row.entry_hash), || {
+        findings.require(final_hash.map_or_else(|| is_still_final(row), |hash| hash == row.entry_hash), || {
             let (entry, observer) = (run.describe_entry(row.charger, row.sequence), run.get_charger_id(row.observer));
             let state = if final_hash.is_some() { "has another entry" } else { "lacks it" };
             format!("{entry} was final at observer_id={observer} at time={}, but ledger.csv {state}", row.time)

@@ -16,6 +16,22 @@ pub fn check_convergence(run: &Run, findings: &mut Findings) {
     check_replicas(run, findings);
     check_sampled_entries(run, findings);
     check_tampered_logs(run, findings);
+    check_ledger(run, findings);
+}
+
+/// The first charger must have what was final at any honest charger, and the same debits as the office.
+fn check_ledger(run: &Run, findings: &mut Findings) {
+    for row in run.iterate_due_finality() {
+        findings.require(run.find_final_hash(row.charger, row.sequence).is_some(), || {
+            let (entry, observer) = (run.describe_entry(row.charger, row.sequence), run.get_charger_id(row.observer));
+            format!("{entry} was final at observer_id={observer} at time={}, but ledger.csv lacks it", row.time)
+        });
+    }
+    for ((id, spent_wh), office_wh) in run.scenario.driver_ids.iter().zip(&run.spent_wh).zip(&run.office_spent_wh) {
+        findings.require(spent_wh == office_wh, || {
+            format!("driver_id={id} has spent_wh={spent_wh} in ledger.csv and {office_wh} in office_ledger.csv")
+        });
+    }
 }
 
 /// A replica may differ from the ledger only as far as its rows of `log_ends.csv` explain.

@@ -6,7 +6,7 @@ use cowbridge_ids::ChargerId;
 
 use super::Findings;
 use crate::record::{ADVANCE_OPERATION, Balance, GrantKind, LedgerRow, PAYMENT_OPERATION, REPAYMENT_OPERATION};
-use crate::run::Run;
+use crate::run::{Run, sum_debits};
 
 /// A wallet may round a request up to one step of its hash chain.
 const PAYMENT_STEP_WH: u64 = 100;
@@ -16,10 +16,7 @@ pub fn check_caps(run: &Run, findings: &mut Findings) {
     for topup in &run.scenario.topups {
         bought_wh[topup.driver as usize] += i64::from(topup.amount_wh);
     }
-    let mut late_debits_wh = vec![0; run.caps_wh.len()];
-    for row in &run.record.late_ledger {
-        row.driver.into_iter().for_each(|driver| late_debits_wh[driver as usize] += row.debit_wh);
-    }
+    let late_debits_wh = sum_debits(&run.record.late_ledger, run.caps_wh.len());
     for (driver, id) in run.scenario.driver_ids.iter().enumerate() {
         // The cap holds both without the late entries and with them.
         let spent_wh = run.spent_wh[driver] + late_debits_wh[driver].max(0);
@@ -125,6 +122,7 @@ pub fn check_conservation(run: &Run, findings: &mut Findings) {
     let Some(rows) = &run.record.balances else {
         return findings.notes.push("the record has no balances.csv".into());
     };
+    let ledger_file = if run.record.office_ledger.is_some() { "office_ledger.csv" } else { "ledger.csv" };
     let mut balances = vec![None; run.caps_wh.len()];
     for row in rows {
         findings.require(balances[row.driver as usize].replace(*row).is_none(), || {
@@ -134,12 +132,12 @@ pub fn check_conservation(run: &Run, findings: &mut Findings) {
     for (driver, id) in run.scenario.driver_ids.iter().enumerate() {
         let Balance { granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, .. } =
             balances[driver].unwrap_or_default();
-        let (cap_wh, debit_wh) = (run.caps_wh[driver], run.spent_wh[driver]);
+        let (cap_wh, debit_wh) = (run.caps_wh[driver], run.office_spent_wh[driver]);
         findings.require(granted_wh == cap_wh, || {
             format!("driver_id={id} has granted_wh={granted_wh} in balances.csv and {cap_wh} in grants.csv")
         });
         findings.require(spent_wh == debit_wh, || {
-            format!("driver_id={id} has spent_wh={spent_wh} in balances.csv and {debit_wh} in ledger.csv")
+            format!("driver_id={id} has spent_wh={spent_wh} in balances.csv and {debit_wh} in {ledger_file}")
         });
         let parts_wh = [spent_wh, escrow_wh, in_transit_wh, written_off_wh];
         findings.require(

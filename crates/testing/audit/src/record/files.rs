@@ -18,6 +18,7 @@ const VOTING_RULES_FILE: &str = "voting_rules.json";
 const FAST_MARGIN_FILE: &str = "fast_margin.json";
 const APPLIED_FILE: &str = "applied.csv";
 const LATE_LEDGER_FILE: &str = "late_ledger.csv";
+const OFFICE_LEDGER_FILE: &str = "office_ledger.csv";
 const TAMPERED_FINALITY_FILE: &str = "tampered_finality.csv";
 const METRICS_FILE: &str = "metrics.json";
 
@@ -38,6 +39,11 @@ impl RunRecord {
         write_optional_rows(directory, scenario, &self.log_ends)?;
         write_optional_file(&directory.join(TAMPERED_FINALITY_FILE), scenario, &self.tampered_finality)?;
         write_optional_file(&directory.join(LATE_LEDGER_FILE), scenario, &self.late_ledger)?;
+        write_optional_rows(directory, scenario, &self.late_lengths)?;
+        match &self.office_ledger {
+            Some(rows) => write_file(&directory.join(OFFICE_LEDGER_FILE), scenario, rows)?,
+            None => remove_file(&directory.join(OFFICE_LEDGER_FILE))?,
+        }
         write_optional_file(&directory.join(APPLIED_FILE), scenario, &self.applied)?;
         write_optional_rows(directory, scenario, &self.progress)?;
         write_optional_rows(directory, scenario, &self.updates)?;
@@ -59,6 +65,8 @@ impl RunRecord {
             grants: load_rows(directory, resolver)?,
             ledger: ledger?,
             late_ledger: load_optional_file(&directory.join(LATE_LEDGER_FILE), resolver)?.unwrap_or_default(),
+            office_ledger: load_optional_file(&directory.join(OFFICE_LEDGER_FILE), resolver)?,
+            late_lengths: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             replicas: load_rows(directory, resolver)?,
             differences: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             log_ends: load_optional_rows(directory, resolver)?.unwrap_or_default(),

@@ -30,6 +30,10 @@ pub struct RunRecord {
     pub ledger: Vec<LedgerRow>,
     /// Continues tampered logs beyond `ledger`, as far as any surviving honest charger has applied them.
     pub late_ledger: Vec<LedgerRow>,
+    /// The office's final ledger, if it is not the first charger's.
+    pub office_ledger: Option<Vec<LedgerRow>>,
+    /// For each surviving observer of a final entry that `ledger` lacks: where that log ends at the observer.
+    pub late_lengths: Vec<LateLength>,
     /// One per surviving honest charger.
     pub replicas: Vec<Replica>,
     /// Explains unequal replicas. It need not list every difference.
@@ -153,6 +157,14 @@ pub struct Difference {
     pub final_length: u64,
     /// Tells missing entries from missing votes.
     pub held_length: u64,
+}
+
+/// At the end, `observer` holds `final_length` entries of the log of `charger` as final, applied or not.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct LateLength {
+    pub observer: ChargerId,
+    pub charger: ChargerId,
+    pub final_length: u64,
 }
 
 /// `observer` held an entry as final at `time`.

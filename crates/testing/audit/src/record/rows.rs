@@ -8,8 +8,8 @@ use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
 use super::{
-    Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LedgerRow, LogEnd, Outcome, PlugIn,
-    Progress, Receipt, Replica, Update, UpdateKind,
+    Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow, LogEnd,
+    Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
 };
 
 /// Keeps sums over any file that fits in memory within `i64`.
@@ -226,6 +226,24 @@ impl RecordRow for Difference {
             charger: resolver.parse_charger(row.get_cell("charger_id"))?,
             final_length: row.get_cell("final_length").parse_integer()?,
             held_length: row.get_cell("held_length").parse_integer()?,
+        })
+    }
+}
+
+impl RecordRow for LateLength {
+    const FILE_NAME: &str = "late_lengths.csv";
+    const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
+        writer.write_row(&[&observer, &charger, &self.final_length])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            observer: resolver.parse_charger(row.get_cell("observer_id"))?,
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            final_length: row.get_cell("final_length").parse_integer()?,
         })
     }
 }

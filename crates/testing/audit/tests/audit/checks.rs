@@ -206,3 +206,44 @@ fn fails_on_an_incomplete_record() {
         record.plug_ins.iter_mut().for_each(|plug_in| plug_in.outcome = Outcome::Failed);
     });
 }
+
+fn list_failed_checks(edit: impl FnOnce(&mut RunRecord)) -> Vec<&'static str> {
+    let (scenario, mut record) = build_run();
+    edit(&mut record);
+    let failed = check_record(&scenario, &record).checks.into_iter().filter(|it| it.status == Status::Failed);
+    failed.map(|verdict| verdict.name).collect()
+}
+
+#[test]
+fn entry_beyond_the_ledger_is_reversed_only_if_its_observer_has_lost_it() {
+    for (observer, holder, final_length, is_reversed) in
+        [(ChargerId(1), 1, 2, false), (ChargerId(1), 1, 1, true), (ChargerId(1), 2, 2, true), (DESTROYED, 2, 2, false)]
+    {
+        let failed_checks = list_failed_checks(|record| {
+            let charger = ChargerId(1);
+            record.finality.push(Finality { time: 4 * HOUR_S, observer, charger, sequence: 1, entry_hash: [7; 32] });
+            record.late_lengths.push(LateLength { observer: ChargerId(holder), charger, final_length });
+        });
+        assert!(failed_checks.contains(&"equal_ledgers"), "{failed_checks:?}");
+        assert_eq!(
+            failed_checks.contains(&"finality_never_reversed"),
+            is_reversed,
+            "{observer} {holder} {final_length}"
+        );
+    }
+}
+
+#[test]
+fn compares_the_balances_with_the_ledger_of_an_office_that_lags() {
+    let drop_last_payment = |record: &mut RunRecord| record.office_ledger = Some(record.ledger[..4].to_vec());
+    assert_eq!(list_failed_checks(drop_last_payment), ["equal_ledgers", "credit_conserved"]);
+    let failed_checks = list_failed_checks(|record| {
+        drop_last_payment(record);
+        let balance = &mut record.balances.as_mut().unwrap()[1];
+        (balance.spent_wh, balance.escrow_wh) = (0, balance.escrow_wh + balance.spent_wh);
+    });
+    assert_eq!(failed_checks, ["equal_ledgers"]);
+    assert_violation("no_conflicting_finality", "office_ledger.csv has another entry", |record| {
+        record.office_ledger.insert(record.ledger.clone())[0].entry_hash = [7; 32];
+    });
+}

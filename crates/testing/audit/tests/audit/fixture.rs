@@ -125,6 +125,8 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
             })
             .into(),
         late_ledger: Vec::new(),
+        office_ledger: None,
+        late_lengths: Vec::new(),
         applied: Vec::new(),
         progress: Vec::new(),
         updates: Vec::new(),

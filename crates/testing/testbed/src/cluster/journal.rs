@@ -66,6 +66,7 @@ pub(super) struct FinalState {
     pub unix_time_ms: u64,
     pub replicas: Vec<ReplicaReport>,
     pub ledger: Vec<audit::LedgerRow>,
+    pub office_ledger: Option<Vec<audit::LedgerRow>>,
     pub ledger_ends: Vec<LogEnd>,
     /// By driver number.
     pub driver_indexes: std::collections::BTreeMap<DriverId, u32>,

@@ -162,6 +162,7 @@ impl Merge<'_> {
                     self.driver_indexes.extend(state.driver_indexes);
                     self.replicas.extend(state.replicas);
                     record.ledger.extend(state.ledger);
+                    record.office_ledger = state.office_ledger.or(record.office_ledger.take());
                     record.balances.get_or_insert_default().extend(state.balances);
                 }
                 _ => {}
@@ -178,7 +179,7 @@ impl Merge<'_> {
         record.grants.sort_by_key(|grant| grant.time);
         record.replicas.sort_by_key(|replica| replica.charger);
         record.differences.sort_by_key(|difference| difference.observer);
-        crate::observer::sort_observations(record);
+        crate::observer::sort_observations(record, scenario);
         // A restarted process reports everything again. A sample can also outlive the row of a lost phone.
         let sampled_rows = scenario.select_sampled_contacts().into_iter().map(|index| &record.plug_ins[index]);
         let samples: HashSet<_> =

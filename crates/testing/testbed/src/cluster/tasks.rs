@@ -417,6 +417,7 @@ impl<'a> Parties<'a> {
                 let replica = firmware.get_node().get_replica();
                 (state.ledger_ends, state.driver_indexes) = (list_log_ends(replica), clerk.driver_indexes.clone());
                 state.ledger = read_ledger(replica, &clerk.driver_indexes, &mut self.metrics.lock())?;
+                state.office_ledger = clerk.read_differing_ledger(replica)?;
                 clerk.list_balances().map(|balances| state.balances = balances)
             })?;
         }
