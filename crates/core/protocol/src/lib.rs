@@ -28,6 +28,7 @@ mod operation;
 mod operations_reader;
 mod packed_top_up;
 mod packed_totals;
+mod plan_consent;
 mod prefetch;
 mod proof;
 mod publication;

@@ -60,10 +60,9 @@ impl Directory {
         records.map(|(&number, reservation)| (number, reservation))
     }
 
-    /// Returns the extensions of a statement: as many open reservations as fit, the newest first.
-    pub fn acknowledge_reservations(&self) -> Extensions {
+    /// Adds to the `extensions` of a statement as many open reservations as fit, the newest first.
+    pub fn acknowledge_reservations(&self, mut extensions: Extensions) -> Extensions {
         let mut numbers = Vec::from_iter(self.list_open_reservations().map(|(number, _)| number));
-        let mut extensions = Extensions::default();
         if numbers.is_empty() {
             return extensions;
         }
@@ -74,7 +73,7 @@ impl Directory {
             Acknowledgement { newest_plan: plans.map(|(number, _)| number).max(), distances: Vec::new() };
         for (index, number) in numbers.iter().enumerate() {
             acknowledgement.distances.push(index.checked_sub(1).map_or(*number, |index| numbers[index] - number));
-            let Ok(extended) = Extensions::default().with_field(ACKNOWLEDGEMENT_TAG, &acknowledgement) else { break };
+            let Ok(extended) = extensions.with_field(ACKNOWLEDGEMENT_TAG, &acknowledgement) else { break };
             extensions = extended;
         }
         extensions

@@ -1,8 +1,8 @@
 //! The node's own statements.
 
 use cowbridge_protocol::{
-    Acknowledgement, ChargerId, Claim, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Side, Statement,
-    StatementDraft,
+    Acknowledgement, ChargerId, Claim, Extensions, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Side,
+    Statement, StatementDraft,
 };
 
 use super::{Committee, Round};
@@ -101,8 +101,13 @@ impl Round<'_> {
             scope,
             counter,
             sections,
-            extensions: self.replica.get_directory().acknowledge_reservations(),
+            extensions: self.draft_extensions(),
         })
+    }
+
+    fn draft_extensions(&self) -> Extensions {
+        let consent = Extensions::from_plan_consent(self.consensus.get_policy().plan_consent);
+        self.replica.get_directory().acknowledge_reservations(consent)
     }
 
     pub(super) fn is_publishing(&self, scope: Scope) -> bool {
@@ -115,8 +120,8 @@ impl Round<'_> {
         let is_cached = |scope| {
             let statements = self.consensus.committees.get_statements();
             self.replica.get_own_log().and_then(|id| statements.get_statement(id, scope)).is_some_and(|statement| {
-                Acknowledgement::read_from(&statement.extensions)
-                    == Acknowledgement::read_from(&self.replica.get_directory().acknowledge_reservations())
+                let read_fields = |it: &Extensions| (Acknowledgement::read_from(it), it.read_plan_consent());
+                read_fields(&statement.extensions) == read_fields(&self.draft_extensions())
             })
         };
         let is_due = |&scope: &Scope| {

@@ -12,7 +12,7 @@ mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_fba::{PlanId, QuorumSet};
+use cowbridge_fba::{PlanConsent, PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{
     ChargerId, LedgerFormat, PrivateRecord, RecordNumber, Scope, Statement, ValidatorPlan, ValidatorPolicy,
@@ -66,6 +66,8 @@ pub(crate) struct Planning {
     monitor: LivenessMonitor,
     /// The candidates and valleys of the last task. The same ones would give the same proposal.
     last_inputs: (BTreeSet<ChargerId>, Vec<ValleyState>),
+    /// The consents at the last task. Other ones may allow a set that was withheld.
+    last_consents: BTreeMap<ChargerId, PlanConsent>,
     last_review_time: Option<i64>,
     /// Since when each valley's set has been weakened, and able to decide a switch.
     weakening_times: BTreeMap<String, i64>,
@@ -80,6 +82,10 @@ impl Office {
         };
         self.registry.validator_policy.map_or(default_policy, |(_, policy)| policy)
     }
+}
+
+fn is_refusing(consents: &BTreeMap<ChargerId, PlanConsent>, id: ChargerId, set: &QuorumSet) -> bool {
+    consents.get(&id).is_some_and(|consent| !consent.allows_plan(set))
 }
 
 /// Prepares the tasks of automatic planning, and publishes their proposals.
@@ -126,6 +132,22 @@ impl<'a> ValidatorPlanner<'a> {
         }
     }
 
+    /// Returns the consents that statements declare, other than the default.
+    fn collect_plan_consents(&self) -> BTreeMap<ChargerId, PlanConsent> {
+        let (node, is_default) = (&self.office.node, |consent: &PlanConsent| *consent == PlanConsent::default());
+        let find_consent = |(id, _)| {
+            let consent = node.get_statements().get_statement(id, Scope::Primary)?.extensions.read_plan_consent();
+            (!is_default(&consent)).then_some((id, consent))
+        };
+        node.get_replica().get_directory().list_chargers().filter_map(find_consent).collect()
+    }
+
+    /// Returns whether a plan of `set` could not decide or stop a log without the `absent` validators.
+    fn is_blocked(&self, set: &QuorumSet, is_absent: impl Fn(ChargerId) -> bool) -> bool {
+        let stop_set = ValidatorSets::new(self.office).draft_stop_set(set.clone());
+        [set, &stop_set].iter().any(|set| !set.is_satisfied_by(&|id| !is_absent(id)))
+    }
+
     fn assess_chargers(&mut self, statuses: &[PlanStatus]) -> Liveness {
         let statuses = Vec::from_iter(
             statuses.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status)),
@@ -163,7 +185,14 @@ impl<'a> ValidatorPlanner<'a> {
         let validators = BTreeSet::from_iter(started.flat_map(|status| status.quorum_set.collect_nodes()));
         let valleys = statuses.into_iter().filter_map(|status| self.describe_valley(status, &liveness, time));
         let inputs = (self.collect_candidates(&liveness), Vec::from_iter(valleys));
-        let is_change = std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs;
+        // A running validator whose statement has yet to arrive may refuse any plan.
+        let is_unheard =
+            |&&id: &&ChargerId| self.office.node.get_statements().get_statement(id, Scope::Primary).is_none();
+        let (mut consents, pinned) =
+            (self.collect_plan_consents(), PlanConsent { is_pinned: true, ..Default::default() });
+        consents.extend(validators.intersection(&liveness.running).filter(is_unheard).map(|&id| (id, pinned)));
+        let is_change = (std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs)
+            | (std::mem::replace(&mut self.office.planning.last_consents, consents.clone()) != consents);
         let (candidates, valleys) = inputs;
         let is_review = valleys.iter().any(|state| state.is_review_due);
         if !(is_change || is_review) || candidates.is_empty() || valleys.is_empty() {
@@ -263,7 +292,8 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(())
     }
 
-    /// Publishes the submitted sets, except those that another plan, a conviction or a retirement has outdated.
+    /// Publishes the submitted sets, except those that another plan, a conviction or a retirement has outdated, and those
+    /// that the refusals of their own validators would block.
     pub fn publish_proposal(&mut self, time: i64) -> Result<Vec<AutomaticPlan>, OfficeError> {
         let Proposal(mut sets) = std::mem::take(&mut self.office.planning.proposal);
         if sets.is_empty() || !self.office.get_validator_policy().is_automatic {
@@ -274,6 +304,9 @@ impl<'a> ValidatorPlanner<'a> {
             current_plans.get(&set.valley) == Some(&set.replaced_plan)
                 && set.quorum_set.validators.iter().all(|&id| Voters::new(self.office).is_eligible(id))
                 && self.office.node.get_policy().plan_consent.allows_plan(&set.quorum_set)
+                && !self.is_blocked(&set.quorum_set, |id| {
+                    is_refusing(&self.office.planning.last_consents, id, &set.quorum_set)
+                })
         });
         let plans = sets
             .iter()
@@ -288,12 +321,13 @@ impl<'a> ValidatorPlanner<'a> {
     pub fn require_usable_plans(&mut self, plans: &[ValidatorPlan]) -> Result<(), OfficeError> {
         let statuses = ValidatorSets::new(self.office).list_installed_valleys();
         let Liveness { failed, .. } = self.assess_chargers(&statuses);
-        let office = &*self.office;
-        let find_failure = |id| match id {
+        let (office, consents) = (&*self.office, self.collect_plan_consents());
+        let find_failure = |id, set: &QuorumSet| match id {
             _ if office.registry.is_stolen(id) => Some("stolen"),
             _ if PendingLogs::new(office).is_unissued(id) => Some("not installed"),
             _ if Voters::new(office).is_outdated(id) => Some("outdated release"),
             _ if !Voters::new(office).is_eligible(id) => Some("retiring"),
+            _ if is_refusing(&consents, id, set) => Some("refuses this plan"),
             _ if failed.contains(&id) || statuses.iter().any(|it| it.absent_validators.silent.contains(&id)) => {
                 Some("silent")
             }
@@ -301,13 +335,12 @@ impl<'a> ValidatorPlanner<'a> {
         };
         for plan in plans {
             let is_installed = statuses.iter().any(|status| status.valley == plan.valley);
-            let stop_set = ValidatorSets::new(office).draft_stop_set(plan.build_quorum_set());
-            let is_blocked = [plan.build_quorum_set(), stop_set]
-                .iter()
-                .any(|set| !set.is_satisfied_by(&|id| find_failure(id).is_none()));
+            let set = plan.build_quorum_set();
+            let is_blocked = self.is_blocked(&set, |id| find_failure(id, &set).is_some());
             if is_installed && is_blocked || plan.validators.iter().any(|&id| office.registry.is_stolen(id)) {
                 let directory = office.node.get_replica().get_directory();
-                let format_failure = |&id| Some(format!("{} ({})", directory.format_charger(id), find_failure(id)?));
+                let format_failure =
+                    |&id| Some(format!("{} ({})", directory.format_charger(id), find_failure(id, &set)?));
                 let failures = Vec::from_iter(plan.validators.iter().filter_map(format_failure)).join(", ");
                 let reason = format!("it relies on validators that cannot vote: {failures}");
                 return Err(OfficeError::InvalidPlan { valley: plan.valley.clone(), reason });

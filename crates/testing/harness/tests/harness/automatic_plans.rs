@@ -158,6 +158,31 @@ fn validators_that_lag_in_one_valley_are_dropped_once_and_only_there() {
     assert_eq!(run_days(&mut cooperative, 20, 0..7), [("valley-1".into(), LostSlack)]);
 }
 
+/// The owners of the first three chargers refuse plans that tolerate fewer liars than `min_fault_tolerance`.
+pub fn set_min_tolerances(cooperative: &mut Cooperative, min_fault_tolerance: u32) {
+    for machine in &mut cooperative.machines[..3] {
+        machine.policy.plan_consent.min_fault_tolerance = min_fault_tolerance;
+        machine.restart(0);
+    }
+}
+
+#[test]
+fn plan_that_its_own_validators_would_block_waits_for_their_consent() {
+    let mut cooperative = create_cooperative(&ONE_VALLEY, QuorumSet::new_flat(5, ChargerId::range(0..7)));
+    set_min_tolerances(&mut cooperative, 2);
+    run_days(&mut cooperative, 1, 0..7);
+    assert_eq!(run_days(&mut cooperative, 30, 0..5), []);
+
+    let set = QuorumSet::new_flat(4, ChargerId::range(0..5));
+    let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[("valley", &set)].into(), true).unwrap();
+    let error = ValidatorPlanner::new(&mut cooperative.office).require_usable_plans(&plans).unwrap_err();
+    assert!(error.to_string().contains("(refuses this plan)"), "{error}");
+
+    set_min_tolerances(&mut cooperative, 1);
+    assert_eq!(run_days(&mut cooperative, 3, 0..5), [("valley".into(), LostSlack)]);
+    cooperative.converge();
+}
+
 fn is_review_due(cooperative: &mut Cooperative) -> bool {
     let task = ValidatorPlanner::new(&mut cooperative.office).prepare_planning(cooperative.time);
     task.is_some_and(|task| task.build_proposal(|_| Err(())).is_err())
