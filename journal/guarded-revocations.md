@@ -10,4 +10,4 @@
 
 **Test.** `lost_data_directory_does_not_unblock_a_phone` and `revocation_from_before_the_upgrade_is_guarded` in `repairs.rs`.
 
-**Cost.** One write of up to about 36 kB per contact that brings a revocation. Beyond 4,096 drivers the oldest are dropped, first those without an account at that charger. Release 0.3.0 ignores the file.
+**Cost.** One write of up to about 36 kB per contact that brings a revocation. Beyond 4,096 drivers the oldest were dropped, until the register got [pages](revocation-pages.md). Release 0.3.0 ignores the file.

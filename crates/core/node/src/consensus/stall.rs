@@ -75,8 +75,9 @@ impl Round<'_> {
         }
         let is_missed = |target: &Target| self.is_missed_by_core(target);
         let (targets, failed_check_count) = if old.targets.iter().any(is_missed) {
-            // A node that lacks entries cannot verify statements, so it cannot tell who is late.
-            (old.targets.clone(), old.failed_check_count + u32::from(self.replica.count_lag_entries() == 0))
+            let has_failed =
+                old.targets.iter().any(|target| is_missed(target) && !self.is_lagging_in_valley(target.log));
+            (old.targets.clone(), old.failed_check_count + u32::from(has_failed))
         } else {
             (self.list_stall_targets(), 0)
         };
@@ -114,6 +115,15 @@ impl Round<'_> {
             }
         }
         targets
+    }
+
+    /// A node that lacks entries of the valley of `log` cannot verify statements on it, so it cannot tell who is late.
+    fn is_lagging_in_valley(&self, log: ChargerId) -> bool {
+        let valleys = self.replica.get_directory().get_valleys();
+        self.consensus.committees.find_committee(log, self.replica).is_some_and(|committee| {
+            let logs = &valleys.get_valley(committee.get_valley()).logs;
+            logs.iter().any(|&id| self.replica.get_log(id).count_lagging_entries() > 0)
+        })
     }
 
     /// The votes on a stopped log may never complete a quorum.

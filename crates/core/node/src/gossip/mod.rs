@@ -5,16 +5,19 @@ mod arrivals;
 mod contact_rate;
 mod download;
 mod download_plan;
+mod overdue;
 mod priority;
 mod shortfalls;
 mod summary;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, SegmentWriter, Side};
+use cowbridge_storage::StorageError;
 use cowbridge_sync::{Salt, Shortfall, Summary};
 
 use self::arrivals::Arrivals;
 use self::contact_rate::ContactRate;
 pub(crate) use self::download::RequestedRecords;
+use self::overdue::OverdueCheckpoint;
 use self::shortfalls::Shortfalls;
 use crate::Replica;
 use crate::consensus::Consensus;
@@ -31,6 +34,7 @@ pub(crate) struct Gossip {
     taken_length: u32,
     contact_count: u64,
     shortfalls: Shortfalls,
+    pub overdue: OverdueCheckpoint,
     pub key_pages: cowbridge_sync::KeyPageCache,
 }
 
@@ -43,16 +47,17 @@ pub(crate) struct Offer<'a> {
 }
 
 impl Gossip {
-    pub fn new(replica: &Replica) -> Self {
+    pub fn open(replica: &Replica) -> Result<Self, StorageError> {
         let taken_length = replica.get_own_log().map_or(0, |log| replica.get_log(log).get_accepted());
-        Self {
+        Ok(Self {
             arrivals: Arrivals::default(),
             contact_rate: ContactRate::new(replica),
             taken_length,
             contact_count: 0,
             shortfalls: Shortfalls::default(),
+            overdue: OverdueCheckpoint::load(replica.get_data_disk())?,
             key_pages: Default::default(),
-        }
+        })
     }
 
     pub fn get_contact_count(&self) -> u64 {

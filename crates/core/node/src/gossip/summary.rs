@@ -10,21 +10,18 @@ use super::priority::{can_defer_records, list_priority_logs};
 use crate::consensus::Committee;
 use crate::replica::Log;
 
-/// An entry that has been here for this long without becoming final may lack a route to its validators.
-const OVERDUE_AGE_S: i64 = 72 * 3_600;
-
 impl Offer<'_> {
     /// Returns per log the entry from which the node requests and relays authorizations, if it does.
     ///
     /// Usually only the valleys with validators do. Where those are not connected, the log falls overdue everywhere,
     /// and its authorizations then cross the valleys between them too.
     pub(super) fn list_authorization_floors(&self) -> Vec<Option<u32>> {
-        let (replica, mut snapshots) = (self.replica, self.gossip.arrivals.list_snapshots());
+        let replica = self.replica;
         // A node that lags cannot tell whether validators are waiting.
-        let old_lengths = snapshots.find(|&(age_s, _)| age_s >= OVERDUE_AGE_S).filter(|_| !self.is_lagging_widely());
+        let overdue = (!self.is_lagging_widely()).then_some(&self.gossip.overdue);
         let find_floor = |(id, log): (ChargerId, &Log)| {
-            let old_length = old_lengths.and_then(|(_, lengths)| lengths.get(id.to_index()));
-            if Some(id) == replica.get_own_log() || old_length.is_some_and(|&length| length > log.get_finalized()) {
+            let is_overdue = overdue.is_some_and(|overdue| overdue.get_overdue_length(id) > log.get_finalized());
+            if Some(id) == replica.get_own_log() || is_overdue {
                 return Some(log.get_finalized());
             }
             self.consensus.find_committee(id, replica)?.is_nearby().then(|| log.get_claimed_accepted())

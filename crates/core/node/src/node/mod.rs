@@ -91,7 +91,7 @@ impl Node {
         }
         .run_voting_rules();
         replica.mark_all_dirty();
-        let (gossip, reporting) = (Gossip::new(&replica), Reporting::default());
+        let (gossip, reporting) = (Gossip::open(&replica)?, Reporting::default());
         let monitor = FinalityMonitor::open(replica.get_data_disk())?;
         let releases = ReleaseStore::open(replica.get_data_disk());
         Ok(Self { identity, replica, store, evidence, consensus, gossip, monitor, releases, reporting })
@@ -109,6 +109,7 @@ impl Node {
         self.gossip.record_arrivals(&self.replica, time);
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
         self.begin_round().update_stall_checkpoint(time)?;
+        self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
         self.store
             .write_durably(|_| Ok(self.evidence.save_accusation_times(self.replica.get_data_disk_mut(), time)?))?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;

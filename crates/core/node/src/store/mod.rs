@@ -64,6 +64,8 @@ pub(crate) struct Store {
     is_own_guard_dirty: bool,
     block_guard: BlockGuard,
     is_block_guard_dirty: bool,
+    /// Since the start, the pending own blocks up to this length have been journaled a second time.
+    copied_own_length: u32,
     vote_guard: VoteGuard,
     is_vote_guard_dirty: bool,
     /// `None` at the office.
@@ -87,6 +89,7 @@ impl Store {
             is_own_guard_dirty: false,
             block_guard: BlockGuard::load(&*secure_disk)?,
             is_block_guard_dirty: false,
+            copied_own_length: 0,
             vote_guard: VoteGuard::load(&*secure_disk)?,
             is_vote_guard_dirty: false,
             secure_disk,

@@ -6,8 +6,7 @@ use super::Store;
 use super::guard_files::GuardFile;
 use crate::{NodeError, Replica};
 
-/// The guard keeps the entries that are not yet final, up to this size. Older ones have had hundreds of contacts to
-/// leave.
+/// The guard keeps the entries that are not yet final, up to this size.
 pub(super) const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
 
 impl Store {
@@ -49,7 +48,8 @@ impl Store {
         self.own_guard.head.map_or(Some(0), |head| replica.holds_claim(id, &head).then_some(head.length))
     }
 
-    /// Moves the blocks before the one that has just begun into the block guard.
+    /// Moves the blocks before the one that has just begun into the block guard. Pending ones that no longer fit there get a
+    /// second copy in the journal.
     fn guard_blocks(&mut self, id: ChargerId, replica: &Replica) {
         let log = replica.get_log(id);
         let Some((_, blocks)) = log.get_chain().list_after(log.get_finalized()).split_last() else { return };
@@ -60,7 +60,13 @@ impl Store {
             is_within_limit
         };
         let count = blocks.iter().rev().take_while(is_within_limit).count();
-        self.block_guard.blocks = SegmentWriter::encode_all(&blocks[blocks.len() - count..]);
+        let (unguarded, guarded) = blocks.split_at(blocks.len() - count);
+        // Damage to one frame of the journal must not take the only copy of a pending entry.
+        for block in unguarded.iter().filter(|block| block.get_end() > self.copied_own_length) {
+            self.journal.segments.write(block, 0, 0, true);
+        }
+        self.copied_own_length = unguarded.last().map_or(0, Segment::get_end);
+        self.block_guard.blocks = SegmentWriter::encode_all(guarded);
         self.is_block_guard_dirty = true;
     }
 

@@ -12,14 +12,27 @@ use crate::{NodeError, RecordLookup, Replica};
 
 const REVOCATION_GUARD_FILE: &str = "revocations";
 const REVOCATION_GUARD_VERSION: u16 = 1;
-/// About 36 kB. Beyond it the oldest go, first those of drivers without an account at this charger.
-const MAX_REVOCATION_COUNT: usize = 4_096;
+/// About 36 kB. A full page moves to a file that is never written again, so that a write stays this small.
+const PAGE_REVOCATION_COUNT: usize = 4_096;
+
+/// Per driver, the latest record that blocks the account or replaces its key.
+type Page = BTreeMap<DriverId, RecordNumber>;
+
+fn format_page_file(index: usize) -> String {
+    format!("{REVOCATION_GUARD_FILE}-{index}")
+}
 
 pub(super) struct Revocations {
-    /// Per driver, the latest record that blocks the account or replaces its key.
-    guarded: BTreeMap<DriverId, RecordNumber>,
+    open_page: Page,
+    full_pages: Vec<Page>,
     /// The [urgent](cowbridge_protocol::RecordContent::is_urgent) sealed records since the last write.
     unguarded_records: Vec<Arc<Record>>,
+}
+
+impl Revocations {
+    fn find_latest_record(&self, driver: DriverId) -> Option<RecordNumber> {
+        self.full_pages.iter().chain([&self.open_page]).filter_map(|page| page.get(&driver)).max().copied()
+    }
 }
 
 impl Store {
@@ -29,12 +42,16 @@ impl Store {
         if replica.get_own_log().is_none() {
             return Ok(());
         }
-        let guarded = load_value(&*self.secure_disk, REVOCATION_GUARD_FILE, REVOCATION_GUARD_VERSION)?;
-        let numbers = match guarded {
+        let load_page = |file: &str| load_value::<Page>(&*self.secure_disk, file, REVOCATION_GUARD_VERSION);
+        let open_page = load_page(REVOCATION_GUARD_FILE)?;
+        let full_pages = (0..).map_while(|index| load_page(&format_page_file(index)).transpose());
+        let full_pages = full_pages.collect::<Result<_, _>>()?;
+        let numbers = match open_page {
             Some(_) => Vec::from_iter(replica.list_urgent_records()),
             None => Vec::from_iter(RecordLookup::new(replica).list_key_records()),
         };
-        self.revocations = Some(Revocations { guarded: guarded.unwrap_or_default(), unguarded_records: Vec::new() });
+        self.revocations =
+            Some(Revocations { open_page: open_page.unwrap_or_default(), full_pages, unguarded_records: Vec::new() });
         numbers
             .into_iter()
             .filter_map(|number| replica.read_record(number))
@@ -44,8 +61,8 @@ impl Store {
 
     /// See [`Node::has_lost_revocation`](crate::Node::has_lost_revocation).
     pub fn has_lost_revocation(&self, driver: DriverId, replica: &Replica) -> bool {
-        let guarded = self.revocations.as_ref().and_then(|revocations| revocations.guarded.get(&driver));
-        guarded.copied() > RecordLookup::new(replica).find_key_record(driver)
+        let guarded = self.revocations.as_ref().and_then(|revocations| revocations.find_latest_record(driver));
+        guarded > RecordLookup::new(replica).find_key_record(driver)
     }
 
     pub(super) fn note_urgent_record(&mut self, record: &Arc<Record>) {
@@ -62,25 +79,27 @@ impl Store {
     }
 
     pub(super) fn write_revocation_guard(&mut self, replica: &Replica) -> Result<(), NodeError> {
-        let Some(Revocations { guarded, unguarded_records }) = &mut self.revocations else { return Ok(()) };
+        let Some(revocations) = &mut self.revocations else { return Ok(()) };
         let mut has_changed = false;
-        for record in std::mem::take(unguarded_records) {
+        for record in std::mem::take(&mut revocations.unguarded_records) {
             let content = record.value.read_private(&self.network, replica.get_ledger_keys());
             if let Some(PrivateRecord::DriverKey { driver, .. }) = content
-                && guarded.get(&driver) < Some(&record.value.number)
+                && revocations.find_latest_record(driver) < Some(record.value.number)
             {
-                guarded.insert(driver, record.value.number);
+                revocations.open_page.insert(driver, record.value.number);
                 has_changed = true;
             }
         }
         if !has_changed {
             return Ok(());
         }
-        let own_state = replica.get_own_log().and_then(|id| replica.get_checked_state(id));
-        let has_account = |driver| own_state.is_some_and(|state| state.find_account(driver).is_some());
-        let mut ranked = Vec::from_iter(guarded.iter().map(|(&driver, &number)| (has_account(driver), number, driver)));
-        ranked.sort_unstable();
-        ranked.iter().rev().skip(MAX_REVOCATION_COUNT).for_each(|(_, _, driver)| _ = guarded.remove(driver));
-        Ok(save_value(&mut *self.secure_disk, REVOCATION_GUARD_FILE, REVOCATION_GUARD_VERSION, guarded)?)
+        let Revocations { open_page, full_pages, .. } = revocations;
+        let mut save_page =
+            |file: &str, page: &Page| save_value(&mut *self.secure_disk, file, REVOCATION_GUARD_VERSION, page);
+        if open_page.len() >= PAGE_REVOCATION_COUNT {
+            save_page(&format_page_file(full_pages.len()), open_page)?;
+            full_pages.push(std::mem::take(open_page));
+        }
+        Ok(save_page(REVOCATION_GUARD_FILE, open_page)?)
     }
 }

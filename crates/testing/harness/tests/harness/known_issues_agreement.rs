@@ -3,14 +3,14 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_fba::{QuorumPolicy, QuorumRule, QuorumSet};
+use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone, UniformDraft};
 use cowbridge_office::{ChargerLifecycle, PlanPublisher, Replacements, ValidatorSets};
 use cowbridge_protocol::{ChargerId, DriverId, MAX_ENTRY_BYTES, Scope};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
-use crate::automatic_plans::DAY_S;
+use crate::automatic_plans::{DAY_S, ONE_VALLEY, create_cooperative, run_days, set_min_tolerances};
 
 /// The only Byzantine charger. It is one of the four founding validators.
 const TAMPERED: ChargerId = ChargerId(3);
@@ -74,54 +74,6 @@ fn double_vote_convicts_if_its_claims_are_more_than_255_kib_apart() {
     assert!(is_double_vote_convicted(1_100), "a double vote convicts at any distance");
 }
 
-/// Validator 2 is silent, so the quorums of valley-0 need the non-core members behind the oversized set of charger 3.
-/// Returns whether a sale becomes final at charger 0 within 16 days. If it `lags_daily`, the statements of valley-1
-/// reach it each day before the entry that they accept.
-fn is_final_through_non_core_members(lags_daily: bool) -> bool {
-    const VALLEY_SIZE: u32 = 4 + 70;
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[VALLEY_SIZE as usize, 3]));
-    let mut cooperative = Cooperative::new(&FOUNDING);
-    let neighbours = Vec::from_iter(ChargerId::range(VALLEY_SIZE..VALLEY_SIZE + 3));
-    for (id, machine) in ChargerId::enumerate(&mut cooperative.machines) {
-        machine.policy = QuorumPolicy::from(match id {
-            ChargerId(0..3) => QuorumSet::new_flat(3, ChargerId::range(0..4)),
-            ChargerId(3) => QuorumSet::new_flat(VALLEY_SIZE - 3, ChargerId::range(3..VALLEY_SIZE)),
-            _ => QuorumSet::new_flat(4, ChargerId::range(0..4).chain([id])),
-        });
-        let rule = QuorumRule::new(QuorumSet::new_flat(3, neighbours.clone()));
-        machine.policy.valley_rules.insert("valley-1".into(), rule);
-        machine.restart(0);
-    }
-    cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
-    (0..16).any(|day| {
-        cooperative.time += DAY_S;
-        cooperative.buy_energy(DriverId(1), neighbours[0], 100).unwrap();
-        cooperative.gossip_among(&neighbours);
-        if lags_daily {
-            let board = cooperative.machines[neighbours[0]].get_node().get_statements();
-            let statements = Vec::from_iter(board.list_statements().cloned());
-            let node = cooperative.machines[0].charger.get_node_mut();
-            for statement in statements.iter().filter(|statement| neighbours.contains(&statement.signer)) {
-                node.receive_statement(statement.as_bytes(), cooperative.time).unwrap();
-            }
-            node.commit(cooperative.time).unwrap();
-            assert!(node.get_status().missing_entry_count > 0, "day={day}");
-        }
-        for charger in ChargerId::range(0..VALLEY_SIZE).filter(|&id| id != ChargerId(2)) {
-            assert!(cooperative.send_courier(charger).outcome.is_synced);
-        }
-        assert_eq!(cooperative.machines[0].get_node().get_status().missing_entry_count, 0, "day={day}");
-        !cooperative.machines[0].list_final_payments(ChargerId(0)).is_empty()
-    })
-}
-
-#[test]
-#[should_panic(expected = "a lag in another valley does not stop finality")]
-fn charger_that_lags_at_every_daily_check_follows_the_non_core_members() {
-    assert!(is_final_through_non_core_members(false), "control");
-    assert!(is_final_through_non_core_members(true), "a lag in another valley does not stop finality");
-}
-
 /// Validator 1 gets the first entry of the tampered log, a payment. Only validator 0 gets the second, and echoes it.
 fn echo_withheld_entry(loses_data: bool) -> Cooperative {
     let (mut cooperative, mut branch) = (Cooperative::default(), Branch::new(Founding::get_default(), TAMPERED));
@@ -181,6 +133,20 @@ fn blocked_validator_set_can_be_replaced() {
     });
     assert!(control, "control");
     assert!(is_final, "a new plan restores finality");
+}
+
+/// Chargers 0 to 2 are no validators, so they publish no statement that could declare their owners' settings.
+#[test]
+#[should_panic(expected = "an automatic plan is not blocked by its new validators")]
+fn automatic_plan_names_no_new_validators_that_refuse_it() {
+    let [control, is_final] = [0, 3].map(|min_fault_tolerance| {
+        let mut cooperative = create_cooperative(&ONE_VALLEY, QuorumSet::new_flat(3, ChargerId::range(3..7)));
+        set_min_tolerances(&mut cooperative, min_fault_tolerance);
+        run_days(&mut cooperative, 30, 0..7);
+        cooperative.machines[6].list_final_payments(ChargerId(6)).len() == 30
+    });
+    assert!(control, "control");
+    assert!(is_final, "an automatic plan is not blocked by its new validators");
 }
 
 #[test]

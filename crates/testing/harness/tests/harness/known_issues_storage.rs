@@ -2,10 +2,8 @@
 //! and expects only its last assertion to fail. Remove `should_panic` together with the bug.
 
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, derive_key};
-use cowbridge_office::{AccountKeys, Office, OfficeError};
 use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest, WalletUpdate, codec};
 use cowbridge_storage::{Disk, MemoryDisk};
-use cowbridge_sync::Refusal;
 
 use crate::disks::sign_filler_records;
 
@@ -24,46 +22,6 @@ pub fn deliver_office_records(cooperative: &mut Cooperative, charger: ChargerId)
     let node = cooperative.machines[charger].charger.get_node_mut();
     records.into_iter().for_each(|record| node.receive_record(record, cooperative.time).unwrap());
     node.commit(cooperative.time).unwrap();
-}
-
-/// The payer's phone makes no further contact. The guard holds about 8 kB of pending entries.
-#[test]
-#[should_panic(expected = "every receipted sale becomes final")]
-fn sale_survives_damage_to_its_only_journal_frame() {
-    let [control, final_count] = [20, 700].map(|sale_count| {
-        let mut cooperative = Cooperative::default();
-        (0..sale_count).for_each(|_| _ = cooperative.buy_energy(DriverId(0), SELLER, 10).unwrap());
-        cooperative.machines[SELLER].data.flip_bit("journal", 8 * 40);
-        cooperative.machines[SELLER].restart(0);
-        (0..2).for_each(|_| cooperative.gossip_among(&VALIDATORS));
-        cooperative.machines[1].list_final_payments(SELLER).len()
-    });
-    assert_eq!(control, 20, "control");
-    assert_eq!(final_count, 700, "every receipted sale becomes final");
-}
-
-#[test]
-#[should_panic(expected = "a lost data directory unblocks no phone")]
-fn oldest_of_4097_revocations_survives_a_lost_data_directory() {
-    let [control, sale] = [4_096, 4_097].map(|revocation_count| {
-        let mut cooperative = Cooperative::default();
-        let block_accounts = |office: &mut Office| {
-            let mut keys = AccountKeys::new(office);
-            keys.block_account(DriverId(0), 0)?;
-            for driver in DriverId::range(3..revocation_count + 2) {
-                keys.enroll_driver(derive_key("driver", driver.0).get_public_key(), 0)?;
-                keys.block_account(driver, 0)?;
-            }
-            Ok::<_, OfficeError>(())
-        };
-        cooperative.office.sign_batch(block_accounts).unwrap();
-        deliver_office_records(&mut cooperative, SELLER);
-        assert_eq!(cooperative.buy_energy(DriverId(0), SELLER, 10), Err(Refusal::AccountBlocked));
-        cooperative.machines[SELLER].replace_data_disk(MemoryDisk::new());
-        cooperative.buy_energy(DriverId(0), SELLER, 10)
-    });
-    assert_eq!(control, Err(Refusal::Recovering), "control");
-    assert_eq!(sale, Err(Refusal::Recovering), "a lost data directory unblocks no phone");
 }
 
 /// The office, the payer's phone and the seller's data directory are lost. The guard holds 3.5 kB of cited records.

@@ -63,6 +63,20 @@ fn validator_votes_for_authorizations_that_stripped_entries_have_overtaken() {
 
 #[test]
 fn authorizations_cross_a_valley_without_validators_once_the_log_is_overdue() {
+    assert_finality_across_a_valley(|_| {});
+}
+
+#[test]
+fn log_falls_overdue_at_a_relay_that_restarts_every_second_day() {
+    assert_finality_across_a_valley(|cooperative| {
+        if cooperative.time % (48 * 3_600) < 8 * 3_600 {
+            cooperative.machines[4].restart(0);
+        }
+    });
+}
+
+/// Only charger 4 connects the two validators. `after_round` runs every eight hours.
+fn assert_finality_across_a_valley(after_round: impl Fn(&mut Cooperative)) {
     let mut cooperative = create_cooperative();
     (0..12).for_each(|charger| {
         set_quorum_set(&mut cooperative, charger, 0, QuorumSet::new_flat(2, [0, 8].map(ChargerId)))
@@ -74,6 +88,7 @@ fn authorizations_cross_a_valley_without_validators_once_the_log_is_overdue() {
             cooperative.replace_courier();
             cooperative.gossip_among(&route.map(ChargerId));
         }
+        after_round(&mut cooperative);
     }
     assert_eq!([0, 4, 8].map(|charger| cooperative.machines[charger].list_final_payments(ChargerId(0)).len()), [1; 3]);
 }

@@ -2,13 +2,14 @@
 
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key};
 use cowbridge_ledger::Citations;
-use cowbridge_office::AccountKeys;
+use cowbridge_office::{AccountKeys, Office, OfficeError};
 use cowbridge_protocol::{ChargerId, DriverId, Receipt, Record, RecordContent, RecordRun, codec};
 use cowbridge_storage::frames::{FRAME_OVERHEAD, encode_frame, read_frames};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::Refusal;
 
 use crate::disks::{load_settled, sign_filler_records, sign_filler_records_from};
+use crate::known_issues_storage::deliver_office_records;
 
 const SELLER: ChargerId = ChargerId(0);
 /// More than the block guard holds.
@@ -181,4 +182,42 @@ fn revocation_from_before_the_upgrade_is_guarded() {
     machine.charger.get_node_mut().commit(cooperative.time).unwrap();
     machine.replace_data_disk(MemoryDisk::new());
     assert_eq!(cooperative.buy_energy(DriverId(0), SELLER, 10), Err(Refusal::Recovering));
+}
+
+#[test]
+fn revocations_beyond_one_page_survive_a_lost_data_directory() {
+    let mut cooperative = Cooperative::default();
+    let block_accounts = |office: &mut Office| {
+        let mut keys = AccountKeys::new(office);
+        keys.block_account(DriverId(0), 0)?;
+        for driver in DriverId::range(3..4_099) {
+            keys.enroll_driver(derive_key("driver", driver.0).get_public_key(), 0)?;
+            keys.block_account(driver, 0)?;
+        }
+        Ok::<_, OfficeError>(())
+    };
+    cooperative.office.sign_batch(block_accounts).unwrap();
+    deliver_office_records(&mut cooperative, SELLER);
+    AccountKeys::new(&mut cooperative.office).block_account(DriverId(1), 0).unwrap();
+    deliver_office_records(&mut cooperative, SELLER);
+    cooperative.machines[SELLER].replace_data_disk(MemoryDisk::new());
+    for driver in [0, 1].map(DriverId) {
+        assert_eq!(cooperative.buy_energy(driver, SELLER, 10), Err(Refusal::Recovering), "driver={driver:?}");
+    }
+    cooperative.buy_energy(DriverId(2), SELLER, 10).unwrap();
+}
+
+#[test]
+fn pending_sales_survive_damage_to_any_part_of_the_journal() {
+    let mut original = Cooperative::default();
+    sell_without_relay(&mut original);
+    let journal_bytes = original.machines[SELLER].data.read("journal").unwrap().len();
+    for offset in (40..journal_bytes).step_by(journal_bytes / 16) {
+        let mut cooperative = Cooperative::default();
+        cooperative.machines[SELLER] = original.machines[SELLER].duplicate().unwrap();
+        cooperative.machines[SELLER].data.flip_bit("journal", 8 * offset as u64);
+        cooperative.machines[SELLER].restart(0);
+        (0..2).for_each(|_| cooperative.gossip_among(&[0, 1, 2, 3].map(ChargerId)));
+        assert_eq!(cooperative.machines[1].list_final_payments(SELLER).len(), PENDING_SALE_COUNT, "offset={offset}");
+    }
 }

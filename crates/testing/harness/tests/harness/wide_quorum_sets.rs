@@ -2,10 +2,12 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::{QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding, ScriptedPhone, UniformDraft};
 use cowbridge_protocol::{ChargerId, Claim, DriverId};
 use cowbridge_sync::Message;
+
+use crate::automatic_plans::DAY_S;
 
 /// Four inner chargers, and more outer ones than a phone keeps relayed statements of.
 const CHARGER_COUNT: u32 = 4 + 140;
@@ -118,4 +120,51 @@ fn stall_of_one_log_is_noticed_while_another_advances() {
         run_day(&mut cooperative, Some(SILENT)) > 0
     });
     assert!(final_day.is_some_and(|day| day > 5), "final_day={final_day:?}");
+}
+
+/// Validator 2 is silent, so the quorums of valley-0 need the non-core members behind the oversized set of charger 3.
+/// Returns whether a sale becomes final at charger 0 within 16 days. If it `lags_daily`, the statements of valley-1
+/// reach it each day before the entry that they accept.
+fn is_final_through_non_core_members(lags_daily: bool) -> bool {
+    const VALLEY_SIZE: u32 = 4 + 70;
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[VALLEY_SIZE as usize, 3]));
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    let neighbours = Vec::from_iter(ChargerId::range(VALLEY_SIZE..VALLEY_SIZE + 3));
+    for (id, machine) in ChargerId::enumerate(&mut cooperative.machines) {
+        machine.policy = QuorumPolicy::from(match id {
+            ChargerId(0..3) => QuorumSet::new_flat(3, ChargerId::range(0..4)),
+            ChargerId(3) => QuorumSet::new_flat(VALLEY_SIZE - 3, ChargerId::range(3..VALLEY_SIZE)),
+            _ => QuorumSet::new_flat(4, ChargerId::range(0..4).chain([id])),
+        });
+        let rule = QuorumRule::new(QuorumSet::new_flat(3, neighbours.clone()));
+        machine.policy.valley_rules.insert("valley-1".into(), rule);
+        machine.restart(0);
+    }
+    cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+    (0..16).any(|day| {
+        cooperative.time += DAY_S;
+        cooperative.buy_energy(DriverId(1), neighbours[0], 100).unwrap();
+        cooperative.gossip_among(&neighbours);
+        if lags_daily {
+            let board = cooperative.machines[neighbours[0]].get_node().get_statements();
+            let statements = Vec::from_iter(board.list_statements().cloned());
+            let node = cooperative.machines[0].charger.get_node_mut();
+            for statement in statements.iter().filter(|statement| neighbours.contains(&statement.signer)) {
+                node.receive_statement(statement.as_bytes(), cooperative.time).unwrap();
+            }
+            node.commit(cooperative.time).unwrap();
+            assert!(node.get_status().missing_entry_count > 0, "day={day}");
+        }
+        for charger in ChargerId::range(0..VALLEY_SIZE).filter(|&id| id != ChargerId(2)) {
+            assert!(cooperative.send_courier(charger).outcome.is_synced);
+        }
+        assert_eq!(cooperative.machines[0].get_node().get_status().missing_entry_count, 0, "day={day}");
+        !cooperative.machines[0].list_final_payments(ChargerId(0)).is_empty()
+    })
+}
+
+#[test]
+fn charger_that_lags_at_every_daily_check_follows_the_non_core_members() {
+    assert!(is_final_through_non_core_members(false), "control");
+    assert!(is_final_through_non_core_members(true), "a lag in another valley does not stop finality");
 }
