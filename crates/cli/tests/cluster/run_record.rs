@@ -1,7 +1,7 @@
 //! The records of correct runs that end early, or in which the office enrols a charger.
 
 use cowbridge_protocol::ChargerId;
-use cowbridge_scenario::{Contact, DAY_S, Fault, FaultKind, GeneratorOptions, Visit, generate_scenario};
+use cowbridge_scenario::{Contact, DAY_S, Fault, FaultKind, GeneratorOptions, Topup, Visit, generate_scenario};
 use serde_json::Value;
 
 use crate::fixture::Fixture;
@@ -42,11 +42,19 @@ fn credit_is_conserved_if_the_office_ends_behind_the_first_charger() {
 
 #[test]
 fn record_is_complete_if_wallets_move_credit_to_a_charger_that_the_scenario_lacks() {
-    let options = GeneratorOptions { charger_count: 5, valley_count: 1, day_count: 12, ..Default::default() };
+    let options = GeneratorOptions { charger_count: 5, valley_count: 1, ..Default::default() };
     let (fixture, mut scenario) = (Fixture::new(), generate_scenario(&options).unwrap());
+    let window_bytes = options.window_bytes;
+    let build_contact = |index: u32| {
+        let (time, charger) = (1 + 2_160 * i64::from(index), ChargerId(index % 5));
+        let requested_wh = if time < 12 * DAY_S { 2_000 } else { 0 };
+        Contact { time, driver: index % 8, charger, requested_wh, delivered_wh: requested_wh, window_bytes }
+    };
+    scenario.contacts = (0..600).map(build_contact).collect();
     let build_visit = |driver| Visit { time: -DAY_S, driver, charger: ChargerId(4), delivered_wh: 2_000 };
-    scenario.history = (0..options.driver_count).map(build_visit).collect();
-    scenario.topups.iter_mut().for_each(|topup| topup.amount_wh = 200_000);
+    scenario.history = (0..8).map(build_visit).collect();
+    scenario.topups = (0..8).map(|driver| Topup { time: 0, driver, amount_wh: 200_000 }).collect();
+    scenario.plans.clear();
     scenario.write(&fixture.get_path("scenario")).unwrap();
     fixture.run_command("sim scenario --output-directory run --enroll-day 0.1");
     fixture.run_command("check scenario run");
