@@ -1,6 +1,6 @@
 //! What the office keeps in its rollback guard.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::{decode, encode};
@@ -16,7 +16,7 @@ pub(crate) const MAX_TAIL_BYTES: usize = 64 * 1_024;
 const VERSION_2_PREFIX: [u8; 3] = [0, 0, 2];
 /// Version 3 is version 2 followed by [`ChargerGuard`].
 const VERSION_3_PREFIX: [u8; 3] = [0, 0, 3];
-/// Version 4 is version 3 followed by [`RecordGuard::may_be_rolled_back`].
+/// Version 4 is version 3 followed by [`RecordGuard::may_be_rolled_back`] and [`RecordGuard::weakening_times`].
 const VERSION_4_PREFIX: [u8; 3] = [0, 0, 4];
 
 /// Differs between a secure directory and a copy of its files.
@@ -49,6 +49,9 @@ pub(crate) struct RecordGuard {
     /// The office has once been without both its lease and a mirror. A rollback at that time looks the same.
     #[serde(skip)]
     pub may_be_rolled_back: bool,
+    /// Since when each valley's validator set has been weakened, and able to decide a switch.
+    #[serde(skip)]
+    pub weakening_times: BTreeMap<String, i64>,
 }
 
 /// What keeps this directory's decisions on chargers apart from those of its copies.
@@ -75,9 +78,10 @@ impl ChargerGuard {
 impl RecordGuard {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if let Some(bytes) = bytes.strip_prefix(&VERSION_4_PREFIX) {
-            return decode(bytes).map(|(guard, chargers, may_be_rolled_back)| Self {
+            return decode(bytes).map(|(guard, chargers, may_be_rolled_back, weakening_times)| Self {
                 chargers,
                 may_be_rolled_back,
+                weakening_times,
                 ..guard
             });
         }
@@ -93,7 +97,7 @@ impl RecordGuard {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(VERSION_4_PREFIX, self, &self.chargers, self.may_be_rolled_back))
+        encode(&(VERSION_4_PREFIX, self, &self.chargers, self.may_be_rolled_back, &self.weakening_times))
     }
 
     /// Adds the record numbered `next_number`.

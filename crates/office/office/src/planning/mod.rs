@@ -69,8 +69,6 @@ pub(crate) struct Planning {
     /// The consents at the last task. Other ones may allow a set that was withheld.
     last_consents: BTreeMap<ChargerId, PlanConsent>,
     last_review_time: Option<i64>,
-    /// Since when each valley's set has been weakened, and able to decide a switch.
-    weakening_times: BTreeMap<String, i64>,
     proposal: Proposal,
 }
 
@@ -179,8 +177,12 @@ impl<'a> ValidatorPlanner<'a> {
         let policy = Some(self.office.get_validator_policy()).filter(|policy| policy.is_automatic)?;
         let statuses = ValidatorSets::new(self.office).list_installed_valleys();
         let liveness = self.assess_chargers(&statuses);
-        self.office.planning.weakening_times =
-            Partitions::new(self.office).list_weakening_times(&statuses, &liveness, time);
+        let weakening_times = Partitions::new(self.office).list_weakening_times(&statuses, &liveness, time);
+        if weakening_times != self.office.guard.weakening_times {
+            self.office.guard.weakening_times = weakening_times;
+            // The node's next write stores it.
+            self.office.node.set_guarded_data(self.office.guard.encode());
+        }
         let started = statuses.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status));
         let validators = BTreeSet::from_iter(started.flat_map(|status| status.quorum_set.collect_nodes()));
         let valleys = statuses.into_iter().filter_map(|status| self.describe_valley(status, &liveness, time));
@@ -233,7 +235,7 @@ impl<'a> ValidatorPlanner<'a> {
             Some(PlanReason::FirstPlan)
         } else if !Partitions::new(self.office).can_switch_valley(&status, liveness) {
             return None;
-        } else if let Some(start_time) = self.office.planning.weakening_times.get(&status.valley) {
+        } else if let Some(start_time) = self.office.guard.weakening_times.get(&status.valley) {
             (time - start_time >= Partitions::new(self.office).choose_replacement_delay_s(&status, liveness, time))
                 .then_some(())?;
             Some(PlanReason::LostSlack)

@@ -76,7 +76,7 @@ impl<'a> Partitions<'a> {
                 && ValidatorSets::new(self.office).is_weakened(status, &|id| liveness.is_lost(id, status))
         });
         let get_start_time =
-            |valley| self.office.planning.weakening_times.get(valley).map_or(time, |&start| start.min(time));
+            |valley| self.office.guard.weakening_times.get(valley).map_or(time, |&start| start.min(time));
         weakened.map(|it| (it.valley.clone(), get_start_time(&it.valley))).collect()
     }
 

@@ -6,10 +6,12 @@ use std::sync::LazyLock;
 
 use cowbridge_fba::{QuorumPolicy, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding, open_empty_office, run_contact};
+use cowbridge_node::{Disks, provision_identity};
 use cowbridge_office::PlanReason::{self, LostSlack, MoreTolerance};
-use cowbridge_office::{LedgerDuty, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets};
+use cowbridge_office::{LedgerDuty, Office, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets};
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{ChargerId, DriverId, ValidatorPolicy};
+use cowbridge_storage::MemoryDisk;
 
 pub const DAY_S: i64 = 86_400;
 
@@ -99,20 +101,40 @@ fn late_signatures_from_before_a_closure_do_not_show_that_a_quorum_is_running() 
     assert_eq!(run_days(&mut cooperative, 20, 0..3), []);
 }
 
-#[test]
-fn silent_validators_are_replaced_two_weeks_later_if_all_clocks_are_behind() {
+/// Two validators stop after day 0, and all chargers' clocks are behind. `prepare_office` runs before each day's contact.
+fn find_replacement_day(mut prepare_office: impl FnMut(&mut Cooperative)) -> Option<u32> {
     let mut cooperative = create_cooperative(&ONE_VALLEY, QuorumSet::new_flat(5, ChargerId::range(0..7)));
     let mut run_day = |day: u32| {
         cooperative.time += DAY_S;
         cooperative.buy_energy(DriverId(0), ChargerId(0), 100).unwrap();
         cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..if day == 0 { 7 } else { 5 })));
         cooperative.time += 100 * DAY_S;
+        prepare_office(&mut cooperative);
         cooperative.send_courier_to_office();
         let plans = plan_validators(&mut cooperative);
         cooperative.time -= 100 * DAY_S;
         plans
     };
-    assert_eq!((0..30).find(|&day| !run_day(day).is_empty()), Some(1 + 7 + 14));
+    (0..30).find(|&day| !run_day(day).is_empty())
+}
+
+#[test]
+fn silent_validators_are_replaced_two_weeks_later_if_all_clocks_are_behind() {
+    assert_eq!(find_replacement_day(|_| {}), Some(1 + 7 + 14));
+}
+
+#[test]
+fn daily_restart_of_the_office_does_not_postpone_a_replacement() {
+    let (data, mut secure) = (MemoryDisk::new(), MemoryDisk::new());
+    provision_identity(&mut secure, &ONE_VALLEY.office_identity).unwrap();
+    let restart_office = |Cooperative { office, time, .. }: &mut Cooperative| {
+        let (disks, validator_policy) =
+            (Disks { data: Box::new(data.clone()), secure: Box::new(secure.clone()) }, office.get_validator_policy());
+        *office =
+            Office::open(ONE_VALLEY.network.clone(), office.get_node().get_policy().clone(), disks, *time).unwrap();
+        ValidatorPlanner::new(office).set_validator_policy(validator_policy, 0).unwrap();
+    };
+    assert_eq!(find_replacement_day(restart_office), Some(1 + 7 + 14));
 }
 
 #[test]
