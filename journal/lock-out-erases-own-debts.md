@@ -6,7 +6,7 @@
 
 **Cause.** Every key record counted as a theft.
 
-**Fix.** A `RotateKey` record precedes a key that the wallet asks for, and such a key forgives nothing. A clerk's block or replacement covers all keys since the previous one, with one limit. `replace-phone` with the current key confirms the change. The app says to report a theft.
+**Fix.** The record of a key that the wallet asks for says so (`lost-lock-out-record.md`), and such a key forgives nothing. A clerk's block or replacement covers all keys since the previous one, with one limit. `replace-phone` with the current key confirms the change. The app says to report a theft.
 
 Rejected: marking the clerk's replacement by a block before it. Replacements that earlier releases have signed would then have stopped counting.
 

@@ -145,7 +145,7 @@ pub(crate) fn decode_top_up(bytes: &[u8]) -> Result<(Grant, Annex), DecodeError>
         parts_wh.push(part_wh);
     }
     let grant = Grant { driver: DriverId(driver), kind: GrantKind::TopUp { reference }, totals_wh };
-    Ok((grant, Annex { elapsed_s: reader.read_number(&ELAPSED_S), parts_wh, member_hash: None }))
+    Ok((grant, Annex { elapsed_s: reader.read_number(&ELAPSED_S), parts_wh, ..Annex::default() }))
 }
 
 #[cfg(test)]
@@ -158,7 +158,7 @@ mod tests {
         let (totals_wh, parts_wh) =
             rows.map(|(charger, earlier_wh, part_wh)| ((ChargerId(charger), earlier_wh + part_wh), part_wh)).unzip();
         let grant = Grant { driver: DriverId(39_999), kind: GrantKind::TopUp { reference: [7; 8] }, totals_wh };
-        (grant, Annex { elapsed_s: u32::MAX, parts_wh, member_hash: None })
+        (grant, Annex { elapsed_s: u32::MAX, parts_wh, ..Annex::default() })
     }
 
     #[test]

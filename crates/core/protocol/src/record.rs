@@ -243,12 +243,17 @@ pub enum PrivateRecord {
     ReportTheft {
         charger: ChargerId,
     },
-    /// Precedes the `DriverKey` of a key that the wallet itself has asked for, which forgives no advance. A later one
-    /// with `is_confirmed` makes that change a clerk's decision. Only the office reads it.
-    RotateKey {
+    /// Makes the wallet's own change to `key` a clerk's decision. Only the office reads it.
+    ConfirmKey {
         driver: DriverId,
         key: PublicKey,
-        is_confirmed: bool,
+    },
+    /// Dates a change of host for a restored office. `payee_hash` is keyed. Only the office reads it.
+    ChangeHost {
+        charger: ChargerId,
+        payee_hash: [u8; 8],
+        /// How many entries of the charger's log the office held.
+        held_length: u32,
     },
 }
 
@@ -302,7 +307,7 @@ pub enum GrantKind {
 
 /// Follows a [`PrivateRecord`] in its body, except in records of release 0.1.0. Only the office reads it: it can then
 /// book a record that returns without those before it.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Annex {
     /// When the record was signed, from the roster's start time.
     pub elapsed_s: u32,
@@ -310,6 +315,8 @@ pub struct Annex {
     pub parts_wh: Vec<u32>,
     /// For a `DriverKey`, a keyed hash of the member's ID. Releases before 0.3.0 wrote none.
     pub member_hash: Option<[u8; 8]>,
+    /// For a `DriverKey`, whether the wallet itself has asked for it. Such a key forgives no advance.
+    pub is_rotation: bool,
 }
 
 /// Lets chargers advance the cooperative's own credit. For each charger the highest record number that names it stands.
@@ -343,6 +350,9 @@ impl Grant {
     }
 }
 
+/// Follows the member hash. Padding consists of zeros.
+const ROTATION_MARKER: u8 = 1;
+
 fn is_urgent_length(body_bytes: usize) -> bool {
     body_bytes > MAX_LINKABLE_BODY_BYTES && body_bytes.is_multiple_of(URGENT_LENGTH_STEP)
 }
@@ -358,7 +368,10 @@ fn encode_annexed(header: &[u8], record: &PrivateRecord, annex: &Annex, format: 
         return [header, &body].concat();
     }
     let body = append_parts(encode(&(record, annex.elapsed_s)), &annex.parts_wh);
-    [header, &body, annex.member_hash.as_slice().as_flattened()].concat()
+    match annex.is_rotation {
+        true => [header, &body, &annex.member_hash.unwrap_or_default(), &[ROTATION_MARKER]].concat(),
+        false => [header, &body, annex.member_hash.as_slice().as_flattened()].concat(),
+    }
 }
 
 fn pad_body(body: &mut Vec<u8>, is_urgent: bool) {
@@ -474,7 +487,8 @@ impl RecordContent {
         let annex = reader.read_varint().and_then(|elapsed_s| {
             let is_key_record = matches!(record, PrivateRecord::DriverKey { .. });
             let member_hash = reader.get_rest().first_chunk().copied().filter(|&hash| is_key_record && hash != [0; _]);
-            Ok(Annex { elapsed_s, parts_wh: decode_parts(reader.get_rest(), part_count)?, member_hash })
+            let is_rotation = is_key_record && reader.get_rest().get(size_of::<[u8; 8]>()) == Some(&ROTATION_MARKER);
+            Ok(Annex { elapsed_s, parts_wh: decode_parts(reader.get_rest(), part_count)?, member_hash, is_rotation })
         });
         Some((record, annex.ok()))
     }
@@ -527,7 +541,7 @@ mod tests {
                 (0..).zip(&parts_wh).map(|(part, part_wh)| (ChargerId(20 * part), part_wh + index * part)).collect();
             let kind = GrantKind::TopUp { reference: [3; 8] };
             let record = PrivateRecord::Grant(Grant { driver: DriverId(index), kind, totals_wh });
-            let annex = Annex { elapsed_s: 86_400 * index, parts_wh, member_hash: None };
+            let annex = Annex { elapsed_s: 86_400 * index, parts_wh, ..Annex::default() };
             let content = RecordContent::new_annexed(0, &record, &annex, LedgerFormat::VERSION_3, &network, &key);
             let content = content.set_urgency(false, &network, &key);
             assert!(!content.is_urgent(), "index={index}");

@@ -5,10 +5,10 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter};
+use cowbridge_treasury::{CsvImporter, HostChange, ImportSummary, PaymentImporter};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Context};
+use crate::{Bookkeeper, Command, Context};
 
 /// A year of payments of 40,000 members takes about 100 MB.
 pub const MAX_IMPORT_BYTES: u64 = 256 << 20;
@@ -55,7 +55,15 @@ impl Command for ImportChargers {
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
         // The names are checked against the database's copy of the roster.
         context.books.refresh_chargers(context.time)?;
-        Ok(CsvImporter::new(&context.books.treasury).import_sites(&self.0.name, &self.0.bytes, context.time)?)
+        let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &mut *context.books);
+        let summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
+        // A correction takes effect from the start of the period, whenever it is entered.
+        let is_dated = |change: &&HostChange| change.earnings_payee != change.payee;
+        for change in summary.host_changes.iter().filter(is_dated).filter(|_| !context.is_dry_run) {
+            let charger = office.get_node().get_replica().get_directory().find_charger(&change.charger);
+            charger.map(|charger| office.sign_host_change(charger, &change.payee, time)).transpose()?;
+        }
+        Ok(summary)
     }
 }
 

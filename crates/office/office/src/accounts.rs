@@ -161,7 +161,7 @@ impl<'a> AccountKeys<'a> {
     ) -> Result<WalletUpdate, OfficeError> {
         let enrolled_driver = self.office.get_registry()?.keys.get(&key).copied();
         let driver = enrolled_driver.unwrap_or_else(|| self.office.allocate_driver(time));
-        self.assign_key(driver, key, member_hash, time)
+        self.assign_key(driver, key, Annex { member_hash, ..Annex::default() }, time)
     }
 
     /// Gives a driver's account to a new wallet, which also unblocks it. The old key works at a charger until the
@@ -187,15 +187,14 @@ impl<'a> AccountKeys<'a> {
         if member.is_closed {
             return Err(OfficeError::AccountClosed(driver));
         }
-        let is_new = !self.office.registry.keys.contains_key(&key);
-        let needs_record = match is_confirmed {
-            true => (is_new || member.key == Some(key)) && member.is_unconfirmed_rotation(&key),
-            false => is_new,
-        };
-        if needs_record {
-            self.office.sign_private(&PrivateRecord::RotateKey { driver, key, is_confirmed }, time)?;
+        if is_confirmed
+            && member.key == Some(key)
+            && member.key_record.is_some_and(|it| member.is_unconfirmed_rotation(it))
+        {
+            self.office.sign_private(&PrivateRecord::ConfirmKey { driver, key }, time)?;
         }
-        self.assign_key(driver, key, AccountReader::new(self.office).find_member_hash(driver), time)
+        let member_hash = AccountReader::new(self.office).find_member_hash(driver);
+        self.assign_key(driver, key, Annex { member_hash, is_rotation: !is_confirmed, ..Annex::default() }, time)
     }
 
     /// Revokes the driver's key wherever the record arrives. Only [`Self::replace_key`] undoes it.
@@ -209,8 +208,7 @@ impl<'a> AccountKeys<'a> {
             let member_hash = AccountReader::new(self.office).find_member_hash(driver);
             self.office.sign_with_annex(
                 &PrivateRecord::DriverKey { driver, key: None },
-                Vec::new(),
-                member_hash,
+                Annex { member_hash, ..Annex::default() },
                 time,
             )?;
         }
@@ -230,7 +228,7 @@ impl<'a> AccountKeys<'a> {
         &mut self,
         driver: DriverId,
         key: PublicKey,
-        member_hash: Option<[u8; 8]>,
+        annex: Annex,
         time: i64,
     ) -> Result<WalletUpdate, OfficeError> {
         if self.office.registry.find_driver(&key) != Some(driver) {
@@ -238,12 +236,7 @@ impl<'a> AccountKeys<'a> {
             if self.office.registry.keys.contains_key(&key) {
                 return Err(OfficeError::KeyReused);
             }
-            self.office.sign_with_annex(
-                &PrivateRecord::DriverKey { driver, key: Some(key) },
-                Vec::new(),
-                member_hash,
-                time,
-            )?;
+            self.office.sign_with_annex(&PrivateRecord::DriverKey { driver, key: Some(key) }, annex, time)?;
         }
         AccountReader::new(self.office).build_update(key, None)
     }

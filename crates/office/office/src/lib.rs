@@ -18,6 +18,7 @@ mod debts;
 mod duties;
 mod error;
 mod guard;
+mod host_changes;
 mod late_sales;
 mod ledger_key;
 mod memory_lease;

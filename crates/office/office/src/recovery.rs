@@ -122,9 +122,10 @@ impl<'a> RecordRecovery<'a> {
             };
             let (content, annex) = record.value.read_annexed(&identity.network, replica.get_ledger_keys()).unzip();
             let start_time = replica.get_directory().get_roster().start_time;
-            let (time, parts_wh) =
-                annex.flatten().map(|annex| (start_time + i64::from(annex.elapsed_s), annex.parts_wh)).unzip();
-            let record = ReadRecord { number, content, time, parts_wh };
+            let annex = annex.flatten();
+            let is_rotation = annex.as_ref().is_some_and(|annex| annex.is_rotation);
+            let (time, parts_wh) = annex.map(|annex| (start_time + i64::from(annex.elapsed_s), annex.parts_wh)).unzip();
+            let record = ReadRecord { number, content, time, parts_wh, is_rotation };
             if let Some(conflict) = self.check_foreign_record(&record) {
                 self.report_conflict(conflict);
             }

@@ -36,8 +36,10 @@ pub struct Member {
     pub key_record: Option<RecordNumber>,
     /// Every record that has enrolled or revoked a key.
     pub(crate) key_records: BTreeMap<RecordNumber, Option<PublicKey>>,
-    /// The keys that the wallet itself has asked for, and whether a clerk has confirmed each change.
-    rotations: HashMap<PublicKey, bool>,
+    /// The key records that the wallet itself has asked for.
+    rotations: BTreeMap<RecordNumber, PublicKey>,
+    /// The keys of `rotations` that a clerk has confirmed.
+    confirmed_keys: Vec<PublicKey>,
     /// The sum of the grants of kind [`FORGIVENESS_GRANT`].
     pub(crate) forgiveness_wh: i64,
     pub(crate) recalls: BTreeMap<ChargerId, IssuedRecall>,
@@ -70,12 +72,13 @@ impl Member {
 
     /// Returns the first block or replacement by a clerk after `key_record`.
     pub(crate) fn find_decision(&self, key_record: Option<RecordNumber>) -> Option<RecordNumber> {
-        let is_decision = |key: Option<PublicKey>| key.is_none_or(|key| !self.is_unconfirmed_rotation(&key));
-        self.list_revocations(key_record).find(|&(_, key)| is_decision(key)).map(|(record, _)| record)
+        self.list_revocations(key_record)
+            .map(|(record, _)| record)
+            .find(|&record| !self.is_unconfirmed_rotation(record))
     }
 
-    pub(crate) fn is_unconfirmed_rotation(&self, key: &PublicKey) -> bool {
-        self.rotations.get(key) == Some(&false)
+    pub(crate) fn is_unconfirmed_rotation(&self, record: RecordNumber) -> bool {
+        self.rotations.get(&record).is_some_and(|key| !self.confirmed_keys.contains(key))
     }
 
     pub fn sum_missing_wh(&self) -> u64 {
@@ -88,13 +91,14 @@ impl Member {
     }
 }
 
-/// A record as the office reads it. `time` and `parts_wh` are from its annex.
+/// A record as the office reads it. `time`, `parts_wh` and `is_rotation` are from its annex.
 pub(crate) struct ReadRecord {
     pub number: RecordNumber,
     /// `None` for a public record.
     pub content: Option<PrivateRecord>,
     pub time: Option<i64>,
     pub parts_wh: Option<Vec<u32>>,
+    pub is_rotation: bool,
 }
 
 /// Apart from `public_record_times`, its state does not depend on the order in which records arrive.
@@ -116,6 +120,8 @@ pub struct Registry {
     /// The charger that each machine has become, by the key of its request.
     pub(crate) installed_machines: BTreeMap<[u8; 32], ChargerId>,
     pub(crate) stolen_chargers: BTreeSet<ChargerId>,
+    /// By charger and hash of the new payee: the time of each change, and the held length of the log.
+    pub(crate) host_changes: BTreeMap<(ChargerId, [u8; 8]), BTreeSet<(i64, u32)>>,
     /// A public record has no time. That of the private record that was applied before it stands in.
     pub(crate) public_record_times: BTreeMap<RecordNumber, i64>,
     last_record_time: Option<i64>,
@@ -181,7 +187,7 @@ impl Registry {
     }
 
     /// Applies a record that is not in `received`.
-    pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh }: ReadRecord) {
+    pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh, is_rotation }: ReadRecord) {
         self.received.insert(number..number + 1);
         self.last_record_time = time.or(self.last_record_time);
         self.public_record_times.extend(self.last_record_time.filter(|_| content.is_none()).map(|time| (number, time)));
@@ -189,13 +195,18 @@ impl Registry {
             Some(PrivateRecord::DriverKey { driver, key }) => {
                 let member = self.members.entry(driver).or_default();
                 member.key_records.insert(number, key);
+                member.rotations.extend(key.filter(|_| is_rotation).map(|key| (number, key)));
                 if member.key_record < Some(number) {
                     (member.key, member.key_record) = (key, Some(number));
                 }
                 self.keys.extend(key.map(|key| (key, driver)));
             }
-            Some(PrivateRecord::RotateKey { driver, key, is_confirmed }) => {
-                *self.members.entry(driver).or_default().rotations.entry(key).or_default() |= is_confirmed;
+            Some(PrivateRecord::ConfirmKey { driver, key }) => {
+                self.members.entry(driver).or_default().confirmed_keys.push(key)
+            }
+            Some(PrivateRecord::ChangeHost { charger, payee_hash, held_length }) => {
+                let changes = self.host_changes.entry((charger, payee_hash)).or_default();
+                changes.extend(time.map(|time| (time, held_length)));
             }
             Some(PrivateRecord::Grant(grant)) => match parts_wh {
                 Some(_) if grant.kind == GrantKind::Correction => self.note_totals(&grant),
@@ -315,7 +326,13 @@ mod tests {
                     kind: GrantKind::TopUp { reference: [0; 8] },
                     totals_wh: vec![(ChargerId(7), total_wh)],
                 };
-                registry.apply(ReadRecord { number, content: Some(PrivateRecord::Grant(grant)), time: None, parts_wh });
+                registry.apply(ReadRecord {
+                    number,
+                    content: Some(PrivateRecord::Grant(grant)),
+                    time: None,
+                    parts_wh,
+                    is_rotation: false,
+                });
             }
             let member = &registry.members[&DriverId(0)];
             assert!(member.grants.iter().map(IssuedGrant::sum_amount_wh).eq([100, 200, 400]), "order={order:?}");

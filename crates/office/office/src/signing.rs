@@ -246,23 +246,19 @@ impl Office {
         parts_wh: Vec<u32>,
         time: i64,
     ) -> Result<Arc<Record>, OfficeError> {
-        self.sign_with_annex(record, parts_wh, None, time)
+        self.sign_with_annex(record, Annex { parts_wh, ..Annex::default() }, time)
     }
 
+    /// Sets the annex's time.
     pub(crate) fn sign_with_annex(
         &mut self,
         record: &PrivateRecord,
-        parts_wh: Vec<u32>,
-        member_hash: Option<[u8; 8]>,
+        annex: Annex,
         time: i64,
     ) -> Result<Arc<Record>, OfficeError> {
         let directory = self.node.get_replica().get_directory();
         let (start_time, format) = (directory.get_roster().start_time, directory.get_active_format());
-        let annex = Annex {
-            elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32,
-            parts_wh,
-            member_hash,
-        };
+        let annex = Annex { elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32, ..annex };
         // A charger sells under a revoked key, and lends under an old allowance, until the record arrives.
         let is_urgent = match record {
             PrivateRecord::DriverKey { driver, .. } => {

@@ -73,7 +73,7 @@ fn build_vectors() -> Vec<Value> {
         totals_wh: vec![(ChargerId(0), 20_000)],
     };
     let packed =
-        (PrivateRecord::Grant(grant.clone()), Annex { elapsed_s: 60, parts_wh: vec![15_000], member_hash: None });
+        (PrivateRecord::Grant(grant.clone()), Annex { elapsed_s: 60, parts_wh: vec![15_000], ..Annex::default() });
     let content = RecordContent::new_annexed(64, &packed.0, &packed.1, LedgerFormat::VERSION_3, network, &ledger_key);
     vectors.add_vector("record 64, a packed top-up", &packed, encode(&Record::sign(content, network, &office_key)));
     let allowance = Allowance { driver_limit_wh: 150_000, caps_wh: vec![(ChargerId(0), 500_000)] };

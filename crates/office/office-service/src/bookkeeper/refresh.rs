@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
 use cowbridge_treasury::{
-    BalanceIndex, ChargerIndex, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Result, Retirements, SessionIndex,
-    SurplusCredit, TreasuryError,
+    BalanceIndex, ChargerIndex, LateSaleIndex, LedgerClock, LostHostChanges, MissingCredit, Payouts, Result,
+    Retirements, SessionIndex, SurplusCredit, TreasuryError,
 };
 
 use super::Bookkeeper;
@@ -18,6 +18,7 @@ impl Bookkeeper {
         let result = self.run_atomically(false, |books| {
             books.store_records(time)?;
             books.refresh_chargers(time)?;
+            LostHostChanges::new(&books.treasury).backdate_repeated_changes(&books.office)?;
             Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
             LateSaleIndex::new(&books.treasury)
                 .store_late_entries(LateSales::new(&mut books.office).list_late_entries()?)?;

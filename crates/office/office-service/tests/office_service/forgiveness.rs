@@ -3,6 +3,7 @@
 use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
 use cowbridge_office_service::money::RefundAccount;
+use cowbridge_office_service::restore::Resume;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::DAY_S;
@@ -262,4 +263,16 @@ fn close_at_another_charger_lowers_a_signed_write_off() {
     cooperative.close_session(1, sequence, 10_000);
     run_days(&mut cooperative, 3);
     assert_eq!(read_balance_wh(&mut cooperative), [70_000, 10_000]);
+}
+
+#[test]
+fn lock_out_that_only_the_wallet_brings_back_after_a_restore_forgives_nothing() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 3]);
+    cooperative.back_up_office();
+    rotate_key(&mut cooperative, 1);
+    cooperative.restore_on_new_machine();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.call(Resume::default());
+    run_days(&mut cooperative, 3);
+    assert_eq!(cooperative.get_statement(0, None).forgiven_wh, 0);
 }

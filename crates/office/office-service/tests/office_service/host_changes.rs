@@ -8,6 +8,7 @@ use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::money::{ClosePeriod, MarkPaid, ReleasePayout};
 use cowbridge_office_service::reports::ListPayables;
+use cowbridge_office_service::restore::Resume;
 use cowbridge_phone::{PhoneContact, PlugIn};
 use cowbridge_protocol::ChargerId;
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
@@ -337,4 +338,47 @@ fn each_host_is_owed_its_own_sessions_after_random_changes_corrections_and_close
         let [booked_minor, earned_minor] = run_host_history(seed);
         assert_eq!(booked_minor, earned_minor, "seed={seed}");
     });
+}
+
+/// Dairy earns 3.00 before the backup. Inn then takes over and earns 15.00, and the office is restored.
+fn lose_host_change() -> Cooperative {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    cooperative.back_up_office();
+    set_host(&cooperative, "Inn");
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    cooperative.advance_time(DAY_S);
+    cooperative.restore_on_new_machine();
+    cooperative
+}
+
+#[test]
+fn host_change_that_is_repeated_after_a_restore_keeps_its_time() {
+    for is_record_back_first in [false, true] {
+        let mut cooperative = lose_host_change();
+        if is_record_back_first {
+            cooperative.spread_updates();
+        }
+        set_host(&cooperative, "Inn");
+        cooperative.restart_office();
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        assert_eq!(close_period(&cooperative), [300, 1_500], "is_record_back_first={is_record_back_first}");
+        assert!(cooperative.reconcile_books().is_balanced);
+    }
+}
+
+#[test]
+fn later_host_change_takes_no_time_from_a_lost_one() {
+    let mut cooperative = lose_host_change();
+    set_host(&cooperative, "Inn");
+    cooperative.spread_updates();
+    set_host(&cooperative, "Dairy");
+    cooperative.charge_car(0, 5, 1_000);
+    set_host(&cooperative, "Inn");
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(close_period(&cooperative), [330, 1_500]);
 }

@@ -168,7 +168,7 @@ impl<'a> Hosts<'a> {
     }
 
     /// Attributes the open period's sales at `charger` again.
-    fn reattribute_sales(self, charger: ChargerId) -> Result<()> {
+    pub fn reattribute_sales(self, charger: ChargerId) -> Result<()> {
         let sql = "DELETE FROM former_host_earnings WHERE period IN open_period AND charger = ? AND tariff NOT NULL";
         self.treasury.execute(sql, [charger])?;
         let list_sessions = |condition| {

@@ -434,7 +434,7 @@ fn advance_and_its_repayment_add_at_most_15_bytes_once_final() {
             kind: GrantKind::TopUp { reference: [0; 8] },
             totals_wh: totals_wh.into(),
         };
-        let annex = Annex { elapsed_s: 0, parts_wh: vec![9_000; totals_wh.len()], member_hash: None };
+        let annex = Annex { elapsed_s: 0, parts_wh: vec![9_000; totals_wh.len()], ..Annex::default() };
         let (record, format) = (PrivateRecord::Grant(grant), LedgerFormat::VERSION_3);
         RecordContent::new_annexed(0, &record, &annex, format, &[0; 32], &LedgerKey([0; 32])).body.len()
     };
