@@ -11,3 +11,6 @@
 **Cost.** Two `statvfs` calls for each command.
 
 **Tests.** `top_up_that_fails_after_its_signature_says_so_and_can_be_repeated`, `failed_commit_after_that_of_the_mirror_says_that_it_takes_effect`, `disk_with_less_than_min_free_bytes_is_refused`.
+
+**A later design, not built.** The treasury could commit before the guard, and a failure could end the process with the records still in memory. A full mirror disk would then stop the server, a kill between
+the two commits would cost the lease, and a `COMMIT` that reports an error may still have taken effect, so the error would have to say the same. `top_up_whose_mirror_commit_fails_leaves_no_grant_without_a_payment` is expected to fail.

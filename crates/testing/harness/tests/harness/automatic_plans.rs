@@ -127,11 +127,14 @@ fn silent_validators_are_replaced_two_weeks_later_if_all_clocks_are_behind() {
 fn daily_restart_of_the_office_does_not_postpone_a_replacement() {
     let (data, mut secure) = (MemoryDisk::new(), MemoryDisk::new());
     provision_identity(&mut secure, &ONE_VALLEY.office_identity).unwrap();
+    // Each start follows the contact of the day before.
+    let mut start_time = 0;
     let restart_office = |Cooperative { office, time, .. }: &mut Cooperative| {
         let (disks, validator_policy) =
             (Disks { data: Box::new(data.clone()), secure: Box::new(secure.clone()) }, office.get_validator_policy());
-        *office =
-            Office::open(ONE_VALLEY.network.clone(), office.get_node().get_policy().clone(), disks, *time).unwrap();
+        *office = Office::open(ONE_VALLEY.network.clone(), office.get_node().get_policy().clone(), disks, start_time)
+            .unwrap();
+        start_time = *time;
         ValidatorPlanner::new(office).set_validator_policy(validator_policy, 0).unwrap();
     };
     assert_eq!(find_replacement_day(restart_office), Some(1 + 7 + 14));
