@@ -19,7 +19,7 @@ impl Office {
 
     /// Returns the time of the first change to `payee` within `times`, and how many entries of the log preceded it.
     pub fn find_host_change(&self, charger: ChargerId, payee: &str, times: Range<i64>) -> Option<(i64, u32)> {
-        let changes = self.registry.host_changes.get(&(charger, self.hash_payee(charger, payee)))?;
+        let changes = self.registry.host_changes.get(&self.hash_payee(charger, payee))?;
         changes.iter().copied().find(|(time, _)| times.contains(time))
     }
 }

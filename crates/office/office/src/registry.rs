@@ -120,8 +120,8 @@ pub struct Registry {
     /// The charger that each machine has become, by the key of its request.
     pub(crate) installed_machines: BTreeMap<[u8; 32], ChargerId>,
     pub(crate) stolen_chargers: BTreeSet<ChargerId>,
-    /// By charger and hash of the new payee: the time of each change, and the held length of the log.
-    pub(crate) host_changes: BTreeMap<(ChargerId, [u8; 8]), BTreeSet<(i64, u32)>>,
+    /// By the hash of the charger and its new payee: the time of each change, and the held length of the log.
+    pub(crate) host_changes: HashMap<[u8; 8], BTreeSet<(i64, u32)>>,
     /// A public record has no time. That of the private record that was applied before it stands in.
     pub(crate) public_record_times: BTreeMap<RecordNumber, i64>,
     last_record_time: Option<i64>,
@@ -204,8 +204,8 @@ impl Registry {
             Some(PrivateRecord::ConfirmKey { driver, key }) => {
                 self.members.entry(driver).or_default().confirmed_keys.push(key)
             }
-            Some(PrivateRecord::ChangeHost { charger, payee_hash, held_length }) => {
-                let changes = self.host_changes.entry((charger, payee_hash)).or_default();
+            Some(PrivateRecord::ChangeHost { payee_hash, held_length, .. }) => {
+                let changes = self.host_changes.entry(payee_hash).or_default();
                 changes.extend(time.map(|time| (time, held_length)));
             }
             Some(PrivateRecord::Grant(grant)) => match parts_wh {
