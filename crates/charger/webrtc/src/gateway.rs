@@ -1,5 +1,7 @@
 //! Routes the datagrams of one UDP socket to a bounded set of peers.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -7,20 +9,24 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use str0m::RtcError;
-use str0m::ice::StunMessage;
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 
+use crate::binding::{AnsweredRequests, BindingRequest};
 use crate::peer::{Datagram, Peer, PeerPhase};
 
-/// Twice the charger's own connection limit, so that the charger, which knows who is paying, evicts contacts first.
+/// Of the peers that have opened a channel. Each takes two descriptors during a contact.
 const MAX_PEER_COUNT: usize = 64;
+/// Of the other peers. They have a pool of their own, and take no descriptor.
+const MAX_HANDSHAKE_COUNT: usize = 256;
 /// Per IP address. A browser needs one peer, and a second one after a reload.
 const MAX_HOST_PEER_COUNT: usize = 16;
 /// A browser checks connectivity from each of its network interfaces.
 const MAX_SOURCE_COUNT: usize = 8;
 const QUEUE_DATAGRAM_COUNT: usize = 256;
 const MAX_DATAGRAM_BYTES: usize = 2_000;
+/// The first byte of a DTLS handshake record.
+const DTLS_HANDSHAKE: u8 = 22;
 
 pub struct Gateway {
     socket: std::net::UdpSocket,
@@ -39,18 +45,32 @@ struct Route {
 struct RouteTable(Vec<Route>);
 
 impl RouteTable {
-    /// Adds `route`. At a limit it first evicts the oldest of the peers that have made the least progress, among those
-    /// of the same host if that host has its share.
     fn insert(&mut self, route: Route) {
         self.0.retain(|route| !route.datagrams.is_closed());
-        let is_same_host = |other: &Route| other.sources[0].ip() == route.sources[0].ip();
-        let is_host_full = self.0.iter().filter(|other| is_same_host(other)).count() >= MAX_HOST_PEER_COUNT;
-        if is_host_full || self.0.len() >= MAX_PEER_COUNT {
-            let candidates = self.0.iter().enumerate().filter(|(_, other)| !is_host_full || is_same_host(other));
-            let (index, _) = candidates.min_by_key(|(_, other)| *other.phase.borrow()).expect("a limit is reached");
+        let host = route.sources[0].ip();
+        self.evict_excess(MAX_HOST_PEER_COUNT - 1, |other| other.sources[0].ip() == host);
+        self.0.push(route);
+        self.enforce_pool_limits();
+    }
+
+    /// A peer changes its pool by itself, when it opens its first channel.
+    fn enforce_pool_limits(&mut self) {
+        let is_handshake = |route: &Route| *route.phase.borrow() == PeerPhase::Handshake;
+        self.evict_excess(MAX_HANDSHAKE_COUNT, is_handshake);
+        self.evict_excess(MAX_PEER_COUNT, |route| !is_handshake(route) && !route.datagrams.is_closed());
+    }
+
+    /// Leaves `max_count` of the routes for which `is_member` holds. The host with the most of them loses its oldest
+    /// among those that have made the least progress.
+    fn evict_excess(&mut self, max_count: usize, is_member: impl Fn(&Route) -> bool) {
+        while self.0.iter().filter(|route| is_member(route)).count() > max_count {
+            let members = self.0.iter().enumerate().filter(|(_, route)| is_member(route));
+            let mut host_counts = HashMap::<_, usize>::new();
+            members.clone().for_each(|(_, route)| *host_counts.entry(route.sources[0].ip()).or_default() += 1);
+            let rank_route = |route: &Route| (Reverse(host_counts[&route.sources[0].ip()]), *route.phase.borrow());
+            let (index, _) = members.min_by_key(|(_, route)| rank_route(route)).expect("a limit is exceeded");
             self.0.remove(index);
         }
-        self.0.push(route);
     }
 
     /// Routes `source` to the peer with `username_fragment`. Returns whether there is such a peer.
@@ -69,14 +89,13 @@ impl RouteTable {
     fn find_route(&self, source: SocketAddr) -> Option<&Route> {
         self.0.iter().rfind(|route| route.sources.contains(&source))
     }
-}
 
-/// Returns the sender's ICE username fragment, if `bytes` are a STUN binding request.
-fn parse_username_fragment(bytes: &[u8]) -> Option<String> {
-    // RFC 7983: the first byte tells STUN from DTLS.
-    bytes.first().filter(|&&byte| byte < 4)?;
-    let message = StunMessage::parse(bytes).ok().filter(StunMessage::is_binding_request)?;
-    Some(message.split_username()?.1.to_owned())
+    fn forward_datagram(&self, source: SocketAddr, bytes: Vec<u8>) {
+        if let Some(route) = self.find_route(source) {
+            // A full queue drops the datagram, and SCTP retransmits it.
+            _ = route.datagrams.try_send(Datagram { source, time: Instant::now(), bytes });
+        }
+    }
 }
 
 /// Drops `peer` and its socket as soon as its route is dropped, whatever it is waiting for.
@@ -106,25 +125,39 @@ impl Gateway {
 
     async fn route_datagrams(self) -> io::Result<Infallible> {
         let socket = Arc::new(UdpSocket::from_std(self.socket)?);
-        let mut routes = RouteTable::default();
+        let (mut routes, mut requests) = (RouteTable::default(), AnsweredRequests::default());
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
             let (byte_count, source) = socket.recv_from(&mut buffer).await?;
             let bytes = &buffer[..byte_count];
-            if let Some(username_fragment) = parse_username_fragment(bytes)
-                && !routes.add_source(&username_fragment, source)
+            if let Some(request) = BindingRequest::parse(bytes) {
+                if routes.add_source(&request.username_fragment, source) {
+                    routes.forward_datagram(source, request.bytes);
+                } else if let Some(reply) = request.encode_reply(source) {
+                    // Twice, like a peer's first datagrams. A failed send is a lost datagram.
+                    for _ in 0..2 {
+                        _ = socket.send_to(&reply, source).await;
+                    }
+                    requests.insert(source, request);
+                }
+                continue;
+            }
+            if bytes.first() == Some(&DTLS_HANDSHAKE)
+                && let Some(BindingRequest { username_fragment, bytes, .. }) = requests.remove(source)
             {
-                let (datagrams, datagram_receiver) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
-                let (phase_sender, phase) = watch::channel(PeerPhase::Handshake);
-                let peer = Peer::new(&username_fragment, socket.clone(), self.charger_address, phase_sender.clone());
-                // One task per peer, so that a panic on malformed input ends only that peer.
-                tokio::spawn(run_until_evicted(peer.run(datagram_receiver), phase_sender));
-                routes.insert(Route { username_fragment, sources: [source].into(), datagrams, phase });
+                if !routes.add_source(&username_fragment, source) {
+                    let (datagrams, datagram_receiver) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
+                    let (phase_sender, phase) = watch::channel(PeerPhase::Handshake);
+                    let peer =
+                        Peer::new(&username_fragment, socket.clone(), self.charger_address, phase_sender.clone());
+                    // One task per peer, so that a panic on malformed input ends only that peer.
+                    tokio::spawn(run_until_evicted(peer.run(datagram_receiver), phase_sender));
+                    routes.insert(Route { username_fragment, sources: [source].into(), datagrams, phase });
+                }
+                routes.forward_datagram(source, bytes);
             }
-            if let Some(route) = routes.find_route(source) {
-                // A full queue drops the datagram, and SCTP retransmits it.
-                _ = route.datagrams.try_send(Datagram { source, time: Instant::now(), bytes: bytes.to_vec() });
-            }
+            routes.enforce_pool_limits();
+            routes.forward_datagram(source, bytes.to_vec());
         }
     }
 }
@@ -148,9 +181,24 @@ mod tests {
     fn handshakes_from_many_hosts_do_not_evict_a_contact() {
         let mut routes = RouteTable::default();
         let mut receivers = vec![add_peer(&mut routes, build_source(1, 1), PeerPhase::Contact)];
-        receivers.extend((2..200).map(|host| add_peer(&mut routes, build_source(host, 1), PeerPhase::Handshake)));
-        assert_eq!(routes.0.len(), MAX_PEER_COUNT);
+        let sources = (2..200).flat_map(|host| [1, 2].map(|port| build_source(host, port)));
+        receivers.extend(sources.map(|source| add_peer(&mut routes, source, PeerPhase::Handshake)));
+        assert_eq!(routes.0.len(), 1 + MAX_HANDSHAKE_COUNT);
         assert!(routes.find_route(build_source(1, 1)).is_some());
+    }
+
+    #[test]
+    fn reconnecting_hosts_do_not_evict_the_only_peer_of_another_host() {
+        let phases = [PeerPhase::Handshake, PeerPhase::Idle, PeerPhase::Contact];
+        for (phase, other_phase) in phases.into_iter().flat_map(|phase| phases.map(|other| (phase, other))) {
+            let mut routes = RouteTable::default();
+            let mut receivers = vec![add_peer(&mut routes, build_source(1, 1), phase)];
+            let sources = (0..20).flat_map(|port| (2..40).map(move |host| build_source(host, port)));
+            receivers.extend(sources.map(|source| add_peer(&mut routes, source, other_phase)));
+            assert!(routes.find_route(build_source(1, 1)).is_some());
+            let max_count = if other_phase == PeerPhase::Handshake { MAX_HANDSHAKE_COUNT } else { MAX_PEER_COUNT };
+            assert!(routes.0.len() <= 1 + max_count);
+        }
     }
 
     #[tokio::test]

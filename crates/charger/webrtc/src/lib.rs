@@ -4,9 +4,12 @@
 //! listener, so a contact has the same messages, window and limits on both links. The other end is
 //! `app/src/connection.ts` and `link.ts`.
 
+mod binding;
 mod bridge;
+mod dtls;
 mod gateway;
 mod peer;
 mod redundancy;
+mod sctp_limits;
 
 pub use gateway::Gateway;

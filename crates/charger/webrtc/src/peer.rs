@@ -13,11 +13,12 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::sleep_until;
 
 use crate::bridge::{Bridge, FLOW_WINDOW_BYTES, MESSAGE_BYTES, Transfer};
+use crate::dtls::CRYPTO_PROVIDER;
 use crate::redundancy::CopyQueue;
 
 // The app holds the same values. None is a secret: Noise encrypts the contact and authenticates the charger.
 const ICE_USERNAME_FRAGMENT: &str = "cowbridge";
-const ICE_PASSWORD: &str = "cowbridgecowbridgecowbridge";
+pub(crate) const ICE_PASSWORD: &str = "cowbridgecowbridgecowbridge";
 const DTLS_CERTIFICATE: &[u8] = include_bytes!("dtls-certificate.der");
 const DTLS_KEY: &[u8] = include_bytes!("dtls-published-key.der");
 
@@ -70,6 +71,7 @@ impl Peer {
         phase: watch::Sender<PeerPhase>,
     ) -> Self {
         let mut rtc = Rtc::builder()
+            .set_crypto_provider(CRYPTO_PROVIDER.clone())
             .set_ice_lite(true)
             .set_mtu(DATAGRAM_BYTES..=usize::MAX)
             .set_sctp_max_buffered_amount(FLOW_WINDOW_BYTES)
@@ -163,6 +165,7 @@ impl Peer {
                 self.bridge = None;
                 self.phase.send_replace(PeerPhase::Idle);
             }
+            (Event::Closed, _) => self.deadline = Instant::now(),
             _ => {}
         }
         Ok(())
