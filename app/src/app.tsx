@@ -51,7 +51,7 @@ export function App(): VNode {
   );
   if (fatalError.value) return <FailureScreen error={fatalError.value} />;
   if (!snapshot.value) return <img class="splash" src="/icon.svg" alt="Cowbridge is starting" />;
-  if (!wallet.value?.isEnrolled || path === "/join" || (profile.value.isRevoked && path === "/recover")) {
+  if (!wallet.value?.isEnrolled || path === "/join" || path === "/recover") {
     return path === "/recover" ? <RecoveryScreen /> : <WelcomeScreen key={parameters.get("code")} />;
   }
   if (!profile.value.usualChargers && !profile.value.isRevoked) return <UsualChargersScreen />;

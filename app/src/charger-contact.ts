@@ -1,9 +1,9 @@
 /** Runs a contact with a charger: selects its address, reconnects, and finds the cause of a failure. */
 
-import { closeFailedConnection, CONNECT_TIMEOUT_MS, hasConnection, openChargerLink } from "./connection";
+import { closeFailedConnection, CONNECT_TIMEOUT_MS, hasConnection, openChargerLink, probeAddress } from "./connection";
 import { type Contact, runContact } from "./contact";
-import { hasCode } from "./errors";
-import { chargers, getCharger, profile } from "./state";
+import { hasCode, isStorageFault } from "./errors";
+import { chargers, getCharger, profile, snapshot } from "./state";
 import type { ContactRequest, Outcome } from "./types";
 
 /** The address in `packaging/access-point`. */
@@ -19,6 +19,12 @@ function listAddresses(expectedCharger: number | undefined): string[] {
   if (expectedCharger !== undefined) return [getAddress(expectedCharger)];
   const candidates = [...usualChargers, ...chargers.value.map(({ id }) => id)];
   return [...new Set([...candidates.map(getAddress), ...addresses.values()])];
+}
+
+/** Returns whether some charger answers at the address of `charger`. */
+export async function probeCharger(charger: number): Promise<boolean> {
+  const addresses = listAddresses(charger);
+  return hasConnection(addresses) || probeAddress(addresses[0]!);
 }
 
 export async function runChargerContact(
@@ -40,5 +46,15 @@ export async function runChargerContact(
     // Nothing is paid before the charger's first byte, so this retry is safe.
     if (isReused) return runChargerContact(request, callbacks);
     throw cause;
+  }
+}
+
+/** Runs a contact that follows or stops a session. That needs no storage, so it also works on a full phone. */
+export async function runStatusContact(request: Omit<ContactRequest, "purchase">): Promise<Outcome> {
+  try {
+    return await runChargerContact({ ...request, isVolatile: snapshot.value?.hasDeferredWrites });
+  } catch (error) {
+    if (!isStorageFault(error)) throw error;
+    return runChargerContact({ ...request, isVolatile: true });
   }
 }

@@ -1,11 +1,11 @@
 /** What the driver does at a charger: pay, follow and stop a session, and carry updates. */
 
 import { signal } from "@preact/signals";
-import { runChargerContact } from "./charger-contact";
+import { probeCharger, runChargerContact, runStatusContact } from "./charger-contact";
 import { isContactRunning, runWhenIdle } from "./contact";
 import { AppError, hasCode } from "./errors";
 import { hasUnansweredPayment, runningReceipts } from "./sessions";
-import { fatalError, isCacheLoaded, profile, updateProfile } from "./state";
+import { fatalError, isCacheLoaded, profile, snapshot, updateProfile } from "./state";
 import type { ContactRequest, Outcome, Receipt } from "./types";
 
 const STATUS_INTERVAL_MS = 3_000;
@@ -47,11 +47,11 @@ export function visitCharger(request: ContactRequest): Promise<Outcome> {
 
 /** Finds out which charger the phone is connected to, and how much credit it holds. */
 export function queryCharger(expectedCharger?: number): Promise<Outcome> {
-  return runChargerContact({ expectedCharger, requestsBalance: true });
+  return runStatusContact({ expectedCharger, requestsBalance: true });
 }
 
 export async function stopSession({ charger, sequence }: Receipt): Promise<void> {
-  const { hasReport } = await runChargerContact({ expectedCharger: charger, stopSequence: sequence });
+  const { hasReport } = await runStatusContact({ expectedCharger: charger, stopSequence: sequence });
   if (!hasReport) throw new AppError("StopRefused");
 }
 
@@ -60,13 +60,23 @@ async function pollCharger(charger: number): Promise<void> {
   await queryCharger(charger);
   // A session's close becomes final only if some phone takes it along.
   const isBusy = isContactRunning.value || relayProgress.value?.state === "running";
-  if (runningReceipts.value.length < runningCount && !isBusy) await visitCharger(request);
+  const canCarry = !isBusy && !snapshot.value?.hasDeferredWrites;
+  if (runningReceipts.value.length < runningCount && canCarry) await visitCharger(request);
 }
 
 /** Polls the chargers with running sessions in turn, since any of them may be the one in range. */
 export function startSessionPolling(): void {
   const dueTimesMs = new Map<number, number>();
   const getDueTimeMs = (charger: number): number => dueTimesMs.get(charger) ?? 0;
+  const unreachable = new Set<number>();
+  const postponePoll = (charger: number): void =>
+    void dueTimesMs.set(charger, performance.now() + STATUS_RETRY_INTERVAL_MS);
+  const runProbe = async (charger: number): Promise<void> => {
+    dueTimesMs.set(charger, Infinity);
+    if (!(await probeCharger(charger).catch(() => false))) return postponePoll(charger);
+    unreachable.delete(charger);
+    dueTimesMs.delete(charger);
+  };
   setInterval(() => {
     if (document.hidden || isContactRunning.value || fatalError.value) return;
     const [charger] = runningReceipts.value
@@ -75,10 +85,13 @@ export function startSessionPolling(): void {
       .filter((id) => getDueTimeMs(id) <= performance.now() && !hasUnansweredPayment(id))
       .sort((left, right) => getDueTimeMs(left) - getDueTimeMs(right));
     if (charger === undefined) return;
+    if (unreachable.has(charger)) return void runProbe(charger);
     dueTimesMs.set(charger, performance.now());
     // A failure usually means that the driver is out of range. The screen then shows the time of the last reading.
     pollCharger(charger).catch((error: unknown) => {
-      if (!hasCode(error, "ConnectionLost")) dueTimesMs.set(charger, performance.now() + STATUS_RETRY_INTERVAL_MS);
+      if (hasCode(error, "ConnectionLost")) return;
+      unreachable.add(charger);
+      postponePoll(charger);
     });
   }, STATUS_INTERVAL_MS);
 }

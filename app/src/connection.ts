@@ -13,6 +13,8 @@ const IDLE_TIMEOUT_MS = 60_000;
 const MAX_PRIORITY = 2_130_706_431;
 /** Each takes two stream IDs, and a browser may have only 256. */
 const MAX_CHANNEL_COUNT = 100;
+/** Per connection, so that its old ICE candidates do not pile up. */
+const MAX_PROBE_COUNT = 50;
 export const CONNECT_TIMEOUT_MS = 6_000;
 /** ICE checks one pair of addresses per 50 ms, and a phone may have two networks. */
 const TIMEOUT_PER_ADDRESS_MS = 100;
@@ -71,23 +73,60 @@ async function findAnsweredAddress(connection: RTCPeerConnection, addresses: str
   return addresses.find((_, index) => priorities.includes(MAX_PRIORITY - index));
 }
 
+function createSearchConnection(): RTCPeerConnection {
+  const connection = createConnection();
+  connection.createDataChannel("search", { negotiated: true, id: 0 });
+  return connection;
+}
+
+async function waitForAnswer(
+  connection: RTCPeerConnection,
+  addresses: string[],
+  signal?: AbortSignal,
+): Promise<string | undefined> {
+  const deadlineMs = performance.now() + CONNECT_TIMEOUT_MS + addresses.length * TIMEOUT_PER_ADDRESS_MS;
+  await negotiateConnection(connection, addresses);
+  let address;
+  do {
+    await new Promise((resolve) => setTimeout(resolve, TIMEOUT_PER_ADDRESS_MS));
+    address = await findAnsweredAddress(connection, addresses);
+    signal?.throwIfAborted();
+  } while (!address && performance.now() < deadlineMs);
+  return address;
+}
+
+/** By address, the connections on which no probe has been answered. */
+const probes = new Map<string, { connection: RTCPeerConnection; probeCount: number }>();
+
+/**
+ * Returns whether a charger answers at `address`. Repeated probes restart ICE on one connection, because closed ones
+ * also count towards the browser's limit.
+ */
+export async function probeAddress(address: string): Promise<boolean> {
+  const { connection, probeCount } = probes.get(address) ?? { connection: createSearchConnection(), probeCount: 0 };
+  probes.delete(address);
+  let isKept = false;
+  try {
+    connection.restartIce();
+    if (await waitForAnswer(connection, [address])) return true;
+    isKept = probeCount < MAX_PROBE_COUNT && !probes.has(address);
+    return false;
+  } finally {
+    if (isKept) probes.set(address, { connection, probeCount: probeCount + 1 });
+    else connection.close();
+  }
+}
+
 /**
  * Returns the first of `addresses` at which a charger answers. The search has a connection of its own, because ICE
  * takes all addresses for one peer and may switch between them.
  */
 async function searchAddresses(addresses: string[], signal: AbortSignal): Promise<string> {
   if (addresses.length === 1) return addresses[0]!;
-  const deadlineMs = performance.now() + CONNECT_TIMEOUT_MS + addresses.length * TIMEOUT_PER_ADDRESS_MS;
-  const connection = createConnection();
+  const connection = createSearchConnection();
   try {
-    connection.createDataChannel("search", { negotiated: true, id: 0 });
-    await negotiateConnection(connection, addresses);
-    while (performance.now() < deadlineMs) {
-      await new Promise((resolve) => setTimeout(resolve, TIMEOUT_PER_ADDRESS_MS));
-      const address = await findAnsweredAddress(connection, addresses);
-      signal.throwIfAborted();
-      if (address) return address;
-    }
+    const address = await waitForAnswer(connection, addresses, signal);
+    if (address) return address;
     throw await diagnoseFailure(connection);
   } finally {
     connection.close();

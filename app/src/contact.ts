@@ -4,7 +4,7 @@ import { signal } from "@preact/signals";
 import { holdWakeLock } from "./browser-features";
 import { AppError, hasCode } from "./errors";
 import type { Link } from "./link";
-import { fatalError, loadCache, refreshSnapshot, refreshState, worker } from "./state";
+import { chargers, fatalError, loadCache, refreshSnapshot, refreshState, worker } from "./state";
 import type { Bytes, ContactRequest, Outcome } from "./types";
 
 export const WINDOW_BYTES = 2_000_000;
@@ -56,7 +56,9 @@ async function exchangeBytes(contact: Contact, controller: AbortController): Pro
     outcome = await answerBytes(await link.receive());
     if (outcome.isSaleDone || (outcome.receiptSequence !== null && !isReceiptShown)) {
       isReceiptShown = true;
-      await refreshSnapshot();
+      // A new charger has just introduced itself.
+      const { charger } = outcome;
+      await (chargers.value.some(({ id }) => id === charger) ? refreshSnapshot() : refreshState());
       contact.onSaleDone?.(outcome);
     }
   } while (!outcome.isSaleDone);

@@ -14,9 +14,11 @@ const MESSAGES = {
   OfficeRefused: "The office cannot do this at the moment. Your money is safe. If it lasts, contact the office.",
   InvalidInvitation: "This code is wrong, used or expired. Check it, or ask the office for a new one.",
   UnknownWallet: "The office has blocked or replaced this phone. Ask it for a new invitation code.",
-  InvalidBackup: "This file is not a Cowbridge backup, or it is damaged. Choose another file.",
+  InvalidBackup:
+    "This file is not a Cowbridge backup, or it is damaged or of another cooperative. Choose another file.",
+  OutdatedBackup: "This phone already holds this account, and the backup has nothing newer. Nothing has changed.",
   StorageFull: "Your phone's storage is full. Free some space and try again. Your credit is safe.",
-  StorageFailed: "The app cannot use this phone's storage. Close the app and open it again.",
+  StorageFailed: "The app cannot use this phone's storage. Free some space if it is full, and open the app again.",
   StorageCleared: "Your browser has deleted the app's data.",
   WalletDamaged: "The wallet on this phone cannot be read.",
   OpenElsewhere: "Cowbridge is open in another window.",
@@ -40,6 +42,11 @@ export class AppError extends Error {
 
 export function hasCode(error: unknown, code: ErrorCode): boolean {
   return error instanceof Error && error.name === code;
+}
+
+/** A browser reports a full disk, unlike an exhausted quota, as it does any other failed write. */
+export function isStorageFault(error: unknown): boolean {
+  return hasCode(error, "StorageFull") || hasCode(error, "StorageFailed");
 }
 
 export function describeError(error: unknown): string {

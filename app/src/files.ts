@@ -11,8 +11,10 @@ export function saveFile(name: string, contents: Blob): void {
   setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_TIMEOUT_MS);
 }
 
-/** A page cannot tell whether the browser or the driver then refuses the download. */
-export async function downloadBackup(): Promise<void> {
-  const contents = new Blob([await worker.createBackup()], { type: "application/octet-stream" });
+/** Returns the public key of the backup. A page cannot tell whether the browser or the driver refuses the download. */
+export async function downloadBackup(): Promise<string> {
+  const { backup, publicKey } = await worker.createBackup();
+  const contents = new Blob([backup], { type: "application/octet-stream" });
   saveFile(`cowbridge-${new Date().toISOString().slice(0, 10)}.backup`, contents);
+  return publicKey;
 }

@@ -8,7 +8,7 @@
 import { requireBrowserFeatures } from "./browser-features";
 import { AppError, hasCode } from "./errors";
 import { fetchAccount, fetchApi, fetchBytes, findRevocation, lockAccount } from "./member-api";
-import { profile, refreshState, updateProfile, wallet, worker } from "./state";
+import { profile, refreshState, updateProfile, worker } from "./state";
 import type { Bytes } from "./types";
 
 /** A backup of a full-size cooperative has about 0.15 MB. */
@@ -27,10 +27,11 @@ async function storeNextKey(): Promise<Bytes> {
 }
 
 async function adoptKey(nextKey: Bytes, invitationCode?: string): Promise<void> {
+  const roster = await fetchBytes("roster");
   const reply = await fetchAccount(
-    await worker.signFirstRequest(await fetchBytes("challenge"), nextKey, invitationCode),
+    await worker.signFirstRequest(roster, await fetchBytes("challenge"), nextKey, invitationCode),
   );
-  await worker.adoptKey(nextKey, reply);
+  await worker.adoptKey(roster, nextKey, reply);
   await refreshState();
 }
 
@@ -56,7 +57,6 @@ export function joinCooperative(text: string): Promise<void> {
   const invitationCode = (/code(?:=|%3D)([\w-]+)/i.exec(text) ?? /\b(\w{4}(?:-\w{4}){3})\b/.exec(text))?.[1] ?? text;
   return lockAccount(async () => {
     requireBrowserFeatures();
-    if (!wallet.value) await worker.createWallet(await fetchBytes("roster"));
     try {
       if (!(await finishKeyChange())) await adoptKey(await storeNextKey(), invitationCode);
     } catch (error) {

@@ -1,11 +1,12 @@
 /** The regular sync with the office: collecting credit, and exchanging updates. */
 
-import { signal } from "@preact/signals";
+import { computed, signal } from "@preact/signals";
 import { isContactRunning, runContact } from "./contact";
 import { Link } from "./link";
 import {
   buildProfile,
   fetchAccount,
+  fetchApi,
   fetchBytes,
   fetchChangedAccount,
   type Reply,
@@ -15,7 +16,7 @@ import {
 } from "./member-api";
 import { finishKeyChange } from "./membership";
 import { fatalError, loadCache, profile, refreshState, updateProfile, wallet, worker } from "./state";
-import type { Bytes } from "./types";
+import type { Bytes, Cooperative } from "./types";
 
 const SYNC_INTERVAL_MS = 60_000;
 /** Without a stop in between, the app takes the office's updates at most this often. */
@@ -57,9 +58,24 @@ async function collectCredit(): Promise<void> {
     }
   } catch (error) {
     const revocation = findRevocation(error);
-    if (revocation) await updateProfile({ isRevoked: true, revocation });
+    if (revocation) {
+      await updateProfile({ isRevoked: true, revocation });
+      await updateProfile({ cooperative: (await (await fetchApi("cooperative")).json()) as Cooperative });
+    }
     throw error;
   }
+}
+
+/** Whether the office would divide a payment without knowing what the planned stops need. */
+export const hasUnsentTripNeeds = computed(
+  () => JSON.stringify(wallet.value?.tripNeeds ?? []) !== (profile.value.sentTripNeeds ?? "[]"),
+);
+
+async function sendTripNeeds(): Promise<void> {
+  if (!hasUnsentTripNeeds.value) return;
+  const needs = wallet.value!.tripNeeds;
+  await fetchApi("trips", await worker.signTripNeeds(await fetchBytes("challenge"), needs));
+  await updateProfile({ sentTripNeeds: JSON.stringify(needs) });
 }
 
 /** The office learns the ledger only from phones, and passes it on to distant valleys sooner than any car. */
@@ -90,6 +106,7 @@ function runSync(): Promise<void> {
   runningSync ??= lockAccount(collectCredit)
     // Other phones bring the same updates, so a failure here is not the driver's concern.
     .then(() => void relayUpdates().catch(() => undefined))
+    .then(sendTripNeedsInBackground)
     .finally(() => (runningSync = undefined));
   return runningSync;
 }
@@ -104,6 +121,10 @@ export function syncWithOffice(): Promise<void> {
 function runInBackground(sync: () => Promise<void>): void {
   const hasKey = wallet.value?.isEnrolled || profile.value.nextKey;
   if (hasKey && !document.hidden && !fatalError.value) sync().catch(() => undefined);
+}
+
+export function sendTripNeedsInBackground(): void {
+  runInBackground(() => lockAccount(sendTripNeeds));
 }
 
 export function syncInBackground(): void {

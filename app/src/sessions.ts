@@ -32,8 +32,11 @@ export function hasUnansweredPayment(charger: number): boolean {
 
 /** Returns the session that `payment` has bought, if its charger or the office has reported that. */
 export function findReceipt(payment: UnansweredPayment): Receipt | undefined {
+  // After a restore, a later session may be one that the other phone has paid for.
+  const isOlderThanRestore = payment.time > 0 && payment.time < (profile.value.recoveryTime ?? 0);
+  const endTime = isOlderThanRestore ? payment.time + SESSION_TIMEOUT_S : Infinity;
   return receipts.value.findLast(
-    ({ charger, sequence }) => charger === payment.charger && sequence >= payment.minSequence,
+    ({ charger, sequence, time }) => charger === payment.charger && sequence >= payment.minSequence && time < endTime,
   );
 }
 
@@ -71,11 +74,20 @@ export function hasCurrentReading(receipt: Receipt): boolean {
   return Boolean(findSession(receipt)?.reading) && Math.abs(computeAgeS(receipt)) <= MAX_READING_AGE_S;
 }
 
+/** Returns whether the charger answers, but has no recent value from the station's meter. */
+export function isMeterSilent(receipt: Receipt): boolean {
+  const reading = findSession(receipt)?.reading;
+  // A charger without a meter reports the whole payment.
+  const lacksPower = reading?.phase === "charging" && reading.powerW === null && reading.deliveredWh < receipt.paidWh;
+  return lacksPower && hasCurrentReading(receipt);
+}
+
 /** Describes a session whose end the wallet has not learned. */
 export function formatSessionState(receipt: Receipt): string {
   const { reading, isStopUnanswered } = findSession(receipt) ?? {};
   if (isStopUnanswered) return "Stop not confirmed";
   if (!reading) return `Paid ${formatTime(receipt.time)}`;
+  if (isMeterSilent(receipt)) return "No current meter reading";
   const { current, past } = PHASE_LABELS[reading.phase];
   return hasCurrentReading(receipt) ? current : `${past} ${formatTime(reading.time)}`;
 }

@@ -7,6 +7,9 @@ import { AppError } from "./errors";
 import type { Charger, Credit, Profile, Receipt, Snapshot } from "./types";
 import type { WalletWorker } from "./worker/main";
 
+/** The books have whole minutes. Within this of their time, a receipt keeps the phone's, and so its order. */
+const CLOCK_TOLERANCE_S = 120;
+
 const thread = new Worker(new URL("./worker/main.ts", import.meta.url), { type: "module" });
 export const worker = wrap<WalletWorker>(thread);
 
@@ -36,7 +39,8 @@ export const receipts = computed((): BookedReceipt[] => {
     const cost = snapshot.value?.projection?.costs[formatReceiptKey(receipt)];
     if (!session) return { ...receipt, ...cost };
     const deliveredWh = session.deliveredWh ?? receipt.deliveredWh;
-    return { ...session, ...receipt, ...cost, deliveredWh, status: "final" };
+    const time = Math.abs(session.time - receipt.time) > CLOCK_TOLERANCE_S ? session.time : receipt.time;
+    return { ...session, ...receipt, ...cost, time, deliveredWh, status: "final" };
   };
   const stored = wallet.value?.receipts ?? [];
   const storedKeys = new Set(stored.map(formatReceiptKey));

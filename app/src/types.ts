@@ -38,6 +38,10 @@ export interface Profile {
   otherPhones?: "valid" | "revoked";
   usualChargers?: number[];
   backupTime?: number;
+  /** When the wallet got its key. */
+  keyTime?: number;
+  /** The wallet's `tripNeeds` that the office has, as JSON. Empty if it may have those of another phone. */
+  sentTripNeeds?: string;
   /** The receipt keys of those of the wallet's sessions that have been on screen. */
   seenSessions?: string[];
   carriedContactCount?: number;
@@ -50,9 +54,12 @@ export interface Profile {
 
 export interface Snapshot {
   wallet: WalletSummary | null;
+  publicKey?: string;
   profile: Profile;
   /** Missing until the office has named its prices. */
   projection?: Projection;
   /** Storage ran out, so the relay cache is kept in memory only. */
   isCacheVolatile: boolean;
+  /** Storage ran out, so the latest reports are kept in memory only. */
+  hasDeferredWrites?: boolean;
 }

@@ -73,3 +73,15 @@ test("an invitation is accepted as mail programs and people pass it on", async (
     expect.soft(await driver.page.locator("h1").innerText(), `spelling ${index}`).toBe("Where do you charge?");
   }
 });
+
+test("a phone that the charger knows as blocked is promised no credit", async ({ cooperative, driver }) => {
+  await driver.joinWithCredit();
+  await driver.disconnectOffice();
+  await driver.restartApp();
+  await cooperative.runOffice("block", MEMBER_ID);
+  await cooperative.sendCourier([cooperative.officeAddress, cooperative.chargerAddresses.get(HOME_CHARGER)]);
+  await driver.openRoute("/charge", { charger: HOME_CHARGER, connector: 1 });
+  await driver.expectText(/ready here|blocked|does not (accept|recognize)/);
+  const text = await driver.readScreenText();
+  expect(text).not.toMatch(/Connected · [1-9]/);
+});

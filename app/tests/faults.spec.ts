@@ -1,5 +1,5 @@
 import { expect, type Page } from "@playwright/test";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile, rename, utimes, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import type { Cooperative } from "../sandbox/cooperative";
 import { Driver, HOME_CHARGER, MEMBER_ID, test } from "./fixtures";
@@ -142,6 +142,40 @@ test("with full storage the app pays nothing, and pays again once there is room"
   await driver.expectBalance("170 kWh");
 });
 
+test("with full storage the app follows and stops a session", async ({ cooperative, driver }) => {
+  await driver.joinWithCredit();
+  await driver.startSession(100);
+  await driver.expectText("Updates exchanged");
+  await driver.page.workers()[0].evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("", "QuotaExceededError");
+    };
+  });
+  await driver.stopSession();
+  const { stations } = await cooperative.readChargerStatus(HOME_CHARGER);
+  expect(stations.sessions.filter((session) => !session.is_closed)).toEqual([]);
+});
+
+test("the app says that it has no offline copy, until it has stored one", async ({ cooperative, driver }) => {
+  const path = join(cooperative.directory, "app", "icon-512.png");
+  await rename(path, `${path}.missing`);
+  await driver.page.goto(await cooperative.inviteMember(MEMBER_ID));
+  await driver.tapControl("Join");
+  await driver.page.getByRole("checkbox", { name: HOME_CHARGER }).check();
+  await driver.tapControl("Continue");
+  await driver.expectText("The app does not open without internet yet");
+  await driver.checkScreen("home-online-only");
+  await rename(`${path}.missing`, path);
+  await expect(async () => {
+    await driver.page.getByRole("button", { name: "Save the app" }).evaluateAll((buttons) => buttons[0]?.click());
+    expect(await driver.readScreenText()).not.toContain("does not open without internet");
+  }).toPass();
+  await driver.page.waitForFunction(() => navigator.serviceWorker.controller);
+  await cooperative.stopOffice();
+  await driver.restartApp();
+  await driver.expectText("Your credit");
+});
+
 test("the app pays and carries updates when only its relay cache does not fit", async ({ driver }) => {
   await driver.joinWithCredit();
   await driver.page.workers()[0].evaluate(() => {
@@ -238,4 +272,14 @@ test("an update waits for the driver, and keeps the credit and the running sessi
   await driver.page.getByRole("link", { name: `Charging at ${HOME_CHARGER}` }).tap();
   await driver.tapControl("Stop charging");
   await driver.expectText("Returned to your credit");
+});
+
+test("phones download an earlier version whose files are older", async ({ cooperative, driver }) => {
+  await driver.joinWithCredit();
+  const path = join(cooperative.directory, "app", "sw.js");
+  await writeFile(path, `${await readFile(path, "utf8")}// earlier`);
+  await utimes(path, 1e9, 1e9);
+  await driver.restartApp();
+  await driver.page.evaluate(async () => void (await (await navigator.serviceWorker.ready).update()));
+  await driver.expectText("A new version is ready");
 });

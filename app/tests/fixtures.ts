@@ -1,6 +1,6 @@
 import AxeBuilder from "@axe-core/playwright";
 import { test as base, expect, type Page } from "@playwright/test";
-import { cp } from "node:fs/promises";
+import { cp, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { APP_DIRECTORY, Cooperative } from "../sandbox/cooperative";
 import { prepareWorkerClock, shiftPageClock } from "./clock";
@@ -82,6 +82,41 @@ export class Driver {
     await this.preparePayment(kwh, connector);
     await this.tapControl("Pay and start");
     await this.expectText("Stop charging");
+  }
+
+  /** Stops the session on screen after at least 0.2 kWh. */
+  async stopSession() {
+    await expect(this.page.getByLabel("Charged so far")).toHaveText(/^(0\.[3-9]|[1-9])/);
+    await this.tapControl("Stop charging");
+    await this.expectText("Returned to your credit");
+  }
+
+  async planStop(charger: string, kwh: number, dayCount: number) {
+    await this.openRoute("/plan", { charger });
+    await this.page.getByLabel("How much will you need?").fill(String(kwh));
+    const timeMs = (await this.page.evaluate(() => Date.now())) + dayCount * 86_400_000;
+    await this.page.getByLabel("When?").fill(new Date(timeMs).toISOString().slice(0, 10));
+    await this.tapControl("Plan this stop");
+    await this.expectText("Cancel this stop");
+  }
+
+  async saveBackup() {
+    await this.openRoute("/account");
+    await this.expectText("Carrying updates");
+    return { name: "backup", mimeType: "", buffer: await readFile(await this.downloadFile("Save a backup")) };
+  }
+
+  async selectBackup(backup: Awaited<ReturnType<Driver["saveBackup"]>>) {
+    await this.openRoute("/recover");
+    await this.page.getByLabel("Choose the backup file").setInputFiles(backup);
+  }
+
+  disconnectOffice() {
+    return this.page.context().route("**/api/**", (route) => route.abort());
+  }
+
+  readScreenText() {
+    return this.page.getByRole("main").innerText();
   }
 
   async carryUpdates(charger: string) {

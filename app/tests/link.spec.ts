@@ -1,7 +1,7 @@
 /** The link to the charger, and what it needs of the browser. `network/` has the tests of routing. */
 
 import { chromium, expect } from "@playwright/test";
-import { CHARGER_NAMES } from "../sandbox/cooperative";
+import { CHARGER_NAMES, waitForOutput } from "../sandbox/cooperative";
 import { launchOptions } from "./browser";
 import { Driver, HOME_CHARGER, MEMBER_ID, test } from "./fixtures";
 import { startLossyRelay } from "./lossy-relay";
@@ -207,4 +207,88 @@ test("contacts share a connection, but never a stream ID", async ({ driver }) =>
   });
   const [streamIds] = await driver.page.evaluate(() => [...window.streamIds.values()]);
   expect([streamIds.length, new Set(streamIds).size]).toEqual([100, 100]);
+});
+
+test("the label of a newly enrolled charger opens its payment form", async ({ cooperative, driver }) => {
+  // All chargers have one address, as on their own Wi-Fi. The socket on 127.0.0.1 reserves its port.
+  const address = cooperative.chargerAddresses.get(HOME_CHARGER).replace("127.0.0.1", "127.0.0.2");
+  for (const name of [...cooperative.chargerAddresses.keys(), "New Barn", "Charger 4"]) {
+    cooperative.chargerAddresses.set(name, address);
+  }
+  await cooperative.stopOffice();
+  await cooperative.startOffice();
+  await driver.joinWithCredit();
+  await driver.disconnectOffice();
+  await cooperative.stopOffice();
+  const options = ["--valley=North Valley", "--only-office", "--output-directory=barn", `--listen=${address}`];
+  await cooperative.runOffice("enroll-charger", "New Barn", ...options);
+  const charger = cooperative["spawnProcess"]("New Barn", "charger", "run", "--config", "barn/charger.toml");
+  await waitForOutput(charger, /for phones.*\n/);
+  await driver.openRoute("/charge", { charger: "New Barn", connector: 1 });
+  await driver.expectText(/Pay and start|connected to another charger/);
+  const text = await driver.readScreenText();
+  expect(text).toContain("Pay and start");
+});
+
+/** Runs in the page. It shortens the timers of polling, and counts the polls. */
+function acceleratePolling() {
+  const { setInterval, setTimeout, RTCPeerConnection } = window;
+  const getRealTimeMs = performance.now.bind(performance);
+  let offsetMs = 0;
+  performance.now = () => getRealTimeMs() + offsetMs;
+  window.isAccelerated = true;
+  window.setInterval = (handler, intervalMs) => {
+    if (intervalMs === 3_000) setInterval(() => window.isAccelerated && ((offsetMs += 15_000), handler()), 1);
+    return setInterval(handler, intervalMs);
+  };
+  window.pollCount = 0;
+  window.setTimeout = (handler, timeoutMs) =>
+    setTimeout(handler, window.isAccelerated && [100, 6_000].includes(timeoutMs) ? 0 : timeoutMs);
+  const { setRemoteDescription } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.setRemoteDescription = function (description) {
+    window.pollCount++;
+    return setRemoteDescription.call(this, description);
+  };
+  // Chromium reaches its limit without these references too. They make that independent of garbage collection.
+  const connections = [];
+  window.RTCPeerConnection = new Proxy(RTCPeerConnection, {
+    construct(target, values) {
+      try {
+        connections.push(Reflect.construct(target, values));
+        return connections.at(-1);
+      } catch (error) {
+        window.connectionError = String(error);
+        throw error;
+      }
+    },
+  });
+}
+
+test("the app follows and stops a session after 520 polls out of range", async ({ cooperative, driver }) => {
+  let isOutOfRange = false;
+  const relay = await startLossyRelay({
+    listenAddress: "127.0.0.1:0",
+    chargerAddress: cooperative.chargerAddresses.get(HOME_CHARGER)!,
+    isLost: () => isOutOfRange,
+  });
+  try {
+    cooperative.chargerAddresses.set(HOME_CHARGER, relay.address);
+    await cooperative.stopOffice();
+    await cooperative.startOffice();
+    await driver.joinWithCredit();
+    await driver.startSession(100);
+    isOutOfRange = true;
+    await driver.page.addInitScript(acceleratePolling);
+    await driver.page.reload();
+    await driver.page.waitForFunction(() => window.pollCount > 520 || window.connectionError, null, { timeout: 0 });
+    await driver.page.evaluate(() => (window.isAccelerated = false));
+    expect(await driver.page.evaluate(() => window.connectionError)).toBeUndefined();
+    const gauge = driver.page.getByLabel("Charged so far").locator(".figure");
+    const lastReading = await gauge.textContent();
+    isOutOfRange = false;
+    await expect(gauge).not.toHaveText(lastReading!);
+    await driver.stopSession();
+  } finally {
+    relay.close();
+  }
 });

@@ -12,13 +12,6 @@ function setPrice(cooperative: Cooperative, priceMinorPerKwh: number, ...options
   return cooperative.runOffice("set-price", "--currency=CHF", ...rates, ...options);
 }
 
-/** Stops after at least 0.2 kWh. */
-async function stopSession(driver: Driver) {
-  await expect(driver.page.getByLabel("Charged so far")).toHaveText(/^(0\.[3-9]|[1-9])/);
-  await driver.tapControl("Stop charging");
-  await driver.expectText("Returned to your credit");
-}
-
 /** Returns the member's statement once it has `sessionCount` sessions. */
 async function bookSessions(cooperative: Cooperative, sessionCount: number) {
   await cooperative.sendCourier();
@@ -61,7 +54,7 @@ for (const isCloseLate of [false, true]) {
       await driver.page.goto(receiptUrl);
     }
     await cooperative.stopOffice();
-    await stopSession(driver);
+    await driver.stopSession();
     const shownCost = await driver.getReceiptField("Cost").innerText();
     await driver.openRoute("/");
     const shownBalance = await balance.innerText();
@@ -111,7 +104,7 @@ test("an advance is listed as a debt, and as forgiven once its charger is retire
   await driver.joinWithCredit();
   await driver.preparePayment(40, 1, "Quarry");
   await driver.tapControl("Pay and start");
-  await stopSession(driver);
+  await driver.stopSession();
   await bookSessions(cooperative, 1);
   await checkPayments(driver);
   await expect(driver.page.getByLabel("Debts")).toContainText("Advance at Quarry");
@@ -144,7 +137,7 @@ test.describe("over several days", () => {
     for (let index = 0; index < 4; index++) {
       await driver.advanceDays(2);
       await driver.startSession(20, 2);
-      await stopSession(driver);
+      await driver.stopSession();
       savedReceipts.push(await readText(await driver.downloadFile("Save receipt")));
     }
     const { sessions } = await bookSessions(cooperative, 4);
@@ -183,4 +176,36 @@ test.describe("over several days", () => {
     await expect(driver.page.getByRole("heading")).toHaveText([/^Charging from/, /<b>& Co/, /<b>& Co/]);
     await expect(driver.getReceiptField("Total").filter({ visible: true })).toHaveText(total);
   });
+});
+
+test("a confirmed receipt of overlapping sessions has the booked cost", async ({ cooperative, driver }) => {
+  for (const [priceMinor, amount] of [
+    [80, "8.00"],
+    [120, "120.00"],
+  ] as const) {
+    const rates = [`--price-minor-per-kwh=${priceMinor}`, "--payout-minor-per-kwh=30"];
+    await cooperative.runOffice("set-price", "--currency=CHF", ...rates);
+    await cooperative.addPayment(MEMBER_ID, amount);
+  }
+  await driver.acceptInvitation(await cooperative.inviteMember(MEMBER_ID));
+  await driver.expectBalance("110 kWh");
+  await driver.disconnectOffice();
+  await driver.startSession(50, 1);
+  const firstUrl = driver.page.url();
+  await driver.startSession(50, 2);
+  const secondUrl = driver.page.url();
+  await driver.stopSession();
+  await cooperative.sendCourier();
+  await driver.page.goto(firstUrl);
+  await driver.stopSession();
+  await cooperative.sendCourier();
+  await driver.carryUpdates(HOME_CHARGER);
+  await cooperative.runOffice("run-duties");
+  const { sessions } = await cooperative.runOffice("statement", MEMBER_ID);
+  expect(sessions).toHaveLength(2);
+  const { cost_minor: costMinor } = sessions.sort((left, right) => left.sequence - right.sequence)[1];
+  await driver.page.goto(secondUrl);
+  await expect(driver.getReceiptField("Status")).toHaveText("Confirmed");
+  const cost = await driver.getReceiptField("Cost").innerText();
+  expect(cost).toMatch(new RegExp(`about|${(costMinor / 100).toFixed(2)}$`, "i"));
 });

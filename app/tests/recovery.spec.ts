@@ -1,9 +1,8 @@
 /** Lost phones and the states of an account. Nothing becomes final until a test sends the courier, days later. */
 
 import { type Browser, expect } from "@playwright/test";
-import { readFile } from "node:fs/promises";
-import type { Cooperative } from "../sandbox/cooperative";
-import { Driver, MEMBER_ID, test } from "./fixtures";
+import { Cooperative } from "../sandbox/cooperative";
+import { Driver, HOME_CHARGER, MEMBER_ID, test } from "./fixtures";
 
 test.use({ hasFakeClock: true });
 
@@ -13,15 +12,8 @@ async function createPhone(browser: Browser, cooperative: Cooperative) {
   return phone;
 }
 
-async function saveBackup(driver: Driver) {
-  await driver.openRoute("/account");
-  await driver.expectText("Carrying updates");
-  return { name: "backup", mimeType: "", buffer: await readFile(await driver.downloadFile("Save a backup")) };
-}
-
-async function restoreBackup(driver: Driver, backup: Awaited<ReturnType<typeof saveBackup>>) {
-  await driver.openRoute("/recover");
-  await driver.page.getByLabel("Choose the backup file").setInputFiles(backup);
+async function restoreBackup(driver: Driver, backup: Awaited<ReturnType<Driver["saveBackup"]>>) {
+  await driver.selectBackup(backup);
   await expect(driver.page.getByLabel("Balance")).toBeVisible();
 }
 
@@ -69,7 +61,7 @@ test("a new phone gets the receipts from the office, once they are final", async
 
 test("a restored phone locks out the lost one, also if the reply is lost", async ({ browser, cooperative, driver }) => {
   await driver.joinWithCredit();
-  const backup = await saveBackup(driver);
+  const backup = await driver.saveBackup();
   await driver.advanceDays(2);
   await driver.page.context().route("**/api/v1/*", (route) => route.abort());
   const newPhone = await createPhone(browser, cooperative);
@@ -108,7 +100,7 @@ test("a replacement link works on a restored phone, which keeps its pending paym
   await driver.startSession(30);
   await driver.expectBalance("170 kWh");
   await driver.expectText("on its way");
-  const backup = await saveBackup(driver);
+  const backup = await driver.saveBackup();
   await driver.advanceDays(1);
   await driver.page.close();
   const newPhone = await createPhone(browser, cooperative);
@@ -167,7 +159,7 @@ for (const method of ["code", "backup"]) {
       await otherPhone.acceptInvitation(await addSecondMember(cooperative));
       await otherPhone.expectBalance("50 kWh");
       await cooperative.stopOffice();
-      await restoreBackup(driver, await saveBackup(otherPhone));
+      await restoreBackup(driver, await otherPhone.saveBackup());
     }
     await driver.expectBalance("50 kWh");
     await expect(driver.page.getByRole("main")).not.toContainText(/30\skWh/);
@@ -196,4 +188,101 @@ test("a closed account says so, offers no top-up and keeps its receipts", async 
   await driver.page.goto(link);
   await driver.tapControl("Join");
   await driver.expectText("This code is wrong, used or expired");
+});
+
+test("a restored backup of a blocked account shows the office's address", async ({ browser, cooperative, driver }) => {
+  await driver.joinWithCredit();
+  const backup = await driver.saveBackup();
+  await cooperative.runOffice("block", MEMBER_ID);
+  await driver.restartApp();
+  await driver.expectText(/This phone can no longer pay.*office@example\.org/);
+  const newPhone = await createPhone(browser, cooperative);
+  await newPhone.selectBackup(backup);
+  await newPhone.expectText("This phone can no longer pay");
+  await newPhone.expectText("office@example.org");
+});
+
+test("a valid code works after another cooperative's backup", async ({ browser, cooperative, driver }) => {
+  const otherCooperative = await Cooperative.create();
+  let backup;
+  try {
+    await otherCooperative.start();
+    await otherCooperative.addMember(MEMBER_ID, "Other Member");
+    const otherPhone = new Driver(await browser.newPage(), otherCooperative);
+    await otherPhone.joinWithCredit();
+    backup = await otherPhone.saveBackup();
+    await otherPhone.page.close();
+  } finally {
+    await otherCooperative.stop();
+  }
+  await driver.selectBackup(backup);
+  await expect(driver.page.getByLabel("Balance").or(driver.page.getByRole("alert")).first()).toBeVisible();
+  await driver.page.goto(await cooperative.inviteMember(MEMBER_ID));
+  await driver.tapControl("Join");
+  await driver.expectText(/Where do you charge|The office cannot do this/);
+  const text = await driver.readScreenText();
+  expect(text).toContain("Where do you charge");
+  await driver.page.getByRole("checkbox", { name: HOME_CHARGER }).check();
+  await driver.tapControl("Continue");
+  await driver.expectText("Passing a charger?");
+  await driver.selectBackup(backup);
+  await driver.expectText("of another cooperative");
+  await cooperative.addPayment(MEMBER_ID, "20.00");
+  await driver.restartApp();
+  await driver.expectBalance("50 kWh");
+  await driver.startSession(20);
+});
+
+test("an enrolled phone can choose a backup", async ({ driver }) => {
+  await driver.joinWithCredit();
+  await driver.openRoute("/join");
+  await driver.tapControl("I already have an account");
+  const fileInput = driver.page.getByLabel("Choose the backup file");
+  await expect(fileInput.or(driver.page.getByLabel("Balance"))).toBeAttached();
+  const inputCount = await fileInput.count();
+  expect(inputCount).toBe(1);
+});
+
+test("a restored unpaid payment does not date a later receipt", async ({ browser, cooperative, driver }) => {
+  await driver.joinWithCredit();
+  await driver.preparePayment(30, 1);
+  // The link closes in place of the third message, which holds the payment.
+  await driver.page.evaluate(() => {
+    const { send } = RTCDataChannel.prototype;
+    let messageCount = 0;
+    RTCDataChannel.prototype.send = function (data) {
+      if (data.byteLength > 0 && ++messageCount === 3) this.close();
+      else if (this.readyState === "open") send.call(this, data);
+    };
+  });
+  await driver.tapControl("Pay and start");
+  await driver.expectText("was interrupted");
+  const backup = await driver.saveBackup();
+  await driver.advanceDays(20);
+  await driver.tapControl("Check payment");
+  await driver.expectText("You have paid nothing");
+  await driver.startSession(20, 2);
+  const receiptUrl = driver.page.url();
+  await driver.stopSession();
+  const expectedDay = (await driver.getReceiptField("Date").innerText()).replace(/\d+:\d+/, "");
+  const newPhone = await createPhone(browser, cooperative);
+  await newPhone.selectBackup(backup);
+  await expect(newPhone.page.getByLabel("Balance")).toContainText("CHF");
+  await newPhone.carryUpdates(HOME_CHARGER);
+  await newPhone.page.goto(receiptUrl);
+  const date = await newPhone.getReceiptField("Date").innerText();
+  expect(date).toContain(expectedDay);
+});
+
+test("a backup of an earlier key neither counts as saved nor replaces the current key", async ({ driver }) => {
+  await driver.joinWithCredit();
+  const backup = await driver.saveBackup();
+  await driver.expectText("I have the file");
+  await driver.tapControl("Lock out other phones");
+  await driver.tapControl("Lock them out");
+  await driver.expectText("are being locked out");
+  expect(await driver.readScreenText()).not.toMatch(/I have the file|Last saved/);
+  await driver.selectBackup(backup);
+  await driver.expectText("the backup has nothing newer");
+  await driver.startSession(30);
 });

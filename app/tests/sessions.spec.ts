@@ -1,6 +1,7 @@
 import { expect } from "@playwright/test";
 import { parseAmountWh, parseConnector } from "../src/typed-numbers";
-import { HOME_CHARGER, test } from "./fixtures";
+import { shiftPageClock } from "./clock";
+import { HOME_CHARGER, MEMBER_ID, test } from "./fixtures";
 
 test("numbers are read as people type them", () => {
   for (const text of ["12,5", "12.5", " 12,50 kWh", "012.5kwh", "12,500", "１２．５", "١٢٫٥"]) {
@@ -87,4 +88,33 @@ test.describe(() => {
     await driver.expectText("The charger is ending this session");
     await driver.checkScreen("session-stopped");
   });
+
+  test("a receipt has the booked date, although the phone's clock was wrong", async ({ cooperative, driver }) => {
+    await driver.joinWithCredit();
+    await driver.page.addInitScript(shiftPageClock, 400 * 86_400_000);
+    await driver.page.reload();
+    await driver.startSession(30);
+    await driver.stopSession();
+    const receiptUrl = driver.page.url();
+    await driver.page.goto("about:blank");
+    await cooperative.sendCourier();
+    await cooperative.runOffice("run-duties");
+    const { sessions } = await cooperative.runOffice("statement", MEMBER_ID);
+    await driver.restartApp();
+    await driver.page.goto(receiptUrl);
+    await expect(driver.getReceiptField("Status")).toHaveText("Confirmed");
+    await expect(driver.getReceiptField("Date")).toContainText(
+      String(new Date(sessions[0].start_time * 1000).getUTCFullYear()),
+    );
+  });
+});
+
+test("the last reading of a silent station is not shown as current", async ({ cooperative, driver }) => {
+  await driver.joinWithCredit();
+  await driver.startSession(100);
+  await expect(driver.page.getByLabel("Charged so far")).toHaveText(/^\d+\skW[^h]/);
+  await cooperative.stopCharger(`${HOME_CHARGER} stations`);
+  await driver.expectText("Your car may have taken more than is shown here");
+  await driver.openRoute("/");
+  await driver.expectText(`Session at ${HOME_CHARGER} No current meter reading`);
 });

@@ -3,15 +3,6 @@
 import { expect } from "@playwright/test";
 import { type Driver, HOME_CHARGER, MEMBER_ID, test } from "./fixtures";
 
-async function planStop(driver: Driver, charger: string, kwh: number, dayCount: number) {
-  await driver.openRoute("/plan", { charger });
-  await driver.page.getByLabel("How much will you need?").fill(String(kwh));
-  const timeMs = (await driver.page.evaluate(() => Date.now())) + dayCount * 86_400_000;
-  await driver.page.getByLabel("When?").fill(new Date(timeMs).toISOString().slice(0, 10));
-  await driver.tapControl("Plan this stop");
-  await driver.expectText("Cancel this stop");
-}
-
 async function expectCards(driver: Driver, ...patterns: RegExp[]) {
   await driver.openRoute("/trips");
   await expect(driver.page.locator("section.card")).toHaveText(patterns);
@@ -36,9 +27,9 @@ test("stops share the credit, are sent from any charger, and outlast an earlier 
   cooperative,
   driver,
 }) => {
-  await planStop(driver, "Quarry", 90, 12);
-  await planStop(driver, "Quarry", 30, 13);
-  await planStop(driver, "Mountain Inn", 150, 13);
+  await driver.planStop("Quarry", 90, 12);
+  await driver.planStop("Quarry", 30, 13);
+  await driver.planStop("Mountain Inn", 150, 13);
   await expectCards(driver, /any charger today.*90\skWh to send/, /30\skWh to send/, /You need 70\skWh more/);
   await driver.checkScreen("trips-shared");
   await driver.carryUpdates("Mountain Inn");
@@ -56,8 +47,8 @@ test("stops share the credit, are sent from any charger, and outlast an earlier 
 });
 
 test("after a delay, a card says what still moves and from where", async ({ cooperative, driver }) => {
-  await planStop(driver, "Quarry", 40, 7);
-  await planStop(driver, "Mountain Inn", 30, 5);
+  await driver.planStop("Quarry", 40, 7);
+  await driver.planStop("Mountain Inn", 30, 5);
   await driver.advanceDays(2);
   const latePattern = /The missing 30\skWh.*stays where it is/;
   await expectCards(driver, latePattern, /at Old Bridge today.*40\skWh to send/);
@@ -74,7 +65,7 @@ test("after a delay, a card says what still moves and from where", async ({ coop
 });
 
 test("overdue credit is not shown as ready, and its refusal advises no top-up", async ({ driver }) => {
-  await planStop(driver, "Quarry", 40, 12);
+  await driver.planStop("Quarry", 40, 12);
   await driver.carryUpdates(HOME_CHARGER);
   await driver.advanceDays(6);
   await driver.openRoute("/");
@@ -88,7 +79,7 @@ test("overdue credit is not shown as ready, and its refusal advises no top-up", 
 });
 
 test("credit that this phone brings to its destination is sold at the second try", async ({ cooperative, driver }) => {
-  await planStop(driver, "Quarry", 40, 12);
+  await driver.planStop("Quarry", 40, 12);
   await driver.carryUpdates(HOME_CHARGER);
   const route = [...cooperative.chargerAddresses].filter(([name]) => name !== "Quarry");
   await cooperative.sendCourier(route.map(([, address]) => address));
@@ -121,4 +112,25 @@ test("credit and top-ups follow a change of the usual chargers", async ({ cooper
   await expect(driver.page.getByRole("main")).not.toContainText(/Old Bridge|Sawmill|will move/);
   await cooperative.sendCourier();
   await expectPurchase(driver, "Quarry", 200);
+});
+
+test("a transfer that a new key has voided is sent again", async ({ cooperative, driver }) => {
+  await driver.planStop("Quarry", 40, 8);
+  await driver.carryUpdates("Mountain Inn");
+  await driver.openRoute("/account");
+  await driver.tapControl("Lock out other phones");
+  await driver.tapControl("Lock them out");
+  await driver.expectText("are being locked out");
+  await driver.openRoute("/trips");
+  await driver.expectText("Locking out other phones may have cancelled it");
+  await cooperative.sendCourier([cooperative.officeAddress, cooperative.chargerAddresses.get(HOME_CHARGER)]);
+  await cooperative.sendCourier();
+  await driver.carryUpdates("Mountain Inn");
+  await cooperative.sendCourier();
+  await driver.carryUpdates("Quarry");
+  await driver.openRoute("/trips");
+  await driver.expectText("Cancel this stop");
+  const text = await driver.readScreenText();
+  expect(text).not.toMatch(/40\skWh on its way/);
+  await expectPurchase(driver, "Quarry", 40);
 });

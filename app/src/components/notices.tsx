@@ -5,7 +5,14 @@ import type { VNode } from "preact";
 import { queryCharger } from "../charging";
 import { AppError } from "../errors";
 import { formatDay, formatEnergy, formatTime } from "../format";
-import { applyUpdate, installApp, installPrompt, isUpdateReady } from "../installation";
+import {
+  applyUpdate,
+  hasOfflineCopy,
+  installApp,
+  installOfflineCopy,
+  installPrompt,
+  isUpdateReady,
+} from "../installation";
 import { arrivedWh } from "../office";
 import { buildHref, replaceRoute } from "../router";
 import { findReceipt, hasUnansweredPayment, unseenReceipts } from "../sessions";
@@ -93,7 +100,8 @@ export function RelocationNotice(): VNode | null {
   return (
     <Notice kind="info" title={`${formatEnergy(sumCredit(relocations))} will move to ${[...destinations].join(", ")}`}>
       Charge or exchange updates at any charger to send it off. If you do that today, it is expected by{" "}
-      {formatDay(relocations[0].arrivalTime)}. You cannot use it while it is on its way.
+      {formatDay(relocations[0].arrivalTime)}. You cannot use it while it is on its way. What a session has just
+      returned may follow later.
     </Notice>
   );
 }
@@ -102,8 +110,9 @@ export function UnansweredOrdersNotice(): VNode | null {
   if (!wallet.value?.hasUnansweredOrders) return null;
   return (
     <Notice kind="warning" title="Your credit may not be on its way yet">
-      The connection ended while it was being sent off. Charge or exchange updates at any charger today to make sure. It
-      is not sent twice.
+      {(profile.value.keyTime ?? 0) >= (wallet.value.reportTime ?? Infinity)
+        ? "Locking out other phones may have cancelled it. Charge or exchange updates at any charger today to send it again."
+        : "The connection ended while it was being sent off. Charge or exchange updates at any charger today to make sure. It is not sent twice."}
     </Notice>
   );
 }
@@ -111,6 +120,13 @@ export function UnansweredOrdersNotice(): VNode | null {
 export function UrgentNotices(): VNode {
   return (
     <>
+      {!hasOfflineCopy.value && (
+        <Notice kind="warning" title="The app does not open without internet yet">
+          It is not saved on this phone. Keep it open until this notice is gone. If it stays, your storage may be full:
+          free some space, and try again with internet.
+          <button onClick={installOfflineCopy}>Save the app</button>
+        </Notice>
+      )}
       <RecoveryHint />
       <OtherPhonesNotice />
       <UnconfirmedPayments />

@@ -10,7 +10,7 @@ import { AmountField } from "../components/amount";
 import { Label, Notice, Screen, Spinner } from "../components/layout";
 import { UnconfirmedPayments } from "../components/notices";
 import { AppError } from "../errors";
-import { formatDay, formatEnergy } from "../format";
+import { formatDay, formatEnergy, joinDetails } from "../format";
 import { replaceRoute, route } from "../router";
 import { currentTime, hasUnansweredPayment, runningReceipts, unseenReceipts } from "../sessions";
 import { findCharger, formatReceiptKey, getCharger, receipts, sumCredit, wallet, worker } from "../state";
@@ -22,7 +22,7 @@ import { SessionRow } from "./session";
 
 const DEFAULT_AMOUNT_WH = 20_000;
 
-function PaymentForm({ charger }: { charger: Charger }): VNode {
+function PaymentForm({ charger, hasReport }: { charger: Charger; hasReport: boolean }): VNode {
   const availableWh = sumCredit(wallet.value?.available, charger.id);
   const inTransitWh = sumCredit(wallet.value?.inTransit, charger.id);
   const suggestedWh = Math.max(receipts.value[0]?.paidWh ?? 0, DEFAULT_AMOUNT_WH);
@@ -56,8 +56,13 @@ function PaymentForm({ charger }: { charger: Charger }): VNode {
   return (
     <Screen title={charger.name} backHref="#/">
       <p class="connected">
-        <Wifi size={18} /> Connected · {formatEnergy(availableWh)} ready here
+        <Wifi size={18} /> {joinDetails("Connected", hasReport && `${formatEnergy(availableWh)} ready here`)}
       </p>
+      {!hasReport && (
+        <Notice kind="warning" title="The charger has confirmed no credit">
+          It does not accept this phone, or is out of use. Try to pay to learn which: a refusal costs nothing.
+        </Notice>
+      )}
       <form onSubmit={pay.start}>
         <AmountField label="Charge up to" kwh={kwh} />
         <label class="card row">
@@ -115,11 +120,13 @@ function SecondPaymentPrompt(props: { charger: Charger; sessions: Receipt[]; onC
 export function PayScreen(): VNode {
   const name = route.value.parameters.get("charger");
   const charger = useSignal<Charger | undefined>(undefined);
+  const hasReport = useSignal(false);
   const connect = useAction(async () => {
-    const connected = getCharger((await queryCharger(findCharger(name)?.id)).charger!);
+    const outcome = await queryCharger(findCharger(name)?.id);
+    const connected = getCharger(outcome.charger!);
     // A new charger is in the roster only once it has introduced itself.
     if (name !== null && connected.name !== name) throw new AppError("WrongCharger");
-    charger.value = connected;
+    [hasReport.value, charger.value] = [outcome.hasReport, connected];
   });
   useEffect(connect.start, []);
   const chargerId = (charger.value ?? findCharger(name))?.id;
@@ -132,7 +139,7 @@ export function PayScreen(): VNode {
     const confirmPayment = (): void => void (isSecondPayment.value = true);
     return <SecondPaymentPrompt charger={charger.value} sessions={sessions} onConfirm={confirmPayment} />;
   }
-  if (charger.value) return <PaymentForm charger={charger.value} />;
+  if (charger.value) return <PaymentForm charger={charger.value} hasReport={hasReport.value} />;
   return (
     <Screen title={name ?? "Charge"} backHref="#/">
       {connect.errorNotice ?? <Spinner>Connecting to the charger…</Spinner>}

@@ -7,7 +7,7 @@ import { useAction } from "../components/action";
 import { LinkRow, Notice } from "../components/layout";
 import { formatEnergy, formatRunningCost, formatTime, joinDetails } from "../format";
 import { buildHref } from "../router";
-import { findSession, formatSessionState, formatSessionTitle, hasCurrentReading } from "../sessions";
+import { findSession, formatSessionState, formatSessionTitle, hasCurrentReading, isMeterSilent } from "../sessions";
 import { formatReceiptKey } from "../state";
 import type { Receipt } from "../types";
 
@@ -55,6 +55,13 @@ function SessionNotice({ receipt }: { receipt: Receipt }): VNode | null {
       <Notice kind="info" title={formatSessionState(receipt)}>
         The app has no reading since, so this session may be running or may have ended. It does not need your phone, and
         ends at the paid amount or when you unplug.
+      </Notice>
+    );
+  }
+  if (isMeterSilent(receipt)) {
+    return (
+      <Notice kind="info" title={formatSessionState(receipt)}>
+        Charging has started, but the meter has not reported lately. Your car may have taken more than is shown here.
       </Notice>
     );
   }

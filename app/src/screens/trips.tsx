@@ -10,6 +10,7 @@ import { ChargerSearch } from "../components/chargers";
 import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
 import { UnansweredOrdersNotice } from "../components/notices";
 import { formatDay, formatEnergy, formatTime, joinDetails } from "../format";
+import { hasUnsentTripNeeds, sendTripNeedsInBackground } from "../office";
 import { buildHref, replaceRoute, route } from "../router";
 import { findCharger, getCharger, refreshSnapshot, sumCredit, wallet, worker } from "../state";
 import { parseAmountWh } from "../typed-numbers";
@@ -36,6 +37,17 @@ function describeNextStep({ unsentWh, unconfirmedWh, requiredSource, sendDeadlin
     .join(" ");
 }
 
+function TopUpAdvice(): VNode {
+  return (
+    <>
+      New credit is ready there as soon as the app has collected it.{" "}
+      {hasUnsentTripNeeds.value &&
+        "Open the app with internet before you pay, or within a day: the office does not know of this stop yet. "}
+      <a href="#/top-up">Add credit</a>
+    </>
+  );
+}
+
 function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
   const { outlook } = plan;
   switch (outlook.outlook) {
@@ -57,7 +69,7 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
           {plan.readyWh + plan.inTransitWh < plan.amountWh
             ? `The missing ${formatEnergy(plan.amountWh - plan.readyWh - plan.inTransitWh)} could take until ${formatDay(outlook.arrival_time)}, so it stays where it is.`
             : `It is on its way, but could take until ${formatDay(outlook.arrival_time)}.`}{" "}
-          New credit is ready there as soon as the app has collected it. <a href="#/top-up">Add credit</a>
+          <TopUpAdvice />
         </Notice>
       );
     case "blocked":
@@ -80,7 +92,7 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
           {sumCredit(wallet.value!.inTransit) >
             wallet.value!.plans.reduce((sum, other) => sum + other.inTransitWh, 0) &&
             "Credit that is on its way to other chargers counts once it has arrived. "}
-          New credit is ready there as soon as the app has collected it. <a href="#/top-up">Add credit</a>
+          <TopUpAdvice />
         </Notice>
       );
   }
@@ -114,6 +126,7 @@ export function TripsScreen(): VNode {
     const timer = setInterval(() => void refreshSnapshot(), REFRESH_INTERVAL_MS);
     return () => clearInterval(timer);
   }, []);
+  useEffect(sendTripNeedsInBackground, [JSON.stringify(wallet.value!.tripNeeds)]);
   return (
     <Screen title="Trips">
       <UnansweredOrdersNotice />

@@ -17,12 +17,12 @@ function openAccount(): void {
   syncInBackground();
 }
 
-function CurrentAccountNotice(): VNode {
+function CurrentAccountNotice({ children }: { children: string }): VNode {
   const name = profile.value.account?.name;
   return (
     <Notice kind="warning" title={name ? `This phone holds the account of ${name}` : "This phone holds an account"}>
-      A new code for the same member keeps everything, and locks out all other phones. A code for another member takes
-      this account and its receipts off the phone. It loses no credit, and needs a backup or a new code to come back.
+      {children} takes this account and its receipts off the phone. It loses no credit, and needs a backup or a new code
+      to come back.
       <a href="#/">Keep it as it is</a>
     </Notice>
   );
@@ -37,7 +37,11 @@ export function WelcomeScreen(): VNode {
         <p class="headline">Charge in the valleys, with or without signal.</p>
         <p>Your credit is on your phone. You pay only for what goes into your car.</p>
       </section>
-      {wallet.value?.isEnrolled && <CurrentAccountNotice />}
+      {wallet.value?.isEnrolled && (
+        <CurrentAccountNotice>
+          A new code for the same member keeps everything, and locks out all other phones. A code for another member
+        </CurrentAccountNotice>
+      )}
       {isIosBrowserTab && (
         <Notice kind="warning" title="First add this app to your home screen">
           Tap Share, then Add to Home Screen. Open it from there and enter your code. If you have done that already, use
@@ -81,6 +85,7 @@ export function RecoveryScreen(): VNode {
   return (
     <Screen title="Get your credit back" backHref="#/join">
       <p>A new phone, or this one has cleared the app's data? Your credit is not lost.</p>
+      {wallet.value?.isEnrolled && <CurrentAccountNotice>A backup of another member</CurrentAccountNotice>}
       <section class="card padded">
         <h2>With a backup</h2>
         <p>This works at once, also without internet. You can then lock out the old phone yourself.</p>

@@ -34,7 +34,7 @@ deliveredWh: number | null, status: ReceiptStatus,
  */
 encoded: string, };
 
-export type UnansweredPayment = { charger: ChargerId,
+export type UnansweredPayment = { charger: ChargerId, time: number,
 /**
  * The charger's entries below this sequence number precede the payment.
  */
@@ -54,7 +54,11 @@ export type WalletSummary = { isEnrolled: boolean,
 /**
  * All credit, less debts.
  */
-totalWh: number, available: Array<Credit>, inTransit: Array<Transit>, stranded: Array<Credit>, debts: Array<Credit>, plans: Array<TripPlan>, maxPlanDays: number, usualChargers: Array<ChargerId>, relocations: Array<Relocation>,
+totalWh: number, available: Array<Credit>, inTransit: Array<Transit>, stranded: Array<Credit>, debts: Array<Credit>, plans: Array<TripPlan>,
+/**
+ * Charger, Wh and expiry time of the credit that `plans` can get only from a top-up.
+ */
+tripNeeds: Array<[ChargerId, number, number]>, maxPlanDays: number, usualChargers: Array<ChargerId>, relocations: Array<Relocation>,
 /**
  * Some of `inTransit` may not have been sent. The next contact repeats those orders.
  */
@@ -82,7 +86,11 @@ expectedCharger?: ChargerId, purchase?: Purchase, stopSequence?: number,
 /**
  * Asks for the credit at this charger even where the wallet would stay anonymous.
  */
-requestsBalance?: boolean, };
+requestsBalance?: boolean,
+/**
+ * Sends nothing that must be stored first: no payment and no order.
+ */
+isVolatile?: boolean, };
 
 export type Outcome = { charger: ChargerId | null, receiptSequence: number | null,
 /**
@@ -127,6 +135,10 @@ export type UnbookedSession = { time: number,
  * What was delivered, or else what was paid.
  */
 energyWh: number,
+/**
+ * The rest of the payment. The books hold it from the payment until the close.
+ */
+returnedWh: number,
 /**
  * What the payment has taken, if that is booked.
  */

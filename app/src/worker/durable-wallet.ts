@@ -1,18 +1,20 @@
 /** The Rust wallet on durable storage. It writes to memory, and `commit` must follow before any result leaves. */
 
 import initialize, { Files, Wallet } from "../../generated/cowbridge_phone_web";
-import { hasCode } from "../errors";
-import type { Profile } from "../types";
-import { type Batch, Storage } from "./storage";
+import { isStorageFault } from "../errors";
+import type { Bytes, Profile } from "../types";
+import { type Batch, type FileWrite, Storage } from "./storage";
 
 const moduleReady = initialize();
 
 export class DurableWallet {
   isCacheVolatile = false;
+  deferredWrites: FileWrite[] = [];
+  private replacesFiles = false;
 
   private constructor(
     private readonly storage: Storage,
-    readonly files: Files,
+    public files: Files,
     public wallet: Wallet | undefined,
     public profile: Profile,
   ) {}
@@ -44,19 +46,49 @@ export class DurableWallet {
     return true;
   }
 
-  /** Stores what the wallet has written, and `profileChanges`. When storage is full, the relay cache makes room. */
-  async commit(profileChanges?: Profile): Promise<void> {
+  /**
+   * Calls `change` with the wallet of the cooperative of `roster`. If that must be created, it replaces the stored one
+   * once `change` has succeeded.
+   */
+  changeWallet<T>(roster: Bytes, change: (wallet: Wallet) => T): T {
+    if (this.wallet?.hasRoster(roster)) return change(this.wallet);
+    const files = new Files();
+    const wallet = Wallet.create(files, roster);
+    const result = change(wallet);
+    this.wallet?.free();
+    this.files.free();
+    [this.files, this.wallet, this.deferredWrites, this.replacesFiles] = [files, wallet, [], true];
+    return result;
+  }
+
+  /**
+   * Stores what the wallet has written, and `profileChanges`. When storage is full, the relay cache makes room. If that
+   * is not enough and `mayDefer` is set, the writes wait for the next commit.
+   */
+  async commit(profileChanges?: Profile, mayDefer = false): Promise<void> {
     const profile = profileChanges && { ...this.profile, ...profileChanges };
-    const { wallet, cache } = this.files.takeWrites() as Batch;
-    if (wallet.length + cache.length === 0 && !profile) return;
+    const { wallet: writes, cache } = this.files.takeWrites() as Batch;
+    if (writes.length + cache.length === 0 && !profile) return;
+    const isReplaced = ({ file }: FileWrite): boolean => writes.some((write) => write.file === file && !write.offset);
+    const wallet = [...this.deferredWrites.filter((write) => !isReplaced(write)), ...writes];
     try {
-      await this.storage.commit({ wallet, profile, cache: this.isCacheVolatile ? [] : cache });
+      await this.storeBatch({ wallet, cache, profile, replacesFiles: this.replacesFiles });
     } catch (error) {
-      if (!hasCode(error, "StorageFull")) throw error;
+      if (!mayDefer || !isStorageFault(error)) throw error;
+      this.deferredWrites = wallet;
+      return;
+    }
+    [this.profile, this.deferredWrites, this.replacesFiles] = [profile ?? this.profile, [], false];
+  }
+
+  private async storeBatch(batch: Batch): Promise<void> {
+    try {
+      await this.storage.commit(this.isCacheVolatile ? { ...batch, cache: [] } : batch);
+    } catch (error) {
+      if (!isStorageFault(error)) throw error;
       this.isCacheVolatile = true;
       await this.storage.clearCache();
-      await this.storage.commit({ wallet, profile, cache: [] });
+      await this.storage.commit({ ...batch, cache: [] });
     }
-    this.profile = profile ?? this.profile;
   }
 }

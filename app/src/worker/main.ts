@@ -1,7 +1,7 @@
 /** The worker's interface. Calls run one at a time, and each returns only once what it wrote is durable. */
 
 import { expose } from "comlink";
-import { Wallet } from "../../generated/cowbridge_phone_web";
+import { Files, Wallet } from "../../generated/cowbridge_phone_web";
 import type { Reply } from "../member-api";
 import type { Bytes, Charger, ContactRequest, Outcome, Profile, Snapshot, WalletSummary } from "../types";
 import { adoptKey, restoreWallet } from "./account-change";
@@ -15,6 +15,7 @@ let current: DurableWallet | undefined;
 let queue: Promise<unknown> = Promise.resolve();
 let isPaymentImminent = false;
 let isSaleDone = false;
+let isContactVolatile = false;
 /** Until the page has shown the result of the sale, and continues or ends the contact. */
 let isSaleRunning = false;
 
@@ -22,14 +23,18 @@ function getTime(): number {
   return Math.floor(Date.now() / 1000);
 }
 
-function runTransaction<T>(run: (state: DurableWallet) => T | Promise<T>, profileChanges?: Profile): Promise<T> {
+function runTransaction<T>(
+  run: (state: DurableWallet) => T | Promise<T>,
+  profileChanges?: Profile,
+  mayDefer = false,
+): Promise<T> {
   const result = queue.then(async () => {
     const state = (current ??= await DurableWallet.open());
     try {
       return await run(state);
     } finally {
       // Also after an error: a receipt stands although the message after it is invalid.
-      await state.commit(profileChanges).catch((error: unknown) => {
+      await state.commit(profileChanges, mayDefer).catch((error: unknown) => {
         // Memory is ahead of storage, so the next call starts from storage.
         current = undefined;
         state.close();
@@ -53,11 +58,18 @@ function changeAccount(change: (state: DurableWallet) => Profile): Promise<void>
 
 const api = {
   getSnapshot: (): Promise<Snapshot> =>
-    runTransaction(({ wallet, profile, isCacheVolatile }) => {
+    runTransaction(({ wallet, profile, isCacheVolatile, deferredWrites }) => {
       if (!wallet) return { wallet: null, profile, isCacheVolatile };
       const summary = wallet.getSummary(getTime()) as WalletSummary;
       const projection = profile.account && projectBooks(profile.account, wallet, summary.receipts, getTime());
-      return { wallet: summary, profile, projection, isCacheVolatile };
+      return {
+        wallet: summary,
+        publicKey: wallet.getPublicKey(),
+        profile,
+        projection,
+        isCacheVolatile,
+        hasDeferredWrites: deferredWrites.length > 0,
+      };
     }),
 
   listChargers: (): Promise<Charger[]> => runTransaction(({ wallet }) => (wallet?.listChargers() ?? []) as Charger[]),
@@ -75,31 +87,39 @@ const api = {
   /** Also pauses `loadCache`, because a payment would have to wait for the step that is running. */
   setPaymentImminent: (isImminent: boolean): void => void (isPaymentImminent = isImminent),
 
-  createWallet: (roster: Bytes): Promise<void> =>
-    runTransaction((state) => void (state.wallet ??= Wallet.create(state.files, roster))),
-
   /** For a wallet that cannot be opened. */
   deleteWallet: (): Promise<void> => Storage.deleteDatabase(),
 
   signKeyRotation: (challenge: Bytes, nextKey: Bytes): Promise<Bytes> =>
     callWallet((wallet) => wallet.signKeyRotation(challenge, nextKey) as Bytes),
 
-  signFirstRequest: (challenge: Bytes, nextKey: Bytes, invitationCode?: string): Promise<Bytes> =>
-    callWallet((wallet) => wallet.signFirstRequest(challenge, nextKey, invitationCode) as Bytes),
+  /** The stored wallet may be missing, or be that of another cooperative. */
+  signFirstRequest: (roster: Bytes, challenge: Bytes, nextKey: Bytes, invitationCode?: string): Promise<Bytes> =>
+    runTransaction(
+      () => Wallet.create(new Files(), roster).signFirstRequest(challenge, nextKey, invitationCode) as Bytes,
+    ),
 
-  adoptKey: (nextKey: Bytes, reply: Reply): Promise<void> =>
-    changeAccount((state) => adoptKey(state, nextKey, reply, getTime())),
+  adoptKey: (roster: Bytes, nextKey: Bytes, reply: Reply): Promise<void> =>
+    changeAccount((state) => adoptKey(state, roster, nextKey, reply, getTime())),
 
   restoreWallet: (backup: Bytes, backupTime: number): Promise<void> =>
     changeAccount((state) => restoreWallet(state, backup, backupTime, getTime())),
 
-  createBackup: (): Promise<Bytes> => callWallet((wallet) => wallet.createBackup() as Bytes),
+  createBackup: (): Promise<{ backup: Bytes; publicKey: string }> =>
+    callWallet((wallet) => ({ backup: wallet.createBackup() as Bytes, publicKey: wallet.getPublicKey() })),
+
+  /** Counts a backup of `publicKey` as saved, unless that key has been replaced. */
+  confirmBackup: (publicKey: string): Promise<void> =>
+    changeAccount(({ wallet }) => (wallet?.getPublicKey() === publicKey ? { backupTime: getTime() } : {})),
 
   setUsualChargers: (chargers: number[]): Promise<void> =>
     callWallet((wallet) => wallet.setUsualChargers(Uint32Array.from(chargers))),
 
   signOfficeRequest: (challenge: Bytes, collectedWh: number): Promise<Bytes> =>
     callWallet((wallet) => wallet.signOfficeRequest(challenge, collectedWh, undefined, getTime()) as Bytes),
+
+  signTripNeeds: (challenge: Bytes, needs: WalletSummary["tripNeeds"]): Promise<Bytes> =>
+    callWallet((wallet) => wallet.signTripNeeds(challenge, needs) as Bytes),
 
   applyAnswer: (answer: string): Promise<void> => callWallet((wallet) => wallet.applyAnswer(answer)),
 
@@ -111,20 +131,24 @@ const api = {
 
   /** Returns the first bytes to send. */
   beginContact(request: ContactRequest): Promise<Bytes> {
-    [isSaleRunning, isSaleDone] = [true, false];
+    [isSaleRunning, isSaleDone, isContactVolatile] = [true, false, request.isVolatile === true];
     return callWallet((wallet) => wallet.beginContact(request, getTime()) as Bytes);
   },
 
   /** Returns the bytes to send. Input that follows the end of the sale stays buffered until the next call. */
   receiveBytes: (bytes: Bytes): Promise<{ output: Bytes; outcome: Outcome }> =>
-    runTransaction(async (state) => {
-      if (isSaleDone) isSaleRunning = false;
-      while (isSaleDone && (await state.loadCachePartition()));
-      const output = state.getWallet().receiveBytes(bytes) as Bytes;
-      const outcome = state.getWallet().getOutcome(getTime()) as Outcome;
-      isSaleDone = outcome.isSaleDone;
-      return { output, outcome };
-    }),
+    runTransaction(
+      async (state) => {
+        if (isSaleDone) isSaleRunning = false;
+        while (isSaleDone && (await state.loadCachePartition()));
+        const output = state.getWallet().receiveBytes(bytes) as Bytes;
+        const outcome = state.getWallet().getOutcome(getTime()) as Outcome;
+        isSaleDone = outcome.isSaleDone;
+        return { output, outcome };
+      },
+      undefined,
+      isContactVolatile,
+    ),
 
   endContact: (): Promise<void> =>
     runTransaction(({ wallet }) => {

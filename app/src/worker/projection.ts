@@ -15,7 +15,8 @@ export function projectBooks(account: Account, wallet: Wallet, receipts: Receipt
       receipt.status === "final" ||
       (receipt.status === "pending" && wallet.isUsable(receipt.charger));
     const energyWh = receipt.deliveredWh ?? receipt.paidWh;
-    return [{ key, time: receipt.time, energyWh, paidLots: session?.lots ?? null, isExpected }];
+    const [time, returnedWh] = [session?.time ?? receipt.time, receipt.paidWh - energyWh];
+    return [{ key, time, energyWh, returnedWh, paidLots: session?.lots ?? null, isExpected }];
   });
   const meanRate = { startTime: 0, priceMinorPerKwh: Math.round(account.creditPriceMinorPerKwh), vatBasisPoints: null };
   const credit: BookedCredit = account.credit ?? { lots: [], overdraft: [], rates: [meanRate] };

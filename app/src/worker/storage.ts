@@ -23,6 +23,8 @@ export interface Batch {
   wallet: FileWrite[];
   cache: FileWrite[];
   profile?: Profile;
+  /** Deletes all stored files first. */
+  replacesFiles?: boolean;
 }
 
 const DATABASE_NAME = "cowbridge";
@@ -127,6 +129,7 @@ export class Storage {
       if (storedRevision !== this.revision) throw new AppError(storedRevision ? "OpenElsewhere" : "StorageCleared");
       try {
         for (const name of ["wallet", "cache"] as const) {
+          if (batch.replacesFiles) detachRequest(transaction.objectStore(name).clear());
           for (const write of batch[name]) {
             if (write.offset === 0) detachRequest(transaction.objectStore(name).delete(selectFile(write.file)));
             detachRequest(transaction.objectStore(name).put(write));

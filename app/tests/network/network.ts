@@ -74,6 +74,10 @@ export class Network {
     runScript(`ip route add ${MOBILE_ROUTE} table 100; ip rule add lookup 100`);
   }
 
+  leaveWifi(): void {
+    runScript("ip link set wlan0 down; ip -4 address flush dev wlan0");
+  }
+
   /** Configures the phone from nothing but the access point's DHCP lease. */
   joinWifi({ isPreferred }: { isPreferred: boolean }): void {
     enableLink("wlan0");

@@ -84,6 +84,31 @@ for (const [browserName, launchOptions] of Object.entries(BROWSERS)) {
     await phone.expectText("Returned to your credit");
   });
 
+  test(`${browserName} follows a session again after leaving its Wi-Fi`, async ({ network, phone }) => {
+    network.joinWifi({ isPreferred: true });
+    await phone.openLabelLink();
+    await phone.tapControl("Pay and start");
+    await phone.expectText("Updates exchanged. Thank you!");
+    network.leaveWifi();
+    await phone.restartApp(await phone.page.evaluate(() => location.href));
+    // The first probe has had no answer, so the one that succeeds restarts ICE.
+    await phone.page.evaluate(
+      () =>
+        new Promise((resolve) => {
+          const { getStats } = RTCPeerConnection.prototype;
+          let timer;
+          RTCPeerConnection.prototype.getStats = function () {
+            clearTimeout(timer);
+            timer = setTimeout(resolve, 2_000);
+            return getStats.call(this);
+          };
+        }),
+    );
+    await phone.expectText("Last seen");
+    network.joinWifi({ isPreferred: true });
+    await phone.expectText(`Charging at ${HOME_CHARGER}`);
+  });
+
   test(`${browserName} gives advice that works if mobile data takes every packet`, async ({ network, phone }) => {
     network.joinWifi({ isPreferred: false });
     network.routeEverythingOverMobileData();

@@ -33,6 +33,8 @@ pub struct UnbookedSession {
     pub time: i64,
     /// What was delivered, or else what was paid.
     pub energy_wh: u32,
+    /// The rest of the payment. The books hold it from the payment until the close.
+    pub returned_wh: u32,
     /// What the payment has taken, if that is booked.
     pub paid_lots: Option<Lots>,
     /// False if it will probably never be final. It then takes no credit from other sessions.
@@ -93,6 +95,8 @@ impl BookedCredit {
             costs.push((index, cost));
         }
         costs.sort_by_key(|&(index, _)| index);
+        let returned_wh = sessions.iter().filter(|it| it.is_expected).map(|it| i64::from(it.returned_wh)).sum();
+        let mut held = self.lots.clone().take_oldest(returned_wh);
         let price = self.find_rate(time).price_minor_per_kwh;
         let Self { mut lots, mut overdraft, .. } = self;
         let unknown_wh = lots.sum_energy_wh() - overdraft.sum_energy_wh() - balance_wh;
@@ -104,10 +108,11 @@ impl BookedCredit {
             lots.prepend(returned);
         }
         lots.repay_overdraft(&mut overdraft);
+        held.append(spent.0);
         let session_count = sessions.iter().filter(|session| session.is_expected).count() + usize::from(unknown_wh > 0);
         Projection {
             costs: costs.into_iter().map(|(_, cost)| cost).collect(),
-            depends_on_order: session_count > 1 && !spent.has_one_price(),
+            depends_on_order: session_count > 1 && !held.has_one_price(),
             balance_minor: lots.sum_value_minor() - overdraft.sum_value_minor(),
             lots,
         }
@@ -131,7 +136,7 @@ mod tests {
     }
 
     fn build_session(energy_wh: u32) -> UnbookedSession {
-        UnbookedSession { time: 0, energy_wh, paid_lots: None, is_expected: true }
+        UnbookedSession { time: 0, energy_wh, returned_wh: 0, paid_lots: None, is_expected: true }
     }
 
     #[test]
@@ -145,6 +150,14 @@ mod tests {
         let closed =
             UnbookedSession { paid_lots: Some(Lots(vec![Lot::from_price(5_000, 20)])), ..build_session(3_000) };
         assert_eq!(project_sessions(&[build_session(3_000), closed], 19_000), (vec![80, 60], 960, true));
+    }
+
+    #[test]
+    fn cost_is_an_estimate_if_a_payment_may_have_held_the_cheaper_credit() {
+        let build_sessions =
+            |returned_wh| [1_000; 2].map(|energy_wh| UnbookedSession { returned_wh, ..build_session(energy_wh) });
+        assert_eq!(project_sessions(&build_sessions(4_000), 18_000), (vec![40, 40], 920, false));
+        assert_eq!(project_sessions(&build_sessions(9_000), 18_000), (vec![40, 40], 920, true));
     }
 
     #[test]

@@ -37,6 +37,10 @@ struct AccountReply {
 }
 
 impl Api {
+    pub fn describe_cooperative(&self) -> Value {
+        json!({ "contact": self.config.contact, "chargerAddresses": self.config.charger_addresses })
+    }
+
     pub fn get_wallet_update(&self, request: &TopUpRequest) -> Result<WalletUpdate, ApiError> {
         match self.service.find_wallet_update(request)? {
             Some(update) => Ok(update),
@@ -99,7 +103,7 @@ impl Api {
         // A record that was signed after the update would otherwise not reach the wallet until the next refresh.
         let is_update_complete = last_record < update.summary.as_ref().map(|summary| summary.record_end);
         Ok(AccountReply {
-            cooperative: json!({ "contact": self.config.contact, "chargerAddresses": self.config.charger_addresses }),
+            cooperative: self.describe_cooperative(),
             account,
             is_replacement: update.is_replacement,
             answer: hex::encode(update.encode_file()),

@@ -10,5 +10,6 @@ mod key_rotation;
 mod listener;
 mod revision;
 mod routes;
+mod trip_needs;
 
 pub use listener::MemberServer;

@@ -5,11 +5,13 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, IF_MODIFIED_SINCE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Extension, Router};
+use axum::{Extension, Json, Router};
 use cowbridge_office_service::OfficeService;
 use cowbridge_office_service::app_config::AppConfig;
 use cowbridge_runtime::{FileFormat, RosterFile};
@@ -26,6 +28,7 @@ use crate::contact::{ContactLimits, serve_contact};
 use crate::error::ApiError;
 use crate::key_rotation::serve_key_rotation;
 use crate::revision::RevisionTokens;
+use crate::trip_needs::serve_trip_needs;
 
 /// A request holds the wallet's latest grant for each of its chargers, at up to 600 bytes each.
 pub(crate) const MAX_BODY_BYTES: usize = 128 * 1_024;
@@ -116,6 +119,8 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
             post(serve_account).layer(CompressionLayer::new().quality(CompressionLevel::Precise(3))),
         )
         .route("/api/v1/key", post(serve_key_rotation))
+        .route("/api/v1/trips", post(serve_trip_needs))
+        .route("/api/v1/cooperative", get(async |State(api): State<Arc<Api>>| Json(api.describe_cooperative())))
         .route("/api/v1/contact", get(serve_contact))
         .fallback_service(ServeDir::new(&api.config.app_directory).precompressed_gzip())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -126,11 +131,13 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
 async fn apply_policy(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<impl IntoResponse, ApiError> {
     connection.note_request();
     api.limiter.check_key(&connection.client).map_err(|_| ApiError::reject_rate())?;
+    // An earlier package has older files, which phones must download too.
+    request.headers_mut().remove(IF_MODIFIED_SINCE);
     let headers = [
         (
             CONTENT_SECURITY_POLICY,

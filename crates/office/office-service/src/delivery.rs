@@ -7,6 +7,7 @@ use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH, RecordNumber, TopUp
 use cowbridge_treasury::{COLLECTION_TIMEOUT_S, Deliveries, HeldPayments, TreasuryError};
 use serde::{Deserialize, Serialize};
 
+use crate::trip_needs::TripShare;
 use crate::{Bookkeeper, Context, Invocation, Procedure, TopUps};
 
 /// A poll can wait for one batch, and each batch costs a commit.
@@ -79,7 +80,8 @@ impl DeliveryQueue {
             };
             let directory = books.office.get_node().get_replica().get_directory();
             let region = self.region.get_or_insert_with(|| Region::new(directory.clone()));
-            let parts_wh = choose_parts(books, region, driver, amount_wh, time)?;
+            let trips = TripShare::compute(books, driver, amount_wh, time)?;
+            let parts_wh = trips.add_rest(choose_parts(books, region, driver, trips.rest_wh, time)?);
             if parts_wh.is_empty() {
                 let cause = "nothing shows where they charge; their phone must collect the payment";
                 delivery.failures.push(format!("cannot credit driver={driver}: {cause}"));
@@ -87,7 +89,12 @@ impl DeliveryQueue {
             }
             let request = TopUpRequest { key, parts_wh, last_record: Some(RecordNumber::MAX), records: Vec::new() };
             match TopUps::new(books, time).credit_payments(driver, &request) {
-                Ok(collection) => collections.push(collection),
+                Ok(collection) => {
+                    if !trips.parts_wh.is_empty() {
+                        Deliveries::new(&books.treasury).store_trip_needs(driver, &trips.remaining_needs)?;
+                    }
+                    collections.push(collection);
+                }
                 // A refused grant has written nothing. A storage error affects every driver.
                 Err(TreasuryError::Office(error)) if !matches!(error, OfficeError::Node(_)) => {
                     delivery.failures.push(format!("cannot credit driver={driver}: {error}"))

@@ -56,6 +56,7 @@ mod restore_sources;
 pub mod retirement;
 mod service;
 pub mod staff;
+mod trip_needs;
 pub mod validators;
 pub mod wallet_updates;
 

@@ -31,6 +31,8 @@ pub(crate) struct ContactRequest {
     stop_sequence: Option<u32>,
     /// Asks for the credit at this charger even where the wallet would stay anonymous.
     requests_balance: Option<bool>,
+    /// Sends nothing that must be stored first: no payment and no order.
+    is_volatile: Option<bool>,
 }
 
 pub(crate) struct Contact {
@@ -45,11 +47,16 @@ impl Wallet {
     #[wasm_bindgen(js_name = beginContact)]
     pub fn begin_contact(&mut self, request: JsValue, time: f64) -> Result<Vec<u8>, JsValue> {
         let request: ContactRequest = serde_wasm_bindgen::from_value(request)?;
-        let Purchase { amount_wh: requested_wh, connector } = request.purchase.unwrap_or_default();
+        let is_volatile = request.is_volatile == Some(true);
+        let Purchase { amount_wh: requested_wh, connector } =
+            request.purchase.filter(|_| !is_volatile).unwrap_or_default();
         let plug_in = PlugIn { time: time as i64, requested_wh, connector, window_bytes: DEFAULT_WINDOW_BYTES };
         let (mut contact, output) = PhoneContact::begin(&mut self.phone, plug_in).with_code(ContactFailed)?;
         if request.requests_balance == Some(true) {
             contact.request_report();
+        }
+        if is_volatile {
+            contact.omit_orders();
         }
         if let Some(sequence) = request.stop_sequence {
             contact.request_stop(StopRequest::Session { sequence });

@@ -160,12 +160,13 @@ fn describe_receipt(stored: &StoredReceipt) -> Receipt {
 #[serde(rename_all = "camelCase")]
 pub(crate) struct UnansweredPayment {
     charger: ChargerId,
+    time: i64,
     /// The charger's entries below this sequence number precede the payment.
     min_sequence: u32,
 }
 
 fn describe_payment(payment: &cowbridge_phone::UnansweredPayment) -> UnansweredPayment {
-    UnansweredPayment { charger: payment.charger, min_sequence: payment.min_sequence }
+    UnansweredPayment { charger: payment.charger, time: payment.time, min_sequence: payment.min_sequence }
 }
 
 #[derive(Serialize, TS)]
@@ -223,6 +224,8 @@ pub(crate) struct WalletSummary {
     stranded: Vec<Credit>,
     debts: Vec<Credit>,
     plans: Vec<TripPlan>,
+    /// Charger, Wh and expiry time of the credit that `plans` can get only from a top-up.
+    trip_needs: Vec<(ChargerId, u32, i64)>,
     max_plan_days: i64,
     usual_chargers: Vec<ChargerId>,
     relocations: Vec<Relocation>,
@@ -247,6 +250,7 @@ pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<WalletSummary,
         stranded: describe_credits(&balance.stranded),
         debts: describe_credits(&balance.debts),
         plans: phone.list_plans(time).iter().map(describe_plan).collect(),
+        trip_needs: phone.list_trip_needs(time).iter().map(|it| (it.charger, it.amount_wh, it.expiry_time)).collect(),
         max_plan_days: PLAN_LIFETIME_S / 86_400,
         usual_chargers: phone.get_usual_chargers().to_vec(),
         relocations: phone.list_relocations(time).iter().map(describe_relocation).collect(),

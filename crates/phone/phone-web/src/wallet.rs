@@ -1,6 +1,6 @@
 //! Everything that happens away from a charger. Times are Unix seconds, as JavaScript numbers.
 
-use cowbridge_phone::{BackupFile, Phone, PhoneError, PortableFile, Region, RosterFile};
+use cowbridge_phone::{BackupFile, Phone, PhoneError, PortableFile, Region, RosterFile, TripNeed};
 use cowbridge_protocol::{ChargerId, WalletUpdate};
 use cowbridge_storage::Disk;
 use wasm_bindgen::prelude::*;
@@ -49,6 +49,21 @@ impl Wallet {
     #[wasm_bindgen(js_name = extractRoster)]
     pub fn extract_roster(backup: &[u8]) -> Result<Vec<u8>, JsValue> {
         Ok(BackupFile::decode_file(backup).with_code(InvalidBackup)?.roster.encode_file())
+    }
+
+    /// Returns whether the wallet belongs to the cooperative of the roster file `roster`.
+    #[wasm_bindgen(js_name = hasRoster)]
+    pub fn has_roster(&self, roster: &[u8]) -> Result<bool, JsValue> {
+        let network = RosterFile::decode_file(roster).with_code(OfficeRefused)?.roster.compute_network_id();
+        Ok(network == *self.phone.get_directory().get_network())
+    }
+
+    /// Returns whether a backup file has this wallet's account, with its key or an earlier one.
+    #[wasm_bindgen(js_name = supersedesBackup)]
+    pub fn supersedes_backup(&self, backup: &[u8]) -> Result<bool, JsValue> {
+        let mut restored = Self::create(&Files::new(), &Self::extract_roster(backup)?)?;
+        restored.restore_backup(backup)?;
+        Ok(self.phone.supersedes(&restored.phone))
     }
 
     /// Replaces the key and the credit by those of a backup file. The same driver's receipts stay.
@@ -100,6 +115,14 @@ impl Wallet {
         time: f64,
     ) -> Vec<u8> {
         self.phone.sign_member_request(challenge, invitation_code, collected_wh, time as i64).encode_file()
+    }
+
+    /// `needs` are those of a summary.
+    #[wasm_bindgen(js_name = signTripNeeds)]
+    pub fn sign_trip_needs(&self, challenge: Vec<u8>, needs: JsValue) -> Result<Vec<u8>, JsValue> {
+        let needs: Vec<(ChargerId, u32, i64)> = serde_wasm_bindgen::from_value(needs)?;
+        let build_need = |(charger, amount_wh, expiry_time)| TripNeed { charger, amount_wh, expiry_time };
+        Ok(self.phone.sign_trip_needs(challenge, needs.into_iter().map(build_need).collect()).encode_file())
     }
 
     /// `answer` is the office's answer file, in hexadecimal.

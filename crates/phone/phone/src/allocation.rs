@@ -33,6 +33,16 @@ impl PlannedStop {
         self.amount_wh - self.ready_wh - self.in_transit_wh
     }
 
+    /// Returns the credit that only a top-up can bring.
+    pub(crate) fn get_urgent_wh(&self) -> u32 {
+        match self.outlook {
+            PlanOutlook::Late { .. } => self.amount_wh - self.ready_wh,
+            PlanOutlook::Contested => self.get_missing_wh(),
+            PlanOutlook::Unfunded { shortfall_wh } => shortfall_wh,
+            _ => 0,
+        }
+    }
+
     fn get_due_time(&self) -> i64 {
         self.stop_time.unwrap_or(i64::MAX)
     }

@@ -68,7 +68,12 @@ impl PhoneContact {
 
     /// Asks the charger to stop sessions that this driver has paid for. Call it before [`Self::receive`].
     pub fn request_stop(&mut self, stop: StopRequest) {
-        self.requests = Requests { needs_report: true, stop: Some(stop) };
+        (self.requests.needs_report, self.requests.stop) = (true, Some(stop));
+    }
+
+    /// Sends no orders, which must be durable before they leave. Call it before [`Self::receive`].
+    pub fn omit_orders(&mut self) {
+        self.requests.omits_orders = true;
     }
 
     pub fn get_link(&mut self) -> &mut Link {

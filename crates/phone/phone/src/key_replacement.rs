@@ -4,7 +4,8 @@ use std::mem::replace;
 
 use cowbridge_protocol::{SecretKey, WalletUpdate};
 
-use crate::wallet::{Site, Wallet};
+use crate::account_view::Basis;
+use crate::wallet::{Site, TransferState, Wallet};
 use crate::{Phone, PhoneError};
 
 impl Phone {
@@ -19,6 +20,25 @@ impl Phone {
             Wallet::new(self.wallet.network, key)
         };
         let previous = replace(&mut self.wallet, wallet);
-        self.apply_update(update).inspect_err(|_| self.wallet = previous)
+        let result = self.apply_update(update).and_then(|()| self.reissue_orders());
+        result.inspect_err(|_| self.wallet = previous)
+    }
+
+    /// A source that has the new key ignores the old one's orders, so the next contact repeats them under the new key.
+    fn reissue_orders(&mut self) -> Result<(), PhoneError> {
+        let Wallet { network, key, accounts, transfers, .. } = &mut self.wallet;
+        let rows = accounts.get_rows(Basis::Shown);
+        for transfer in transfers.iter_mut().filter(|it| it.get_entry().is_none() && !it.is_reported(rows)) {
+            (transfer.order, transfer.state) = (key.sign(network, transfer.order.value), TransferState::Unanswered);
+        }
+        self.save_wallet()
+    }
+
+    /// Returns whether `other` is a wallet of the same driver, with this one's key or an earlier one.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let get_record_number = |phone: &Self| phone.wallet.key_record.as_ref().map(|record| record.value.number);
+        self.wallet.driver.is_some()
+            && (self.wallet.network, self.wallet.driver) == (other.wallet.network, other.wallet.driver)
+            && get_record_number(self) >= get_record_number(other)
     }
 }

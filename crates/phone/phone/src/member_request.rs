@@ -1,9 +1,10 @@
 //! What a wallet sends to the office's member API.
 
-use cowbridge_protocol::{PublicKey, SecretKey, Signable, Signed, TopUpRequest};
+use cowbridge_placement::round_up_to_step;
+use cowbridge_protocol::{ChargerId, PublicKey, SecretKey, Signable, Signed, TopUpRequest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Phone, PortableFile};
+use crate::{Phone, PlannedStop, PortableFile};
 
 /// Signed by the key in `top_up`.
 #[derive(Deserialize, Serialize)]
@@ -41,7 +42,45 @@ impl PortableFile for Signed<KeyRotation> {
     const VERSION: u16 = 1;
 }
 
+/// Credit that a planned stop can get only from a top-up.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct TripNeed {
+    pub charger: ChargerId,
+    pub amount_wh: u32,
+    pub expiry_time: i64,
+}
+
+/// Tells the office where a payment goes first if the phone does not collect it. It replaces the previous one.
+#[derive(Deserialize, Serialize)]
+pub struct TripNeeds {
+    pub challenge: Vec<u8>,
+    pub key: PublicKey,
+    pub needs: Vec<TripNeed>,
+}
+
+impl Signable for TripNeeds {
+    const DOMAIN: &'static str = "cowbridge trip needs v1";
+}
+
+impl PortableFile for Signed<TripNeeds> {
+    const KIND: &'static str = "trip-needs";
+    const VERSION: u16 = 1;
+}
+
 impl Phone {
+    pub fn list_trip_needs(&self, time: i64) -> Vec<TripNeed> {
+        let describe_need = |stop: PlannedStop| TripNeed {
+            charger: stop.charger,
+            amount_wh: round_up_to_step(stop.get_urgent_wh()),
+            expiry_time: stop.expiry_time,
+        };
+        self.list_plans(time).into_iter().map(describe_need).filter(|need| need.amount_wh > 0).collect()
+    }
+
+    pub fn sign_trip_needs(&self, challenge: Vec<u8>, needs: Vec<TripNeed>) -> Signed<TripNeeds> {
+        self.wallet.key.sign(&self.wallet.network, TripNeeds { challenge, key: self.get_public_key(), needs })
+    }
+
     pub fn sign_key_rotation(&self, challenge: Vec<u8>, new_key: PublicKey) -> Signed<KeyRotation> {
         self.wallet.key.sign(&self.wallet.network, KeyRotation { challenge, old_key: self.get_public_key(), new_key })
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Phone, PhoneError};
 
-const MAX_PLAN_COUNT: usize = 16;
+pub const MAX_PLAN_COUNT: usize = 16;
 /// A `stop_time` may be the start of a day, and then stands for all of that day.
 const STOP_DURATION_S: i64 = 86_400;
 /// A purchase this long before `stop_time` is the planned one.

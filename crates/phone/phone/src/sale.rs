@@ -9,6 +9,9 @@ use crate::receipts::UnseenPayment;
 use crate::wallet::{OwnPayment, RECENT_GRANT_COUNT};
 use crate::{Outcome, Phone, PlugIn, UnansweredPayment};
 
+/// A purchase this long after an unanswered payment is no retry of it.
+const RETRY_WINDOW_S: i64 = 86_400;
+
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Phase {
     Offer,
@@ -22,6 +25,7 @@ enum Phase {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Requests {
     pub needs_report: bool,
+    pub omits_orders: bool,
     pub stop: Option<StopRequest>,
 }
 
@@ -29,6 +33,7 @@ pub(crate) struct PhoneSale {
     plug_in: PlugIn,
     stop: Stop,
     stop_request: Option<StopRequest>,
+    omits_orders: bool,
     phase: Phase,
     /// The wallet has asked for the receipt of its last payment.
     lacks_receipt: bool,
@@ -110,6 +115,7 @@ impl PhoneSale {
             plug_in,
             stop,
             stop_request: requests.stop,
+            omits_orders: requests.omits_orders,
             phase: Phase::Offer,
             lacks_receipt,
             payment_count: site.payment_count,
@@ -289,7 +295,11 @@ impl PhoneSale {
         }
         phone.verify_receipt(receipt, self.get_parties())?;
         let Some(unanswered) = self.find_unanswered_payment(phone) else { return Ok(()) };
-        if receipt.terms.sequence >= unanswered.min_sequence {
+        // Another phone with this key may have paid here since. The report then has each receipt with its own time.
+        let is_ambiguous = phone.wallet.recovery.is_some()
+            && unanswered.time != 0
+            && self.stop.time - unanswered.time > RETRY_WINDOW_S;
+        if receipt.terms.sequence >= unanswered.min_sequence && !is_ambiguous {
             // Format version 1 did not store the time.
             let time = if unanswered.time == 0 { self.stop.time } else { unanswered.time };
             phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), unanswered.connector);
@@ -335,7 +345,7 @@ impl PhoneSale {
             return Ok(());
         }
         self.phase = Phase::Report;
-        if self.stop.escrow_wh.is_some() {
+        if self.stop.escrow_wh.is_some() && !self.omits_orders {
             self.orders = phone.prepare_orders(self.stop);
         }
         let stop_request = phone.wallet.sessions.prepare_stop(self.stop.charger, self.stop_request, self.payment_end);

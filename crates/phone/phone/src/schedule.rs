@@ -91,7 +91,12 @@ impl Phone {
             let arrival_time = if stop.required_source.is_some() { arrivals.direct } else { arrivals.requested };
             stop.send_deadline = stop.stop_time.map(|stop_time| stop_time - (arrival_time - time));
         }
-        let moves = self.propose_relocations([&shown, &confirmed].map(Allocation::get_unclaimed), &sources.movable_wh);
+        // A source's own offer confirms its credit, so the driver is told of all that is shown.
+        let views = if contact.is_some() { [&shown, &confirmed] } else { [&shown; 2] };
+        for (&charger, amount_wh) in &mut sources.movable_wh {
+            *amount_wh += views[1].get_movable_wh(charger).saturating_sub(confirmed.get_movable_wh(charger));
+        }
+        let moves = self.propose_relocations(views.map(Allocation::get_unclaimed), &sources.movable_wh);
         let relocate = |Transfer { source, destination, amount_wh }| {
             let amount_wh = sources.add_transfer(source, destination, amount_wh);
             (amount_wh > 0).then_some(Relocation { source, destination, amount_wh, arrival_time: arrivals.requested })
@@ -132,10 +137,8 @@ impl Phone {
         for is_urgent in [true, false] {
             for (stop, part_wh) in stops.iter().zip(&mut parts_wh) {
                 let needed_wh = match stop.outlook {
-                    PlanOutlook::Late { .. } => stop.amount_wh - stop.ready_wh,
-                    PlanOutlook::Contested => stop.get_missing_wh(),
-                    PlanOutlook::Unfunded { shortfall_wh } if is_urgent => shortfall_wh,
-                    outlook if is_urgent || outlook == PlanOutlook::Blocked => 0,
+                    _ if is_urgent => stop.get_urgent_wh(),
+                    PlanOutlook::Blocked => 0,
                     _ => stop.get_missing_wh(),
                 };
                 let added_wh = round_up_to_step(needed_wh).saturating_sub(*part_wh).min(amount_wh);

@@ -14,7 +14,8 @@ const MIN_RELOCATION_WH: u32 = 1_000;
 /// An added charger gets its share of the credit if it holds less than that share divided by this.
 const SHARE_DIVISOR: u32 = 4;
 
-/// A transfer that the next contact with any charger orders, because the usual chargers have changed.
+/// A transfer that the next contact orders, because the usual chargers have changed. Credit that only one charger has
+/// reported waits for a contact with `source`, or for a second report.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct Relocation {
     pub source: ChargerId,

@@ -49,6 +49,18 @@ impl<'a> Deliveries<'a> {
             .map(drop)
     }
 
+    /// Replaces the driver's needs, each as (charger, Wh, expiry time).
+    pub fn store_trip_needs(self, driver: DriverId, needs: &[(ChargerId, u32, i64)]) -> Result<()> {
+        self.treasury
+            .execute("REPLACE INTO trip_needs VALUES (?, ?)", (driver, serde_json::to_string(needs)?))
+            .map(drop)
+    }
+
+    pub fn list_trip_needs(self, driver: DriverId) -> Result<Vec<(ChargerId, u32, i64)>> {
+        let json: Option<String> = self.treasury.find_row("SELECT needs FROM trip_needs WHERE driver = ?", [driver])?;
+        Ok(serde_json::from_str(json.as_deref().unwrap_or("[]"))?)
+    }
+
     /// Returns the split of the wallet's last request, which may be none.
     pub fn list_requested_parts(self, driver: DriverId) -> Result<Vec<(ChargerId, u32)>> {
         let json: Option<String> =
