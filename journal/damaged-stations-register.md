@@ -10,4 +10,4 @@
 
 **Test.** `damaged_state_is_replaced_at_the_start` in `crates/charger/stations/tests/stations/store.rs`.
 
-**Cost.** The readings of open sessions are lost, as with an empty data directory.
+**Cost.** The totals are lost, as with an empty data directory. Open sessions [have a second copy](lost-stations-file.md).

@@ -8,7 +8,7 @@
 
 **Fix.** A remote start is sent only if the car would begin within `report_timeout_s` of the first: at once if it is plugged in, and otherwise within the station's own plug timeout.
 The same mistake was in a payment that had no remote start yet when the charger went down. It is now dated by the wall clock at the first poll.
-A board that resumes at its last saved time cannot see a downtime, so there a start can still be repeated after a power cut of both charger and station.
+A board that resumes at its last saved time cannot see a downtime, which needed [another fix](lapsed-payment-started-next-car.md).
 
 **Cost.** A station that accepts no start before the cable is in gets none from 60 s on, until it reports the cable.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cowbridge_charger::{Charger, Session};
 use cowbridge_node::NodeError;
 use cowbridge_runtime::get_unix_time;
-use cowbridge_stations::{self as stations, OpenSession, SessionLedger};
+use cowbridge_stations::{self as stations, Checkpoint, OpenSession, SessionLedger};
 use cowbridge_sync::{SessionPhase, SessionProgress};
 
 use crate::shared::SharedCharger;
@@ -38,6 +38,14 @@ impl SessionLedger for SharedCharger {
             stations::SessionPhase::Ended => SessionPhase::Ended,
         };
         self.lock().set_progress(sequence, SessionProgress { phase, delivered_wh, power_w });
+    }
+
+    fn load_checkpoint(&self) -> Result<Option<Checkpoint>, NodeError> {
+        self.lock().get_node().load_meter_checkpoint()
+    }
+
+    fn save_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), NodeError> {
+        self.lock().get_node_mut().save_meter_checkpoint(checkpoint)
     }
 
     fn close_session(&self, sequence: u32, delivered_wh: u32, time: i64) -> Result<(), NodeError> {
@@ -107,6 +115,14 @@ mod tests {
             let expected = SessionProgress { phase, delivered_wh: 5_000, power_w: None };
             assert_eq!(charger.control_sessions(DriverId(0), None)[0].progress, expected);
         }
+    }
+
+    #[test]
+    fn checkpoint_reaches_the_secure_directory() {
+        let ledger = SharedCharger::new(create_charger(), channel().0);
+        assert!(ledger.load_checkpoint().unwrap().is_none());
+        ledger.save_checkpoint(&Checkpoint::default()).unwrap();
+        assert!(ledger.load_checkpoint().unwrap().is_some());
     }
 
     #[test]

@@ -4,16 +4,21 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
+use crate::checkpoint::Checkpoint;
 use crate::command::{HEARTBEAT_INTERVAL_S, list_setup_commands};
 use crate::config::{Config, ConfigError};
 use crate::connectors::ConnectorState;
 use crate::frame::{Frame, FrameError, Version, encode_result};
 use crate::ledger::{Close, OpenSession};
 use crate::link::Link;
-use crate::message::{Message, Report};
-use crate::state::{Flag, Phase, Session, State, Transaction};
+use crate::message::{Message, Report, parse_time};
+use crate::report_timer::ReportTimer;
+use crate::state::{Flag, Phase, Session, State};
 use crate::status::{SessionProgress, Status};
+use crate::suspensions::Suspensions;
 use crate::transactions::{Context, Outcome};
+
+const MAXIMUM_POLL_INTERVAL_S: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Time {
@@ -30,6 +35,8 @@ pub struct Time {
 pub struct Output {
     /// `None` if the state is unchanged.
     pub state: Option<State>,
+    /// `None` if the checkpoint is unchanged.
+    pub checkpoint: Option<Checkpoint>,
     /// Each close is repeated until its session is no longer listed as open.
     pub closes: Vec<Close>,
     /// Station ID and text frame, in sending order.
@@ -40,6 +47,8 @@ pub struct CentralSystem {
     config: Config,
     state: State,
     saved_state: Option<State>,
+    checkpoint: Checkpoint,
+    suspensions: Suspensions,
     links: BTreeMap<String, Link>,
     frames: Vec<(String, String)>,
     call_count: u64,
@@ -47,15 +56,23 @@ pub struct CentralSystem {
     clock_offset_s: Option<u64>,
     /// Monotonic time of the last input.
     latest_input_at: u64,
-    /// Monotonic time at which each session that has not started was first polled.
-    session_timers: BTreeMap<u32, u64>,
+    /// By sequence number, for each session that has not started.
+    session_timers: BTreeMap<u32, SessionTimer>,
     /// By station ID and transaction ID. A message that shows that the transaction goes on resets its timer.
     transaction_timers: BTreeMap<(String, String), TransactionTimer>,
 }
 
 #[derive(Clone, Copy)]
+struct SessionTimer {
+    /// It runs from the session's first poll.
+    report: ReportTimer,
+    /// When the payment was found to be cancelled, or too old to start a car.
+    lapsed_at: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
 struct TransactionTimer {
-    since: u64,
+    report: ReportTimer,
     is_stop_expected: bool,
 }
 
@@ -68,12 +85,21 @@ impl CentralSystem {
             latest_input_at: state.saved_at,
             state,
             saved_state: None,
+            checkpoint: Checkpoint::default(),
+            suspensions: Suspensions::default(),
             links: BTreeMap::new(),
             frames: Vec::new(),
             call_count: 0,
             session_timers: BTreeMap::new(),
             transaction_timers: BTreeMap::new(),
         })
+    }
+
+    /// Completes a lost or older state from the last [`Output::checkpoint`]. It must precede every input.
+    pub fn restore_checkpoint(&mut self, checkpoint: Checkpoint, open_sessions: &[OpenSession]) {
+        assert!(self.clock_offset_s.is_none(), "the checkpoint must be restored before the first input");
+        self.state.restore_checkpoint(checkpoint, open_sessions);
+        self.latest_input_at = self.state.saved_at;
     }
 
     /// Registers an authenticated connection, which replaces any earlier one of the same station.
@@ -103,20 +129,31 @@ impl CentralSystem {
     /// Adopts new sessions, applies timeouts and returns what to do. Call it after each input and once a second.
     pub fn poll(&mut self, open_sessions: &[OpenSession], now: Time) -> Output {
         let now = self.convert_time(now);
+        let open_sequences = open_sessions.iter().map(|session| session.sequence).collect();
+        if self.saved_state.is_none() {
+            self.state.remove_closed_sessions(&open_sequences);
+        }
         for &OpenSession { sequence, connector, paid_wh, is_stop_requested, start_time } in open_sessions {
             let create_session = || Session { connector, paid_wh, ..Session::default() };
-            self.state.sessions.entry(sequence).or_insert_with(create_session).is_stop_requested |= is_stop_requested;
+            let session = self.state.sessions.entry(sequence).or_insert_with(create_session);
+            session.is_stop_requested |= is_stop_requested;
+            session.predates_restart |= self.saved_state.is_none() && self.state.saved_at > 0;
             // Only the wall clock shows how long a payment has waited for this process.
-            if self.saved_state.is_none() && self.state.sessions[&sequence].requested_at.is_none() {
+            if self.saved_state.is_none() && session.requested_at.is_none() {
                 let age_s = now.unix_s.saturating_sub(start_time).max(0) as u64;
-                self.session_timers.insert(sequence, now.monotonic_s.saturating_sub(age_s));
+                self.session_timers.insert(sequence, SessionTimer::new(now.monotonic_s.saturating_sub(age_s)));
             }
         }
         self.expire_sessions(now);
         self.schedule_stops(now.monotonic_s);
         self.expire_transactions(now);
-        let open_sequences = open_sessions.iter().map(|session| session.sequence).collect();
         self.state.prune_history(&open_sequences, now);
+        for session in open_sequences.iter().map(|sequence| &self.state.sessions[sequence]) {
+            let Some(close) = session.close else { continue };
+            let is_plugged = self.state.get_reported_state(session.connector) == ConnectorState::Plugged;
+            self.suspensions.record_close(session.connector, close, session.is_started || is_plugged);
+        }
+        self.suspensions.expire_suspensions(now.unix_s);
         for station in &self.config.stations {
             let Some(link) = self.links.get_mut(&station.id) else { continue };
             // The time keeps message IDs distinct across restarts.
@@ -132,13 +169,14 @@ impl CentralSystem {
         }
         Output {
             state: is_changed.then(|| self.saved_state.insert(self.state.clone()).clone()),
+            checkpoint: self.checkpoint.update_from(&self.state).then(|| self.checkpoint.clone()),
             closes: open_sequences.iter().filter_map(|sequence| self.state.sessions[sequence].close).collect(),
             frames: std::mem::take(&mut self.frames),
         }
     }
 
     pub fn get_status(&self) -> Status {
-        Status::new(&self.config, &self.state, &self.links)
+        Status::new(&self.config, &self.state, &self.links, &self.suspensions)
     }
 
     /// Returns `None` unless the session has been polled, and is open or recently closed.
@@ -147,11 +185,18 @@ impl CentralSystem {
         is_known.then(|| SessionProgress::new(&self.state, sequence, self.latest_input_at))
     }
 
-    /// The state's clock advances by the wall clock across a restart, but never backwards, and is monotonic otherwise.
+    /// The state's clock advances by the wall clock across a restart, but at least by 1 s, and is monotonic otherwise.
     fn convert_time(&mut self, now: Time) -> Time {
-        let start_s = self.state.saved_at.max(now.unix_s.max(0) as u64);
-        let offset_s = *self.clock_offset_s.get_or_insert(start_s.saturating_sub(now.monotonic_s));
-        self.latest_input_at = now.monotonic_s + offset_s;
+        let offset_s = *self.clock_offset_s.get_or_insert_with(|| {
+            let start_s = (self.state.saved_at + 1).max(now.unix_s.max(0) as u64).max(now.monotonic_s);
+            self.state.record_restart(start_s);
+            start_s - now.monotonic_s
+        });
+        let previous_input_at = std::mem::replace(&mut self.latest_input_at, now.monotonic_s + offset_s);
+        // While this process was paused, its stations have queued their messages as in an outage.
+        if self.latest_input_at - previous_input_at > MAXIMUM_POLL_INTERVAL_S {
+            self.links.values_mut().for_each(|link| link.record_pause(self.latest_input_at));
+        }
         Time { monotonic_s: self.latest_input_at, ..now }
     }
 
@@ -170,26 +215,38 @@ impl CentralSystem {
 
     /// Returns the response's payload.
     fn handle_message(&mut self, station_id: &str, message: Message, now: Time) -> Value {
+        if let Message::Start(report) | Message::Event(report) = &message {
+            self.refuse_late_start(station_id, report, now);
+        }
         let station = self.config.find_station(station_id).expect("only configured stations have a link");
         let link = self.links.get_mut(station_id).expect("the caller found the link");
         let version = link.version;
         if matches!(message, Message::Boot) {
             *link = Link::new(version, list_setup_commands(&self.config, station, version), now);
-            let transactions = self.state.transactions.iter_mut();
-            transactions.filter(|other| other.station_id == station_id).for_each(Transaction::mark_in_doubt);
+            link.has_booted = true;
+            self.state.apply_boot(station);
+            station.connectors.iter().for_each(|connector| self.suspensions.record_boot(connector.number, now.unix_s));
         }
-        link.record_call();
-        match &message {
-            Message::Sample(report) if self.state.find_named_transaction(station, report).is_none() => {}
-            Message::Start(_) | Message::Sample(_) | Message::Stop(_) => link.transaction_reported_at = now.monotonic_s,
-            Message::Event(report) => {
+        link.record_call(now.monotonic_s);
+        if let Message::Start(report) | Message::Sample(report) | Message::Stop(report) | Message::Event(report) =
+            &message
+        {
+            if !matches!(message, Message::Sample(_)) || self.state.find_named_transaction(station, report).is_some() {
                 link.transaction_reported_at = now.monotonic_s;
-                link.record_timestamp(&report.timestamp, now.monotonic_s);
             }
-            _ => {}
+            link.record_station_time(parse_time(&report.timestamp), now.monotonic_s);
         }
-        let Link { connected_at, transaction_reported_at, .. } = *link;
-        let context = &Context { config: &self.config, station, connected_at, transaction_reported_at, now };
+        let Link { connected_at, transaction_reported_at, available_time, .. } = *link;
+        let restarted_at = self.state.restarted_at;
+        let context = &Context {
+            config: &self.config,
+            station,
+            restarted_at,
+            connected_at,
+            transaction_reported_at,
+            available_time,
+            now,
+        };
         let mut record_outcome = |outcome: Outcome| {
             if outcome.has_reading {
                 link.record_reading(&outcome.transaction_id);
@@ -210,6 +267,9 @@ impl CentralSystem {
             }
             Message::Status(report) => {
                 let is_faulted = report.state >= ConnectorState::Unavailable;
+                if let Some(connector) = station.find_connector(report.ocpp_id) {
+                    link.record_status(connector, &report, now.monotonic_s);
+                }
                 if report.ocpp_id == Some(0) {
                     link.is_faulted = is_faulted;
                 } else if self.state.apply_status(context, &report) {
@@ -246,31 +306,51 @@ impl CentralSystem {
     /// Returns the whole payment of each session that has not started in time.
     fn expire_sessions(&mut self, now: Time) {
         let previous_timers = std::mem::take(&mut self.session_timers);
+        let (timeout_s, unix_s, now) = (u64::from(self.config.report_timeout_s), now.unix_s, now.monotonic_s);
         let mut expired_sequences = Vec::new();
         for (&sequence, session) in &self.state.sessions {
             if session.is_started || session.close.is_some() {
                 continue;
             }
-            let since = previous_timers.get(&sequence).copied().unwrap_or(now.monotonic_s);
-            self.session_timers.insert(sequence, since);
-            let station = self.config.find_connector(session.connector).map(|(station, _)| station);
-            let link = station.and_then(|station| self.links.get(&station.id));
-            // After a remote start, a disconnected station may be charging with the start in its queue.
-            let is_cancelled = session.is_stop_requested
-                && session.requested_at.is_none_or(|sent_at| link.is_some_and(|link| link.connected_at <= sent_at));
-            let is_expired = match session.requested_at {
-                Some(_) => self.is_overdue(since, link, now),
-                None => now.monotonic_s - since > self.config.report_timeout_s.into(),
+            let timer = previous_timers.get(&sequence).copied().unwrap_or(SessionTimer::new(now));
+            let timer = self.session_timers.entry(sequence).or_insert(timer);
+            let Some(sent_at) = session.requested_at else {
+                expired_sequences
+                    .extend((session.is_stop_requested || now - timer.report.since > timeout_s).then_some(sequence));
+                continue;
             };
-            if is_cancelled || is_expired {
+            let station = self.config.find_connector(session.connector).map(|(station, _)| station);
+            let mut link = station.and_then(|station| self.links.get_mut(&station.id));
+            // The clock may have overstated a downtime.
+            if session.is_stop_requested || now - sent_at.max(self.state.restarted_at) > timeout_s {
+                timer.lapsed_at.get_or_insert(now);
+            }
+            // The station may be charging with the start in its queue, which it can withhold for a while after an outage.
+            let is_drained = link.as_mut().zip(timer.lapsed_at).is_some_and(|(link, lapsed_at)| {
+                link.queue_probe.poll_drained(lapsed_at, now) && link.connected_at <= sent_at
+            });
+            let is_cancelled = session.is_stop_requested
+                && is_drained
+                && self.state.get_reported_state(session.connector) != ConnectorState::Busy;
+            if is_cancelled || timer.report.poll_overdue(link, timeout_s, &self.config, now) {
                 expired_sequences.push(sequence);
             }
         }
-        for sequence in expired_sequences {
-            if !self.state.sessions[&sequence].is_stop_requested {
-                self.state.add_flag(Some(sequence), Flag::NeverStarted);
-            }
-            self.state.close_session(sequence, 0, now.unix_s);
+        expired_sequences.into_iter().for_each(|sequence| self.state.refund_session(sequence, unix_s));
+    }
+
+    /// A lapsed session stays open only for a start from an outage. Closes it if `report` starts a car that came later.
+    fn refuse_late_start(&mut self, station_id: &str, report: &Report, now: Time) {
+        let station = self.config.find_station(station_id).expect("only configured stations have a link");
+        let Some(sequence) = self.state.find_named_session(station, report) else { return };
+        let (link, session) = (&self.links[station_id], &self.state.sessions[&sequence]);
+        let (_, connector) = self.config.find_connector(session.connector).expect("the session is at this station");
+        let lapsed_at = self.session_timers.get(&sequence).and_then(|timer| timer.lapsed_at);
+        if !session.is_started
+            && lapsed_at.is_some_and(|time| link.queue_probe.is_drained(time))
+            && link.follows_idle_status(connector, report)
+        {
+            self.state.refund_session(sequence, now.unix_s);
         }
     }
 
@@ -315,28 +395,32 @@ impl CentralSystem {
             }
             let key = (transaction.station_id.clone(), transaction.id.clone());
             let is_stop_expected = transaction.is_stop_due || transaction.is_in_doubt;
-            let timer = previous_timers.get(&key).filter(|timer| timer.is_stop_expected == is_stop_expected);
-            let since = timer.map_or(now.monotonic_s, |timer| timer.since);
-            self.transaction_timers.insert(key, TransactionTimer { since, is_stop_expected });
-            let link = self.links.get(&transaction.station_id).filter(|_| is_stop_expected);
+            let link = self.links.get_mut(&transaction.station_id);
+            // Some stations send only heartbeats while the car pauses.
+            let is_paused = !is_stop_expected && !transaction.meter.is_charging();
+            let paused_until = link.as_ref().and_then(|link| link.last_call_at).filter(|_| is_paused);
+            let timer = previous_timers
+                .get(&key)
+                .copied()
+                .filter(|timer| timer.is_stop_expected == is_stop_expected && Some(timer.report.since) >= paused_until);
+            let timer =
+                timer.unwrap_or(TransactionTimer { report: ReportTimer::new(now.monotonic_s), is_stop_expected });
+            let timer = self.transaction_timers.entry(key).or_insert(timer);
+            let mut timeout_s = u64::from(self.config.report_timeout_s);
             // The station has reported the end of charging, so only the last sample is awaited.
-            let final_sample_s =
-                u64::from(self.config.stop_latency_s) + transaction.meter.get_rating().sample_timeout_s;
-            let is_complete = transaction.is_deauthorized
-                && link.is_some_and(|link| now.monotonic_s - since.max(link.connected_at) > final_sample_s);
-            if is_complete || self.is_overdue(since, link, now) {
+            if transaction.is_deauthorized {
+                timeout_s = timeout_s.min(u64::from(self.config.stop_latency_s) + self.config.get_sample_timeout_s());
+            }
+            if timer.report.poll_overdue(link.filter(|_| is_stop_expected), timeout_s, &self.config, now.monotonic_s) {
                 self.state.expire_transaction(index, &self.config, now);
             }
         }
     }
+}
 
-    /// Returns true if a message awaited from `since` is overdue. `link` is the connection that owes it, if any.
-    /// That timeout restarts with each connection, so that the station can first send its queue.
-    fn is_overdue(&self, since: u64, link: Option<&Link>, now: Time) -> bool {
-        now.monotonic_s - since > self.config.offline_timeout_s.into()
-            || link.is_some_and(|link| {
-                now.monotonic_s - since.max(link.connected_at) > self.config.report_timeout_s.into()
-            })
+impl SessionTimer {
+    fn new(since: u64) -> Self {
+        Self { report: ReportTimer::new(since), lapsed_at: None }
     }
 }
 

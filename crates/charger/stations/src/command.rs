@@ -18,6 +18,8 @@ pub(crate) enum Command {
     TriggerStatus {
         ocpp_id: u32,
     },
+    /// A call without any effect. See [`QueueProbe`](crate::queue_probe::QueueProbe).
+    ProbeQueue,
     Start {
         sequence: u32,
         ocpp_id: u32,
@@ -42,6 +44,7 @@ pub(crate) struct Profile {
     pub cutoff_s: u64,
     /// That start by the station's clock, if the transaction is older than its payment. Some stations count a relative
     /// profile from the transaction's start, and others from its authorization, so only an absolute one is then definite.
+    /// That also holds if the charger's own clock has missed a part of the transaction.
     pub start_time: Option<jiff::Timestamp>,
 }
 
@@ -101,6 +104,7 @@ impl Command {
             Self::TriggerStatus { ocpp_id } => {
                 ("TriggerMessage", json!({"requestedMessage": "StatusNotification", "connectorId": ocpp_id}))
             }
+            Self::ProbeQueue => ("GetConfiguration", json!({"key": ["HeartbeatInterval"]})),
             Self::Start { ocpp_id, tag, .. } => {
                 ("RemoteStartTransaction", json!({"connectorId": ocpp_id, "idTag": tag}))
             }
@@ -130,6 +134,7 @@ impl Command {
                 "TriggerMessage",
                 json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": 1}}),
             ),
+            Self::ProbeQueue => ("GetTransactionStatus", json!({})),
             Self::Start { sequence, ocpp_id, tag, .. } => (
                 "RequestStartTransaction",
                 json!({"evseId": ocpp_id, "remoteStartId": sequence, "idToken": {"idToken": tag, "type": "Central"}}),

@@ -93,12 +93,16 @@ impl Config {
         self.list_connectors().find(|(_, connector)| connector.number == number)
     }
 
-    /// A connector that is not configured gets the highest rating of the site.
     /// Returns how long a station waits for a car after a remote start.
     pub(crate) fn get_plug_timeout_s(&self) -> u32 {
         self.report_timeout_s * 2 / 3
     }
 
+    pub(crate) fn get_sample_timeout_s(&self) -> u64 {
+        2 * u64::from(self.sample_interval_s)
+    }
+
+    /// A connector that is not configured gets the highest rating of the site.
     pub(crate) fn get_rating(&self, station_id: &str, ocpp_id: Option<u32>) -> Rating {
         let maximum_power_w = match self.find_station(station_id).and_then(|station| station.find_connector(ocpp_id)) {
             Some(connector) => Some(connector.maximum_power_w),
@@ -106,7 +110,7 @@ impl Config {
         };
         Rating {
             maximum_power_w: maximum_power_w.unwrap_or(*POWER_RANGE_W.end()),
-            sample_timeout_s: 2 * u64::from(self.sample_interval_s),
+            sample_timeout_s: self.get_sample_timeout_s(),
         }
     }
 

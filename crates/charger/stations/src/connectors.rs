@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::central_system::Time;
-use crate::config::{Config, ConnectorConfig};
+use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::message::{Activity, StatusReport};
 use crate::state::{Flag, Phase, State, Transaction};
 use crate::transactions::Context;
@@ -51,6 +51,19 @@ impl State {
         (is_open && is_plugged && last.event_number.is_some()).then_some(last)
     }
 
+    /// A booted station may have lost its transactions, and reports each of its sockets, which may be fewer than before.
+    pub(crate) fn apply_boot(&mut self, station: &StationConfig) {
+        let transactions = self.transactions.iter_mut();
+        transactions.filter(|other| other.station_id == station.id).for_each(Transaction::mark_in_doubt);
+        for connector in &station.connectors {
+            let is_idle = self.find_active_session(connector.number).is_none();
+            let record = self.connectors.get_mut(&connector.number);
+            if let Some(record) = record.filter(|record| is_idle && record.sockets.len() > 1) {
+                record.sockets.clear();
+            }
+        }
+    }
+
     /// Returns true if the connector's state changed.
     pub(crate) fn apply_status(&mut self, context: &Context, report: &StatusReport) -> bool {
         let Some(connector) = context.station.find_connector(report.ocpp_id) else { return false };
@@ -74,6 +87,12 @@ impl State {
             if !transaction.is_running_on(&context.station.id, report.ocpp_id) || is_superseded {
                 continue;
             }
+            // Some stations send no samples while the car pauses.
+            if activity == Some(Activity::Suspended) {
+                let (timeout_s, now) = (context.config.offline_timeout_s, context.now.monotonic_s);
+                self.transactions[index].apply_station_time(report.time, timeout_s, now);
+            }
+            let transaction = &self.transactions[index];
             // After an outage the status overtakes the queue, which may still hold the stop.
             if has_car && transaction.has_departed && !context.may_have_queued(transaction.started_at) {
                 self.expire_transaction(index, context.config, context.now);

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::Checkpoint;
 use crate::status::SessionProgress;
 
 /// The charger's paid sessions. The server calls these methods from one thread and holds no lock meanwhile.
@@ -13,6 +14,17 @@ pub trait SessionLedger {
 
     /// Called for each open session at every poll, so that its payer can watch it.
     fn report_progress(&self, _sequence: u32, _progress: SessionProgress) {}
+
+    /// Returns what [`Self::save_checkpoint`] stored last.
+    fn load_checkpoint(&self) -> Result<Option<Checkpoint>, Self::Error> {
+        Ok(None)
+    }
+
+    /// Stores `checkpoint` durably, apart from the server's disk. Without it, the loss of that disk leaves running sessions
+    /// unbilled.
+    fn save_checkpoint(&self, _checkpoint: &Checkpoint) -> Result<(), Self::Error> {
+        Ok(())
+    }
 
     /// Closes a session durably. It must be idempotent: the first close stands. `time` is in Unix seconds.
     /// After an error the server repeats the call with the same arguments.
@@ -40,6 +52,6 @@ pub struct OpenSession {
 pub struct Close {
     pub sequence: u32,
     pub delivered_wh: u32,
-    /// Unix seconds on the charger's clock. A station's timestamps are never used.
+    /// Unix seconds on the charger's clock.
     pub time: i64,
 }

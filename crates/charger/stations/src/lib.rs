@@ -5,6 +5,7 @@
 //! [`SessionLedger`].
 
 mod central_system;
+mod checkpoint;
 mod command;
 mod config;
 mod connectors;
@@ -13,16 +14,20 @@ mod ledger;
 mod link;
 mod message;
 mod meter;
+mod queue_probe;
 mod readings;
+mod report_timer;
 mod server;
 mod simulated_station;
 mod state;
 mod status;
 mod store;
+mod suspensions;
 mod transactions;
 mod websocket;
 
 pub use central_system::{CentralSystem, Output, Time};
+pub use checkpoint::Checkpoint;
 pub use config::{Config, ConfigError, ConnectorConfig, Password, StationConfig};
 pub use connectors::ConnectorState;
 pub use frame::{FrameError, Version};

@@ -12,12 +12,14 @@ use crate::command::{Command, Profile, is_accepted};
 use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::connectors::ConnectorState;
 use crate::frame::{Version, encode_call};
+use crate::message::{Activity, Report, StatusReport, parse_time};
+use crate::queue_probe::QueueProbe;
 use crate::state::{Flag, Phase, State, Transaction};
 
 const CALL_TIMEOUT_S: u64 = 10;
 /// The timeout of a call that delays a stop or a start.
 const BLOCKING_CALL_TIMEOUT_S: u64 = 2;
-/// For starts and stops.
+/// For starts, stops and probes.
 const RETRY_INTERVAL_S: u64 = 10;
 const UNANSWERED_PROFILE_RETRY_INTERVAL_S: u64 = 60;
 /// How often a connector that cannot sell is asked for its status, in case a notification was lost.
@@ -29,15 +31,25 @@ const BOOT_TIMEOUT_S: u64 = 2;
 /// Times are monotonic seconds.
 pub(crate) struct Link {
     pub version: Version,
+    /// When it began, or resumed after a pause of this process.
     pub connected_at: u64,
     pub rejected_settings: BTreeSet<&'static str>,
     /// True if the whole station (connector 0) reported a fault.
     pub is_faulted: bool,
     /// When the station last sent a message that names a known transaction, or else connected.
     pub transaction_reported_at: u64,
+    /// The station's time in its latest status `Available`.
+    pub available_time: Option<i64>,
+    pub last_call_at: Option<u64>,
+    /// True if the connection began with a `BootNotification`.
+    pub has_booted: bool,
+    pub queue_probe: QueueProbe,
     /// The station's clock, less the monotonic one.
     clock_offset_s: i64,
-    has_received_call: bool,
+    /// False while `clock_offset_s` is only assumed.
+    has_timestamp: bool,
+    /// By OCPP connector ID, for the connectors whose status this connection has reported.
+    statuses: BTreeMap<u32, StatusRecord>,
     has_unanswered_call: bool,
     setup_commands: VecDeque<Command>,
     status_polled_at: u64,
@@ -47,6 +59,13 @@ pub(crate) struct Link {
     starts: BTreeMap<u32, StartAttempt>,
     /// By transaction ID.
     monitors: BTreeMap<String, Monitor>,
+}
+
+#[derive(Default)]
+struct StatusRecord {
+    is_preparing: bool,
+    /// The station's time in the first status that excluded a transaction.
+    idle_time: Option<i64>,
 }
 
 struct PendingCall {
@@ -90,7 +109,12 @@ impl Link {
             transaction_reported_at: now.monotonic_s,
             // Heartbeats set the station's clock.
             clock_offset_s: now.unix_s - now.monotonic_s as i64,
-            has_received_call: false,
+            has_timestamp: false,
+            statuses: BTreeMap::new(),
+            available_time: None,
+            last_call_at: None,
+            has_booted: false,
+            queue_probe: QueueProbe::default(),
             has_unanswered_call: false,
             setup_commands: setup_commands.into(),
             status_polled_at: now.monotonic_s,
@@ -100,15 +124,40 @@ impl Link {
         }
     }
 
-    pub fn record_call(&mut self) {
-        self.has_received_call = true;
+    pub fn record_pause(&mut self, now: u64) {
+        (self.connected_at, self.transaction_reported_at) = (now, now);
     }
 
-    /// A queued event only makes an absolute profile end earlier, until the next event.
-    pub fn record_timestamp(&mut self, timestamp: &str, now: u64) {
-        if let Ok(timestamp) = timestamp.parse::<jiff::Timestamp>() {
-            self.clock_offset_s = timestamp.as_second() - now as i64;
+    pub fn record_call(&mut self, now: u64) {
+        self.last_call_at = Some(now);
+        self.queue_probe.record_call(now);
+    }
+
+    /// A queued message only makes an absolute profile end earlier, until the next message.
+    pub fn record_station_time(&mut self, station_time: Option<i64>, now: u64) {
+        if let Some(station_time) = station_time {
+            (self.clock_offset_s, self.has_timestamp) = (station_time - now as i64, true);
         }
+    }
+
+    pub fn record_status(&mut self, connector: &ConnectorConfig, report: &StatusReport, now: u64) {
+        let record = self.statuses.entry(connector.ocpp_id).or_default();
+        record.is_preparing = report.is_preparing;
+        if report.state == ConnectorState::Available || report.activity == Some(Activity::NoTransaction) {
+            record.idle_time = record.idle_time.or(report.time);
+        }
+        if report.state == ConnectorState::Available {
+            self.available_time = report.time;
+        }
+        if report.activity == Some(Activity::Suspended) {
+            self.record_station_time(report.time, now);
+        }
+    }
+
+    /// Returns true if `report` is newer than a status without a transaction, so that it was not queued in an outage.
+    pub fn follows_idle_status(&self, connector: &ConnectorConfig, report: &Report) -> bool {
+        let idle_time = self.statuses.get(&connector.ocpp_id).and_then(|record| record.idle_time);
+        !report.is_offline && idle_time.is_some() && parse_time(&report.timestamp) > idle_time
     }
 
     fn convert_to_station_time(&self, time: u64) -> Option<jiff::Timestamp> {
@@ -130,7 +179,11 @@ impl Link {
 
     pub fn handle_response(&mut self, state: &mut State, id: &str, payload: &Value, now: Time) {
         if let Some(call) = self.pending_call.take_if(|call| call.id == id) {
-            let result = if is_accepted(payload) { CallResult::Accepted } else { CallResult::Rejected };
+            let is_accepted = match call.command {
+                Command::ProbeQueue => payload["messagesInQueue"] != true,
+                _ => is_accepted(payload),
+            };
+            let result = if is_accepted { CallResult::Accepted } else { CallResult::Rejected };
             self.complete_call(state, call.command, result, now.monotonic_s);
         }
     }
@@ -147,7 +200,7 @@ impl Link {
         self.starts.retain(|sequence, _| state.sessions.contains_key(sequence));
         self.monitors.retain(|id, _| list_running(state, station).any(|transaction| transaction.id == *id));
         self.expire_call(config, station, state, now);
-        let may_be_booting = !self.has_received_call && now < self.connected_at + BOOT_TIMEOUT_S;
+        let may_be_booting = self.last_call_at.is_none() && now < self.connected_at + BOOT_TIMEOUT_S;
         if self.pending_call.is_some() || may_be_booting {
             return None;
         }
@@ -158,6 +211,7 @@ impl Link {
             .or_else(|| self.setup_commands.pop_front_if(|_| !self.has_unanswered_call))
             .or_else(|| self.poll_start(config, station, state, now))
             .or_else(|| self.poll_profile(config, station, state, now))
+            .or_else(|| self.queue_probe.poll_probe(config.report_timeout_s, now).then_some(Command::ProbeQueue))
             .or_else(|| self.setup_commands.pop_front())?;
         let (action, payload) = command.encode(self.version);
         let frame = encode_call(&id, action, &payload);
@@ -183,6 +237,8 @@ impl Link {
             Command::Configure { name, .. } if !is_accepted => {
                 self.rejected_settings.insert(name);
             }
+            Command::ProbeQueue if is_accepted => self.queue_probe.record_success(),
+            Command::ProbeQueue => self.queue_probe.record_failure(now + RETRY_INTERVAL_S),
             // A rejection does not close the session: an earlier copy of the start may have succeeded.
             Command::Start { sequence, profile, .. } => {
                 if is_accepted && profile.is_none() {
@@ -244,10 +300,18 @@ impl Link {
             let attempt = self.starts.get(&sequence).copied().unwrap_or_default();
             let connector_state = self.get_connector_state(state, &station.id, connector);
             // The session may stay open for a start in the station's queue, but no car may begin after its timeout.
-            let wait_s = if connector_state == ConnectorState::Plugged { 0 } else { config.get_plug_timeout_s() };
+            let may_hold_start = self.has_unanswered_call || session.requested_at < Some(self.connected_at);
+            let has_car = connector_state == ConnectorState::Plugged
+                && self.statuses.get(&connector.ocpp_id).is_some_and(|status| !(status.is_preparing && may_hold_start));
+            let wait_s = if has_car { 0 } else { config.get_plug_timeout_s() };
+            // A board without a real-time clock shows no downtime, so that timeout may have passed. A boot of the station
+            // suggests a power cut.
+            let is_age_unknown = session.predates_restart
+                && (self.has_booted || session.requested_at.is_some_and(|sent_at| sent_at < state.restarted_at));
             let latest_start_s = session.requested_at.map_or(0, |sent_at| now - sent_at) + u64::from(wait_s);
             let is_due = !session.is_started
                 && latest_start_s <= config.report_timeout_s.into()
+                && !is_age_unknown
                 && !session.is_stop_requested
                 && !attempt.is_accepted
                 && now >= attempt.due_at
@@ -281,7 +345,9 @@ impl Link {
             let (_, connector) = config.find_connector(session.connector)?;
             let predates_payment =
                 transaction.event_number.is_some() && Some(transaction.started_at) < session.requested_at;
-            let start_time = self.convert_to_station_time(transaction.started_at).filter(|_| predates_payment);
+            let is_age_uncertain = transaction.spans_restart || transaction.is_backdated;
+            let is_absolute = predates_payment || is_age_uncertain && self.has_timestamp;
+            let start_time = self.convert_to_station_time(transaction.started_at).filter(|_| is_absolute);
             let monitor = self.monitors.get_mut(&transaction.id)?;
             // Some stations send no samples while the car pauses.
             let is_current = std::mem::take(&mut monitor.has_new_reading) || !transaction.meter.is_charging();
@@ -289,7 +355,11 @@ impl Link {
                 return None;
             }
             let (rating, bound) = (transaction.meter.get_rating(), transaction.meter.get_bound(now));
-            let verified_s = (now - transaction.started_at).saturating_sub(bound.unverified_s);
+            let mut verified_s = (now - transaction.started_at).saturating_sub(bound.unverified_s);
+            // Without timestamps, only the energy shows time that the charger has missed.
+            if !self.has_timestamp && (transaction.spans_restart || transaction.unconfirmed_age_s > 0) {
+                verified_s = verified_s.max(rating.compute_duration_s(bound.energy_wh.min(session.paid_wh.into())));
+            }
             let remaining_s = rating.compute_duration_s(u64::from(session.paid_wh).saturating_sub(bound.energy_wh));
             let cutoff_s = verified_s + remaining_s + rating.sample_timeout_s;
             let end_s = cutoff_s.saturating_add_signed(start_time.map_or(0, jiff::Timestamp::as_second));

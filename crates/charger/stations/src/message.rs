@@ -38,6 +38,10 @@ pub(crate) struct StatusReport {
     pub socket_id: u8,
     pub state: ConnectorState,
     pub activity: Option<Activity>,
+    /// True for OCPP 1.6 `Preparing`, which shows a cable or a remote start that waits for one.
+    pub is_preparing: bool,
+    /// Unix seconds on the station's clock.
+    pub time: Option<i64>,
 }
 
 /// What a status or an event implies for a running transaction.
@@ -65,12 +69,12 @@ pub(crate) struct Report {
     pub tag: Option<String>,
     pub remote_start_id: Option<u32>,
     pub event_number: Option<u32>,
-    /// Compared to detect duplicates. A profile may be dated by it, but nothing is billed by it.
+    /// Compared to detect duplicates. It also shows time that the charger's own clock has missed.
     pub timestamp: String,
     pub readings: Readings,
     pub activity: Option<Activity>,
-    /// True for an OCPP 2.0.1 `Started` event that was not queued.
-    pub is_online_start: bool,
+    /// True for an OCPP 2.0.1 `Started` event.
+    pub is_first: bool,
     /// True for an OCPP 2.0.1 event that occurred without a connection.
     pub is_offline: bool,
     pub is_last: bool,
@@ -84,11 +88,11 @@ impl Message {
             (_, "Authorize") => Self::Authorize { tag: parse_tag(payload) },
             (_, "DataTransfer") => Self::DataTransfer,
             (Version::V16, "StatusNotification") => {
-                Self::Status(parse_status(&payload["connectorId"], 1, &payload["status"]))
+                Self::Status(parse_status(&payload["connectorId"], 1, &payload["status"], payload))
             }
             (Version::V201, "StatusNotification") => {
                 let socket_id = parse_integer(&payload["connectorId"]).and_then(|id| id.try_into().ok()).unwrap_or(1);
-                Self::Status(parse_status(&payload["evseId"], socket_id, &payload["connectorStatus"]))
+                Self::Status(parse_status(&payload["evseId"], socket_id, &payload["connectorStatus"], payload))
             }
             (Version::V16, "StartTransaction") => {
                 let begin_wh = parse_register_wh(&payload["meterStart"]);
@@ -136,11 +140,14 @@ impl Message {
 }
 
 fn parse_report(payload: &Value, readings: Readings) -> Report {
+    let last_sample = payload["meterValue"].as_array().and_then(|values| values.last());
     Report {
         transaction_id: parse_integer(&payload["transactionId"]).map(|id| id.to_string()),
         ocpp_id: parse_integer(&payload["connectorId"]),
         tag: parse_tag(payload),
-        timestamp: parse_text(&payload["timestamp"]).unwrap_or_default(),
+        timestamp: parse_text(&payload["timestamp"])
+            .or_else(|| parse_text(&last_sample?["timestamp"]))
+            .unwrap_or_default(),
         readings,
         ..Report::default()
     }
@@ -168,7 +175,7 @@ fn parse_event(payload: &Value) -> Report {
         let readings = &mut report.readings;
         readings.begin_wh = readings.get_first_wh();
         readings.samples_wh.retain(|&sample_wh| Some(sample_wh) != readings.begin_wh);
-        report.is_online_start = payload["offline"] != true;
+        report.is_first = true;
     }
     let information = &payload["transactionInfo"];
     Report {
@@ -189,7 +196,7 @@ fn parse_event(payload: &Value) -> Report {
     }
 }
 
-fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value) -> StatusReport {
+fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value, payload: &Value) -> StatusReport {
     let (state, activity) = match status.as_str() {
         // What these imply depends on the other sockets of the EVSE.
         Some("Available") => (ConnectorState::Available, None),
@@ -201,7 +208,20 @@ fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value) -> StatusReport 
         Some("Reserved") => (ConnectorState::Busy, Some(Activity::NoTransaction)),
         _ => (ConnectorState::Unavailable, None),
     };
-    StatusReport { ocpp_id: parse_integer(ocpp_id), socket_id, state, activity }
+    let time = payload["timestamp"].as_str().and_then(parse_time);
+    StatusReport {
+        ocpp_id: parse_integer(ocpp_id),
+        socket_id,
+        state,
+        activity,
+        is_preparing: status == "Preparing",
+        time,
+    }
+}
+
+/// Returns Unix seconds.
+pub(crate) fn parse_time(timestamp: &str) -> Option<i64> {
+    timestamp.parse().ok().map(jiff::Timestamp::as_second)
 }
 
 fn parse_tag(payload: &Value) -> Option<String> {

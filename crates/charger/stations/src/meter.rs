@@ -6,7 +6,7 @@
 //! a reset or an offset costs only the step at which it happened. A plausible stop reading overrides all samples.
 //!
 //! The model errs low for the bill ([`Meter::get_billable_wh`]) and high for the remote stop ([`Meter::get_bound`]).
-//! Times are arrival times in seconds. A station's timestamps are never used.
+//! Times are arrival times in seconds.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -21,7 +21,7 @@ const CONFIRMATION_COUNT: u8 = 3;
 /// Covers mains voltage 10% above nominal, and meter error.
 const POWER_TOLERANCE_PERCENT: u64 = 120;
 /// Both ends of a duration are truncated to whole seconds.
-const CLOCK_TOLERANCE_S: u64 = 2;
+pub(crate) const CLOCK_TOLERANCE_S: u64 = 2;
 /// Many registers count in steps of 0.1 kWh.
 const RESOLUTION_WH: u64 = 100;
 /// In kWh, a smaller register is within the resolution of zero.
@@ -207,6 +207,26 @@ impl Meter {
     pub fn set_charging(&mut self, is_charging: bool, now: u64) {
         self.charging_s = self.get_charging_s(now);
         self.charging_since = is_charging.then_some(now);
+    }
+
+    /// Excludes the last `duration_s` from the charging time. No input may have arrived in it.
+    pub fn skip_charging_time(&mut self, duration_s: u64) {
+        self.charging_since = self.charging_since.map(|since| since + duration_s);
+    }
+
+    /// Adds time that has passed since the last reading, if the station was charging.
+    pub fn add_charging_time(&mut self, duration_s: u64) {
+        self.charging_s += if self.is_charging() { duration_s } else { 0 };
+    }
+
+    /// Moves the start and all readings back by `duration_s`, so that the energy of that time is plausible.
+    pub fn backdate_readings(&mut self, duration_s: u64) {
+        let series = self.active.iter_mut().chain(&mut self.candidate);
+        let points = series.flat_map(|series| [&mut series.previous, &mut series.latest]);
+        let points = points.chain(self.origin.as_mut().map(|origin| &mut origin.latest));
+        for time in points.map(|point| &mut point.measured_after).chain([&mut self.started_after]) {
+            *time = time.saturating_sub(duration_s);
+        }
     }
 
     /// Applies the readings of one message, and returns their anomalies. `now` must never decrease.

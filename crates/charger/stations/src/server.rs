@@ -93,6 +93,11 @@ impl Server {
             tracing::warn!(station_id = station.id, "the password exceeds the 20 bytes that OCPP 1.6 stations store");
         }
         thread::spawn(move || accept_connections(&listener, config, &sender));
+        match ledger.load_checkpoint() {
+            Ok(None) => {}
+            Ok(Some(checkpoint)) => self.central_system.restore_checkpoint(checkpoint, &ledger.list_open_sessions()),
+            Err(error) => tracing::warn!(%error, "starting without the checkpoint of the open sessions"),
+        }
         let started_at = Instant::now();
         loop {
             let event = events.recv_timeout(POLL_INTERVAL);
@@ -133,6 +138,9 @@ impl Server {
         let output = self.central_system.poll(&open_sessions, now);
         if let Some(state) = &output.state {
             state.save(&mut *self.disk)?;
+        }
+        if let Some(Err(error)) = output.checkpoint.map(|checkpoint| ledger.save_checkpoint(&checkpoint)) {
+            tracing::warn!(%error, "cannot save the checkpoint of the open sessions");
         }
         for session in open_sessions {
             let progress = self.central_system.get_progress(session.sequence).expect("the poll adopted the session");

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::central_system::Time;
 use crate::connectors::ConnectorState;
 use crate::ledger::Close;
-use crate::meter::{Meter, Settlement};
+use crate::message::parse_time;
+use crate::meter::{CLOCK_TOLERANCE_S, Meter, Settlement};
 
 /// Number of finished sessions, and of unbilled transactions, that are kept to detect duplicates.
 const HISTORY_LENGTH: usize = 128;
@@ -17,10 +18,14 @@ const HISTORY_LENGTH: usize = 128;
 pub(crate) const STANDBY_WH: u64 = 100;
 
 /// Everything that must survive a restart. Its times are seconds of a monotonic clock that continues across restarts.
+/// The fields that are not serialized describe the present process.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct State {
     /// No time in the state is later than this.
     pub(crate) saved_at: u64,
+    /// When this process began. Every time that an earlier one stored is lower.
+    #[serde(skip)]
+    pub(crate) restarted_at: u64,
     pub(crate) last_transaction_id: u32,
     /// By sequence number.
     pub(crate) sessions: BTreeMap<u32, Session>,
@@ -71,6 +76,8 @@ pub(crate) struct Session {
     pub is_stop_requested: bool,
     pub close: Option<Close>,
     pub flags: BTreeSet<Flag>,
+    #[serde(skip)]
+    pub predates_restart: bool,
 }
 
 /// A station's transaction, paid or not.
@@ -82,12 +89,21 @@ pub(crate) struct Transaction {
     pub tag: Option<String>,
     /// The session that it is bound to.
     pub sequence: Option<u32>,
-    /// `meterStart` and `timestamp` of the OCPP 1.6 start, which identify a copy of it.
+    /// The start reading and the timestamp of its first message, which identify a copy of that.
     pub start: Option<(Option<u64>, String)>,
     /// Highest `seqNo` received.
     pub event_number: Option<u32>,
     /// The origin of its charging profile.
     pub started_at: u64,
+    /// It may have begun this much earlier than `started_at`, by the charger's clock. `meter` allows for that.
+    #[serde(skip)]
+    pub unconfirmed_age_s: u64,
+    /// True if it may have run during a downtime, which the charger's clock can show as too short or too long.
+    #[serde(skip)]
+    pub spans_restart: bool,
+    /// True if `started_at` is an estimate, because its start may have been queued or delayed.
+    #[serde(skip)]
+    pub is_backdated: bool,
     /// True if a boot or a status suggests that the station has discarded it. With `has_departed`, true while none of its
     /// own events has confirmed that departure.
     pub is_in_doubt: bool,
@@ -120,6 +136,7 @@ impl State {
     pub fn new(unix_s: i64) -> Self {
         Self {
             saved_at: 0,
+            restarted_at: 0,
             last_transaction_id: unix_s.rem_euclid(1 << 30) as u32,
             sessions: BTreeMap::new(),
             transactions: Vec::new(),
@@ -127,6 +144,18 @@ impl State {
             excess_wh: 0,
             unattributed_wh: 0,
             unattributed_transaction_count: 0,
+        }
+    }
+
+    /// Begins a process at `now`, which is after `saved_at`. The clock may have been set in between, so the downtime makes
+    /// readings plausible, but moves no cutoff until the station confirms it.
+    pub(crate) fn record_restart(&mut self, now: u64) {
+        let downtime_s = now - self.saved_at;
+        self.restarted_at = now;
+        for transaction in self.transactions.iter_mut().filter(|transaction| transaction.phase != Phase::Stopped) {
+            transaction.started_at += downtime_s - 1;
+            (transaction.unconfirmed_age_s, transaction.spans_restart) = (downtime_s - 1, true);
+            transaction.meter.skip_charging_time(downtime_s);
         }
     }
 
@@ -172,6 +201,14 @@ impl State {
         }
     }
 
+    /// Closes a session that has not started.
+    pub(crate) fn refund_session(&mut self, sequence: u32, unix_s: i64) {
+        if !self.sessions[&sequence].is_stop_requested {
+            self.add_flag(Some(sequence), Flag::NeverStarted);
+        }
+        self.close_session(sequence, 0, unix_s);
+    }
+
     pub(crate) fn close_session(&mut self, sequence: u32, energy_wh: u64, unix_s: i64) {
         let session = self.sessions.get_mut(&sequence).expect("the caller found the session");
         assert!(session.close.is_none(), "session sequence={sequence} is already closed");
@@ -212,6 +249,9 @@ impl Transaction {
             start: None,
             event_number: None,
             started_at,
+            unconfirmed_age_s: 0,
+            spans_restart: false,
+            is_backdated: false,
             is_in_doubt: false,
             is_stop_due: false,
             has_departed: false,
@@ -219,6 +259,37 @@ impl Transaction {
             meter,
             phase: Phase::Running,
         }
+    }
+
+    /// Adds the age that `station_time` shows and the charger has missed, in a downtime or while the start was delayed.
+    /// A difference above `offline_timeout_s` is a step of the station's clock. Returns the added seconds.
+    pub fn apply_station_time(&mut self, station_time: Option<i64>, offline_timeout_s: u32, now: u64) -> u64 {
+        let Some(age_s) = self.compute_station_age_s(station_time) else { return 0 };
+        let missed_s = age_s.saturating_sub(now - self.started_at);
+        let limit_s = if self.spans_restart { self.started_at } else { self.unconfirmed_age_s };
+        if missed_s > offline_timeout_s.into() || missed_s.min(limit_s) <= CLOCK_TOLERANCE_S {
+            return 0;
+        }
+        let missed_s = missed_s.min(limit_s);
+        self.meter.backdate_readings(missed_s.saturating_sub(self.unconfirmed_age_s));
+        self.unconfirmed_age_s = self.unconfirmed_age_s.saturating_sub(missed_s);
+        (self.started_at, self.is_backdated) = (self.started_at - missed_s, true);
+        missed_s
+    }
+
+    /// If the station's clock cannot measure a downtime either, the energy of `offline_timeout_s` is plausible once.
+    pub fn allow_unmeasured_downtime(&mut self, station_time: Option<i64>, offline_timeout_s: u32) {
+        if self.spans_restart && self.compute_station_age_s(station_time).is_none() {
+            let missed_s = u64::from(offline_timeout_s).saturating_sub(self.unconfirmed_age_s);
+            self.meter.backdate_readings(missed_s);
+            self.unconfirmed_age_s += missed_s;
+        }
+    }
+
+    /// Returns `None` unless the station's clock has advanced since the first message.
+    fn compute_station_age_s(&self, station_time: Option<i64>) -> Option<u64> {
+        let start_time = parse_time(&self.start.as_ref()?.1)?;
+        u64::try_from(station_time? - start_time).ok().filter(|&age_s| age_s > 0)
     }
 
     pub fn mark_in_doubt(&mut self) {

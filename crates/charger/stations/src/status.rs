@@ -10,6 +10,7 @@ use crate::frame::Version;
 use crate::link::Link;
 use crate::meter::Meter;
 use crate::state::{Flag, State};
+use crate::suspensions::Suspensions;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Status {
@@ -112,13 +113,19 @@ impl Status {
         connectors.any(|connector| connector.number == number && connector.is_available)
     }
 
-    pub(crate) fn new(config: &Config, state: &State, links: &BTreeMap<String, Link>) -> Self {
+    pub(crate) fn new(
+        config: &Config,
+        state: &State,
+        links: &BTreeMap<String, Link>,
+        suspensions: &Suspensions,
+    ) -> Self {
         let stations = config.stations.iter().map(|station| {
             let link = links.get(&station.id);
             let connectors = station.connectors.iter().map(|connector| {
                 let reported = link.map(|link| link.get_connector_state(state, &station.id, connector));
                 let connector_state = match (reported, state.find_active_session(connector.number)) {
                     (None, _) => ConnectorState::Offline,
+                    _ if suspensions.is_suspended(connector.number) => ConnectorState::Faulted,
                     (Some(reported), Some(_)) => reported.max(ConnectorState::Busy),
                     (Some(reported), None) => reported,
                 };

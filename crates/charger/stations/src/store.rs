@@ -91,6 +91,7 @@ impl StateV1 {
         let connectors = self.connector_states.into_iter();
         State {
             saved_at: now,
+            restarted_at: 0,
             last_transaction_id: self.last_transaction_id,
             transactions: transactions.collect(),
             sessions,
@@ -108,7 +109,7 @@ impl SessionV1 {
     fn migrate(self, now: u64) -> Session {
         let Self { connector, paid_wh, requested_at, is_started, close, flags } = self;
         let requested_at = requested_at.map(|unix_s| now.min(unix_s.max(0) as u64));
-        Session { connector, paid_wh, requested_at, is_started, is_stop_requested: false, close, flags }
+        Session { connector, paid_wh, requested_at, is_started, close, flags, ..Session::default() }
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::central_system::Time;
 use crate::config::{Config, StationConfig};
 use crate::connectors::ConnectorState;
-use crate::message::{Activity, Report};
+use crate::message::{Activity, Report, parse_time};
 use crate::meter::Meter;
 use crate::readings::Readings;
 use crate::state::{Flag, Phase, STANDBY_WH, State, Transaction};
@@ -15,9 +15,12 @@ const STANDBY_POWER_W: u64 = 500;
 pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub station: &'a StationConfig,
+    pub restarted_at: u64,
     pub connected_at: u64,
     /// See [`Link::transaction_reported_at`](crate::link::Link::transaction_reported_at).
     pub transaction_reported_at: u64,
+    /// See [`Link::available_time`](crate::link::Link::available_time).
+    pub available_time: Option<i64>,
     pub now: Time,
 }
 
@@ -37,13 +40,31 @@ impl Context<'_> {
         self.connected_at > since && self.now.monotonic_s - self.connected_at <= self.config.report_timeout_s.into()
     }
 
-    /// Returns a transaction that is reported now and began no earlier than `earliest_at`.
-    fn create_transaction(&self, id: String, ocpp_id: Option<u32>, report: &Report, earliest_at: u64) -> Transaction {
+    /// Returns a transaction that is reported now and began no earlier than `earliest_at`. Any connection can delay a
+    /// message, but only for a paid transaction is `earliest_at` close enough to allow energy from then on.
+    fn create_transaction(
+        &self,
+        id: String,
+        ocpp_id: Option<u32>,
+        sequence: Option<u32>,
+        report: &Report,
+        earliest_at: u64,
+    ) -> Transaction {
         let (rating, now) = (self.config.get_rating(&self.station.id, ocpp_id), self.now.monotonic_s);
         let is_late = report.is_last || self.may_have_queued(earliest_at);
-        let started_at = if is_late { earliest_at } else { now };
-        let meter = Meter::new(rating, earliest_at.max(started_at.saturating_sub(rating.sample_timeout_s)), now);
-        Transaction { ocpp_id, ..Transaction::new(self.station.id.clone(), id, started_at, meter) }
+        // Later timestamps will show how much earlier it began.
+        let queued_at = if parse_time(&report.timestamp).is_some() { self.connected_at } else { self.restarted_at };
+        let started_at = if is_late { earliest_at.max(queued_at - 1) } else { now };
+        let delay_limit_s = if is_late || sequence.is_some() { now } else { rating.sample_timeout_s };
+        let started_after = earliest_at.max(now.saturating_sub(delay_limit_s));
+        Transaction {
+            ocpp_id,
+            sequence,
+            unconfirmed_age_s: started_at - started_after,
+            is_backdated: is_late,
+            spans_restart: is_late && earliest_at < self.restarted_at,
+            ..Transaction::new(self.station.id.clone(), id, started_at, Meter::new(rating, started_after, now))
+        }
     }
 }
 
@@ -147,8 +168,37 @@ impl State {
     /// OCPP 2.0.1 `TransactionEvent`. Any event may be the first to arrive.
     pub(crate) fn apply_event(&mut self, context: &Context, report: &Report) -> Outcome {
         let id = report.transaction_id.clone().unwrap_or_default();
-        let index = self.find_or_insert_transaction(context, report, id);
+        let index = match self.find_transaction(context.station, |transaction| transaction.id == id) {
+            Some(index) if !self.is_id_reused(index, context.station, report) => index,
+            predecessor => {
+                if let Some(index) = predecessor.filter(|&index| self.transactions[index].phase == Phase::Running) {
+                    self.expire_transaction(index, context.config, context.now);
+                }
+                let index = self.insert_transaction(context, report, id);
+                let start_wh = report.readings.begin_wh.filter(|_| report.is_first);
+                self.transactions[index].start = Some((start_wh, report.timestamp.clone()));
+                index
+            }
+        };
         self.apply_report(index, context, report)
+    }
+
+    /// Returns whether an event with the ID of the transaction at `index` belongs to a later one. Against the
+    /// specification, some stations count their IDs from 1 after each boot.
+    fn is_id_reused(&self, index: usize, station: &StationConfig, report: &Report) -> bool {
+        let known = &self.transactions[index];
+        let is_interrupted = known.phase == Phase::Expired || known.phase == Phase::Running && known.is_in_doubt;
+        if self.find_named_session(station, report).is_some_and(|sequence| !self.sessions[&sequence].is_started) {
+            let is_restarted = report.is_first || report.event_number <= known.event_number;
+            if known.phase == Phase::Stopped || is_restarted && (is_interrupted || known.sequence.is_some()) {
+                return true;
+            }
+        }
+        let Some((Some(start_wh), timestamp)) = &known.start else { return false };
+        let is_copy = report.timestamp == *timestamp || report.tag.is_some() && report.tag == known.tag;
+        report.is_first
+            && !is_copy
+            && (is_interrupted || known.phase == Phase::Stopped && report.readings.begin_wh != Some(*start_wh))
     }
 
     /// Returns the transaction for a stop with an unknown ID: the one that its tag and readings identify, or else a
@@ -180,6 +230,13 @@ impl State {
             return self.create_outcome(index);
         }
         transaction.ocpp_id = transaction.ocpp_id.or(report.ocpp_id);
+        let (timeout_s, now) = (context.config.offline_timeout_s, context.now.monotonic_s);
+        let station_time = parse_time(&report.timestamp);
+        let missed_s = transaction.apply_station_time(station_time, timeout_s, now);
+        if transaction.meter.get_register_wh().is_some() && !report.is_first {
+            transaction.allow_unmeasured_downtime(station_time, timeout_s);
+        }
+        let previous_sequence = transaction.sequence;
         let numbers = transaction.event_number.zip(report.event_number);
         let is_replay = !report.is_last && numbers.is_some_and(|(previous, current)| current < previous);
         transaction.event_number = transaction.event_number.max(report.event_number);
@@ -190,7 +247,9 @@ impl State {
         let transaction = &self.transactions[index];
         let precedes_departure = transaction.has_departed
             && transaction.is_in_doubt
-            && (report.is_offline || context.may_have_queued(transaction.started_at));
+            && (report.is_offline
+                || context.may_have_queued(transaction.started_at)
+                || station_time.is_some() && station_time <= context.available_time);
         let is_outdated = |&activity: &Activity| {
             is_replay || precedes_departure && matches!(activity, Activity::Charging | Activity::Suspended)
         };
@@ -203,11 +262,15 @@ impl State {
         let connector = context.station.find_connector(self.transactions[index].ocpp_id);
         let has_car =
             connector.is_some_and(|connector| self.get_reported_state(connector.number) == ConnectorState::Plugged);
-        let (transaction, now) = (&mut self.transactions[index], context.now.monotonic_s);
+        let transaction = &mut self.transactions[index];
         let previous_wh = transaction.meter.get_bound(now).energy_wh;
         let begin = Readings { samples_wh: Vec::new(), ..report.readings };
         let mut flags = transaction.meter.apply_readings(if is_replay { &begin } else { &report.readings }, now);
         let has_new_energy = transaction.meter.get_bound(now).energy_wh > previous_wh;
+        // The missed time may be a step of the station's clock, which must not make a rising register look frozen.
+        if !has_new_energy && transaction.sequence == previous_sequence {
+            transaction.meter.add_charging_time(missed_s);
+        }
         // A new event shows that the queue has more, or that the transaction has survived a boot.
         let is_continued = numbers.is_some_and(|(previous, current)| current > previous)
             && (report.is_offline || has_car && !transaction.is_stop_due);
@@ -253,15 +316,16 @@ impl State {
         }
         let (unpaid, now) = (&mut self.transactions[index], context.now.monotonic_s);
         let ocpp_id = context.config.find_connector(session.connector).map(|(_, connector)| connector.ocpp_id);
+        let earliest_at = session.requested_at.unwrap_or(now);
         let mut paid = Transaction {
             tag: report.tag.clone(),
-            sequence: Some(sequence),
             start: unpaid.start.take(),
             event_number: unpaid.event_number,
-            ..context.create_transaction(unpaid.id.clone(), ocpp_id, report, session.requested_at.unwrap_or(now))
+            ..context.create_transaction(unpaid.id.clone(), ocpp_id, Some(sequence), report, earliest_at)
         };
         if has_earlier_event {
             paid.started_at = paid.started_at.min(unpaid.started_at);
+            paid.is_backdated |= unpaid.is_backdated || unpaid.spans_restart;
         }
         let is_suspended = self.connectors.get(&session.connector).is_some_and(|record| record.is_suspended);
         paid.meter.set_charging(!is_suspended, now);
@@ -311,9 +375,9 @@ impl State {
         let predecessors =
             self.transactions.iter_mut().filter(|other| other.is_running_on(&context.station.id, report.ocpp_id));
         predecessors.filter(|_| connector.is_some()).for_each(Transaction::mark_in_doubt);
-        let age_s = if report.is_online_start { 0 } else { context.config.offline_timeout_s };
+        let age_s = if report.is_first && !report.is_offline { 0 } else { context.config.offline_timeout_s };
         let earliest_at = now.saturating_sub(age_s.into());
-        self.transactions.push(context.create_transaction(id, report.ocpp_id, report, earliest_at));
+        self.transactions.push(context.create_transaction(id, report.ocpp_id, None, report, earliest_at));
         self.transactions.len() - 1
     }
 }

@@ -1,6 +1,6 @@
 //! One station with one connector, which accepts every call unless told otherwise.
 
-use cowbridge_stations::{CentralSystem, Close, Config, Flag, OpenSession, State, Time, Version};
+use cowbridge_stations::{CentralSystem, Checkpoint, Close, Config, Flag, OpenSession, State, Time, Version};
 use cowbridge_storage::MemoryDisk;
 use serde_json::{Value, json};
 
@@ -27,9 +27,16 @@ pub struct Harness {
     /// Unix time at which the test began.
     pub epoch_s: i64,
     pub disk: MemoryDisk,
+    /// Like `epoch_s`, on the station's clock. Without it, messages have no timestamps.
+    pub station_epoch_s: Option<i64>,
+    /// If true, calls are answered only by [`Self::send_deferred_responses`].
+    pub defers_responses: bool,
+    pub event_count: u32,
+    checkpoint: Checkpoint,
+    /// Action, payload and response.
+    deferred_calls: Vec<(String, Value, String)>,
     calls: Vec<(String, Value)>,
     elapsed_s: u64,
-    event_count: u32,
 }
 
 impl Harness {
@@ -50,6 +57,10 @@ impl Harness {
             disk,
             elapsed_s: 0,
             event_count: 0,
+            station_epoch_s: None,
+            defers_responses: false,
+            checkpoint: Checkpoint::default(),
+            deferred_calls: Vec::new(),
         };
         harness.connect();
         harness.send_status("Available");
@@ -76,11 +87,13 @@ impl Harness {
     }
 
     pub fn connect(&mut self) {
+        self.deferred_calls.clear();
         self.system.handle_connect("north", self.version, self.get_time());
     }
 
     pub fn restart(&mut self) {
         self.system = create_system(&self.disk, self.get_time().unix_s);
+        self.system.restore_checkpoint(self.checkpoint.clone(), &self.open_sessions);
         self.connect();
     }
 
@@ -91,7 +104,26 @@ impl Harness {
         }
     }
 
-    pub fn send_call(&mut self, action: &str, payload: Value) -> Value {
+    /// Lets time pass while the charger does not run.
+    pub fn skip_time(&mut self, duration_s: u64) {
+        self.elapsed_s += duration_s;
+    }
+
+    /// Returns the actions and payloads of the calls that it has answered.
+    pub fn send_deferred_responses(&mut self) -> Vec<(String, Value)> {
+        let calls = std::mem::take(&mut self.deferred_calls);
+        for (_, _, response) in &calls {
+            self.system.handle_frame("north", response, self.get_time()).unwrap();
+            self.exchange_frames();
+        }
+        calls.into_iter().map(|(action, payload, _)| (action, payload)).collect()
+    }
+
+    pub fn send_call(&mut self, action: &str, mut payload: Value) -> Value {
+        if let Some(time) = self.get_station_time() {
+            let dated = if action == "MeterValues" { &mut payload["meterValue"][0] } else { &mut payload };
+            dated.as_object_mut().unwrap().entry("timestamp").or_insert(json!(format_time(time)));
+        }
         self.system.handle_frame("north", &json!([2, "id", action, payload]).to_string(), self.get_time()).unwrap();
         self.exchange_frames().expect("every call gets a CALLRESULT")
     }
@@ -141,12 +173,18 @@ impl Harness {
         !self.list_calls("Stop").is_empty()
     }
 
-    /// Returns the time after the start at which the latest profile of OCPP 1.6 cuts the power.
+    /// Returns the time after the start at which the latest profile cuts the power.
     pub fn get_cutoff_s(&self) -> u64 {
-        let profile = self.list_calls("SetChargingProfile").pop().unwrap();
-        let period = &profile["csChargingProfiles"]["chargingSchedule"]["chargingSchedulePeriod"][1];
-        assert_eq!(period["limit"], 0);
-        period["startPeriod"].as_u64().unwrap()
+        self.get_schedule().1
+    }
+
+    /// See [`parse_schedule`].
+    pub fn get_schedule(&self) -> (Option<i64>, u64) {
+        parse_schedule(&self.list_calls("SetChargingProfile").pop().unwrap()).unwrap()
+    }
+
+    pub fn get_station_time(&self) -> Option<i64> {
+        self.station_epoch_s.map(|epoch_s| epoch_s + self.elapsed_s as i64)
     }
 
     /// Returns the authorization status.
@@ -213,6 +251,9 @@ impl Harness {
             if let Some(state) = output.state {
                 state.save(&mut self.disk).unwrap();
             }
+            if let Some(checkpoint) = output.checkpoint {
+                self.checkpoint = checkpoint;
+            }
             for close in output.closes.into_iter().filter(|_| !self.is_ledger_failing) {
                 self.open_sessions.retain(|session| session.sequence != close.sequence);
                 self.closes.push(close);
@@ -228,8 +269,10 @@ impl Harness {
                 }
                 let action = frame[2].as_str().unwrap();
                 let status = if (self.rejects_call)(action, &frame[3]) { "Rejected" } else { "Accepted" };
-                if !(self.ignores_call)(action, &frame[3]) {
-                    let response = json!([3, frame[1], {"status": status}]).to_string();
+                let response = json!([3, frame[1], {"status": status}]).to_string();
+                if self.defers_responses {
+                    self.deferred_calls.push((action.to_owned(), frame[3].clone(), response));
+                } else if !(self.ignores_call)(action, &frame[3]) {
                     self.system.handle_frame("north", &response, self.get_time()).unwrap();
                 }
                 self.calls.push((action.to_owned(), frame[3].clone()));
@@ -240,6 +283,21 @@ impl Harness {
     pub fn get_time(&self) -> Time {
         Time { unix_s: self.epoch_s + self.elapsed_s as i64, monotonic_s: self.elapsed_s }
     }
+}
+
+pub fn format_time(unix_s: i64) -> String {
+    jiff::Timestamp::from_second(unix_s).unwrap().to_string()
+}
+
+/// Returns the start time of the profile in `request`, if it is absolute, and the time from its start to its cutoff.
+pub fn parse_schedule(request: &Value) -> Option<(Option<i64>, u64)> {
+    let schedule = &request.get("chargingProfile").or(request.get("csChargingProfiles"))?["chargingSchedule"];
+    let schedule = schedule.get(0).unwrap_or(schedule);
+    let start_time =
+        schedule["startSchedule"].as_str().map(|text| text.parse::<jiff::Timestamp>().unwrap().as_second());
+    let period = &schedule["chargingSchedulePeriod"][1];
+    assert_eq!(period["limit"], 0);
+    Some((start_time, period["startPeriod"].as_u64().unwrap()))
 }
 
 fn create_system(disk: &MemoryDisk, unix_s: i64) -> CentralSystem {

@@ -2,7 +2,6 @@
 //! fail. Remove `should_panic` together with the bug.
 
 use cowbridge_stations::Version;
-use cowbridge_storage::MemoryDisk;
 use serde_json::json;
 
 use crate::harness::Harness;
@@ -35,24 +34,4 @@ fn station_that_falsely_reports_a_pause_is_stopped() {
     });
     assert!(control, "control");
     assert!(is_stopped, "the station gets a remote stop");
-}
-
-#[test]
-#[should_panic(expected = "the bill is the delivered energy")]
-fn session_is_billed_in_full_after_the_loss_of_the_state_file() {
-    let [control, billed_wh] = [false, true].map(|is_state_lost| {
-        let mut harness = Harness::new_started(Version::V16, 5_000);
-        harness.send_readings([1_100, 1_200, 1_300]);
-        if is_state_lost {
-            harness.disk = MemoryDisk::new();
-        }
-        harness.restart();
-        harness.send_status("Charging");
-        harness.send_readings([1_400, 1_500, 1_600]);
-        harness.send_stop(json!(1_600));
-        harness.advance_time(3_600);
-        harness.list_billed_wh()
-    });
-    assert_eq!(control, [600], "control");
-    assert_eq!(billed_wh, [600], "the bill is the delivered energy");
 }

@@ -1,18 +1,21 @@
 //! Tests of the state machine in virtual time. `tests/stations/` at the repository root tests it over real sockets.
 
+mod broken_stations;
 mod config;
 mod connectors;
 mod correct_meter;
+mod delays;
 mod framing;
 mod harness;
 mod idle_samples;
 mod known_issues;
-mod known_issues_power_cut;
 mod metering;
 mod outages;
 mod progress;
 mod random_faults;
+mod random_outages;
 mod readings;
+mod restarts;
 mod sessions;
 mod simulated_station;
 mod store;

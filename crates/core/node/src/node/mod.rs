@@ -3,6 +3,7 @@
 mod contact;
 mod facade;
 mod key_exchange;
+mod meter_checkpoint;
 mod missing_data;
 mod outbox;
 mod own_log;

@@ -59,7 +59,7 @@ impl Statistics {
 
 pub(crate) struct Store {
     network: Hash,
-    secure_disk: Box<dyn Disk>,
+    pub secure_disk: Box<dyn Disk>,
     own_guard: OwnGuard,
     is_own_guard_dirty: bool,
     block_guard: BlockGuard,

@@ -1,0 +1,73 @@
+//! A second copy of how each open session began, which survives a lost or older state file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::OpenSession;
+use crate::state::{Phase, Session, State, Transaction};
+
+/// It changes twice per session: with the first remote start, and with the start reading.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Checkpoint {
+    saved_at: u64,
+    last_transaction_id: u32,
+    sessions: BTreeMap<u32, Session>,
+    transactions: Vec<Transaction>,
+}
+
+impl Checkpoint {
+    /// Returns true if it had to copy `state`.
+    pub(crate) fn update_from(&mut self, state: &State) -> bool {
+        let sessions = state.sessions.iter().filter(|(_, session)| session.close.is_none());
+        if !sessions.clone().any(|(sequence, session)| is_ahead(session, self.sessions.get(sequence))) {
+            return false;
+        }
+        let transactions = state.transactions.iter().filter(|other| state.find_paying_session(other).is_some());
+        *self = Self {
+            saved_at: state.saved_at,
+            last_transaction_id: state.last_transaction_id,
+            sessions: sessions.map(|(&sequence, session)| (sequence, session.clone())).collect(),
+            transactions: transactions.cloned().collect(),
+        };
+        true
+    }
+}
+
+impl State {
+    /// Adds what `checkpoint` has about `open_sessions`, and this state lacks.
+    pub(crate) fn restore_checkpoint(&mut self, checkpoint: Checkpoint, open_sessions: &[OpenSession]) {
+        self.saved_at = self.saved_at.max(checkpoint.saved_at);
+        self.last_transaction_id = self.last_transaction_id.max(checkpoint.last_transaction_id);
+        for (sequence, session) in checkpoint.sessions {
+            let is_open = open_sessions.iter().any(|open| open.sequence == sequence);
+            if !is_open || !is_ahead(&session, self.sessions.get(&sequence)) {
+                continue;
+            }
+            self.connectors.entry(session.connector).or_default().idle_meter = None;
+            self.sessions.insert(sequence, session);
+            if let Some(paid) = checkpoint.transactions.iter().find(|other| other.sequence == Some(sequence)) {
+                self.transactions.retain(|other| {
+                    !other.is_running_on(&paid.station_id, paid.ocpp_id)
+                        && (&other.station_id, &other.id) != (&paid.station_id, &paid.id)
+                });
+                self.transactions.push(paid.clone());
+            }
+        }
+    }
+
+    /// Removes the sessions that the ledger has closed since this state was saved, and their running transactions.
+    pub(crate) fn remove_closed_sessions(&mut self, open_sequences: &BTreeSet<u32>) {
+        self.sessions.retain(|sequence, session| session.close.is_some() || open_sequences.contains(sequence));
+        self.transactions.retain(|transaction| {
+            transaction.phase != Phase::Running
+                || transaction.sequence.is_none_or(|sequence| self.sessions.contains_key(&sequence))
+        });
+    }
+}
+
+/// Returns whether `session` has reached a step that `copy` has not.
+fn is_ahead(session: &Session, copy: Option<&Session>) -> bool {
+    let get_steps = |session: &Session| (session.close.is_some(), session.is_started, session.requested_at.is_some());
+    get_steps(session) > copy.map(get_steps).unwrap_or_default()
+}

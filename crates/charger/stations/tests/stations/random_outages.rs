@@ -1,0 +1,262 @@
+//! Sessions of a correct station with random outages, pauses, boots and restarts, and a second car. Each bill is checked
+//! against the energy that the payer's car has received.
+
+use std::collections::VecDeque;
+
+use cowbridge_stations::Version;
+use cowbridge_storage::MemoryDisk;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use serde_json::{Value, json};
+
+use crate::correct_meter::MAXIMUM_WH_PER_S;
+use crate::harness::{Harness, VERSIONS, format_time, parse_schedule};
+
+const SEED_COUNT: u64 = 2_000;
+const SAMPLE_INTERVAL_S: u64 = 10;
+const PLUG_TIMEOUT_S: u64 = 120;
+const REPORT_TIMEOUT_S: u64 = 180;
+/// No fault begins after this time.
+const FAULT_PERIOD_S: u64 = 1_000;
+const SESSION_TIMEOUT_S: u64 = 6_000;
+/// A profile allows two sampling intervals, is renewed once it is off by a third, and has 2 s of clock resolution.
+const MAXIMUM_EXCESS_WH: u64 = MAXIMUM_WH_PER_S * (3 * SAMPLE_INTERVAL_S + 2);
+/// The remote stop precedes the payment by one sampling interval and the stop latency.
+const MAXIMUM_SHORTFALL_WH: u64 = MAXIMUM_WH_PER_S * (SAMPLE_INTERVAL_S + 5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    LinkLoss { has_boot: bool },
+    Pause,
+    Downtime { clock_step_s: i64, is_state_lost: bool },
+}
+
+struct Transaction {
+    started_at: u64,
+    cutoff_at: u64,
+    event_count: u32,
+}
+
+/// It queues its transaction messages, and obeys profiles and remote stops. Its times are the harness's monotonic ones.
+struct Station {
+    version: Version,
+    now: u64,
+    register_wh: u64,
+    has_car: bool,
+    /// The request, and when it arrived.
+    remote_start: Option<(Value, u64)>,
+    transaction: Option<Transaction>,
+    transaction_count: u32,
+    queue: VecDeque<(&'static str, Value)>,
+    reported_status: &'static str,
+}
+
+impl Station {
+    /// The station's clock is wrong by years.
+    const EPOCH_S: i64 = 1_000_000_000;
+
+    fn get_status(&self) -> &'static str {
+        match (&self.transaction, self.has_car, self.version) {
+            (_, false, _) => "Available",
+            (_, _, Version::V201) => "Occupied",
+            (None, ..) => "Preparing",
+            _ => self.get_charging_state(),
+        }
+    }
+
+    fn get_charging_state(&self) -> &'static str {
+        let is_charging = self.transaction.as_ref().is_some_and(|transaction| self.now < transaction.cutoff_at);
+        if is_charging { "Charging" } else { "SuspendedEVSE" }
+    }
+
+    fn queue_message(&mut self, action: &'static str, event_type: &str, mut payload: Value) {
+        let (timestamp, state) = (format_time(Self::EPOCH_S + self.now as i64), self.get_charging_state());
+        let Some(transaction) = &mut self.transaction else { return };
+        let meter_values = json!([{"timestamp": timestamp, "sampledValue": [{"value": self.register_wh}]}]);
+        if self.version == Version::V201 {
+            transaction.event_count += 1;
+            let information = json!({"transactionId": self.transaction_count.to_string(), "chargingState": state});
+            payload = json!({
+                "eventType": event_type, "seqNo": transaction.event_count, "timestamp": timestamp, "evse": {"id": 1},
+                "idToken": payload["idToken"], "transactionInfo": information, "meterValue": meter_values,
+            });
+        } else if action == "MeterValues" {
+            payload["meterValue"] = meter_values;
+        } else {
+            payload["timestamp"] = json!(timestamp);
+        }
+        self.queue.push_back((if self.version == Version::V201 { "TransactionEvent" } else { action }, payload));
+    }
+
+    fn apply_profile(&mut self, request: &Value) {
+        let (Some(transaction), Some((start_time, cutoff_s))) = (&mut self.transaction, parse_schedule(request)) else {
+            return;
+        };
+        let origin = start_time.map_or(transaction.started_at as i64, |time| time - Self::EPOCH_S);
+        transaction.cutoff_at = cutoff_s.saturating_add_signed(origin);
+    }
+
+    fn stop_transaction(&mut self) {
+        self.queue_message("StopTransaction", "Ended", json!({"meterStop": self.register_wh}));
+        self.transaction = None;
+    }
+
+    /// Returns the energy of the last second.
+    fn run_second(&mut self, wh_per_s: u64) -> u64 {
+        let energy_wh = if self.get_charging_state() == "Charging" { wh_per_s } else { 0 };
+        (self.register_wh, self.now) = (self.register_wh + energy_wh, self.now + 1);
+        self.remote_start.take_if(|(_, received_at)| self.now - *received_at > PLUG_TIMEOUT_S);
+        if !self.has_car {
+            self.stop_transaction();
+        } else if let Some(transaction) = &self.transaction {
+            if (self.now - transaction.started_at).is_multiple_of(SAMPLE_INTERVAL_S) {
+                self.queue_message("MeterValues", "Updated", json!({"connectorId": 1}));
+            }
+        } else if let Some((mut request, _)) = self.remote_start.take() {
+            self.transaction = Some(Transaction { started_at: self.now, cutoff_at: u64::MAX, event_count: 0 });
+            self.transaction_count += 1;
+            self.apply_profile(&request);
+            request["meterStart"] = json!(self.register_wh);
+            self.queue_message("StartTransaction", "Started", request);
+        }
+        energy_wh
+    }
+
+    /// The status overtakes the queue, and calls cross with it.
+    fn exchange_messages(&mut self, harness: &mut Harness) {
+        if self.reported_status != self.get_status() {
+            harness.send_status(self.get_status());
+        }
+        self.reported_status = self.get_status();
+        loop {
+            if let Some((action, mut payload)) = self.queue.pop_front() {
+                if ["MeterValues", "StopTransaction"].contains(&action) {
+                    payload["transactionId"] = harness.transaction_id.clone();
+                }
+                let mut response = harness.send_call(action, payload);
+                if action == "StartTransaction" {
+                    harness.transaction_id = response["transactionId"].take();
+                }
+            }
+            let calls = harness.send_deferred_responses();
+            if calls.is_empty() && self.queue.is_empty() {
+                return;
+            }
+            for (action, payload) in calls {
+                if action.ends_with("StartTransaction") && self.transaction.is_none() {
+                    self.remote_start = Some((payload, self.now));
+                } else if action.ends_with("StopTransaction") {
+                    self.stop_transaction();
+                } else if action == "SetChargingProfile" {
+                    self.apply_profile(&payload);
+                }
+            }
+        }
+    }
+}
+
+fn draw_fault(rng: &mut ChaCha8Rng, duration_s: u64) -> Fault {
+    let clock_step_s = *[0, -(duration_s as i64), -3_600, 300, 3_600].choose(rng).unwrap();
+    let downtime = Fault::Downtime { clock_step_s, is_state_lost: rng.random_bool(0.2) };
+    *[Fault::LinkLoss { has_boot: rng.random() }, Fault::Pause, downtime].choose(rng).unwrap()
+}
+
+fn check_session(seed: u64) -> Result<(), String> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (version, paid_wh) = (VERSIONS[seed as usize % 2], rng.random_range(300..5_000));
+    let wh_per_s = rng.random_range(2..=MAXIMUM_WH_PER_S);
+    // The payer may never arrive, and may stay to the end. No station can tell cars apart within the payment's timeout.
+    let arrival_s = if rng.random_bool(0.8) { rng.random_range(1..PLUG_TIMEOUT_S) } else { SESSION_TIMEOUT_S };
+    let departure_s = if rng.random() { arrival_s + rng.random_range(2..600) } else { SESSION_TIMEOUT_S };
+    let vacated_s = if arrival_s == SESSION_TIMEOUT_S { 0 } else { departure_s };
+    let second_arrival_s = vacated_s.max(REPORT_TIMEOUT_S) + rng.random_range(3..100);
+    let stop_request_s = rng.random_bool(0.3).then(|| rng.random_range(1..400));
+
+    let mut harness = Harness::new(version, paid_wh as u32);
+    (harness.station_epoch_s, harness.defers_responses) = (Some(Station::EPOCH_S), true);
+    harness.open_sessions[0].start_time = harness.epoch_s;
+    let mut station = Station {
+        version,
+        now: 0,
+        register_wh: 4_321_987,
+        has_car: false,
+        remote_start: None,
+        transaction: None,
+        transaction_count: 0,
+        queue: VecDeque::new(),
+        reported_status: "",
+    };
+    station.exchange_messages(&mut harness);
+    let (mut delivered_wh, mut fault, mut faults) = (0, None, Vec::new());
+    while harness.closes.is_empty() && station.now < SESSION_TIMEOUT_S || station.transaction.is_some() {
+        let now = station.now + 1;
+        let is_payer = now < second_arrival_s;
+        station.has_car = !is_payer || (arrival_s..departure_s).contains(&now);
+        delivered_wh += station.run_second(wh_per_s) * u64::from(is_payer);
+        if fault.is_none() && now < FAULT_PERIOD_S && rng.random_bool(0.015) {
+            let duration_s = *[1, 5, 30, 100, 250, 600].choose(&mut rng).unwrap();
+            let kind = draw_fault(&mut rng, duration_s);
+            if matches!(kind, Fault::LinkLoss { .. }) {
+                harness.system.handle_disconnect("north");
+            }
+            fault = Some((kind, now + duration_s));
+            faults.push((now, duration_s, kind));
+        }
+        match fault.take_if(|(_, end_s)| *end_s == now).map(|(kind, _)| kind) {
+            None | Some(Fault::Pause) => {}
+            Some(Fault::LinkLoss { has_boot }) => {
+                harness.connect();
+                if has_boot {
+                    harness.send_call("BootNotification", json!({}));
+                }
+                station.reported_status = "";
+            }
+            Some(Fault::Downtime { clock_step_s, is_state_lost }) => {
+                harness.epoch_s += clock_step_s;
+                if is_state_lost {
+                    harness.disk = MemoryDisk::new();
+                }
+                harness.restart();
+                station.reported_status = "";
+            }
+        }
+        if matches!(fault, None | Some((Fault::LinkLoss { .. }, _))) {
+            for session in &mut harness.open_sessions {
+                session.is_stop_requested = stop_request_s.is_some_and(|time| now >= time);
+            }
+            harness.advance_time(1);
+        } else {
+            harness.skip_time(1);
+        }
+        if fault.is_none() {
+            station.exchange_messages(&mut harness);
+        }
+        if now > 2 * SESSION_TIMEOUT_S {
+            return Err(format!("seed={seed}: the transaction never ends, faults={faults:?}"));
+        }
+    }
+    let billed_wh = harness.list_billed_wh();
+    let is_complete = departure_s == SESSION_TIMEOUT_S && stop_request_s.is_none() && delivered_wh > 0;
+    // A car that comes after a cancellation is refused, and gets at most what its profile allows until then.
+    let is_refused = billed_wh == [0] && stop_request_s.is_some_and(|time| time < arrival_s);
+    let is_correct = (is_refused || billed_wh == [delivered_wh.min(paid_wh) as u32])
+        && delivered_wh <= paid_wh + MAXIMUM_EXCESS_WH
+        && (!is_complete || delivered_wh + MAXIMUM_SHORTFALL_WH >= paid_wh);
+    is_correct.then_some(()).ok_or_else(|| {
+        format!(
+            "seed={seed} paid_wh={paid_wh} billed_wh={billed_wh:?} delivered_wh={delivered_wh} wh_per_s={wh_per_s} \
+             arrival_s={arrival_s} departure_s={departure_s} stop_request_s={stop_request_s:?} flags={:?} faults={faults:?}",
+            harness.list_flags()
+        )
+    })
+}
+
+/// The environment variable `SEED_COUNT` selects a longer run.
+#[test]
+fn each_bill_is_the_energy_of_the_payers_car() {
+    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
+    let violations: Vec<_> = (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed).err()).collect();
+    assert!(violations.is_empty(), "violation_count={}: {violations:#?}", violations.len());
+}
