@@ -20,19 +20,21 @@ pub(crate) struct Recipient<'a> {
     pub pending_entries: &'a [EntryId],
 }
 
-/// How far the authorizations around a pending receipt's entry go to every charger.
+/// A log that has grown by more since a pending receipt has been there to give its authorizations to other phones.
 const RECEIPT_AUTHORIZATION_RANGE: u32 = 2 * BLOCK_LENGTH;
 
 /// Returns the entry from which the recipient gets authorizations unasked. A log that ends soon after a pending receipt
-/// may be that of a destroyed charger, and then this phone may hold the last copy.
+/// may be that of a destroyed charger, and then this phone may hold the last copy. Validators check entries in order,
+/// so the receipt needs all earlier ones too.
 fn find_unrequested_start(log: ChargerId, chain: &Chain, recipient: Recipient, end: u32) -> Option<u32> {
     let sequence =
         recipient.pending_entries.iter().filter(|entry| entry.log == log).map(|entry| entry.sequence).max()?;
     if end.saturating_sub(sequence) > RECEIPT_AUTHORIZATION_RANGE {
         return None;
     }
-    let first = sequence.saturating_sub(RECEIPT_AUTHORIZATION_RANGE).max(recipient.summary.get_log(log).claimed_length);
-    (first..=sequence).find(|&start| chain.find_authorized_end(start) > sequence)
+    let first = recipient.summary.get_log(log).claimed_length;
+    let starts = chain.list_after(first).iter().map(|segment| segment.get_authorized_start().max(first));
+    starts.take_while(|&start| start <= sequence).find(|&start| chain.find_authorized_end(start) > sequence)
 }
 
 /// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that.

@@ -123,7 +123,7 @@ impl Round<'_> {
             if let Some(proof) = neighbor.and_then(|neighbor| Proof::from_segments(&neighbor, segment)) {
                 self.convict(id, Evidence::Proof(proof));
             } else {
-                self.replica.restore_authorizations(segment);
+                self.store.restore_authorizations(segment, self.replica);
             }
             return;
         }

@@ -439,8 +439,7 @@ impl Replica {
         }
     }
 
-    /// Adds the authorizations in `segment` to entries that came without them. They are not journaled: phones can bring
-    /// them again.
+    /// Adds the authorizations in `segment` to entries that came without them.
     pub(crate) fn restore_authorizations(&mut self, segment: &Segment) {
         let log = &mut self.logs[segment.get_log()];
         let lacks_them = |held: &Segment| {

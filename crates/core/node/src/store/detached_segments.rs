@@ -51,7 +51,7 @@ impl Store {
         if replica.continues_chain(segment) {
             self.append_segment(segment, replica);
         } else if replica.get_hash(segment.get_log(), segment.get_end()) == Some(segment.get_head().value.hash) {
-            replica.restore_authorizations(segment);
+            self.restore_authorizations(segment, replica);
         }
     }
 

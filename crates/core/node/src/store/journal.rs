@@ -158,6 +158,11 @@ pub(super) fn name_journal(error: std::io::Error) -> StorageError {
     StorageError::from_io(JOURNAL_FILE, error)
 }
 
+/// Returns the first entry that `segment` may authorize, and whose authorizations the replica lacks.
+fn find_unauthorized_start(segment: &Segment, replica: &Replica) -> u32 {
+    replica.get_log(segment.get_log()).get_chain().find_authorized_end(segment.get_authorized_start())
+}
+
 impl Store {
     pub fn count_guarded_logs(&self) -> usize {
         self.vote_guard.ballots.len()
@@ -168,8 +173,19 @@ impl Store {
         let held = replica.get_held_length(segment.get_log());
         assert!(segment.get_start() <= held && held < segment.get_end(), "the segment does not continue held={held}");
         self.statistics.learned_segment_bytes += SegmentWriter::measure(segment, held, 0, false) as u64;
-        self.journal.segments.write(segment, held, 0, true);
+        let start = find_unauthorized_start(segment, replica).min(held);
+        self.journal.segments.write(segment, start, 0, true);
         replica.extend_chain(segment.clone());
+    }
+
+    /// Adds the authorizations in `segment` to entries that came without them. They are journaled, because the origin
+    /// may be destroyed and the phone may not return.
+    pub fn restore_authorizations(&mut self, segment: &Segment, replica: &mut Replica) {
+        let start = find_unauthorized_start(segment, replica);
+        replica.restore_authorizations(segment);
+        if start < segment.get_end() && find_unauthorized_start(segment, replica) > start {
+            self.journal.segments.write(segment, start, 0, true);
+        }
     }
 
     pub fn append_record(&mut self, record: Arc<Record>) {
@@ -332,6 +348,8 @@ impl Store {
                 replica.extend_chain(segment);
             } else if segment.get_start() > replica.get_held_length(segment.get_log()) {
                 self.detached_segments.insert(segment);
+            } else if replica.get_hash(segment.get_log(), segment.get_end()) == Some(segment.get_head().value.hash) {
+                replica.restore_authorizations(&segment);
             }
         }
     }

@@ -135,3 +135,25 @@ fn sale_of_a_destroyed_charger_becomes_final_through_a_valley_without_its_valida
         assert_eq!(payment_count, 2, "is_held_stripped={is_held_stripped}");
     }
 }
+
+#[test]
+fn long_backlog_of_a_destroyed_charger_survives_the_restart_of_its_only_holder() {
+    for (sale_count, stripped_count) in [(300, 0), (2, 2), (70, 66), (300, 300)] {
+        let mut cooperative = create_cooperative();
+        for index in 1..=sale_count {
+            cooperative.buy_energy(DriverId(u32::from(index < sale_count)), ChargerId(0), 10).unwrap();
+            if index == stripped_count {
+                [0, 4].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+                cooperative.replace_courier();
+            }
+        }
+        assert!(cooperative.plug_in(DriverId(0), ChargerId(4), 0, usize::MAX).outcome.is_synced);
+        cooperative.machines[4].restart(0);
+        for _ in 0..20 {
+            cooperative.time += 8 * 3_600;
+            cooperative.gossip_among(&[4, 1, 2, 3].map(ChargerId));
+        }
+        let payment_count = cooperative.machines[4].list_final_payments(ChargerId(0)).len();
+        assert_eq!(payment_count, sale_count, "stripped_count={stripped_count}");
+    }
+}
