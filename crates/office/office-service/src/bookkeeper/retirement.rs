@@ -47,7 +47,8 @@ impl RetirementNotice {
         } else if self.is_silent {
             "It is silent, so its retirement does not wait. If it can still run, switch it on and take a phone to it."
         } else {
-            "Keep it running, or switch it on again: it is retired only once the validators there have changed."
+            "Keep it running, or switch it on again: it is retired only once the validators there have changed, or after \
+             a week without its signature. Do not switch it off while `office validators status` shows no slack."
         };
         (!self.dependent_valleys.is_empty()).then(|| {
             format!("Sales in {} cannot become final without this charger. {advice}", self.dependent_valleys.join(", "))
@@ -106,8 +107,7 @@ impl Bookkeeper {
         let missing_entry_count = last_sequence.map_or(0, |sequence| sequence.saturating_add(1) - held_length);
         Retirements::new(&self.treasury).store_notice(charger, start_time..due_time, last_sequence)?;
         let dependent_valleys = ValidatorPlanner::new(&mut self.office).list_dependent_valleys(charger);
-        let is_silent =
-            !dependent_valleys.is_empty() && !ValidatorPlanner::new(&mut self.office).must_delay_retirement(charger);
+        let is_silent = !dependent_valleys.is_empty() && !self.is_needed_validator(charger, last_sequence);
         Ok(RetirementNotice {
             due_time,
             credit_wh,
@@ -188,7 +188,7 @@ impl Bookkeeper {
                 Retirements::new(&self.treasury).store_cut_off_time(charger, earliest_time)?;
             } else if !self.awaits_receipts(&notice, earliest_time)
                 && last_sequence.is_none_or(|sequence| has_known_entries && self.has_log_ended(charger, sequence))
-                && !ValidatorPlanner::new(&mut self.office).must_delay_retirement(charger)
+                && !self.is_needed_validator(charger, last_sequence)
             {
                 names.push(self.office.get_node().get_replica().get_directory().format_charger(charger));
                 ChargerLifecycle::new(&mut self.office).retire_charger(charger, time)?;
@@ -196,6 +196,15 @@ impl Bookkeeper {
             }
         }
         Ok(names)
+    }
+
+    /// A notice without `last_sequence` is that of a charger that is gone.
+    fn is_needed_validator(&mut self, charger: ChargerId, last_sequence: Option<u32>) -> bool {
+        let planner = ValidatorPlanner::new(&mut self.office);
+        match last_sequence {
+            Some(_) => planner.must_delay_retirement(charger),
+            None => planner.must_delay_destroyed_charger(charger),
+        }
     }
 
     fn is_valley_cut_off(&self, &DueRetirement { charger, due_time, .. }: &DueRetirement) -> bool {

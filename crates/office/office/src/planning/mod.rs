@@ -362,6 +362,12 @@ impl<'a> ValidatorPlanner<'a> {
         !self.select_valleys(charger, |needs| needs.is_voting(charger) && needs.needs_validator(charger)).is_empty()
     }
 
+    /// Like [`Self::must_delay_retirement`], for a charger that somebody has seen destroyed. No closed road need
+    /// explain its silence.
+    pub fn must_delay_destroyed_charger(&self, charger: ChargerId) -> bool {
+        !Voters::new(self.office).is_unheard(charger) && self.must_delay_retirement(charger)
+    }
+
     /// Selects none if only `charger` and retiring ones are left, because no plan could relieve them.
     fn select_valleys(&self, charger: ChargerId, is_selected: impl Fn(&NeededSets) -> bool) -> Vec<String> {
         let office = &*self.office;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use cowbridge_fba::{PlanId, QuorumSet, Succession};
-use cowbridge_node::PlanStatus;
+use cowbridge_node::{MAX_SIGNATURE_GAP_S, PlanStatus};
 use cowbridge_protocol::{ChargerId, Scope};
 use cowbridge_scenario::DAY_S;
 
@@ -41,12 +41,21 @@ impl<'a> Voters<'a> {
             && !PendingLogs::new(self.office).is_unissued(charger)
     }
 
+    /// A validator that has never signed has owed a signature since its first plan, or else since the founding.
     fn find_overdue_time(self, charger: ChargerId) -> Option<i64> {
-        self.office.node.get_charger_activities().get(&charger)?.overdue_time
+        if let Some(activity) = self.office.node.get_charger_activities().get(&charger) {
+            return activity.overdue_time;
+        }
+        let directory = self.office.node.get_replica().get_directory();
+        let valleys = directory.get_valleys().list_valleys();
+        let plans = valleys.flat_map(|(_, valley)| directory.get_plans().list_plans(&valley.name));
+        let times = (plans.filter(|(_, plan)| plan.validators.contains(&charger)))
+            .filter_map(|(number, _)| self.office.registry.public_record_times.get(&number).copied());
+        Some(times.min().unwrap_or(directory.get_roster().start_time) + MAX_SIGNATURE_GAP_S)
     }
 
     /// Returns whether the signatures of other chargers have arrived for a week without one of `charger`.
-    fn is_unheard(self, charger: ChargerId) -> bool {
+    pub fn is_unheard(self, charger: ChargerId) -> bool {
         self.find_overdue_time(charger).is_some_and(|overdue_time| {
             let mut activities = self.office.node.get_charger_activities().values();
             activities.any(|activity| activity.signature_time - overdue_time >= MAX_OVERDUE_S)
@@ -192,12 +201,13 @@ impl<'a> NeededSets<'a> {
     }
 
     /// Lists the retired validators that still vote in a set which has no slack without them, and the silent ones
-    /// whose return would unblock a log.
+    /// whose return may unblock a log. The other missing validators of its set may be gone for good.
     pub fn list_needed_retired_validators(&self) -> impl Iterator<Item = ChargerId> {
         let sets = self.sets.iter().filter(|set| set.count_blocking_nodes(&|id| !self.is_confirmed(id)) <= 1);
         let is_retired = |id| self.office.node.get_replica().get_directory().is_retired(id);
         let voting = sets.flat_map(QuorumSet::collect_nodes).filter(|&id| self.is_voting(id));
-        let awaited = self.blocked_sets.iter().flat_map(QuorumSet::collect_nodes);
+        let waiting_sets = self.sets.iter().filter(|set| !set.is_satisfied_by(&|id| self.is_remaining(id)));
+        let awaited = self.blocked_sets.iter().chain(waiting_sets).flat_map(QuorumSet::collect_nodes);
         voting.chain(awaited.filter(|&id| Voters::new(self.office).can_vote(id))).filter(move |&id| is_retired(id))
     }
 

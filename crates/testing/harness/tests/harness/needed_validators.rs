@@ -278,3 +278,43 @@ fn quiet_valley_delays_the_retirement_of_an_unheard_validator_for_a_week_only() 
         assert_eq!([2, 3].map(|charger| planner.must_delay_retirement(ChargerId(charger))), [true, is_delayed]);
     }
 }
+
+#[test]
+fn key_change_spares_an_unheard_retired_validator_if_another_one_is_missing_too() {
+    let mut cooperative = create_quiet_valley();
+    retire_charger(&mut cooperative, 2);
+    run_days(&mut cooperative, 12, &[0, 1, 4, 5, 6]);
+    assert_eq!(list_excluded_chargers(&cooperative), [""; 0]);
+    run_days(&mut cooperative, 4, &[7, 0, 1, 2, 4, 5, 6]);
+    assert_eq!(cooperative.machines[0].list_final_payments(ChargerId(7)).len(), 4);
+}
+
+#[test]
+fn validator_that_has_never_signed_justifies_no_retirement() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[7, 1]));
+    let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+    publish_plan(&mut cooperative, "valley-0", 3, &[0, 4, 5, 6]);
+    run_days(&mut cooperative, 12, &[0, 1, 2, 4, 5, 6]);
+    assert_eq!(ValidatorSets::new(&cooperative.office).list_validators()[1].remaining_slack, Some(0));
+    set_retiring_chargers(&mut cooperative, 2..3);
+    let valleys = ValidatorPlanner::new(&mut cooperative.office).list_dependent_valleys(ChargerId(2));
+    assert!(valleys.contains(&"valley-1".into()), "{valleys:?}");
+}
+
+#[test]
+fn destroyed_validator_that_is_alone_in_its_valley_delays_its_retirement_for_a_week_only() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 1, 1]));
+    let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, [0, 1, 2, 6].map(ChargerId)));
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    for valley in ["valley-0", "valley-1", "valley-2"] {
+        publish_plan(&mut cooperative, valley, 3, &[0, 3, 4, 5]);
+    }
+    run_days(&mut cooperative, 3, &[0, 1, 2, 3, 4, 5, 6]);
+    set_retiring_chargers(&mut cooperative, 6..7);
+    for is_delayed in [true, false] {
+        run_days(&mut cooperative, 5, &[0, 1, 3, 4, 5]);
+        let planner = ValidatorPlanner::new(&mut cooperative.office);
+        assert!(planner.must_delay_retirement(ChargerId(6)), "a closed road may explain the silence");
+        assert_eq!(planner.must_delay_destroyed_charger(ChargerId(6)), is_delayed);
+    }
+}
