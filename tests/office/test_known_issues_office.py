@@ -1,6 +1,5 @@
 """Open bugs of the console, the commands and the manual. Remove `expect_failure` together with the bug."""
 
-import json
 import re
 import subprocess
 import unicodedata
@@ -74,15 +73,6 @@ def test_charger_status_prints_the_last_entry(cooperative: Cooperative, request:
     assert re.search(r"last entry\D*\d", status, re.IGNORECASE)
 
 
-def test_usual_charger_can_have_a_comma_in_its_name(cooperative: Cooperative, request: pytest.FixtureRequest) -> None:
-    found_office(cooperative, "Inn, North")
-    cooperative.run_command("phone", "-d", "phone", "init", "second/roster")
-    cooperative.run_command("phone", "-d", "phone", "usual-chargers", "C1")
-    result = run_unchecked(cooperative, "phone", "-d", "phone", "usual-chargers", "Inn, North")
-    expect_failure(request, "`phone usual-chargers` splits a name at its comma")
-    assert result.returncode == 0, result.stderr
-
-
 def test_roster_name_matches_in_any_unicode_form(cooperative: Cooperative, request: pytest.FixtureRequest) -> None:
     name = "Brücke"
     arguments = [*found_office(cooperative, unicodedata.normalize("NFD", name)), "enroll-charger", "--listen", ANY_PORT]
@@ -101,26 +91,3 @@ def test_payment_with_an_implausible_date_is_reported(
     result = run_unchecked(cooperative, "office", "import-payments", path)
     expect_failure(request, "`import-payments` accepts any date")
     assert str(year) in result.stdout + result.stderr
-
-
-def test_wallet_places_no_credit_at_a_charger_that_is_not_installed(
-    cooperative: Cooperative, request: pytest.FixtureRequest
-) -> None:
-    office = found_office(cooperative, "Barn")
-    for name in ["C1", "C2", "C3"]:
-        cooperative.run_command(*office, "enroll-charger", name, f"--output-directory=second-{name}")
-    cooperative.run_command(
-        *office, "set-price", "--currency=CHF", "--price-minor-per-kwh=40", "--payout-minor-per-kwh=30"
-    )
-    phone = ["phone", "--directory=phone"]
-    cooperative.run_command(*phone, "init", "second/roster")
-    cooperative.run_command(*phone, "usual-chargers", "C1,Barn")
-    cooperative.run_command(*phone, "top-up", "request", "--kwh=200", "--output=request")
-    cooperative.run_command(*office, "enroll-driver", "request")
-    cooperative.run_command(*office, "top-up", "request", "--kwh=200", "--reference=A", "--output=answer")
-    cooperative.run_command(*phone, "top-up", "apply", "answer")
-    balance = json.loads(cooperative.run_command(*phone, "balance", "--json"))
-    chargers = [credit["charger"] for credit in balance["available"]]
-    assert "C1" in chargers
-    expect_failure(request, "neither the wallet nor the office avoids chargers that have no keys yet")
-    assert "Barn" not in chargers

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable};
+use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable, VoidRequests};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
 use cowbridge_sync::{Peer, Refusal, SessionProgress};
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Tuning;
 use crate::health::Health;
 use crate::machine::Scheduler;
+use crate::report::ReceiptScan;
 use crate::write_limit::WriteDeficits;
 
 /// A payment whose close is not in the log yet.
@@ -48,6 +49,9 @@ pub struct Charger {
     pub(crate) deposited_grants: HashSet<RecordNumber>,
     /// Likewise, the recalls that are known to be executed or void.
     pub(crate) handled_recalls: HashSet<RecordNumber>,
+    pub(crate) void_requests: VoidRequests,
+    /// Least recently used first.
+    pub(crate) receipt_scans: Vec<ReceiptScan>,
 }
 
 impl Charger {
@@ -61,6 +65,8 @@ impl Charger {
         let stop_requests = node.load_stop_requests()?;
         sessions.iter_mut().for_each(|session| session.is_stop_requested = stop_requests.contains(&session.sequence));
         Ok(Self {
+            void_requests: node.load_void_requests()?,
+            receipt_scans: Vec::new(),
             node,
             id,
             sessions,

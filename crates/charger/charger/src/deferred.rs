@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 use cowbridge_fba::PlanId;
 use cowbridge_node::NoticeKind;
-use cowbridge_protocol::{ChargerId, Operation};
+use cowbridge_protocol::{ChargerId, EntryId, Operation};
+use cowbridge_sync::OrderResult;
 
 use crate::Charger;
 
@@ -90,18 +91,33 @@ impl Charger {
     /// Executes the orders that have arrived in other logs. An order needs no finality, because it depends only on the
     /// driver's signature.
     fn execute_requests(&mut self, filter: OrderFilter, time: i64) {
-        let mut orders = Vec::new();
+        let (mut orders, declined) = (Vec::new(), &self.void_requests.declined);
+        let max_count = if self.find_outage().is_none() { MAX_REQUESTS_PER_CONTACT } else { 0 };
         self.node.retain_notices(|state, source, notice| match &notice.kind {
             NoticeKind::IncomingTransfer { .. } => !state.has_passed_transfer(source, notice.sequence),
             NoticeKind::ForeignTransfer { .. } => true,
             NoticeKind::TransferRequest(order) => {
-                let is_due = orders.len() < MAX_REQUESTS_PER_CONTACT && filter.is_request_due(order.value.nonce);
-                orders.extend(is_due.then(|| order.clone()));
+                let entry = EntryId { log: source, sequence: notice.sequence };
+                if declined.contains(&entry) {
+                    return false;
+                }
+                // A withdrawal causes no entry, so it need not wait.
+                let is_due = orders.len() < max_count
+                    && (order.value.is_withdrawal() || filter.is_request_due(order.value.nonce));
+                orders.extend(is_due.then(|| (entry, order.clone())));
                 !is_due
             }
         });
-        orders.sort_by_key(|order| order.value.nonce);
-        orders.iter().for_each(|order| _ = self.take_order(order, time));
+        orders.sort_by_key(|(_, order)| (!order.value.is_withdrawal(), order.value.nonce));
+        orders.retain(|(_, order)| {
+            self.take_order(order, time) == OrderResult::Declined
+                && !order.value.is_withdrawal()
+                && !self.is_order_void(&order.value)
+        });
+        if !orders.is_empty() {
+            self.void_requests.declined.extend(orders.iter().map(|(entry, _)| entry));
+            self.save_void_requests();
+        }
     }
 
     /// Takes in the transfers that have arrived for debtors, which repays them. They may never come back, so unlike other

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_node::{AccountReporter, PastSession, RecordLookup};
+use cowbridge_node::{AccountReporter, PastSession, RecordLookup, SessionScan};
 use cowbridge_protocol::{DriverId, EntryId};
 use cowbridge_sync::{AccountQuery, AccountReport, MAX_REISSUED_RECEIPT_COUNT, ReissuedReceipts, ReportedClose};
 
@@ -11,6 +11,18 @@ use crate::Charger;
 /// The most entries that one query reads for closes, and again for receipts: a month of the busiest log, and years of
 /// a typical one.
 pub(crate) const MAX_READ_ENTRY_COUNT: u32 = 65_536;
+const MAX_RECEIPT_SCAN_COUNT: usize = 256;
+
+/// A search for a wallet's missing receipts that takes several queries. After a restart it begins again.
+pub(crate) struct ReceiptScan {
+    /// The driver, and the `receipt_start` of the query that continues the search.
+    query: (DriverId, u32),
+    scan: SessionScan,
+    /// The account's, when the search began.
+    payment_end: u32,
+    /// How many of the newest sessions have been sent while `scan` was incomplete.
+    sent_count: usize,
+}
 
 impl Charger {
     /// Also writes the closes of stopped sessions, so that the report includes them.
@@ -34,21 +46,48 @@ impl Charger {
         let mut closes = self.find_closes(driver, &query.payments, entry_budget);
         let mut reissued = ReissuedReceipts { receipts: Vec::new(), sequence_end: query.receipt_start };
         let payment_end = rows.get(&self.id).map_or(0, |row| row.payment_end);
-        let start = EntryId { log: self.id, sequence: query.receipt_start };
         if query.receipt_start < payment_end
-            && let Some(mut sessions) =
-                AccountReporter::new(replica).list_sessions(driver, start, &mut { MAX_READ_ENTRY_COUNT })
+            && let Some((sessions, sequence_end)) = self.find_missing_sessions(driver, query.receipt_start, payment_end)
         {
-            sessions.reverse();
-            let first_omitted = sessions.get(MAX_REISSUED_RECEIPT_COUNT);
-            reissued.sequence_end = first_omitted.map_or(payment_end, |session| session.terms.sequence);
-            for session in sessions.iter().take(MAX_REISSUED_RECEIPT_COUNT) {
-                let time = replica.get_directory().get_roster().start_time + 60 * i64::from(session.minute);
-                reissued.receipts.push((time, self.sign_receipt(session.terms)));
+            reissued.sequence_end = sequence_end;
+            let start_time = self.node.get_replica().get_directory().get_roster().start_time;
+            for session in &sessions {
+                reissued.receipts.push((start_time + 60 * i64::from(session.minute), self.sign_receipt(session.terms)));
                 closes.extend(describe_close(session).filter(|close| !query.payments.contains(&close.payment)));
             }
         }
         AccountReport { rows, grants, closes, reissued, sessions }
+    }
+
+    /// Returns the sessions whose receipts one report reissues, oldest first, and the wallet's next `receipt_start`. Until
+    /// the search has reached `receipt_start`, it returns newer sessions, and leaves `receipt_start` as it is.
+    fn find_missing_sessions(
+        &mut self,
+        driver: DriverId,
+        receipt_start: u32,
+        payment_end: u32,
+    ) -> Option<(Vec<PastSession>, u32)> {
+        let reporter = AccountReporter::new(self.node.get_replica());
+        let earlier = self.receipt_scans.extract_if(.., |scan| scan.query == (driver, receipt_start)).next();
+        let (scan, payment_end, mut sent_count) = match earlier {
+            Some(ReceiptScan { scan, payment_end, sent_count, .. }) => (scan, payment_end, sent_count),
+            None => (reporter.begin_scan(driver, EntryId { log: self.id, sequence: receipt_start })?, payment_end, 0),
+        };
+        let mut scan = reporter.continue_scan(scan, &mut { MAX_READ_ENTRY_COUNT })?;
+        let (mut sessions, sequence_end) = if scan.is_complete() {
+            let oldest = scan.sessions.split_off(scan.sessions.len().saturating_sub(MAX_REISSUED_RECEIPT_COUNT));
+            (oldest, scan.sessions.last().map_or(payment_end, |session| session.terms.sequence))
+        } else {
+            let unsent = Vec::from_iter(scan.sessions[sent_count..].iter().take(MAX_REISSUED_RECEIPT_COUNT).copied());
+            sent_count += unsent.len();
+            (unsent, receipt_start)
+        };
+        if sequence_end < payment_end {
+            self.receipt_scans.drain(..self.receipt_scans.len().saturating_sub(MAX_RECEIPT_SCAN_COUNT - 1));
+            self.receipt_scans.push(ReceiptScan { query: (driver, sequence_end), scan, payment_end, sent_count });
+        }
+        sessions.reverse();
+        Some((sessions, sequence_end))
     }
 
     /// Returns the closes of those `payments` that are the driver's.

@@ -4,6 +4,7 @@ use cowbridge_node::Outbox;
 use cowbridge_protocol::{DriverId, PublicKey};
 use cowbridge_sync::{
     ContactError, Customer, LinkBinding, MAX_QUERIED_ENTRY_COUNT, Message, Offer, OrderResult, Peer, Refusal,
+    StopRequest,
 };
 
 use crate::Charger;
@@ -18,6 +19,7 @@ enum Step {
     Customer,
     Payment,
     Orders,
+    Stops,
     Query,
     Done,
 }
@@ -112,12 +114,19 @@ impl SaleExchange {
                 }
             }
             (Message::Orders(orders), Some((driver, _))) if orders.len() <= MAX_ORDER_COUNT => {
-                self.advance_step(Step::Orders, Step::Query)?;
+                self.advance_step(Step::Orders, Step::Stops)?;
                 let results = orders.iter().map(|order| match order.value.driver == driver {
                     true => charger.take_order(order, time),
                     false => OrderResult::Declined,
                 });
                 Message::OrderResults(results.collect())
+            }
+            (Message::Stops(sequences), Some((driver, _))) if sequences.len() <= MAX_QUERIED_ENTRY_COUNT => {
+                self.advance_step(Step::Stops, Step::Query)?;
+                for sequence in sequences {
+                    charger.control_sessions(driver, Some(StopRequest::Session { sequence }));
+                }
+                return Ok(());
             }
             (Message::AccountQuery(query), Some((driver, _)))
                 if query.transfers.len().max(query.payments.len()) <= MAX_QUERIED_ENTRY_COUNT =>

@@ -31,7 +31,7 @@ impl Charger {
     }
 
     /// Returns whether the replica shows that the source can no longer execute `order`.
-    fn is_order_void(&self, order: &TransferOrder) -> bool {
+    pub(crate) fn is_order_void(&self, order: &TransferOrder) -> bool {
         let replica = self.node.get_replica();
         let state = replica.get_checked_state(order.source);
         let account = state.and_then(|state| state.read_account(state.find_account(order.driver)?, replica).ok());
@@ -39,6 +39,13 @@ impl Charger {
             order.nonce <= account.order_nonce
                 && account.get_key_record() == RecordLookup::new(replica).find_key_record(order.driver)
         })
+    }
+
+    /// After a failed write the node sends nothing more.
+    pub(crate) fn save_void_requests(&mut self) {
+        if let Err(error) = self.node.save_void_requests(&mut self.void_requests) {
+            tracing::error!(%error, "cannot save the void requests");
+        }
     }
 
     fn try_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> Option<OrderResult> {
@@ -53,6 +60,15 @@ impl Charger {
         // A charger without the current ledger key could never take the transfer in.
         (!directory.get_key_changes().is_excluded(destination)).then_some(())?;
         (is_usable(source) && is_usable(destination) && self.find_outage().is_none() && is_signed()).then_some(())?;
+        if source == self.id && order.value.is_withdrawal() {
+            if !self.void_requests.withdrawals.contains(&order.value) {
+                self.void_requests.withdrawals.push_back(order.value);
+                self.save_void_requests();
+            }
+            return None;
+        }
+        let withdrawal = nonce.checked_add(1).map(|nonce| TransferOrder { limit_wh: 0, nonce, ..order.value });
+        withdrawal.is_none_or(|withdrawal| !self.void_requests.withdrawals.contains(&withdrawal)).then_some(())?;
         self.node.get_own_state().ok().filter(|state| state.get_write_budget() > PAYMENT_BUDGET_RESERVE)?;
         self.admit_write(driver, WriteKind::Order).ok()?;
         if source != self.id {

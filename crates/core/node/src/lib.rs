@@ -30,11 +30,12 @@ pub use error::{NodeError, Unavailable};
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
 pub use node::{
     Contact, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox,
+    VoidRequests,
 };
 pub use releases::InstalledBuild;
 pub use replica::{
     ARCHIVE_FILE, AccountReporter, AppliedEntry, DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, Network, Notice, NoticeKind,
-    PastSession, RecordLookup, Replica, ScrubCursor,
+    PastSession, RecordLookup, Replica, ScrubCursor, SessionScan,
 };
 pub use store::{
     Identity, JOURNAL_FILE, SNAPSHOT_FILE, Statistics, StoreCheck, StoreCheckError, WRITE_ONLY_FILES,

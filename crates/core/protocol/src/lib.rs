@@ -95,7 +95,8 @@ pub use statement::{
 };
 pub use stream_item::estimate_authorizations_item;
 pub use top_up::{
-    AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, WalletUpdate, merge_parts,
+    AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers, WalletUpdate,
+    merge_parts,
 };
 pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy};
 pub use valleys::{Valley, ValleyIndex, Valleys};

@@ -24,6 +24,13 @@ pub struct TransferOrder {
     pub nonce: u32,
 }
 
+impl TransferOrder {
+    /// Such an order moves nothing. It asks the source not to execute the order with the same route and the preceding nonce.
+    pub fn is_withdrawal(&self) -> bool {
+        self.limit_wh == 0
+    }
+}
+
 impl Signable for TransferOrder {
     const DOMAIN: &'static str = "cowbridge transfer order v1";
 }

@@ -1,11 +1,11 @@
 //! What passes between the office and a wallet. It carries the driver's own credit and no ledger updates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountRows, ChargerId, DriverId, GrantTotals, PublicKey, Record, RecordNumber};
+use crate::{AccountRows, ChargerId, DriverId, GrantTotals, PublicKey, Record, RecordNumber, Signable, Signature};
 
 /// The most chargers that one grant names.
 pub const MAX_GRANT_PART_COUNT: usize = 64;
@@ -61,6 +61,15 @@ pub struct RecordSummary {
     pub has_reserve: bool,
 }
 
+/// Chargers that should get no credit, although no public record says so.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct UnavailableChargers {
+    /// In the grace period of a retirement, or stolen.
+    pub retiring: BTreeSet<ChargerId>,
+    /// Their keys have not left the office.
+    pub uninstalled: BTreeSet<ChargerId>,
+}
+
 /// The office's answer to an enrolment or a top-up. Applying one twice changes nothing.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct WalletUpdate {
@@ -74,6 +83,25 @@ pub struct WalletUpdate {
     pub grants: Vec<GrantSlip>,
     /// The driver's accounts in the office's replica.
     pub rows: AccountRows,
-    /// `None` only in an answer of format version 1.
+    /// `None` in an answer of format version 1, or to a revoked key.
     pub summary: Option<RecordSummary>,
+    // Release 0.3.0 reads only the fields above.
+    pub unavailable: UnavailableChargers,
+    /// The office's signature of [`Self::get_signed_fields`]. `None` from an office of release 0.3.0 or earlier.
+    pub signature: Option<Signature>,
+}
+
+#[derive(Serialize)]
+struct SignedFields<T>(T);
+
+impl<T: Serialize> Signable for SignedFields<T> {
+    const DOMAIN: &'static str = "cowbridge answer v1";
+}
+
+impl WalletUpdate {
+    /// Returns every field but the signature.
+    pub fn get_signed_fields(&self) -> impl Signable {
+        let Self { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, signature: _ } = self;
+        SignedFields((driver, key, key_record, is_replacement, grants, rows, summary, unavailable))
+    }
 }

@@ -26,7 +26,12 @@ const MAX_FRAME_BYTES: u32 = 256 << 20;
 /// Reads and writes a [`PortableFile`] on disk.
 pub trait FileFormat: PortableFile {
     fn read(path: &Path) -> Result<Self, RuntimeError> {
-        FrameReader::open(path, Self::KIND, Self::VERSION)?.read_versioned(Self::decode_payload)
+        let mut reader = FrameReader::open(path, Self::KIND, Self::VERSION)?;
+        if !Self::HAS_SEVERAL_FRAMES {
+            return reader.read_versioned(Self::decode_payload);
+        }
+        let bytes = std::fs::read(path).map_err(RuntimeError::from_io(path))?;
+        Self::decode_file(&bytes).map_err(|error| RuntimeError::reject_file(path, error.to_string()))
     }
 
     /// Replaces `path` atomically and durably. Only the owner may read the file.

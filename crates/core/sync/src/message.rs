@@ -99,6 +99,8 @@ pub enum Message {
     RecordRequest(RecordRequest),
     /// Like the `Segments` before a receipt, for a lost one. It precedes the `Offer` or `Receipt` that holds it.
     ReissuedSegments(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The sequence numbers of sessions to stop besides [`AccountQuery::stop`]. It precedes that query, and has no answer.
+    Stops(Vec<u32>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -117,7 +119,12 @@ impl Message {
     pub fn is_sale_request(&self) -> bool {
         matches!(
             self,
-            Self::Customer(_) | Self::Payment(_) | Self::SignedPayment(_) | Self::Orders(_) | Self::AccountQuery(_)
+            Self::Customer(_)
+                | Self::Payment(_)
+                | Self::SignedPayment(_)
+                | Self::Orders(_)
+                | Self::Stops(_)
+                | Self::AccountQuery(_)
         )
     }
 
@@ -133,6 +140,7 @@ impl Message {
             | Self::AccountReport(_)
             | Self::AccountQuery(_)
             | Self::Orders(_)
+            | Self::Stops(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
             Self::Begin { .. }

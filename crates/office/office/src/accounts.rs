@@ -7,7 +7,7 @@ use cowbridge_protocol::{
     Annex, DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, RecordNumber, RecordSummary, WalletUpdate,
 };
 
-use crate::{Allowances, IssuedGrant, Member, Office, OfficeError};
+use crate::{Allowances, Destinations, IssuedGrant, Member, Office, OfficeError};
 
 /// Why the office does not accept a key.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -119,7 +119,16 @@ impl<'a> AccountReader<'a> {
             has_reserve: self.office.registry.get_reserve_percent() > 0,
         });
         let key_record = key_record.and_then(|record| self.office.read_signed_record(record));
-        Ok(WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary })
+        let (unavailable, signature) = (Destinations::new(self.office).list_unavailable_chargers(), None);
+        let update =
+            WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, signature };
+        Ok(self.sign_update(update))
+    }
+
+    fn sign_update(self, update: WalletUpdate) -> WalletUpdate {
+        let (directory, identity) = (self.office.node.get_replica().get_directory(), self.office.node.get_identity());
+        let signature = directory.sign_value(&identity.secret_key, update.get_signed_fields()).signature;
+        WalletUpdate { signature: Some(signature), ..update }
     }
 
     /// Returns an answer for a revoked `key`, which repeats its enrolment and tells nothing about the account.
@@ -127,8 +136,10 @@ impl<'a> AccountReader<'a> {
         let driver = self.office.get_registry()?.find_key_owner(&key).ok_or(OfficeError::UnknownKey)?;
         let enrolment = self.office.registry.members[&driver].key_records.iter().rfind(|(_, held)| **held == Some(key));
         let key_record = enrolment.and_then(|(&record, _)| self.office.read_signed_record(record));
-        let (is_replacement, grants, rows, summary) = Default::default();
-        Ok(WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary })
+        let (is_replacement, grants, rows, summary, unavailable, signature) = Default::default();
+        let update =
+            WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, signature };
+        Ok(self.sign_update(update))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use cowbridge_protocol::{ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRecord, STEP_WH};
+use cowbridge_protocol::{ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRecord, STEP_WH, UnavailableChargers};
 use serde::{Deserialize, Serialize};
 
 use crate::stopped_log::StoppedLog;
@@ -54,6 +54,21 @@ impl<'a> Destinations<'a> {
             && self.office.node.is_in_good_standing(charger)
             && !self.office.books.retiring_chargers.contains(&charger)
             && !self.office.registry.is_stolen(charger)
+    }
+
+    /// Returns whether the key of `charger` has left the office.
+    pub fn is_installed(self, charger: ChargerId) -> bool {
+        !PendingLogs::new(self.office).is_unissued(charger)
+    }
+
+    /// Returns the chargers in good standing that a wallet should send no credit to.
+    pub fn list_unavailable_chargers(self) -> UnavailableChargers {
+        let chargers = self.office.node.get_replica().get_directory().list_chargers().map(|(charger, _)| charger);
+        let chargers = Vec::from_iter(chargers.filter(|&charger| self.office.node.is_in_good_standing(charger)));
+        UnavailableChargers {
+            retiring: chargers.iter().copied().filter(|&charger| !self.can_hold_credit(charger)).collect(),
+            uninstalled: chargers.into_iter().filter(|&charger| !self.is_installed(charger)).collect(),
+        }
     }
 
     /// Returns the successor that takes the credit meant for `charger`, or else `charger` itself.

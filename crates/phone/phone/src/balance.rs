@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::Phone;
 use crate::account_view::Basis;
-use crate::positions::{Positions, clamp_amount};
+use crate::positions::{Position, Positions, clamp_amount};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct Credit {
@@ -69,7 +69,9 @@ impl Phone {
 
     /// Credit at a replaced charger is shown as stranded. Until the retirement it still backs an advance.
     pub fn get_balance(&self, time: i64) -> Balance {
-        Self::build_balance(self.wallet.compute_positions(Basis::Shown, time, |charger| self.is_in_service(charger)))
+        let mut positions = self.wallet.compute_positions(Basis::Shown, time, |charger| self.is_in_service(charger));
+        positions.values_mut().for_each(Position::deduct_excess);
+        Self::build_balance(positions)
     }
 
     /// Returns the driver's credit less their debts, given the `offer` of `charger`. A debt counts only if it is the

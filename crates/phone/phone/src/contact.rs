@@ -167,6 +167,7 @@ impl PhoneContact {
             return Err(VerifyError::Signature("hello").into());
         }
         self.outcome.peer = Some(hello.peer);
+        phone.record_installations(|charger| hello.peer == Peer::Charger(charger))?;
         self.gossip.set_peer(hello.peer, hello.salt);
         self.sale = PhoneSale::begin(phone, &mut self.link, &mut self.outcome, (self.plug_in, self.requests), binding)?;
         self.outcome.is_sale_done = self.sale.is_none();

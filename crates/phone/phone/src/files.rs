@@ -1,11 +1,15 @@
 //! The files that enter and leave a phone, as bytes.
 //!
-//! Layout: the line `cowbridge KIND VERSION`, then one checksummed frame with the value in postcard encoding.
+//! Layout: the line `cowbridge KIND VERSION`, then one checksummed frame with the value in postcard encoding. An
+//! answer has its last fields in a second frame.
 
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{DecodeError, Directory, Hash, Record, Roster, TopUpRequest, VerifyError, WalletUpdate};
+use cowbridge_protocol::{
+    DecodeError, Directory, Hash, Record, Roster, Signature, TopUpRequest, UnavailableChargers, VerifyError,
+    WalletUpdate,
+};
 use cowbridge_storage::frames::{FrameError, decode_frame, encode_frame};
 use cowbridge_storage::header::{HeaderError, MAX_HEADER_BYTES, check_header, format_header};
 use serde::de::DeserializeOwned;
@@ -28,15 +32,15 @@ pub trait PortableFile: Serialize + DeserializeOwned {
     /// One word.
     const KIND: &'static str;
     const VERSION: u16;
+    /// If so, only [`Self::decode_file`] can read the file.
+    const HAS_SEVERAL_FRAMES: bool = false;
 
     fn encode_file(&self) -> Vec<u8> {
         [format_header(Self::KIND, Self::VERSION).into_bytes(), encode_frame(&encode(self))].concat()
     }
 
     fn decode_file(bytes: &[u8]) -> Result<Self, FileError> {
-        let header_end = bytes.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\n').map_or(0, |end| end + 1);
-        let (header, frame) = bytes.split_at(header_end);
-        let version = check_header(header, Self::KIND, Self::VERSION)?;
+        let (version, frame) = split_header::<Self>(bytes)?;
         Ok(Self::decode_payload(version, decode_frame(frame)?.0)?)
     }
 
@@ -44,6 +48,13 @@ pub trait PortableFile: Serialize + DeserializeOwned {
     fn decode_payload(_version: u16, payload: &[u8]) -> Result<Self, DecodeError> {
         decode(payload)
     }
+}
+
+/// Returns the version of a file, and its frames.
+fn split_header<T: PortableFile>(bytes: &[u8]) -> Result<(u16, &[u8]), FileError> {
+    let header_end = bytes.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\n').map_or(0, |end| end + 1);
+    let (header, frames) = bytes.split_at(header_end);
+    Ok((check_header(header, T::KIND, T::VERSION)?, frames))
 }
 
 /// The public part of the genesis file, which a phone is installed with.
@@ -88,9 +99,22 @@ impl PortableFile for RequestFile {
 impl PortableFile for WalletUpdate {
     const KIND: &'static str = "answer";
     const VERSION: u16 = 2;
+    /// Earlier wallets ignore the second frame, and earlier offices write none.
+    const HAS_SEVERAL_FRAMES: bool = true;
 
-    fn decode_payload(version: u16, payload: &[u8]) -> Result<Self, DecodeError> {
-        if version == 1 { decode::<v1::WalletUpdate>(payload).map(Self::from) } else { decode(payload) }
+    fn encode_file(&self) -> Vec<u8> {
+        let (payload, second) = (encode(self), encode(&(&self.unavailable, &self.signature)));
+        let first = &payload[..payload.len() - second.len()];
+        [format_header(Self::KIND, Self::VERSION).into_bytes(), encode_frame(first), encode_frame(&second)].concat()
+    }
+
+    fn decode_file(bytes: &[u8]) -> Result<Self, FileError> {
+        let (version, frames) = split_header::<Self>(bytes)?;
+        Ok(match decode_frame(frames)? {
+            (first, _) if version == 1 => decode::<v1::WalletUpdate>(first)?.into(),
+            (first, []) => decode(&[first, &encode(&(UnavailableChargers::default(), None::<Signature>))].concat())?,
+            (first, rest) => decode(&[first, decode_frame(rest)?.0].concat())?,
+        })
     }
 }
 

@@ -123,6 +123,7 @@ impl PhoneGossip {
                 phone.finish_loading_relay()?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
                 let summary = Summary { keys: std::mem::take(&mut self.peer_keys), ..summary };
+                phone.record_installations(|charger| summary.get_log(charger).end > 0)?;
                 phone.restore_receipted_entries(&summary, time)?;
                 let mut receipts = std::mem::take(&mut self.disputed_receipts);
                 receipts.extend(self.select_unmatched_receipts(phone, &summary));

@@ -53,6 +53,11 @@ impl GrantView {
         totals
     }
 
+    /// Lets the next answer replace the totals of earlier ones, which releases up to 0.3.0 took without a signature.
+    pub fn forget_office_totals(&mut self) {
+        (self.office_totals, self.office_record_end) = Default::default();
+    }
+
     /// Takes the office's `totals` as of `record_end`, unless it has given newer ones. They replace what chargers have
     /// confirmed, and those report later grants again.
     pub fn apply_office_totals(&mut self, totals: &GrantTotals, record_end: RecordNumber) {

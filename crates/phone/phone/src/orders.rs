@@ -132,7 +132,36 @@ impl Phone {
             let (state, arrival_time) = (TransferState::Unanswered, direct_arrival_time + request_duration_s);
             self.wallet.transfers.push(OwnTransfer { order, state, time: stop.time, arrival_time });
         }
-        orders
+        let withdrawals = self.sign_withdrawals(stop, MAX_ORDER_COUNT - orders.len());
+        [orders, withdrawals].concat()
+    }
+
+    /// Withdraws up to `max_count` abandoned requests whose destination another source now funds.
+    fn sign_withdrawals(&mut self, Stop { driver, time, .. }: Stop, max_count: usize) -> Vec<Signed<TransferOrder>> {
+        let rows = self.wallet.accounts.get_rows(Basis::Shown);
+        let withdrawals = self.wallet.abandoned_requests.iter().filter_map(|(&(source, destination), request)| {
+            let tracked = self.wallet.transfers.iter().map(|transfer| transfer.order.value);
+            let tracked = tracked.filter(|order| order.destination == destination);
+            // An order with the same route repeats, supersedes or withdraws the request already.
+            let is_due = !request.is_withdrawn
+                && self.is_usable(source)
+                && rows.get(&source).is_none_or(|row| row.order_nonce < request.nonce)
+                && tracked.clone().any(|order| !order.is_withdrawal())
+                && tracked.clone().all(|order| order.source != source || order.nonce < request.nonce);
+            let nonce = request.nonce.checked_add(1).filter(|_| is_due)?;
+            Some(TransferOrder { driver, source, destination, limit_wh: 0, nonce })
+        });
+        let (withdrawals, wallet) = (Vec::from_iter(withdrawals.take(max_count)), &mut self.wallet);
+        let sign_withdrawal = |withdrawal: TransferOrder| {
+            // No later order may reuse the withdrawn nonce.
+            let site = wallet.sites.entry(withdrawal.source).or_default();
+            site.order_nonce = site.order_nonce.max(withdrawal.nonce);
+            let (order, state) = (wallet.key.sign(&wallet.network, withdrawal), TransferState::Unanswered);
+            let arrival_time = time + TRANSFER_DURATION_S;
+            wallet.transfers.push(OwnTransfer { order: order.clone(), state, time, arrival_time });
+            order
+        };
+        withdrawals.into_iter().map(sign_withdrawal).collect()
     }
 
     /// A nonce is the current minute, or else exceeds the last one that the source is known to have executed. Another
@@ -185,6 +214,15 @@ impl Phone {
     fn apply_order_result(&mut self, order: Signed<TransferOrder>, result: OrderResult, stop: Stop) {
         let (time, is_source) = (stop.time, order.value.source == stop.charger);
         let arrival_time = time + self.wallet.estimate_transfer_duration_s(time);
+        if order.value.is_withdrawal() {
+            let request = self.wallet.abandoned_requests.get_mut(&(order.value.source, order.value.destination));
+            let request = request.filter(|request| request.nonce < order.value.nonce);
+            // A source takes a withdrawal without an entry, and so answers that it has declined it.
+            request
+                .into_iter()
+                .for_each(|request| request.is_withdrawn |= is_source || result == OrderResult::Forwarded);
+            return;
+        }
         let (state, arrival_time) = match result {
             OrderResult::Executed { sequence, amount_wh } if is_source => {
                 (TransferState::Executed { sequence, amount_wh }, arrival_time)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{
     AccountRow, AllowanceSlip, ChannelId, ChargerId, Directory, DriverId, LinkBatch, Opening, OpeningMember, PublicKey,
-    SecretKey, TopUpRequest, WalletUpdate, merge_parts,
+    SecretKey, TopUpRequest, UnavailableChargers, VerifyError, WalletUpdate, merge_parts,
 };
 use cowbridge_storage::{Disk, StorageError, decode_stored, load_with, save_value};
 
@@ -31,8 +31,8 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
     match version {
         1 => decode_stored::<v1::Wallet>(file, bytes).map(Wallet::from),
         2 => decode_stored::<v2::Wallet>(file, bytes).map(Wallet::from),
-        // Version 4 appends two maps, which start empty.
-        3 => decode_stored(file, &[bytes, &encode(&(0_usize, 0_usize))].concat()),
+        // Version 4 appends two maps, two sets and an option, which start empty.
+        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], None::<()>))].concat()),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }
@@ -147,7 +147,20 @@ impl Phone {
     /// it, so one charger could accuse all others and receive every top-up.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
         let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
-        row.is_none_or(|row| !row.has_write_off && !row.is_stopped) && self.is_in_service(charger)
+        let UnavailableChargers { retiring, uninstalled } = &self.wallet.unavailable;
+        // Before the first installation, all credit is bought in advance.
+        let is_uninstalled = uninstalled.contains(&charger)
+            && self.get_directory().list_chargers().any(|(id, _)| !uninstalled.contains(&id) && self.is_usable(id));
+        row.is_none_or(|row| !row.has_write_off && !row.is_stopped)
+            && self.is_in_service(charger)
+            && !retiring.contains(&charger)
+            && !is_uninstalled
+    }
+
+    /// Makes the chargers for which `is_installed` holds advisable again.
+    pub(crate) fn record_installations(&mut self, is_installed: impl Fn(ChargerId) -> bool) -> Result<(), PhoneError> {
+        let count = self.wallet.unavailable.uninstalled.extract_if(.., |&charger| is_installed(charger)).count();
+        if count > 0 { self.save_wallet() } else { Ok(()) }
     }
 
     /// The forecast counts time from the roster's start.
@@ -208,10 +221,27 @@ impl Phone {
         TopUpRequest { key: self.get_public_key(), parts_wh, last_record: self.wallet.last_record, records }
     }
 
+    /// An answer without a signature is taken only while the office has never sent a signed one, and then only for its
+    /// records, which are signed by themselves. Chargers then report the amounts.
     pub fn apply_update(&mut self, update: &WalletUpdate) -> Result<(), PhoneError> {
+        let has_signed_answer = self.wallet.answer_record_end.is_some();
+        // A signed answer corrects a number that no charger has accepted, and that only an unsigned one has named.
+        let is_correction = update.signature.is_some() && !has_signed_answer && self.wallet.report_time.is_none();
         // A restored office that answers an old request again enrols the key under a second number.
-        if update.key != self.get_public_key() || self.wallet.driver.is_some_and(|driver| driver != update.driver) {
+        let has_other_driver = self.wallet.driver.is_some_and(|driver| driver != update.driver);
+        let has_other_record = self.wallet.key_record.is_none() || self.wallet.key_record != update.key_record;
+        if update.key != self.get_public_key() || has_other_driver && (!is_correction || has_other_record) {
             return Err(PhoneError::ForeignUpdate);
+        }
+        let (directory, fields) = (self.get_directory(), update.get_signed_fields());
+        let verify_signature =
+            |signature| directory.verify_value(&directory.get_roster().office_key, &fields, signature);
+        if !update.signature.as_ref().map_or(!has_signed_answer, verify_signature) {
+            return Err(VerifyError::Signature("answer").into());
+        }
+        if update.signature.is_none() {
+            let allowances = update.summary.iter().flat_map(|summary| &summary.allowances);
+            self.receive_records(allowances.map(|slip| slip.record.clone()))?;
         }
         let public_record_count = self.get_directory().list_public_records().count();
         self.receive_records(update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record)).cloned())?;

@@ -16,6 +16,8 @@ pub(crate) struct Position {
     pub net_wh: i64,
     pub incoming: Vec<Transit>,
     pub is_stranded: bool,
+    /// What the wallet has spent here beyond the credit that it knows to have arrived.
+    pub excess_wh: i64,
 }
 
 pub(crate) type Positions = BTreeMap<ChargerId, Position>;
@@ -27,6 +29,15 @@ pub(crate) fn clamp_amount(amount_wh: i64) -> u32 {
 impl Position {
     pub fn sum_incoming_wh(&self) -> i64 {
         self.incoming.iter().map(|transit| i64::from(transit.amount_wh)).sum()
+    }
+
+    /// Assumes that `excess_wh` was spent from incoming transfers, whose arrival no report has shown yet.
+    pub fn deduct_excess(&mut self) {
+        self.incoming.retain_mut(|transit| {
+            let spent_wh = transit.amount_wh.min(clamp_amount(self.excess_wh));
+            (transit.amount_wh, self.excess_wh) = (transit.amount_wh - spent_wh, self.excess_wh - i64::from(spent_wh));
+            transit.amount_wh > 0
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -112,6 +123,7 @@ impl Wallet {
             let advanced_wh = max_debts_wh.get(charger).copied().unwrap_or(0);
             // A payment from credit that the wallet had not heard of is no debt.
             let credit_wh = (position.net_wh + advanced_wh).max(0);
+            position.excess_wh = credit_wh - (position.net_wh + advanced_wh);
             // A row's debt already lacks the office's write-off.
             position.net_wh =
                 BalanceTerms::from_account(credit_wh, advanced_wh, 0, position.is_stranded).compute_balance_wh();

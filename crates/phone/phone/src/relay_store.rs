@@ -81,6 +81,16 @@ impl Phone {
         Ok(())
     }
 
+    /// Frees the disk space of the partitions. The next save rewrites what has been loaded.
+    pub(crate) fn empty_relay_files(&mut self) -> Result<(), StorageError> {
+        self.relay.store.file_sizes.fill(None);
+        (0..PARTITION_COUNT).try_for_each(|index| {
+            // Unlike a truncation, this also frees what a failed rewrite has left.
+            let file = Partition::from_index(index).format_file_name();
+            self.disk.replace(&file, &[]).map_err(|error| StorageError::from_io(&file, error))
+        })
+    }
+
     /// Makes the public records durable, without loading the partitions.
     pub(crate) fn save_public_records(&mut self) -> Result<(), StorageError> {
         self.save_register(self.relay.store.save_time)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, MAX_LISTED_GRANT_COUNT, Receipt};
+use cowbridge_protocol::{ChargerId, DriverId, EntryId, MAX_GRANT_PART_COUNT, MAX_LISTED_GRANT_COUNT, Receipt};
 use cowbridge_sync::{
     AccountQuery, AccountReport, ContactError, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, StopRequest,
 };
@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 use crate::Phone;
 use crate::account_view::{Basis, get_log_length};
 use crate::positions::clamp_amount;
-use crate::wallet::{TRANSFER_DURATION_S, TransferState, UNKNOWN_TIME};
+use crate::wallet::{AbandonedRequest, OwnPayment, TRANSFER_DURATION_S, TransferState, UNKNOWN_TIME};
 
 const DAY_S: i64 = 86_400;
 /// How long the last entries of an earlier phone may take to reach the chargers that this one visits.
 const RECOVERY_DURATION_S: i64 = 14 * DAY_S;
 /// Bounds the payments and transfers that a wallet keeps if no second charger ever confirms them.
 pub(crate) const CONFIRMATION_TIMEOUT_S: i64 = 60 * DAY_S;
+/// A payment among this many latest ones outlasts that timeout, unless its issuer omits it or has been stopped.
+const MAX_OLD_PAYMENT_COUNT: usize = 128;
 /// Bounds the receipts that one charger can make the wallet store on its word alone.
 const MAX_ISSUER_FINAL_RECEIPT_COUNT: usize = 4_096;
 
@@ -56,6 +58,8 @@ impl Phone {
             || self.get_balance(time).stranded.iter().any(|credit| totals.get_cancelled_wh(credit.charger) == 0);
         wallet.recovery.is_some_and(|recovery| !recovery.has_second_witness)
             || receipt_end > 0
+            // The amounts of an unsigned answer are not in the balance.
+            || wallet.answer_record_end.is_none() && wallet.sites.get(&charger).is_some_and(|it| it.latest_grant.is_some())
             || wallet.accounts.get_rows(Basis::Shown).get(&charger).is_some_and(|row| row.payment_end > 0)
             || self.list_active_chargers(time).contains(&charger)
             || awaits_replacement()
@@ -67,10 +71,14 @@ impl Phone {
         let transfers = incoming.clone().flat_map(|(_, row)| &row.incoming).map(|transfer| transfer.source);
         let payments = wallet.awaited_closes.iter().rev().map(|awaited| awaited.payment);
         let transfer_logs = incoming.map(|(&log, _)| log).chain(transfers.clone().map(|source| source.log));
-        let abandoned_logs = wallet.abandoned_nonces.keys().flat_map(|&(source, destination)| [source, destination]);
+        let abandoned_logs = wallet.abandoned_requests.keys().flat_map(|&(source, destination)| [source, destination]);
+        // An order of the wallet's own hides the nonce of an earlier one from another phone with this key.
+        let has_unconfirmed_order = wallet.accounts.get_rows(Basis::Shown).iter().any(|(log, row)| {
+            row.order_nonce > wallet.accounts.get_rows(Basis::Confirmed).get(log).map_or(0, |row| row.order_nonce)
+        });
         AccountQuery {
             logs: self.list_active_chargers(time).into_iter().chain(transfer_logs).chain(abandoned_logs).collect(),
-            searches_all_logs: wallet.recovery.is_some(),
+            searches_all_logs: wallet.recovery.is_some() || has_unconfirmed_order,
             record_start: wallet.grant_view.get_record_end(),
             transfers: transfers.take(MAX_QUERIED_ENTRY_COUNT).collect(),
             payments: payments.take(MAX_QUERIED_ENTRY_COUNT).collect(),
@@ -137,21 +145,26 @@ impl Phone {
             recovery.has_second_witness |= first_witness != witness;
             wallet.recovery.take_if(|_| time.abs_diff(first_time) > RECOVERY_DURATION_S as u64);
         }
-        self.drop_confirmed_events(time);
+        self.drop_confirmed_events(witness, &stopped_logs, time);
         self.settle_added_chargers();
         Ok(self.save_wallet()?)
     }
 
     /// Forgets the wallet's own payments, transfers and debts once the confirmed rows account for them.
-    fn drop_confirmed_events(&mut self, time: i64) {
+    fn drop_confirmed_events(&mut self, witness: ChargerId, stopped_logs: &[ChargerId], time: i64) {
         let wallet = &mut self.wallet;
         let [shown, confirmed] = [Basis::Shown, Basis::Confirmed].map(|basis| wallet.accounts.get_rows(basis));
         let is_recent = |event_time: i64| time.saturating_sub(event_time) < CONFIRMATION_TIMEOUT_S;
-        wallet.payments.retain(|payment| {
-            payment.entry.sequence >= get_log_length(confirmed, payment.entry.log) && is_recent(payment.time)
+        let mut later_count = wallet.payments.len();
+        wallet.payments.retain(|&OwnPayment { entry: EntryId { log, sequence }, time, .. }| {
+            later_count -= 1;
+            // Age alone proves nothing: other chargers lag for as long as the issuer is cut off.
+            let is_disowned = stopped_logs.contains(&log) || log == witness && sequence >= get_log_length(shown, log);
+            sequence >= get_log_length(confirmed, log)
+                && (is_recent(time) || !is_disowned && later_count < MAX_OLD_PAYMENT_COUNT)
         });
-        wallet.abandoned_nonces.retain(|(source, _), nonce| {
-            [shown, confirmed].iter().any(|rows| rows.get(source).is_none_or(|row| row.order_nonce < *nonce))
+        wallet.abandoned_requests.retain(|(source, _), request| {
+            [shown, confirmed].iter().any(|rows| rows.get(source).is_none_or(|row| row.order_nonce < request.nonce))
         });
         wallet.transfers.retain_mut(|transfer| {
             let mut incoming = shown.get(&transfer.order.value.destination).into_iter().flat_map(|row| &row.incoming);
@@ -161,7 +174,10 @@ impl Phone {
                 // An overdue request has failed, and the credit is still at its source.
                 if matches!(transfer.state, TransferState::Travelling | TransferState::Unanswered) {
                     let order = transfer.order.value;
-                    wallet.abandoned_nonces.insert((order.source, order.destination), order.nonce);
+                    if !order.is_withdrawal() {
+                        let request = AbandonedRequest { nonce: order.nonce, is_withdrawn: false };
+                        wallet.abandoned_requests.insert((order.source, order.destination), request);
+                    }
                     return false;
                 }
                 transfer.arrival_time = time + TRANSFER_DURATION_S / 4;

@@ -194,7 +194,7 @@ impl PhoneSale {
                 let is_repeated = is_answered || receipt.terms.sequence < payment_end;
                 self.payment_end = Some(receipt.terms.sequence.saturating_add(1));
                 phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), self.plug_in.connector);
-                phone.store_receipts(vec![(self.stop.time, receipt.clone())], is_repeated)?;
+                phone.store_own_receipt(self.stop.time, &receipt, is_repeated)?;
                 self.count_payment(phone, &receipt.terms, amount_wh);
                 let site = phone.wallet.sites.entry(self.stop.charger).or_default();
                 site.has_seen_grant = true;
@@ -303,7 +303,7 @@ impl PhoneSale {
             // Format version 1 did not store the time.
             let time = if unanswered.time == 0 { self.stop.time } else { unanswered.time };
             phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), unanswered.connector);
-            phone.store_receipts(vec![(time, receipt.clone())], true)?;
+            phone.store_own_receipt(time, receipt, true)?;
             self.count_payment(phone, &receipt.terms, unanswered.requested_wh);
         }
         self.take_unanswered_payment(phone);
@@ -356,6 +356,10 @@ impl PhoneSale {
         if !self.orders.is_empty() {
             self.phase = Phase::OrderResults;
             link.send(&Message::Orders(self.orders.clone()))?;
+        }
+        let other_stops = phone.wallet.sessions.list_other_stops(self.stop.charger, stop_request);
+        if !other_stops.is_empty() {
+            link.send(&Message::Stops(other_stops))?;
         }
         link.send(&Message::AccountQuery(phone.build_query(self.stop.charger, stop_request, self.stop.time).into()))
     }

@@ -69,6 +69,13 @@ impl Sessions {
         stop.or(repeated)
     }
 
+    /// Returns the sequence numbers of the sessions at `charger` that are to be stopped, and that `stop` does not cover.
+    pub fn list_other_stops(&self, charger: ChargerId, stop: Option<StopRequest>) -> Vec<u32> {
+        let sessions = self.0.iter().filter(|session| session.payment.log == charger && session.is_stop_requested());
+        let is_covered = |sequence| [Some(StopRequest::All), Some(StopRequest::Session { sequence })].contains(&stop);
+        sessions.map(|session| session.payment.sequence).filter(|&sequence| !is_covered(sequence)).collect()
+    }
+
     /// `statuses` are all of the driver's open sessions at `charger`.
     pub fn apply_statuses(&mut self, charger: ChargerId, statuses: &[SessionStatus], time: i64) {
         for session in self.0.iter_mut().filter(|session| session.payment.log == charger) {

@@ -12,16 +12,15 @@ use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
     AccountRows, AllowanceSlip, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId, Hash,
     LinkCache, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder,
-    WalletUpdate, count_steps,
+    UnavailableChargers, WalletUpdate, count_steps,
 };
 use cowbridge_sync::{Message, Offer, Payment};
 use serde::{Deserialize, Serialize};
 
-use crate::account_view::{AccountView, Basis, get_log_length};
+use crate::account_view::{AccountView, get_log_length};
 use crate::conflicts::Conflicts;
 use crate::grant_view::GrantView;
 use crate::plans::TripPlan;
-use crate::positions::clamp_amount;
 use crate::receipts::{AwaitedClose, UnansweredPayment, UnseenPayment};
 use crate::report::{CONFIRMATION_TIMEOUT_S, Recovery};
 use crate::sessions::Sessions;
@@ -124,6 +123,13 @@ impl OwnTransfer {
     }
 }
 
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(crate) struct AbandonedRequest {
+    pub nonce: u32,
+    /// A charger has forwarded its withdrawal.
+    pub is_withdrawn: bool,
+}
+
 /// A receipt that no charger other than its issuer has reported final.
 #[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct WatchedReceipt {
@@ -167,8 +173,12 @@ pub(crate) struct Wallet {
     // Format version 3 ends here.
     /// The last payment at each charger, until the driver can have seen its receipt.
     pub unseen_payments: BTreeMap<ChargerId, UnseenPayment>,
-    /// The nonce of the last overdue request, by source and destination. Its source may still execute it.
-    pub abandoned_nonces: BTreeMap<(ChargerId, ChargerId), u32>,
+    /// The last overdue request, by source and destination. Its source may still execute it.
+    pub abandoned_requests: BTreeMap<(ChargerId, ChargerId), AbandonedRequest>,
+    /// According to the newest answer, less the chargers that have since turned out to be installed.
+    pub unavailable: UnavailableChargers,
+    /// The `record_end` of the newest signed answer.
+    pub answer_record_end: Option<RecordNumber>,
 }
 
 impl Wallet {
@@ -198,7 +208,9 @@ impl Wallet {
             sessions: Sessions::default(),
             report_time: None,
             unseen_payments: BTreeMap::new(),
-            abandoned_nonces: BTreeMap::new(),
+            abandoned_requests: BTreeMap::new(),
+            unavailable: UnavailableChargers::default(),
+            answer_record_end: None,
         }
     }
 
@@ -208,7 +220,6 @@ impl Wallet {
 
     /// Applies the parts of a verified update that are newer than the last one.
     pub fn apply_update(&mut self, update: &WalletUpdate) {
-        let mut new_parts_wh = Vec::new();
         self.driver = Some(update.driver);
         if let Some(record) = update.key_record.as_ref().filter(|_| self.key_record.is_none()) {
             self.key_record = Some(record.clone());
@@ -223,9 +234,10 @@ impl Wallet {
             self.grants.insert(number, slip.record.clone());
             for &(charger, amount_wh) in &slip.parts_wh {
                 let site = self.sites.entry(charger).or_default();
-                (site.latest_grant, site.borrowed_wh) = (Some(number), site.borrowed_wh.saturating_sub(amount_wh));
-                site.has_seen_grant = false;
-                new_parts_wh.push((charger, amount_wh));
+                (site.latest_grant, site.has_seen_grant) = (Some(number), false);
+                if update.signature.is_some() {
+                    site.borrowed_wh = site.borrowed_wh.saturating_sub(amount_wh);
+                }
             }
         }
         // Only now, because a replacement phone also gets grants from before its key record.
@@ -234,17 +246,21 @@ impl Wallet {
         self.grants.retain(|&number, _| {
             Some(number) >= oldest_recent || self.sites.values().any(|site| site.latest_grant == Some(number))
         });
+        let Some(summary) = &update.summary else { return };
+        self.allowances.clone_from(&summary.allowances);
+        if update.signature.is_none() {
+            return;
+        }
         self.accounts.apply_trusted_rows(&update.rows);
-        if let Some(summary) = &update.summary {
-            self.grant_view.apply_office_totals(&summary.totals, summary.record_end);
-            self.allowances.clone_from(&summary.allowances);
-            self.has_reserve = summary.has_reserve;
-            return self.estimates_wh.clear();
+        if self.answer_record_end.is_none() {
+            self.grant_view.forget_office_totals();
         }
-        for (charger, amount_wh) in new_parts_wh {
-            let position = self.compute_positions(Basis::Shown, 0, |_| true).remove(&charger).unwrap_or_default();
-            self.estimates_wh.insert(charger, clamp_amount(position.net_wh + i64::from(amount_wh)));
+        if Some(summary.record_end) >= self.answer_record_end {
+            (self.answer_record_end, self.unavailable) = (Some(summary.record_end), update.unavailable.clone());
         }
+        self.grant_view.apply_office_totals(&summary.totals, summary.record_end);
+        self.has_reserve = summary.has_reserve;
+        self.estimates_wh.clear();
     }
 
     /// Estimates how long a transfer takes where this driver travels, from how long their own receipts stay pending.

@@ -50,3 +50,19 @@ pub fn find_usable_charger(phone: &Phone, name: &str) -> anyhow::Result<ChargerI
     ensure!(phone.is_usable(charger), "charger {name:?} is retired or convicted");
     Ok(charger)
 }
+
+/// Like [`find_usable_charger`], for comma-separated `lists`. A name may contain commas, so the longest match counts.
+pub fn find_usable_chargers(phone: &Phone, lists: &[String]) -> anyhow::Result<Vec<ChargerId>> {
+    let mut chargers = Vec::new();
+    for list in lists {
+        let mut parts = &Vec::from_iter(list.split(','))[..];
+        while !parts.is_empty() {
+            let is_name =
+                |&count: &usize| phone.get_directory().find_charger(parts[..count].join(",").trim()).is_some();
+            let (name, rest) = parts.split_at((1..=parts.len()).rfind(is_name).unwrap_or(1));
+            chargers.push(find_usable_charger(phone, name.join(",").trim())?);
+            parts = rest;
+        }
+    }
+    Ok(chargers)
+}

@@ -66,8 +66,12 @@ fn write_request(directory: &PhoneDirectory, arguments: RequestArguments) -> any
 
 fn apply_answer(directory: &PhoneDirectory, path: &Path) -> anyhow::Result<()> {
     let (mut phone, time) = (directory.open_phone()?, get_unix_time());
-    phone.apply_update(&WalletUpdate::read(path)?).with_context(|| format!("cannot apply {}", path.display()))?;
+    let update = WalletUpdate::read(path)?;
+    phone.apply_update(&update).with_context(|| format!("cannot apply {}", path.display()))?;
     phone.save_relay(time)?;
     print_balance(&phone, time);
+    if update.signature.is_none() {
+        println!("This answer has no signature. Its credit is usable, and appears once a charger has reported it.");
+    }
     Ok(())
 }

@@ -6,13 +6,12 @@ use cowbridge_phone::{Phone, Relocation};
 use cowbridge_runtime::get_unix_time;
 use serde_json::{Value, json};
 
-use super::directory::{PhoneDirectory, find_usable_charger};
+use super::directory::{PhoneDirectory, find_usable_chargers};
 use crate::units::{format_kwh, format_time};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The new list, the most used first, separated by commas
-    #[arg(value_delimiter = ',')]
     chargers: Vec<String>,
     /// Print the result as JSON
     #[arg(long)]
@@ -24,8 +23,7 @@ pub fn run_command(directory: &PhoneDirectory, Arguments { chargers, json }: Arg
         print_chargers(&directory.inspect_phone()?, json);
     } else {
         let mut phone = directory.open_phone()?;
-        let chargers = chargers.iter().map(|name| find_usable_charger(&phone, name.trim()));
-        phone.set_usual_chargers(&chargers.collect::<Result<Vec<_>, _>>()?)?;
+        phone.set_usual_chargers(&find_usable_chargers(&phone, &chargers)?)?;
         print_chargers(&phone, json);
     }
     Ok(ExitCode::SUCCESS)

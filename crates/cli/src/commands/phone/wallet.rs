@@ -8,7 +8,7 @@ use cowbridge_phone::{BackupFile, Phone, Region};
 use cowbridge_runtime::{FileFormat, PortableFile, RosterFile, create_directory_with_only};
 use cowbridge_storage::{Disk, MemoryDisk};
 
-use super::directory::{PhoneDirectory, ROSTER_FILE, find_usable_charger};
+use super::directory::{PhoneDirectory, ROSTER_FILE, find_usable_chargers};
 
 /// What `install_wallet` writes before the pointer that makes the wallet exist.
 const INTERRUPTED_INSTALLATION_FILES: [&str; 3] = [".staging", ROSTER_FILE, "wallet.0"];
@@ -21,7 +21,7 @@ pub struct InitArguments {
     #[arg(long, value_name = "VALLEY")]
     home_valley: Option<String>,
     /// Where the driver usually charges, the most used first. A better guide than the valley alone
-    #[arg(long, value_name = "CHARGER,...", value_delimiter = ',')]
+    #[arg(long, value_name = "CHARGER,...")]
     usual_chargers: Vec<String>,
 }
 
@@ -42,8 +42,7 @@ pub fn create_wallet(directory: &PhoneDirectory, arguments: InitArguments) -> an
         if let Some(valley) = &arguments.home_valley {
             ensure!(phone.set_home_valley(valley)?, "--home-valley={valley:?} is not in the roster");
         }
-        let chargers = arguments.usual_chargers.iter().map(|name| find_usable_charger(phone, name.trim()));
-        let chargers = chargers.collect::<anyhow::Result<Vec<_>>>().context("--usual-chargers is invalid")?;
+        let chargers = find_usable_chargers(phone, &arguments.usual_chargers).context("--usual-chargers is invalid")?;
         Ok(phone.set_usual_chargers(&chargers)?)
     })?;
     println!("Created a wallet in {}", directory.path.display());

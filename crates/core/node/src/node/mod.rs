@@ -14,6 +14,7 @@ mod status;
 mod stop_requests;
 #[cfg(feature = "tamper")]
 mod tamper;
+mod void_requests;
 
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_protocol::Statement;
@@ -26,6 +27,7 @@ pub use self::missing_data::IncompleteLog;
 pub use self::outbox::{Durable, Outbox};
 use self::reporting::Reporting;
 pub use self::status::{LogStatus, MemberStatus, NodeStatus};
+pub use self::void_requests::VoidRequests;
 use crate::consensus::{Consensus, Round};
 use crate::evidence::EvidenceStore;
 use crate::gossip::{Gossip, Offer};

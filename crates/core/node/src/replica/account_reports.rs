@@ -21,6 +21,26 @@ pub struct PastSession {
     pub returned_wh: Option<u32>,
 }
 
+/// A backward search for one driver's payments in one log, which can be resumed.
+pub struct SessionScan {
+    driver: DriverId,
+    start: EntryId,
+    /// The entries from here on have been read.
+    end: u32,
+    /// The time of the entry before `end`.
+    minute: u32,
+    /// Per session that is open before `end`: what its close has returned.
+    returns_wh: Vec<Option<u32>>,
+    /// Newest first.
+    pub sessions: Vec<PastSession>,
+}
+
+impl SessionScan {
+    pub fn is_complete(&self) -> bool {
+        self.end <= self.start.sequence
+    }
+}
+
 /// Answers queries about one driver across all logs.
 pub struct AccountReporter<'a> {
     replica: &'a Replica,
@@ -85,20 +105,26 @@ impl<'a> AccountReporter<'a> {
         })
     }
 
-    /// Returns the driver's payments in `log` from sequence number `start` on, newest first. It reads the log backwards,
-    /// because a close names its payment only relative to the open sessions, and stops when `entry_budget` is used up.
-    pub fn list_sessions(
-        &self,
-        driver: DriverId,
-        EntryId { log, sequence: start }: EntryId,
-        entry_budget: &mut u32,
-    ) -> Option<Vec<PastSession>> {
+    /// Returns the driver's payments from `start` on, newest first. It stops when `entry_budget` is used up.
+    pub fn list_sessions(&self, driver: DriverId, start: EntryId, entry_budget: &mut u32) -> Option<Vec<PastSession>> {
+        Some(self.continue_scan(self.begin_scan(driver, start)?, entry_budget)?.sessions)
+    }
+
+    pub fn begin_scan(&self, driver: DriverId, start: EntryId) -> Option<SessionScan> {
+        let state = self.replica.get_checked_state(start.log)?;
+        let (end, minute, returns_wh) =
+            (state.get_length(), state.get_minute(), vec![None; state.list_open_sessions().len()]);
+        Some(SessionScan { driver, start, end, minute, returns_wh, sessions: Vec::new() })
+    }
+
+    /// Reads up to `entry_budget` more entries. It reads backwards, because a close names its payment only relative to
+    /// the open sessions.
+    pub fn continue_scan(&self, scan: SessionScan, entry_budget: &mut u32) -> Option<SessionScan> {
+        let SessionScan { driver, start: EntryId { log, sequence }, mut end, mut minute, mut returns_wh, mut sessions } =
+            scan;
         let state = self.replica.get_checked_state(log)?;
-        let start = start.max(state.get_length().saturating_sub(*entry_budget));
-        *entry_budget -= state.get_length().saturating_sub(start);
-        // Per session that is open before `end`: what its close has returned.
-        let mut returns_wh = vec![None; state.list_open_sessions().len()];
-        let (mut end, mut minute, mut sessions) = (state.get_length(), state.get_minute(), Vec::new());
+        let start = sequence.max(end.saturating_sub(*entry_budget));
+        *entry_budget -= end.saturating_sub(start);
         let mut entry = Entry::default();
         while end > start {
             let segment = self.replica.read_segment(log, end - 1)?;
@@ -127,9 +153,9 @@ impl<'a> AccountReporter<'a> {
                 }
                 minute = minute.wrapping_sub(entry.elapsed_minutes as u32);
             }
-            end = segment.get_start();
+            end = segment.get_start().max(start);
         }
-        Some(sessions)
+        Some(SessionScan { driver, start: scan.start, end, minute, returns_wh, sessions })
     }
 
     /// Returns the driver's row in `log` after its last unchecked transfer to this charger, and updates the `transfers`

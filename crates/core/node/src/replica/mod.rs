@@ -38,7 +38,7 @@ use cowbridge_storage::Disk;
 use self::account_eviction::AccountBudget;
 pub(crate) use self::account_eviction::AccountEvictor;
 pub use self::account_eviction::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT;
-pub use self::account_reports::{AccountReporter, PastSession};
+pub use self::account_reports::{AccountReporter, PastSession, SessionScan};
 pub use self::allowances::RecordLookup;
 pub use self::archive::ARCHIVE_FILE;
 use self::archive::Archive;

@@ -152,7 +152,7 @@ impl<'a> TopUps<'a> {
         Ok(DeskTopUp { driver, amount_wh, is_repeated: false })
     }
 
-    /// Replaces or leaves out the chargers that cannot sell any more, which the phone may not know yet.
+    /// Replaces or leaves out the chargers that cannot sell, which the phone may not know yet.
     fn list_usable_parts(&self, request: &TopUpRequest) -> Result<Vec<(ChargerId, u32)>> {
         let redirect_part = |&(charger, part_wh): &(ChargerId, u32)| {
             (Destinations::new(&self.books.office).redirect_credit(charger), part_wh)
@@ -164,6 +164,12 @@ impl<'a> TopUps<'a> {
         parts_wh.retain(|&(charger, part_wh)| {
             part_wh > 0 && Destinations::new(&self.books.office).can_hold_credit(charger)
         });
+        // A request without an installed charger buys in advance.
+        let destinations = Destinations::new(&self.books.office);
+        let is_installed = |&(charger, _): &(ChargerId, u32)| destinations.is_installed(charger);
+        if parts_wh.iter().any(is_installed) {
+            parts_wh.retain(is_installed);
+        }
         match parts_wh.len() {
             0 => Err(TreasuryError::NoUsableCharger),
             1..=MAX_GRANT_PART_COUNT => Ok(parts_wh),

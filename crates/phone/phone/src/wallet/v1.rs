@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
-    AccountRow, ChargerId, DriverId, GrantSlip, Hash, PublicKey, Record, RecordNumber, SecretKey, Signed, TransferOrder,
+    ChargerId, DriverId, GrantSlip, Hash, PublicKey, Record, RecordNumber, SecretKey, Signed, TransferOrder,
 };
 use serde::Deserialize;
 
@@ -109,11 +109,7 @@ pub(crate) struct WalletUpdate {
 
 impl From<WalletUpdate> for cowbridge_protocol::WalletUpdate {
     fn from(WalletUpdate { driver, key, key_record, holdings_wh, grants }: WalletUpdate) -> Self {
-        let is_replacement = !holdings_wh.is_empty();
-        // The holdings include all earlier grants.
-        let build_row =
-            |(charger, escrow_wh)| (charger, AccountRow { escrow_wh, deposited_wh: u32::MAX, ..AccountRow::default() });
-        let rows = holdings_wh.into_iter().map(build_row).collect();
-        Self { driver, key, key_record, is_replacement, grants, rows, summary: None }
+        let (is_replacement, (rows, unavailable)) = (!holdings_wh.is_empty(), Default::default());
+        Self { driver, key, key_record, is_replacement, grants, rows, summary: None, unavailable, signature: None }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone};
-use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Operation, TransferOrder};
+use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Operation, TopUpRequest, TransferOrder};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, OrderResult};
 
 /// Hands over `orders` as driver 0. Returns the (escrow, incoming) Wh that the charger offered first, and the results.
@@ -119,6 +119,40 @@ fn request_that_arrives_after_its_timeout_is_executed_at_the_next_purchase_also_
     cooperative.converge();
     let offers = [0, 1].map(ChargerId).map(|charger| request_offer(&mut cooperative, charger));
     assert_eq!(offers, [(OPENING_WH - 20_000, 0), (OPENING_WH + 20_000, 0)]);
+}
+
+#[test]
+fn declined_request_stays_declined_after_a_restart_and_its_repetition_is_executed() {
+    let mut cooperative = Cooperative::default();
+    cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
+    assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+    cooperative.converge();
+    let request = TopUpRequest { parts_wh: vec![(ChargerId(0), 30_000)], ..cooperative.phones[0].request_top_up(1, 0) };
+    cooperative.office.top_up(&request, "a", cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.converge();
+    cooperative.machines[0].restart(1);
+    cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
+    assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (30_000, 0));
+    assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+    cooperative.converge();
+    assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (10_000, 0));
+}
+
+#[test]
+fn withdrawal_that_overtakes_its_request_voids_only_that_one_also_across_a_restart() {
+    let withdrawal = TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER };
+    for recipient in [0, 3].map(ChargerId) {
+        let mut cooperative = Cooperative::default();
+        hand_over(&mut cooperative, recipient, &[withdrawal]);
+        cooperative.converge();
+        cooperative.machines[0].restart(1);
+        for (nonce, expected_wh) in [(ORDER.nonce, OPENING_WH), (withdrawal.nonce, OPENING_WH - ORDER.limit_wh)] {
+            hand_over(&mut cooperative, ChargerId(2), &[TransferOrder { nonce, ..ORDER }]);
+            cooperative.converge();
+            assert_eq!(request_offer(&mut cooperative, ChargerId(0)).0, expected_wh, "recipient={recipient}");
+        }
+    }
 }
 
 #[test]

@@ -175,3 +175,14 @@ fn lost_stop_is_repeated_for_all_its_sessions_and_no_later_one() {
         assert_eq!(Vec::from_iter(stopped), [0, 1], "has_later_session={has_later_session}");
     }
 }
+
+#[test]
+fn purchase_repeats_every_lost_stop() {
+    let mut cooperative = Cooperative::default();
+    (0..3).for_each(|_| visit_charger(&mut cooperative, 1_000));
+    begin_stop(&mut cooperative, 4);
+    visit_charger(&mut cooperative, 2_000);
+    let charger = &cooperative.machines[0].charger;
+    assert_eq!(Vec::from_iter(charger.list_stop_requests().map(|session| session.sequence)), [0, 1, 2]);
+    assert_eq!(charger.list_open_sessions().count(), 4);
+}

@@ -19,7 +19,7 @@ fn buy_without_download(create_cooperative: impl Fn() -> Cooperative) -> (Cooper
 }
 
 #[track_caller]
-fn assert_payer_delivers(mut cooperative: Cooperative, receipt: &Receipt) {
+pub fn assert_payer_delivers(mut cooperative: Cooperative, receipt: &Receipt) {
     assert!(cooperative.plug_in(PAYER, SURVIVORS[0], 0, usize::MAX).outcome.is_synced);
     cooperative.replace_courier();
     cooperative.gossip_among(&SURVIVORS);

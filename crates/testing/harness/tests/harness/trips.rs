@@ -359,9 +359,9 @@ fn get_available_wh(cooperative: &Cooperative, charger: ChargerId) -> u32 {
 }
 
 #[test]
-fn daily_contacts_during_an_overdue_transfer_send_the_credit_once_per_source() {
-    // On the last route, charger 0 funds the stop once the request to charger 1 is overdue. That cannot be withdrawn.
-    for (route, source_count) in [([0, 0], 1), ([0, 1], 1), ([3, 3], 1), ([2, 2], 1), ([3, 0], 2)] {
+fn daily_contacts_during_an_overdue_transfer_send_the_credit_once() {
+    // On the last route, charger 0 funds the stop once the request to charger 1 is overdue.
+    for route in [[0, 0], [0, 1], [3, 3], [2, 2], [3, 0]] {
         let mut cooperative = create_commuter();
         plan_stop(&mut cooperative, ChargerId(2), 30_000, 13);
         for day in 0..11 {
@@ -371,7 +371,7 @@ fn daily_contacts_during_an_overdue_transfer_send_the_credit_once_per_source() {
             cooperative.time += DAY_S;
         }
         deliver_late_requests(&mut cooperative);
-        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 99_000), source_count * 30_000, "route={route:?}");
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 99_000), 30_000, "route={route:?}");
     }
 }
 
@@ -423,4 +423,19 @@ fn contact_that_is_cut_anywhere_sends_the_credit_once() {
             }
         }
     }
+}
+
+#[test]
+fn cut_purchase_from_a_transfer_that_has_just_arrived_lowers_the_balance() {
+    let buy_until = |byte_limit| {
+        let mut cooperative = Cooperative::default();
+        plan_stop(&mut cooperative, ChargerId(1), 80_000, 10);
+        visit_charger(&mut cooperative, ChargerId(0));
+        deliver_transfers(&mut cooperative);
+        let outcome = cooperative.plug_in(DriverId(0), ChargerId(1), 70_000, byte_limit).outcome;
+        outcome.sale.map(|sale| (cooperative, sale.unwrap().terms.paid_wh, outcome.has_report))
+    };
+    let (cooperative, paid_wh, has_report) = (0..).step_by(50).find_map(buy_until).unwrap();
+    assert_eq!((paid_wh, has_report), (70_000, false));
+    assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 130_000);
 }

@@ -1,0 +1,133 @@
+//! What a wallet takes from the office's answers. Each driver starts with 50 kWh at each of 4 chargers.
+
+use cowbridge_harness::{Cooperative, OPENING_WH};
+use cowbridge_office::{AccountKeys, Installation, Replacements, ValidatorPlanner};
+use cowbridge_phone::{PlanOutlook, PortableFile};
+use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{
+    AccountRows, ChargerId, DriverId, GrantSlip, PublicKey, Record, RecordSummary, TopUpRequest, WalletUpdate,
+};
+use cowbridge_storage::frames::{decode_frame, encode_frame};
+
+const DRIVER: DriverId = DriverId(0);
+const AVOIDED: ChargerId = ChargerId(3);
+const HEADER: &[u8] = b"cowbridge answer 2\n";
+
+type UnsignedAnswer = (DriverId, PublicKey, Option<Record>, bool, Vec<GrantSlip>, AccountRows, Option<RecordSummary>);
+
+fn issue_answer(cooperative: &mut Cooperative) -> WalletUpdate {
+    let request =
+        TopUpRequest { parts_wh: vec![(ChargerId(0), 100_000)], ..cooperative.phones[0].request_top_up(1, 0) };
+    cooperative.office.top_up(&request, "invoice", 0).unwrap()
+}
+
+#[test]
+fn altered_answer_changes_nothing() {
+    let mut cooperative = Cooperative::default();
+    let genuine = issue_answer(&mut cooperative);
+    let alterations: [fn(&mut WalletUpdate); 6] = [
+        |update| _ = update.summary.as_mut().unwrap().totals.totals_wh.insert(ChargerId(0), 900_000),
+        |update| update.summary.as_mut().unwrap().record_end = u64::MAX,
+        |update| update.summary = None,
+        |update| update.rows.entry(ChargerId(1)).or_default().escrow_wh = 900_000,
+        |update| update.grants[0].parts_wh[0].0 = ChargerId(1),
+        |update| update.is_replacement = true,
+    ];
+    let phone = &mut cooperative.phones[0];
+    let backup = phone.back_up_wallet();
+    for (index, alter_update) in alterations.into_iter().enumerate() {
+        let mut update = genuine.clone();
+        alter_update(&mut update);
+        assert!(
+            phone.apply_update(&WalletUpdate::decode_file(&update.encode_file()).unwrap()).is_err(),
+            "index={index}"
+        );
+        assert_eq!(phone.back_up_wallet(), backup, "index={index}");
+    }
+    phone.apply_update(&WalletUpdate::decode_file(&genuine.encode_file()).unwrap()).unwrap();
+    assert_eq!(phone.get_balance(0).get_total_wh(), 4 * i64::from(OPENING_WH) + 100_000);
+}
+
+/// Returns `update` as release 0.3.0 reads and writes it.
+fn strip_signature(update: &WalletUpdate) -> WalletUpdate {
+    let file = update.encode_file();
+    let (payload, _) = decode_frame(file.strip_prefix(HEADER).unwrap()).unwrap();
+    let payload = encode(&decode::<UnsignedAnswer>(payload).unwrap());
+    WalletUpdate::decode_file(&[HEADER, &encode_frame(&payload)].concat()).unwrap()
+}
+
+#[test]
+fn unsigned_answer_gives_its_records_and_no_amounts_until_the_office_has_signed_one() {
+    let mut cooperative = Cooperative::default();
+    let genuine = issue_answer(&mut cooperative);
+    let mut unsigned = strip_signature(&genuine);
+    unsigned.summary.as_mut().unwrap().totals.totals_wh.insert(ChargerId(0), 900_000);
+    unsigned.rows.entry(ChargerId(1)).or_default().escrow_wh = 900_000;
+    let get_total_wh = |cooperative: &Cooperative| cooperative.phones[0].get_balance(cooperative.time).get_total_wh();
+    cooperative.phones[0].apply_update(&unsigned).unwrap();
+    assert_eq!(get_total_wh(&cooperative), 200_000);
+    assert_eq!(cooperative.buy_energy(DRIVER, ChargerId(0), 120_000).unwrap().terms.paid_wh, 120_000);
+    assert_eq!(get_total_wh(&cooperative), 180_000);
+    cooperative.phones[0].apply_update(&genuine).unwrap();
+    assert_eq!(get_total_wh(&cooperative), 180_000);
+    assert!(cooperative.phones[0].apply_update(&unsigned).is_err());
+}
+
+#[test]
+fn signed_answer_corrects_the_driver_number_of_an_unsigned_one() {
+    let mut cooperative = Cooperative::default();
+    let genuine =
+        AccountKeys::new(&mut cooperative.office).enroll_driver(cooperative.courier.get_public_key(), 0).unwrap();
+    cooperative.courier.apply_update(&WalletUpdate { driver: DRIVER, ..strip_signature(&genuine) }).unwrap();
+    cooperative.courier.apply_update(&genuine).unwrap();
+    assert_eq!(cooperative.courier.get_driver(), Some(genuine.driver));
+}
+
+fn is_in_next_top_up(cooperative: &Cooperative) -> bool {
+    let parts_wh = cooperative.phones[0].request_top_up(900_000, cooperative.time).parts_wh;
+    parts_wh.iter().any(|&(charger, _)| charger == AVOIDED)
+}
+
+#[test]
+fn wallet_avoids_a_retiring_charger_until_a_later_answer_omits_it() {
+    let mut cooperative = Cooperative::default();
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+    let first_answer = issue_answer(&mut cooperative);
+    cooperative.phones[0].apply_update(&first_answer).unwrap();
+    cooperative.buy_energy(DRIVER, AVOIDED, 1_000).unwrap();
+    assert!(!is_in_next_top_up(&cooperative));
+    assert_eq!(cooperative.phones[0].plan_stop(AVOIDED, 70_000, None, cooperative.time).unwrap(), PlanOutlook::Blocked);
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(Vec::new());
+    cooperative.top_up(DRIVER, 1_000);
+    cooperative.phones[0].apply_update(&first_answer).unwrap();
+    assert!(is_in_next_top_up(&cooperative));
+}
+
+#[test]
+fn stop_counts_on_no_credit_at_a_retiring_charger() {
+    let mut cooperative = Cooperative::default();
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+    let answer = issue_answer(&mut cooperative);
+    cooperative.phones[0].apply_update(&answer).unwrap();
+    let outlook = cooperative.phones[0].plan_stop(ChargerId(1), 260_000, None, cooperative.time).unwrap();
+    assert_eq!(outlook, PlanOutlook::Unfunded { shortfall_wh: 10_000 });
+}
+
+#[test]
+fn wallet_avoids_a_charger_until_it_has_evidence_of_its_installation() {
+    for is_visited in [false, true] {
+        let mut cooperative = Cooperative::default();
+        ValidatorPlanner::new(&mut cooperative.office)
+            .set_installation(Installation { unissued_chargers: [AVOIDED].into(), has_planned_sets: true });
+        let answer = issue_answer(&mut cooperative);
+        cooperative.phones[0].apply_update(&answer).unwrap();
+        cooperative.plug_in(DRIVER, ChargerId(0), 0, usize::MAX);
+        assert!(!is_in_next_top_up(&cooperative));
+        if !is_visited {
+            cooperative.buy_energy(DriverId(1), AVOIDED, 1_000).unwrap();
+            cooperative.converge();
+        }
+        cooperative.plug_in(DRIVER, if is_visited { AVOIDED } else { ChargerId(0) }, 0, usize::MAX);
+        assert!(is_in_next_top_up(&cooperative), "is_visited={is_visited}");
+    }
+}
