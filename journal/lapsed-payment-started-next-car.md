@@ -6,7 +6,7 @@
 
 **Cause.** `Preparing` also means that a remote start waits for a cable. A downtime can look like none. After an outage a session stays open for a queued start, and accepted a new one too.
 
-**Fix.** `Preparing` shows a car only if the station can hold no remote start. None is repeated after a restart. Once the queue is empty, a cancelled or expired payment refuses a start that is newer than the connector's idle status.
+**Fix.** `Preparing` shows a car only if the station can hold no remote start. None is repeated after a restart, and the deadline of the first counts from the payment. Once the queue is empty, a cancelled or expired payment refuses a start that is newer than the connector's idle status.
 Closing it as soon as the queue looks empty was rejected, because a station may wait before it sends its queue.
 
 **Cost.** If the charger restarts while a station rejects the remote start, the payment returns and the driver pays again. A station whose status has no timestamp can still bill a cancelled payment for the time until its remote stop.

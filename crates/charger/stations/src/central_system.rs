@@ -64,7 +64,6 @@ pub struct CentralSystem {
 
 #[derive(Clone, Copy)]
 struct SessionTimer {
-    /// It runs from the session's first poll.
     report: ReportTimer,
     /// When the payment was found to be cancelled, or too old to start a car.
     lapsed_at: Option<u64>,
@@ -139,10 +138,9 @@ impl CentralSystem {
             session.is_stop_requested |= is_stop_requested;
             session.predates_restart |= self.saved_state.is_none() && self.state.saved_at > 0;
             // Only the wall clock shows how long a payment has waited for this process.
-            if self.saved_state.is_none() && session.requested_at.is_none() {
-                let age_s = now.unix_s.saturating_sub(start_time).max(0) as u64;
-                self.session_timers.insert(sequence, SessionTimer::new(now.monotonic_s.saturating_sub(age_s)));
-            }
+            let is_waiting = self.saved_state.is_none() && session.requested_at.is_none();
+            let age_s = if is_waiting { now.unix_s.saturating_sub(start_time).max(0) as u64 } else { 0 };
+            session.paid_at.get_or_insert(now.monotonic_s.saturating_sub(age_s));
         }
         self.expire_sessions(now);
         self.schedule_stops(now.monotonic_s);
@@ -312,7 +310,8 @@ impl CentralSystem {
             if session.is_started || session.close.is_some() {
                 continue;
             }
-            let timer = previous_timers.get(&sequence).copied().unwrap_or(SessionTimer::new(now));
+            let timer =
+                previous_timers.get(&sequence).copied().unwrap_or(SessionTimer::new(session.paid_at.unwrap_or(now)));
             let timer = self.session_timers.entry(sequence).or_insert(timer);
             let Some(sent_at) = session.requested_at else {
                 expired_sequences

@@ -300,7 +300,8 @@ impl Link {
             let attempt = self.starts.get(&sequence).copied().unwrap_or_default();
             let connector_state = self.get_connector_state(state, &station.id, connector);
             // The session may stay open for a start in the station's queue, but no car may begin after its timeout.
-            let may_hold_start = self.has_unanswered_call || session.requested_at < Some(self.connected_at);
+            let may_hold_start =
+                self.has_unanswered_call || session.requested_at.is_some_and(|sent_at| sent_at < self.connected_at);
             let has_car = connector_state == ConnectorState::Plugged
                 && self.statuses.get(&connector.ocpp_id).is_some_and(|status| !(status.is_preparing && may_hold_start));
             let wait_s = if has_car { 0 } else { config.get_plug_timeout_s() };
@@ -308,7 +309,7 @@ impl Link {
             // suggests a power cut.
             let is_age_unknown = session.predates_restart
                 && (self.has_booted || session.requested_at.is_some_and(|sent_at| sent_at < state.restarted_at));
-            let latest_start_s = session.requested_at.map_or(0, |sent_at| now - sent_at) + u64::from(wait_s);
+            let latest_start_s = session.paid_at.map_or(0, |paid_at| now - paid_at) + u64::from(wait_s);
             let is_due = !session.is_started
                 && latest_start_s <= config.report_timeout_s.into()
                 && !is_age_unknown

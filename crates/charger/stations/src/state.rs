@@ -78,6 +78,9 @@ pub(crate) struct Session {
     pub flags: BTreeSet<Flag>,
     #[serde(skip)]
     pub predates_restart: bool,
+    /// `None` until its first poll.
+    #[serde(skip)]
+    pub paid_at: Option<u64>,
 }
 
 /// A station's transaction, paid or not.

@@ -145,6 +145,19 @@ fn preparing_shows_a_car_only_if_the_station_holds_no_remote_start() {
 }
 
 #[test]
+fn outage_before_the_first_remote_start_does_not_extend_the_payment() {
+    for (status, start_count) in [("Available", 0), ("Preparing", 1)] {
+        let mut harness = Harness::new(Version::V16, 5_000);
+        harness.system.handle_disconnect("north");
+        harness.advance_time(170);
+        harness.connect();
+        harness.send_status(status);
+        harness.advance_time(200);
+        assert_eq!((harness.list_calls("Start").len(), harness.list_billed_wh()), (start_count, vec![0]));
+    }
+}
+
+#[test]
 fn station_that_keeps_reconnecting_releases_its_connector() {
     for is_started in [false, true] {
         let mut harness = create_waiting_station(Version::V16);
