@@ -26,6 +26,7 @@ pub(crate) const CLOCK_TOLERANCE_S: u64 = 2;
 const RESOLUTION_WH: u64 = 100;
 /// In kWh, a smaller register is within the resolution of zero.
 const MINIMUM_LIFETIME_REGISTER_WH: u64 = 1_000 * RESOLUTION_WH;
+const REJECTED_REGISTER_COUNT: usize = 16;
 /// A register that rises slower than the maximum power divided by this is frozen, or reports kWh as Wh.
 const MAXIMUM_POWER_RATIO: u64 = 500;
 
@@ -60,6 +61,9 @@ pub(crate) struct Meter {
     origin: Option<Origin>,
     active: Option<Series>,
     candidate: Option<Series>,
+    /// The latest readings that a count from zero has rejected, and that can be the lifetime register. Oldest first.
+    #[serde(skip)]
+    rejected_registers_wh: Vec<u64>,
     has_outlet_sample: bool,
     received_at: u64,
     /// Until this time, readings may come from the station's offline queue.
@@ -145,6 +149,7 @@ impl Meter {
             origin: None,
             active: None,
             candidate: None,
+            rejected_registers_wh: Vec::new(),
             has_outlet_sample: false,
             received_at: started_after,
             backlog_until: 0,
@@ -336,6 +341,16 @@ impl Meter {
         if self.compute_range_kwh(0, now).contains(&value_wh) {
             return Some(Flag::MeterReset);
         }
+        // A multiple of 1,000 is more likely a value in the wrong unit itself.
+        if continuation.is_none()
+            && active.first_wh == 0
+            && value_wh >= MINIMUM_LIFETIME_REGISTER_WH
+            && !value_wh.is_multiple_of(1_000)
+        {
+            self.rejected_registers_wh.push(value_wh);
+            self.rejected_registers_wh
+                .drain(..self.rejected_registers_wh.len().saturating_sub(REJECTED_REGISTER_COUNT));
+        }
         let candidate = candidate.filter(|series| continuation.is_none() || series.first_wh == active.first_wh);
         let candidate = match candidate.or(continuation) {
             Some(series) => self.extend_series(series, value_wh, now),
@@ -385,7 +400,10 @@ impl Meter {
     /// from zero, which in turn crosses this range within a few Wh.
     fn is_register_in_kwh(&self, value_wh: u64, now: u64) -> bool {
         let registers_wh = self.origin.iter().flat_map(|origin| [origin.start_wh, origin.ceiling_wh]);
+        // A rejected reading may be foreign, so it must not keep a lower value from contradicting a spike.
+        let rejected_wh = self.rejected_registers_wh.iter().filter(|_| Some(value_wh) > self.get_register_wh());
         registers_wh
+            .chain(rejected_wh.copied())
             .filter(|register_wh| (MINIMUM_LIFETIME_REGISTER_WH..u64::MAX).contains(register_wh))
             .any(|register_wh| self.compute_range_kwh(register_wh, now).contains(&value_wh))
     }

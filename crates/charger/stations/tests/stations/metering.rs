@@ -31,6 +31,20 @@ fn lifetime_register_after_a_start_reading_of_zero_is_not_billed() {
     assert_session(&registers_wh, 1_000, 0, &[Flag::ReadingImplausible]);
 }
 
+/// The start reading is 0, the only sample is the lifetime register, and the stop reading is that in Wh or in kWh.
+#[test]
+fn stop_reading_in_kwh_after_a_start_reading_of_zero_does_not_overbill() {
+    const DELIVERED_WH: u32 = 100;
+    for stop_reading in [800_100, 800] {
+        let mut harness = Harness::new_started_at(Version::V16, 5_000, 0);
+        harness.send_readings([800_010]);
+        harness.advance_time(90);
+        harness.send_stop(json!(stop_reading));
+        let billed_wh = harness.list_billed_wh()[0];
+        assert!(billed_wh <= DELIVERED_WH, "stop_reading={stop_reading}, billed_wh={billed_wh}");
+    }
+}
+
 #[test]
 fn spike_is_not_billed() {
     assert_session(&[5_000, 5_005, 20_000, 5_015, 5_015], 15, 0, &[Flag::ReadingImplausible]);

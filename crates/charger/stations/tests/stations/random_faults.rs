@@ -7,7 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::json;
 
-use crate::correct_meter::{MAXIMUM_WH_PER_S, Reading, find_correct_session_wh, measure_rise_wh};
+use crate::correct_meter::{
+    MAXIMUM_WH_PER_S, Reading, find_correct_session_wh, find_longest_count_wh, measure_rise_wh,
+};
 use crate::harness::{Harness, VERSIONS};
 
 const SEED_COUNT: u64 = 6_000;
@@ -37,6 +39,8 @@ struct FaultyStation {
     rng: ChaCha8Rng,
     /// Probability of each kind of fault at each sample.
     fault_probability: f64,
+    /// If true, wrong readings may also be close to true ones, so that no observer can identify them.
+    has_small_errors: bool,
     register_wh: u64,
     delivered_wh: u64,
     /// Energy erased by resets that the readings can hide, because the register or a reading was small before.
@@ -58,6 +62,7 @@ impl FaultyStation {
         Self {
             rng,
             fault_probability,
+            has_small_errors: false,
             register_wh,
             delivered_wh: 0,
             erased_wh: 0,
@@ -73,6 +78,14 @@ impl FaultyStation {
         self.rng.random_bool(self.fault_probability)
     }
 
+    fn draw_error_wh(&mut self) -> u64 {
+        if !self.has_small_errors {
+            return self.rng.random_range(LARGE_RANGE_WH);
+        }
+        let limit_wh = 2 << self.rng.random_range(0..26);
+        self.rng.random_range(1..limit_wh)
+    }
+
     fn create_reading(&self, value_wh: u64) -> Reading {
         Reading { elapsed_s: self.elapsed_s, value_wh }
     }
@@ -85,7 +98,7 @@ impl FaultyStation {
                 Distortion::KilowattHoursAsWattHours,
                 Distortion::WattHoursAsKilowattHours,
                 Distortion::SessionRelative,
-                Distortion::Offset(self.rng.random_range(LARGE_RANGE_WH)),
+                Distortion::Offset(self.draw_error_wh()),
                 Distortion::Frozen,
                 Distortion::Zero,
             ];
@@ -94,8 +107,13 @@ impl FaultyStation {
         self.last_reading_wh = match self.distortion {
             Distortion::None => self.register_wh,
             Distortion::KilowattHoursAsWattHours => self.register_wh / 1_000,
-            Distortion::WattHoursAsKilowattHours if self.register_wh * 1_000 < LARGE_RANGE_WH.start => self.register_wh,
+            Distortion::WattHoursAsKilowattHours
+                if !self.has_small_errors && self.register_wh * 1_000 < LARGE_RANGE_WH.start =>
+            {
+                self.register_wh
+            }
             Distortion::WattHoursAsKilowattHours => self.register_wh * 1_000,
+            Distortion::SessionRelative if self.has_small_errors => self.delivered_wh,
             Distortion::SessionRelative => self.delivered_wh.min(self.register_wh),
             Distortion::Offset(offset_wh) => self.register_wh + offset_wh,
             Distortion::Frozen => self.last_reading_wh,
@@ -120,13 +138,13 @@ impl FaultyStation {
             self.register_wh = 0;
         }
         if self.draw_fault() {
-            let foreign_wh = self.rng.random_range(LARGE_RANGE_WH);
+            let foreign_wh = self.draw_error_wh();
             self.trace.push(self.create_reading(foreign_wh));
             harness.send_reading(foreign_wh);
         }
         let (previous_wh, reading_wh) = (self.last_reading_wh, self.read_register());
         // Nothing can contradict a small spike that is the last value before a reset.
-        if self.draw_fault() && reading_wh >= previous_wh {
+        if self.draw_fault() && (self.has_small_errors || reading_wh >= previous_wh) {
             let spike_wh = reading_wh + (1 << self.rng.random_range(0..32));
             self.trace.insert(self.trace.len() - 1, self.create_reading(spike_wh));
             harness.send_reading(spike_wh);
@@ -171,12 +189,18 @@ enum Verdict {
     Violation(String),
 }
 
-fn judge_session(seed: u64) -> Verdict {
-    let mut station = FaultyStation::new(seed, [0.02, 0.1, 0.3][seed as usize % 3]);
+/// Returns the station after the session, the payment and the bill.
+fn run_faulty_session(seed: u64, has_small_errors: bool) -> (FaultyStation, u32, u64) {
+    let mut station =
+        FaultyStation { has_small_errors, ..FaultyStation::new(seed, [0.02, 0.1, 0.3][seed as usize % 3]) };
     let (paid_wh, demand_wh) = (station.rng.random_range(100..5_000), station.rng.random_range(0..10_000));
     let harness = station.run_session(VERSIONS[seed as usize % 2], paid_wh, demand_wh);
-    let FaultyStation { delivered_wh, erased_wh, hidden_wh, trace, .. } = station;
-    let billed_wh = u64::from(harness.list_billed_wh()[0]);
+    (station, paid_wh, harness.list_billed_wh()[0].into())
+}
+
+fn judge_session(seed: u64) -> Verdict {
+    let (FaultyStation { delivered_wh, erased_wh, hidden_wh, trace, .. }, paid_wh, billed_wh) =
+        run_faulty_session(seed, false);
     let overrun_wh = delivered_wh.saturating_sub(u64::from(paid_wh) + MAXIMUM_EXCESS_WH);
     if billed_wh <= delivered_wh && overrun_wh <= erased_wh {
         Verdict::Correct
@@ -211,6 +235,25 @@ fn no_driver_pays_for_more_than_was_delivered_and_delivery_is_bounded() {
     assert!(ambiguous.len() as u64 <= seed_count / SEEDS_PER_AMBIGUOUS_SESSION);
 }
 
+/// A small error can look like consumption, so a bill above the delivered energy needs a witness: a session with a correct
+/// register that sends the same readings, amid faults that the bill must tolerate, and delivers that much.
+#[test]
+fn small_errors_bill_no_more_than_a_correct_register_could_show() {
+    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
+    let find_overbilling = |seed| {
+        let (FaultyStation { delivered_wh, trace, .. }, _, billed_wh) = run_faulty_session(seed, true);
+        (billed_wh > delivered_wh).then(|| {
+            let is_violation = billed_wh > find_longest_count_wh(&trace);
+            let trace = Vec::from_iter(trace.iter().map(|reading| (reading.elapsed_s, reading.value_wh)));
+            is_violation.then(|| format!("seed={seed} billed_wh={billed_wh} delivered_wh={delivered_wh} {trace:?}"))
+        })
+    };
+    let overbillings: Vec<_> = (0..seed_count).into_par_iter().filter_map(find_overbilling).collect();
+    println!("overbilled_count={}", overbillings.len());
+    let violations = Vec::from_iter(overbillings.into_iter().flatten());
+    assert!(violations.is_empty(), "violation_count={}: {violations:#?}", violations.len());
+}
+
 #[test]
 fn lifetime_register_in_kwh_does_not_continue_a_count_from_zero() {
     assert_verdicts(&[77_436, 203_873, 263_980, 361_824, 464_344, 545_977], Verdict::Correct);
@@ -223,7 +266,12 @@ fn register_in_kwh_after_a_reset_starts_no_count() {
 
 #[test]
 fn value_in_kwh_is_withdrawn_when_the_register_appears_in_wh() {
-    assert_verdicts(&[760_183, 841_547], Verdict::Correct);
+    assert_verdicts(&[461_303, 760_183, 841_547], Verdict::Correct);
+}
+
+#[test]
+fn rejected_register_does_not_hide_a_spike() {
+    assert_verdicts(&[95_609, 603_122], Verdict::Correct);
 }
 
 #[test]
@@ -239,7 +287,7 @@ fn withdrawn_spike_does_not_confirm_an_earlier_one() {
 #[test]
 fn sessions_that_a_correct_register_could_report_are_ambiguous() {
     // A start reading of 0, and then the lifetime register in kWh.
-    assert_verdicts(&[48_802, 461_303, 506_971, 811_057, 821_690, 836_237], Verdict::Ambiguous);
+    assert_verdicts(&[48_802, 506_971, 811_057, 821_690, 836_237], Verdict::Ambiguous);
     // A reset, and then an offset that returns the readings to just above the start reading.
     assert_verdicts(&[62_008, 161_880, 295_984, 528_578, 712_825], Verdict::Ambiguous);
     // A start reading in kWh, which the register passes after a reset.
