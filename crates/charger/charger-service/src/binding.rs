@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 const BINDING_FILE: &str = "binding";
 const STAGING_FILE: &str = "binding.new";
 const COUNTER_FILE_PREFIX: &str = "binding-";
+/// Several times the number of a charger's files.
+const SKIPPED_INODE_COUNT: usize = 256;
 
 #[derive(Deserialize, Serialize)]
 struct FileId {
@@ -130,11 +132,35 @@ pub(crate) fn start_counter_file(secure_directory: &Path, disk: &mut FileDisk) -
 pub(crate) fn write_binding(secure_directory: &Path, stage: Stage) -> Result<(), RuntimeError> {
     let (path, staging_path) = (secure_directory.join(BINDING_FILE), secure_directory.join(STAGING_FILE));
     let replace_file = || -> io::Result<()> {
-        let mut file = File::create(&staging_path)?;
+        let has_creation_times = secure_directory.metadata()?.created().is_ok();
+        let mut file =
+            create_after_free_inodes(&staging_path, if has_creation_times { 0 } else { SKIPPED_INODE_COUNT })?;
         file.write_all(&BindingFile { id: file.metadata()?.into(), stage }.encode_file())?;
         file.sync_all()?;
         fs::rename(&staging_path, &path)?;
         File::open(secure_directory)?.sync_all()
     };
     replace_file().map_err(RuntimeError::from_io(&path))
+}
+
+/// Without creation times only the inode number tells a file from its copy, and ext4 assigns the lowest free one. So a
+/// backup that replaces the deleted directory gets the same numbers, unless `skipped_count` lower ones are free.
+fn create_after_free_inodes(path: &Path, skipped_count: usize) -> io::Result<File> {
+    let directory = path.parent().unwrap_or(path);
+    let _skipped = (0..skipped_count).map(|_| tempfile::tempfile_in(directory)).collect::<io::Result<Vec<_>>>()?;
+    File::create(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_file_does_not_get_the_inode_of_the_deleted_binding() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(BINDING_FILE);
+        let inode = create_after_free_inodes(&path, SKIPPED_INODE_COUNT).unwrap().metadata().unwrap().ino();
+        fs::remove_file(&path).unwrap();
+        assert_ne!(File::create(&path).unwrap().metadata().unwrap().ino(), inode);
+    }
 }
