@@ -215,6 +215,24 @@ fn machine_that_has_lost_all_but_its_secure_directory_keeps_its_identity() {
 }
 
 #[test]
+fn reinstalled_machine_keeps_the_quorum_set_that_it_last_ran_with() {
+    let mut cooperative = Cooperative::create();
+    cooperative.prepare_stick();
+    cooperative.install_and_start("e", "machine");
+    cooperative.kill_charger("e");
+    let read_sets = |cooperative: &Cooperative| {
+        let config: toml::Table = cooperative.read_file("machine/etc/cowbridge/charger.toml").parse().unwrap();
+        ["quorum_set", "valley_quorum_sets"].map(|key| config.get(key).cloned())
+    };
+    let sets = read_sets(&cooperative);
+    cooperative.write_file("office/office.toml", "[quorum_set]\nthreshold = 1\nvalidators = [\"a\"]");
+    fs::remove_dir_all(cooperative.get_path("machine/etc")).unwrap();
+    cooperative.prepare_stick();
+    cooperative.install_and_start("e", "machine");
+    assert_eq!(read_sets(&cooperative), sets);
+}
+
+#[test]
 fn request_that_was_swapped_on_the_stick_gets_no_key() {
     let cooperative = Cooperative::create();
     cooperative.request_installation("machine", "stick");

@@ -9,6 +9,7 @@ use std::{fs, thread};
 
 use cowbridge_release::testing::{create_keys, sign_file};
 use cowbridge_release::{Manifest, ReleaseFile, TARGET};
+use cowbridge_storage::frames::encode_frame;
 use serde_json::Value;
 
 use crate::cooperative::{BINARY, CHARGERS, ChargerProcess, Cooperative, wait_until};
@@ -565,4 +566,28 @@ fn build_that_has_not_passed_on_this_charger_is_never_executed() {
     assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
     fleet.cooperative.start_charger(FOLLOWER);
     assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
+}
+
+#[test]
+fn package_sells_again_after_a_damaged_slot_whose_build_has_upgraded_the_data() {
+    let mut fleet = Fleet::start();
+    fleet.install_and_withdraw(NO_FAULT);
+    fleet.cooperative.start_charger(FOLLOWER);
+    fleet.cooperative.carry_updates();
+    fleet.kill_charger(FOLLOWER);
+    let (data_directory, later_snapshot) = (fleet.cooperative.get_path("e/data"), encode_frame(&99_u16.to_le_bytes()));
+    fs::write(data_directory.join("snapshot"), &later_snapshot).unwrap();
+    let assert_refused = || fleet.cooperative.assert_failure("charger run -c e/charger.toml", "has format version 99");
+    assert_refused();
+    assert!(data_directory.join("snapshot").exists());
+
+    fs::write(data_directory.join("builds/a"), "damaged").unwrap();
+    assert_refused();
+    let mut paths = data_directory.read_dir().unwrap().map(|entry| entry.unwrap().path().join("snapshot"));
+    assert_eq!(paths.find_map(|path| fs::read(path).ok()), Some(later_snapshot));
+    fleet.cooperative.start_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "its slot is lost or damaged");
+    fleet.cooperative.carry_updates();
+    fleet.buy_energy(FOLLOWER);
+    fleet.assert_receipts_become_final();
 }

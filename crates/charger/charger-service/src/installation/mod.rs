@@ -10,9 +10,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use cowbridge_node::{NodeError, load_identity, provision_identity};
+use cowbridge_protocol::Directory;
 use cowbridge_runtime::installation::{InstallationFile, InstallationRequest, MachineSecret};
 use cowbridge_runtime::{
-    FileFormat, PortableFile, RuntimeError, create_empty_directory, record_quorum_sets, write_atomically,
+    FileFormat, PortableFile, QuorumConfig, RuntimeError, create_empty_directory, record_quorum_sets,
+    restore_recorded_sets, write_atomically,
 };
 use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
@@ -147,14 +149,19 @@ impl Installer {
         let network = content.genesis.unseal_network(&identity)?;
         let _data_lock = FileDisk::open(&self.config_directory.join(&self.data_directory))?;
         if !has_identity {
-            self.move_old_data()?;
+            move_data_aside(&self.config_directory.join(&self.data_directory), &[])?;
         }
         fs::create_dir_all(&self.config_directory).map_err(RuntimeError::from_io(&self.config_directory))?;
         content.genesis.write(&self.config_directory.join(GENESIS_FILE))?;
         let app_url = content.app_url.as_deref().unwrap_or_default();
         write_atomically(&self.config_directory.join(APP_URL_FILE), |output| output.write_all(app_url.as_bytes()))?;
-        let (config_path, config) = (self.get_config_path(), self.format_config(site, &content.shared_config));
+        let config_path = self.get_config_path();
         if !has_identity || !config_path.exists() {
+            let shared_config = match has_identity {
+                true => restore_quorum_config(&content.shared_config, &secure_disk, &network.directory, &config_path)?,
+                false => content.shared_config.clone(),
+            };
+            let config = self.format_config(site, &shared_config);
             write_atomically(&config_path, |output| output.write_all(config.as_bytes()))?;
         }
         if !has_identity {
@@ -165,24 +172,6 @@ impl Installer {
             claim_secure_directory(&directory, Stage::Installation)?;
         }
         Ok(())
-    }
-
-    /// Moves what an earlier identity has left in the data directory into a subdirectory. It may hold that log's last
-    /// entries.
-    fn move_old_data(&self) -> Result<(), RuntimeError> {
-        let directory = self.config_directory.join(&self.data_directory);
-        let move_entries = || -> io::Result<()> {
-            let target = directory.join(format!("replaced-{:08x}", rand::random::<u32>()));
-            for entry in directory.read_dir()?.collect::<Result<Vec<_>, _>>()? {
-                let name = entry.file_name();
-                if name != "lost+found" && !name.to_string_lossy().starts_with("replaced-") {
-                    fs::create_dir_all(&target)?;
-                    fs::rename(entry.path(), target.join(name))?;
-                }
-            }
-            File::open(&directory)?.sync_all()
-        };
-        move_entries().map_err(RuntimeError::from_io(&directory))
     }
 
     fn format_config(&self, site: &Site, shared_config: &str) -> String {
@@ -208,6 +197,41 @@ listen = "{}"
             site.listen
         )
     }
+}
+
+/// Returns the office's `shared_config` with the sets that the charger last ran with. The office's may have changed since
+/// the installation, or the owner may have chosen others, and a start refuses an unsafe change.
+fn restore_quorum_config(
+    shared_config: &str,
+    secure_disk: &FileDisk,
+    directory: &Directory,
+    config_path: &Path,
+) -> Result<String, RuntimeError> {
+    let config: QuorumConfig =
+        toml::from_str(shared_config).map_err(|error| RuntimeError::reject_file(config_path, error.to_string()))?;
+    let policy = restore_recorded_sets(secure_disk, config.resolve_policy(directory, config_path)?)?;
+    let QuorumConfig { quorum_set, valley_quorum_sets, .. } =
+        QuorumConfig::from_sets(&policy, &|charger| directory.format_charger(charger));
+    Ok(toml::to_string(&QuorumConfig { quorum_set, valley_quorum_sets, ..config })
+        .expect("TOML can express a quorum set"))
+}
+
+/// Moves what an earlier identity or a newer build has left in the data `directory` into a subdirectory, except for
+/// `kept_names`. It may hold a log's last entries.
+pub(crate) fn move_data_aside(directory: &Path, kept_names: &[&str]) -> Result<(), RuntimeError> {
+    let move_entries = || -> io::Result<()> {
+        let target = directory.join(format!("replaced-{:08x}", rand::random::<u32>()));
+        for entry in directory.read_dir()?.collect::<Result<Vec<_>, _>>()? {
+            let name = entry.file_name();
+            let is_kept = name == "lost+found" || kept_names.iter().any(|&kept| name == kept);
+            if !is_kept && !name.to_string_lossy().starts_with("replaced-") {
+                fs::create_dir_all(&target)?;
+                fs::rename(entry.path(), target.join(name))?;
+            }
+        }
+        File::open(directory)?.sync_all()
+    };
+    move_entries().map_err(RuntimeError::from_io(directory))
 }
 
 /// Fails if the locked `directory` is a copy. Afterwards neither the installation file nor an earlier copy of the

@@ -7,7 +7,7 @@
 //! | Let the candidate sell and vote in a temporary cooperative | Likewise | `self_test` |
 //! | Run the candidate as the real charger: its *trial* | A child of the old build | `candidate` |
 //! | Approve each of its writes, and judge the trial | The old build | `supervisor`, `write_check`, `verdict` |
-//! | Start the newest build that has passed | The packaged build | `launcher`, `passed_builds`, `crash_loop` |
+//! | Start the newest build that has passed | The packaged build | `launcher`, `passed_builds`, `crash_loop`, `newer_data` |
 //!
 //! No file says that a trial is running, and no step restores a file. After a power loss the old build starts on whatever
 //! the candidate wrote, all of which it has read before it was written.
@@ -17,6 +17,7 @@ mod checked_disk;
 mod crash_loop;
 mod installer;
 mod launcher;
+mod newer_data;
 mod passed_builds;
 mod release_keys;
 mod restart;
@@ -106,7 +107,15 @@ pub fn run_charger(config: &ChargerConfig) -> Result<Infallible, RuntimeError> {
         }
         None => {}
     }
+    let Err(error) = serve_and_install(config);
+    crash_loop::reset_count_after_bind_error(&config.data_directory, &error);
+    if let Err(error) = newer_data::move_newer_data(config, &error) {
+        tracing::error!(%error, "cannot move the files of a newer build");
+    }
+    Err(error)
+}
+
+fn serve_and_install(config: &ChargerConfig) -> Result<Infallible, RuntimeError> {
     let (charger, installer_config) = (allocate_for_other_threads(|| config.open_charger())?, config.clone());
     ChargerService::run(config, charger, move |service| Installer::new(installer_config, service).run())
-        .inspect_err(|error| crash_loop::reset_count_after_bind_error(&config.data_directory, error))
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::passed_builds::{BuildId, PassedBuilds};
 use crate::ChargerConfig;
 
+pub(super) const SLOTS_DIRECTORY: &str = "builds";
 const SLOT_NAMES: [&str; 2] = ["a", "b"];
 /// A failure may have another cause than the build, such as a full disk or an offline station.
 const MAX_FAILURE_COUNT: u32 = 3;
@@ -27,7 +28,7 @@ const MIN_BACKOFF_HOURS: u32 = 7 * 24;
 const HASH_CHUNK_BYTES: u64 = 1 << 20;
 
 pub(super) fn get_slots_directory(data_directory: &Path) -> PathBuf {
-    data_directory.join("builds")
+    data_directory.join(SLOTS_DIRECTORY)
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
