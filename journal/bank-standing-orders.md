@@ -14,8 +14,8 @@ answer beside known and new.
 only one ID can match. A row without ID and date is a repetition only if its list contains one of the last 5 days.
 
 Time alone was rejected as the rule, because a treasurer may import January's and February's lists on one day. Content alone
-was too, because a list of standing orders is the same every month. Two equal lists within 5 days still count once: nothing
-in them differs.
+was too, because a list of standing orders is the same every month. Two equal lists within 5 days
+[differ only in their files](bank-equal-lists.md).
 
 **Test.** `test_bank_lists.py`, and two tests with virtual time in `office_service/imports.rs`.
 

@@ -10,6 +10,9 @@
 the former host failed two console tests, which sell right after the import. Where a session is final within ten minutes, the
 office would probably have held an earlier one, so there the minute still goes to the new host.
 
+No exact fix is possible for entries without seconds. A sale 20 s before the change and one 20 s after it have the same entry,
+and can arrive at the same time.
+
 **Test.** `session_in_the_minute_of_a_change_is_paid_to_the_former_host`; `test_former_host_keeps_what_it_has_earned` for the
 other side.
 

@@ -7,7 +7,11 @@
 **Cause.** The office's time of the change was compared with the charger's time of the session.
 
 **Failed attempt.** Each start was corrected by the clock offset that the charger had reported. That let
-[one phone move other drivers' sales](host-visitor-clock.md), so it was removed. The bug is open. A fix needs a time that the
-office has signed, in the charger's log.
+[one phone move other drivers' sales](host-visitor-clock.md), so it was removed. The bug is open.
+
+**No exact fix is possible.** In one history the clock is right, the sale precedes the change, and phones are slow. In another
+the clock is slow, and the sale follows the change. The charger signs the same entries in both, and they arrive at the same
+time. Only visitors' reports differ, and anyone can supply those. Citing the office's record of the change in the log would
+help only for sales after its arrival.
 
 **Test.** `charger_with_a_slow_clock_earns_for_its_new_host`, an expected failure.

@@ -144,3 +144,28 @@ def test_tables_of_the_bank_can_be_saved(cooperative: Cooperative) -> None:
     for command, expected in [("references", f"M1,{REFERENCE}"), ("unmatched", "Unknown payer")]:
         cooperative.run_office("bank", command, "--csv=table.csv")
         assert expected in (cooperative.directory / "table.csv").read_text()
+
+
+def test_saved_table_has_all_pages(cooperative: Cooperative) -> None:
+    import_rows(cooperative, *(f"{amount};Unknown payer;" for amount in range(1, 121)))
+    for command in ["transactions", "unmatched"]:
+        assert len(cooperative.run_office("bank", command, "--csv=table.csv")["rows"]) == 50
+        assert len(set((cooperative.directory / "table.csv").read_text().splitlines())) == 121
+
+
+@pytest.mark.parametrize(("keys", "classes"), [(["debit"], "CDC"), ([], "ACD")])
+def test_column_of_classes_is_no_direction(cooperative: Cooperative, keys: list[str], classes: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text", *keys)
+    rows = "".join(f"{BOOKING_DATE};{10 + index};;{REFERENCE};{letter}\n" for index, letter in enumerate(classes))
+    export = f"date;amount;debit;text;class\n{rows}{BOOKING_DATE};-2;;Fee;\n"
+    assert import_file(cooperative, export) == {"credited": 3_300, "outgoing": -200}
+
+
+def test_export_of_only_the_credits_cannot_hide_a_reversal(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = [
+        f"{BOOKING_DATE};{amount};{REFERENCE};{balance}\n" for amount, balance in [(50, 150), (-50, 100), (20, 120)]
+    ]
+    import_file(cooperative, f"date;amount;text;Saldo\n{rows[0]}{rows[2]}")
+    [difference] = cooperative.run_office("bank", "balance")["differences"]
+    assert difference["amount_minor"] == -5_000

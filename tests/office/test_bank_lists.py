@@ -1,8 +1,10 @@
 """Each row of `import-payments` is at most one stored payment, and none is dropped."""
 
+import os
 import sqlite3
 import zipfile
 from contextlib import closing
+from datetime import UTC, datetime
 from typing import Any
 
 import pytest
@@ -64,7 +66,13 @@ def test_list_without_ids_after_one_with_ids_credits_nothing_again(cooperative: 
 def test_clerk_decides_about_an_undated_row_that_another_list_repeats(cooperative: Cooperative) -> None:
     january, february = (f"{HEADER}\nRENT,M1,50\n{reference},M2,7\n" for reference in ["A", "B"])
     lists = [january, january + "C,M2,1\n", february, february, january]
-    assert [cooperative.import_payments(text)["doubtful_count"] for text in lists] == [0, 0, 1, 0, 0]
+    doubtful_counts = []
+    for text in lists:
+        # A repeated list keeps its modification time.
+        path, modification_time = cooperative.write_file("payments.csv", text), lists.index(text)
+        os.utime(cooperative.directory / path, (modification_time, modification_time))
+        doubtful_counts.append(cooperative.run_office("import-payments", path)["doubtful_count"])
+    assert doubtful_counts == [0, 0, 1, 0, 0]
     cooperative.run_office("bank", "separate", *(row["id"] for row in list_unmatched(cooperative)))
     assert get_uncollected_minor(cooperative) == [10_000, 1_500]
 
@@ -158,8 +166,40 @@ def test_archive_may_have_a_web_page(cooperative: Cooperative) -> None:
     assert cooperative.run_office("bank", "import", "bank.zip")["credited"]["amount_minor"] == 4_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a repeated import")
 def test_equal_undated_lists_of_two_months_that_are_imported_together_both_count(cooperative: Cooperative) -> None:
     for _ in range(2):
         cooperative.import_payments(f"{HEADER}\nRENT,M1,50\n")
     assert get_uncollected_minor(cooperative)[0] + 5_000 * len(list_unmatched(cooperative)) == 10_000
+
+
+def test_only_the_same_file_repeats_an_undated_list(cooperative: Cooperative) -> None:
+    paths = [cooperative.write_file(f"{month}.csv", f"{HEADER}\nRENT,M1,50\n") for month in ["jan", "feb", "mar"]]
+    summaries = [cooperative.run_office("import-payments", path) for path in 2 * paths]
+    assert [summary["doubtful_count"] for summary in summaries] == [0, 1, 1, 0, 0, 0]
+    cooperative.run_office("bank", "merge", "RENT#2", "RENT#3")
+    path = cooperative.write_file("apr.csv", f"{HEADER}\nRENT,M1,50\nNEW,M2,7\n")
+    assert cooperative.run_office("import-payments", path)["doubtful_count"] == 1
+    cooperative.run_office("bank", "separate", "RENT#4")
+    assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([10_000, 700], [])
+
+
+def test_cumulative_list_raises_no_doubt(cooperative: Cooperative) -> None:
+    for rows in ["A,M1,50\n", "A,M1,50\nB,M2,7\n", "A,M1,50\nB,M2,7\n"]:
+        cooperative.import_payments(f"{HEADER}\n{rows}")
+    assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([5_000, 700], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a list to which a row was added")
+def test_next_list_that_overwrites_the_last_one_and_has_a_further_row_counts(cooperative: Cooperative) -> None:
+    for rows in ["RENT,M1,50\n", "RENT,M1,50\nNEW,M2,7\n"]:
+        cooperative.import_payments(f"{HEADER}\n{rows}")
+    assert get_uncollected_minor(cooperative)[0] + 5_000 * len(list_unmatched(cooperative)) == 10_000
+
+
+@pytest.mark.parametrize(("year_count", "expected"), [(-100, "20 years ago"), (45, "in the future")])
+def test_refuses_a_payment_with_an_implausible_date(cooperative: Cooperative, year_count: int, expected: str) -> None:
+    date = f"{datetime.now(UTC).year + year_count}-01-05"
+    path = cooperative.write_file("dated.csv", f"{HEADER},date\nA,M1,20.00,{date}\n")
+    error = cooperative.get_office_error("import-payments", path)
+    assert date in error
+    assert expected in error

@@ -138,10 +138,8 @@ def test_repeated_confirmation_of_a_file_leaves_its_rejected_transfer(cooperativ
     assert list_states(cooperative, file_id) == ["rejected", "executed"]
 
 
-@pytest.mark.parametrize(("suffix", "has_iban"), [("-1 2 CLOSED", True), ("-1 2 CLOSED", False), ("-1", True)])
-def test_return_with_a_wrapped_or_truncated_id_goes_to_its_own_payee(
-    cooperative: Cooperative, suffix: str, has_iban: bool
-) -> None:
+def write_refunds(cooperative: Cooperative) -> str:
+    """Write a file that pays from 40.00 to Payee 10 down to 29.00 to Payee 21, and return its ID."""
     numbers = range(10, 22)
     members = "member_id,name\n" + "".join(f"N{number},Payee {number}\n" for number in numbers)
     cooperative.run_office("import-members", cooperative.write_file("more.csv", members))
@@ -151,7 +149,14 @@ def test_return_with_a_wrapped_or_truncated_id_goes_to_its_own_payee(
     for number in numbers:
         cooperative.run_office("refund-payment", f"R{number}")
     create_payment_file(cooperative, "first.xml")
-    file_id = cooperative.run_office("bank", "files")["rows"][0]["file_id"]
+    return str(cooperative.run_office("bank", "files")["rows"][0]["file_id"])
+
+
+@pytest.mark.parametrize(("suffix", "has_iban"), [("-1 2 CLOSED", True), ("-1 2 CLOSED", False), ("-1", True)])
+def test_return_with_a_wrapped_or_truncated_id_goes_to_its_own_payee(
+    cooperative: Cooperative, suffix: str, has_iban: bool
+) -> None:
+    file_id = write_refunds(cooperative)
     import_rows(cooperative, f"29;Return {file_id}{suffix};{has_iban * PAYER_IBAN}")
     [credit] = list_unmatched(cooperative)
     # It has the amount of the listed payment that it refunds.
@@ -167,6 +172,42 @@ def test_return_from_another_account_may_have_a_number_after_its_id(cooperative:
     [credit] = list_unmatched(cooperative)
     cooperative.run_office("bank", "return", credit["id"])
     assert list_states(cooperative, file_id) == ["returned", "executed"]
+
+
+@pytest.mark.parametrize("suffix", ["-1 09.01.2027", "-1 2.01.2027", "-1\u00a012.01.2027"])
+def test_return_less_charges_may_have_a_date_after_its_id(cooperative: Cooperative, suffix: str) -> None:
+    file_id = write_refunds(cooperative)
+    import_rows(cooperative, f"38.50;{file_id}{suffix};GB82WEST12345698765432")
+    cooperative.run_office("bank", "return", list_unmatched(cooperative)[0]["id"])
+    assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Payee 10", "40.00"]]
+
+
+def test_clerk_links_a_return_that_matches_several_transfers(cooperative: Cooperative) -> None:
+    file_id = write_refunds(cooperative)
+    import_rows(cooperative, f"28.50;{file_id}-1 2 CLOSED;GB82WEST12345698765432")
+    [credit] = list_unmatched(cooperative)
+    assert "link it" in cooperative.get_office_error("bank", "return", credit["id"])
+    assert "one transfer" in cooperative.get_office_error("bank", "link", credit["id"], file_id)
+    for number in [1, 12]:
+        cooperative.run_office("bank", "link", credit["id"], f"{file_id}-{number}")
+    cooperative.run_office("bank", "return", credit["id"])
+    assert list_states(cooperative, file_id).count("returned") == 1
+    assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Payee 21", "29.00"]]
+
+
+def test_cooperative_bears_the_charges_of_a_returned_transfer(cooperative: Cooperative) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "confirm", file_id)
+    import_rows(cooperative, f"7.50;Return {file_id}-1;")
+    [credit] = list_unmatched(cooperative)
+    assert "charges of 1.50" in credit["note"]
+    balances = get_balances(cooperative)
+    for command in ["return", "undo"]:
+        cooperative.run_office("bank", command, credit["id"])
+    assert get_balances(cooperative) == balances
+    cooperative.run_office("bank", "return", credit["id"])
+    assert get_balances(cooperative) == {"bank": -650, "host_costs": 1_400, "losses": 150, "refunds_owed": -900}
+    assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Dairy", "9.00"]]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office cannot recall a transfer")

@@ -1,12 +1,10 @@
 """Open bugs of the console, the commands and the manual. Remove `expect_failure` together with the bug."""
 
 import re
-import subprocess
-import unicodedata
 
 import pytest
 from console_page import JOB_TIMEOUT_MS, log_in, submit_form
-from cooperative import ANY_PORT, Cooperative
+from cooperative import Cooperative
 from playwright.sync_api import Page, expect
 
 pytest_plugins = ["office_fixtures"]
@@ -15,19 +13,6 @@ pytest_plugins = ["office_fixtures"]
 def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
     """Call this just before the last assertion, so that a failed set-up still fails the test."""
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-def run_unchecked(cooperative: Cooperative, *arguments: str) -> subprocess.CompletedProcess[str]:
-    command = [cooperative.executable, *arguments]
-    return subprocess.run(command, cwd=cooperative.directory, capture_output=True, text=True, timeout=120)
-
-
-def found_office(cooperative: Cooperative, charger_name: str) -> list[str]:
-    """Found a second office whose roster has `charger_name`, and return the arguments that select it."""
-    roster = "charger_id,valley\n" + "".join(f'"{name}",Upper\n' for name in [charger_name, "C1", "C2", "C3"])
-    arguments = ["office", "--directory=second"]
-    cooperative.run_command(*arguments, "init", cooperative.write_file("second.csv", roster))
-    return arguments
 
 
 @pytest.mark.parametrize(("cap_kwh", "charger"), [("100", "C3"), ("4000000", "C0")], ids=["retired", "excessive"])
@@ -71,23 +56,3 @@ def test_charger_status_prints_the_last_entry(cooperative: Cooperative, request:
     assert "entries final" in status
     expect_failure(request, "`charger status` omits the argument of `retire --last-entry`")
     assert re.search(r"last entry\D*\d", status, re.IGNORECASE)
-
-
-def test_roster_name_matches_in_any_unicode_form(cooperative: Cooperative, request: pytest.FixtureRequest) -> None:
-    name = "Brücke"
-    arguments = [*found_office(cooperative, unicodedata.normalize("NFD", name)), "enroll-charger", "--listen", ANY_PORT]
-    cooperative.run_command(*arguments, "C1", "--output-directory=control")
-    result = run_unchecked(cooperative, *arguments, unicodedata.normalize("NFC", name), "--output-directory=bridge")
-    expect_failure(request, "charger names are compared without Unicode normalization")
-    assert result.returncode == 0, result.stderr
-
-
-@pytest.mark.parametrize("year", [1927, 2072])
-def test_payment_with_an_implausible_date_is_reported(
-    cooperative: Cooperative, request: pytest.FixtureRequest, year: int
-) -> None:
-    cooperative.import_payments()
-    path = cooperative.write_file("dated.csv", f"reference,member_id,amount,date\nA,M1,20.00,{year}-01-05\n")
-    result = run_unchecked(cooperative, "office", "import-payments", path)
-    expect_failure(request, "`import-payments` accepts any date")
-    assert str(year) in result.stdout + result.stderr

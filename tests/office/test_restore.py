@@ -3,7 +3,8 @@
 import shutil
 
 import pytest
-from bank_files import COOPERATIVE_IBAN, PAYER_IBAN
+from bank_files import COOPERATIVE_IBAN, PAYER_IBAN, format_details, format_element, format_entry
+from bank_office import import_entries
 from console_page import confirm_preview, follow_links, log_in, submit_form
 from cooperative import Cooperative
 from playwright.sync_api import Page
@@ -33,6 +34,25 @@ def test_lost_transfer_is_deducted_from_the_next_file(cooperative: Cooperative, 
         cooperative.run_office("refund-payment", reference)
     assert "confirm-payouts" in cooperative.get_office_error("bank", "pay", "refused.xml")
     cooperative.run_office("lost-transfer", lost_file_id, "--member=M1", "--amount-minor=2000")
+    cooperative.run_office("confirm-payouts")
+    assert cooperative.run_office("bank", "pay", "second.xml")["total_minor"] == 500
+
+
+@pytest.mark.parametrize("is_itemized", [True, False])
+def test_charges_of_a_lost_file_are_deducted_from_no_payee(
+    cooperative: Cooperative, lost_file_id: str, is_itemized: bool
+) -> None:
+    amount = '<AmtDtls><InstdAmt><Amt Ccy="CHF">20.00</Amt></InstdAmt></AmtDtls>' if is_itemized else ""
+    details = format_details(extra=format_element("Refs/EndToEndId", f"{lost_file_id}-1") + amount)
+    import_entries(cooperative, format_entry("B1", "-22", details))
+    assert f"has paid {20 if is_itemized else 22}.00" in cooperative.get_office_error("resume")
+    cooperative.run_office("lost-transfer", lost_file_id, "--member=M1", "--amount-minor=2000")
+    if not is_itemized:
+        assert "--charges" in cooperative.get_office_error("resume")
+        cooperative.run_office("lost-transfer", lost_file_id, "--charges", "--amount-minor=200")
+    cooperative.run_office("resume")
+    for reference in "AB":
+        cooperative.run_office("refund-payment", reference)
     cooperative.run_office("confirm-payouts")
     assert cooperative.run_office("bank", "pay", "second.xml")["total_minor"] == 500
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::enrolments::Enrolments;
 use crate::reservations::Reservations;
@@ -119,7 +120,9 @@ impl Directory {
     }
 
     pub fn find_charger(&self, name: &str) -> Option<ChargerId> {
-        self.list_chargers().find(|(_, info)| info.name == name).map(|(charger, _)| charger)
+        // A roster of an earlier release may have one name in two Unicode forms.
+        let matches = self.list_chargers().filter(|(_, info)| is_same_name(&info.name, name));
+        matches.min_by_key(|(_, info)| info.name != name).map(|(charger, _)| charger)
     }
 
     /// Returns the charger's name, or its index if its enrolment has not arrived.
@@ -311,4 +314,9 @@ impl Directory {
         self.public_records.insert(record.value.number, record.clone());
         Some(public)
     }
+}
+
+/// Returns whether two names are equal, whether their accents are composed or not.
+pub fn is_same_name(left: &str, right: &str) -> bool {
+    if left.is_ascii() && right.is_ascii() { left == right } else { left.nfd().eq(right.nfd()) }
 }

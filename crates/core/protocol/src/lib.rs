@@ -63,7 +63,7 @@ pub use codec::DecodeError;
 pub use compact_lengths::CompactLengths;
 pub use cowbridge_ids::{ChargerId, DriverId};
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
-pub use directory::{Directory, VerifyError};
+pub use directory::{Directory, VerifyError, is_same_name};
 pub use epoch::{Epoch, RecordNumber};
 pub use extensions::{Extensions, MAX_EXTENSION_BYTES};
 pub use genesis::{ChargerInfo, DriverHabits, Genesis, Opening, OpeningMember, Openings, Roster};

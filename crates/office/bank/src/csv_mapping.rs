@@ -92,11 +92,13 @@ impl CsvMapping {
         let unread_columns = table.list_unread_columns();
         let mut markers =
             MarkerFinder::new(&unread_columns, currency.code, self.has_known_directions(&table, currency));
-        // The import itself reports invalid rows.
-        _ = table.visit_all_rows(|row| -> Result<(), TableError> {
-            markers.record_credit_codes(row);
-            Ok(())
-        });
+        if self.direction_column.is_none() && self.debit_column.is_none() {
+            // The import itself reports invalid rows.
+            _ = table.visit_all_rows(|row| -> Result<(), TableError> {
+                markers.record_credit_codes(row);
+                Ok(())
+            });
+        }
         let (account_index, mut accounts) = (self.find_account_column(&unread_columns), BTreeSet::new());
         let mut balances = BalanceReader::default();
         let (mut ids, mut row_numbers, mut entries) = (IdAllocator::default(), HashMap::new(), Vec::new());

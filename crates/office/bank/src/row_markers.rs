@@ -69,6 +69,8 @@ struct ColumnKind {
     may_be_region: bool,
     /// Whether a row has a value such as `H` here, so that `S` marks a debit even if other debits have a sign.
     has_credit_code: bool,
+    /// Whether a row has a single letter here that is no direction, so that `C` and `D` are classes beside `A`.
+    has_other_letter: bool,
 }
 
 impl ColumnKind {
@@ -95,6 +97,7 @@ impl ColumnKind {
             is_foreign: has_part(FOREIGN_TITLE_PARTS),
             may_be_region: name == "STATE",
             has_credit_code: false,
+            has_other_letter: false,
         }
     }
 }
@@ -120,11 +123,14 @@ impl<'a> MarkerFinder<'a> {
         Self { currency_code, has_known_directions, columns }
     }
 
-    /// Notes the columns in which `row` is marked as a credit. Call it for all rows before [`Self::find_marker`].
+    /// Notes the columns in which `row` is marked as a credit. Unless a column for the direction is read, call it for
+    /// all rows before [`Self::find_marker`].
     pub fn record_credit_codes(&mut self, row: &Row) {
         for (index, kind) in &mut self.columns {
-            let text = row.get_cell_at(*index).get_text().unwrap_or_default();
-            kind.has_credit_code |= is_listed(CREDIT_WORDS, &text.to_uppercase());
+            let text = row.get_cell_at(*index).get_text().unwrap_or_default().to_uppercase();
+            let is_letter = matches!(text.as_bytes(), [b'A'..=b'Z']);
+            kind.has_credit_code |= is_listed(CREDIT_WORDS, &text);
+            kind.has_other_letter |= is_letter && !is_listed(CREDIT_WORDS, &text) && !is_listed(DEBIT_CODES, &text);
         }
     }
 
@@ -164,8 +170,9 @@ impl<'a> MarkerFinder<'a> {
         } else if is_phrase && is_unbooked || is_listed(column.unbooked_values, &code) {
             Some(RowMarker::Status)
         } else {
+            let has_direction_codes = column.has_credit_code && !column.has_other_letter;
             let is_debit =
-                is_listed(DIRECTION_DEBIT_WORDS, &code) || column.has_credit_code && is_listed(DEBIT_CODES, &code);
+                is_listed(DIRECTION_DEBIT_WORDS, &code) || has_direction_codes && is_listed(DEBIT_CODES, &code);
             (is_debit || may_be_debit && !self.has_known_directions).then_some(RowMarker::Direction)
         }
     }

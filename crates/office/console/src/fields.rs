@@ -55,7 +55,11 @@ impl Fields {
             let bytes = Vec::from(field.bytes().await?);
             match file_name {
                 Some(file_name) if file_name.is_empty() => {}
-                Some(file_name) => self.file = Some(Arc::new(InputFile { name: file_name.into(), bytes })),
+                Some(file_name) => {
+                    // A browser sends no modification time, so each upload counts as another file.
+                    let modification_time = Some(std::time::SystemTime::now());
+                    self.file = Some(Arc::new(InputFile { name: file_name.into(), modification_time, bytes }));
+                }
                 None => {
                     ensure!(bytes.len() <= MAX_VALUE_BYTES, "field {name} exceeds {MAX_VALUE_BYTES} bytes");
                     ensure!(self.values.len() < MAX_FIELD_COUNT, "the form exceeds {MAX_FIELD_COUNT} fields");

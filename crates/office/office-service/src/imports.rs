@@ -3,8 +3,10 @@
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
+use cowbridge_treasury::banking::ListFile;
 use cowbridge_treasury::{CsvImporter, HostChange, ImportSummary, PaymentImporter};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +18,10 @@ pub const MAX_IMPORT_BYTES: u64 = 256 << 20;
 /// A file's contents, so that an upload and a local file take the same path through the code.
 #[derive(Clone, Deserialize, Serialize)]
 pub struct InputFile {
-    /// Only labels errors.
+    /// Labels errors. With `modification_time`, it tells a repeated import from another file with equal contents.
     pub name: PathBuf,
+    #[serde(default)]
+    pub modification_time: Option<SystemTime>,
     #[serde(with = "hex")]
     pub bytes: Vec<u8>,
 }
@@ -29,7 +33,7 @@ impl InputFile {
             .and_then(|file| file.take(MAX_IMPORT_BYTES + 1).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(byte_count as u64 <= MAX_IMPORT_BYTES, "{} exceeds {MAX_IMPORT_BYTES} bytes", path.display());
-        Ok(Self { name: path.into(), bytes })
+        Ok(Self { name: path.into(), modification_time: Some(path.metadata()?.modified()?), bytes })
     }
 }
 
@@ -75,9 +79,7 @@ impl Command for ImportPayments {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
-        let time = context.time;
-        context.run_on_treasury(|treasury, _| {
-            PaymentImporter::new(treasury).import_payments(&self.0.name, &self.0.bytes, time)
-        })
+        let (file, time) = (ListFile { path: &self.0.name, modification_time: self.0.modification_time }, context.time);
+        context.run_on_treasury(|treasury, _| PaymentImporter::new(treasury).import_payments(file, &self.0.bytes, time))
     }
 }

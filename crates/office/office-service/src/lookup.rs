@@ -2,8 +2,8 @@
 
 use cowbridge_treasury::banking::{BankAccounts, BankTransactionRow, PaymentInstructions};
 use cowbridge_treasury::{
-    Backlog, ChargerDetails, ChargerRow, Currency, HostStatement, HostStatements, Journal, LagDay, MemberRow,
-    NetworkReports, OpenItems, Organization, Overviews, Paged, PaymentMatch, Payments, PeriodRow, Prices,
+    Backlog, ChargerDetails, ChargerIndex, ChargerRow, Currency, HostStatement, HostStatements, Journal, LagDay,
+    MemberRow, NetworkReports, OpenItems, Organization, Overviews, Paged, PaymentMatch, Payments, PeriodRow, Prices,
     SearchPattern, Searcher, SessionKey, SessionRow, Standing, Statement, StatementSummary, Statements, Status,
     TariffRow, Treasury, TreasuryError,
 };
@@ -112,6 +112,7 @@ pub struct GetCharger {
 }
 
 implement_query!(GetCharger -> ChargerDetails, |Self { name }, treasury| {
+    let name = ChargerIndex::new(treasury).find_charger(&name)?.map_or(name, |(_, name)| name);
     let row = NetworkReports::new(treasury).list_chargers()?.into_iter().find(|row| row.name == name);
     Overviews::new(treasury).describe_charger(row.ok_or(TreasuryError::UnknownCharger(name))?)?
 });

@@ -63,7 +63,7 @@ pub struct PublishRelease {
     pub day_count: u32,
 }
 
-fn verify_file(InputFile { name, bytes }: InputFile, keys: &ReleaseKeys) -> anyhow::Result<ReleaseContents> {
+fn verify_file(InputFile { name, bytes, .. }: InputFile, keys: &ReleaseKeys) -> anyhow::Result<ReleaseContents> {
     let release = ReleaseFile::decode(&bytes).and_then(|file| file.verify(keys));
     let release = release.with_context(|| format!("cannot publish {}", name.display()))?;
     let (manifest, base_hash) = (release.get_manifest(), release.get_file().get_base_hash());

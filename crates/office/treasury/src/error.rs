@@ -57,7 +57,7 @@ pub enum TreasuryError {
     )]
     PayoutsHeld,
     #[error(
-        "{file_id}, a payment file that these books lack, has paid {amount}; run `office lost-transfer` for each payee, and `office bank link` for a returned payment"
+        "{file_id}, a payment file that these books lack, has paid {amount}; run `office lost-transfer` for each payee or with --charges, and `office bank link` for a returned payment"
     )]
     UnexplainedPaymentFile { file_id: String, amount: String },
     #[error("file_id={0} is in the books, so its transfers are not lost")]

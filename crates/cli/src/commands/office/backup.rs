@@ -88,6 +88,9 @@ pub enum Command {
         /// The member who was refunded
         #[arg(long, group = "holder")]
         member: Option<String>,
+        /// The amount is the bank's charges for the file, where its statement does not itemize them
+        #[arg(long, group = "holder")]
+        charges: bool,
         /// It replaces an earlier amount for this file and payee
         #[arg(long)]
         amount_minor: i64,
@@ -173,12 +176,12 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             client.call(ReleasePayments { references })?;
             Output::new(&json!({ "released_payment_count": count }), format!("Released {count} payments"))
         }
-        Command::LostTransfer { file_id, payee, member, amount_minor } => {
+        Command::LostTransfer { file_id, payee, member, charges, amount_minor } => {
             let holder = member.map(AccountHolder::Member).or(payee.map(AccountHolder::Host));
-            let holder = holder.expect("clap requires --payee or --member");
+            let holder = holder.or(charges.then_some(AccountHolder::Cooperative)).expect("clap requires a holder");
             let report = json!({ "file_id": file_id, "holder": holder, "amount_minor": amount_minor });
             client.call(RecordLostTransfer { file_id, holder, amount_minor })?;
-            Output::new(&report, "Booked the transfer".into())
+            Output::new(&report, if charges { "Noted the charges" } else { "Booked the transfer" }.into())
         }
         Command::ConfirmPayouts => {
             client.call(ConfirmPayouts)?;

@@ -17,6 +17,7 @@ use cowbridge_treasury::banking::{
 };
 use cowbridge_treasury::{Paged, format_decimal};
 use jiff::civil::Date;
+use serde::Serialize;
 
 use super::Client;
 use super::output::{Output, Table};
@@ -106,8 +107,27 @@ pub struct TableArguments {
 }
 
 impl TableArguments {
-    fn emit_page(&self, table: &Table, has_more: bool) -> anyhow::Result<String> {
-        self.csv.emit_table(table).map(|_| self.page.format_page(table, has_more))
+    /// Prints the selected page. A CSV file gets the rows of all pages.
+    fn emit_pages<T: Serialize>(
+        &self,
+        columns: &'static [&'static str],
+        load_page: impl Fn(u32) -> anyhow::Result<Paged<T>>,
+        format_row: impl Fn(&T) -> Vec<String>,
+    ) -> anyhow::Result<Output> {
+        if self.csv.is_requested() {
+            let mut rows = Vec::new();
+            for page_index in 0.. {
+                let page = load_page(page_index)?;
+                rows.extend(page.rows.iter().map(&format_row));
+                if !page.has_more {
+                    break;
+                }
+            }
+            self.csv.emit_table(&Table { columns, rows })?;
+        }
+        let page = load_page(self.page.get_page_index())?;
+        let table = Table { columns, rows: page.rows.iter().map(format_row).collect() };
+        Ok(Output::new(&page, self.page.format_page(&table, page.has_more)))
     }
 }
 
@@ -141,14 +161,13 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             client.call(SaveBankMapping { name: name.clone(), mapping })?;
             Output::new(&name, format!("Saved the mapping {name}"))
         }
-        Command::Unmatched(table) => describe_transactions(
-            client,
-            &client.call(ListUnmatchedTransactions { page_index: table.page.get_page_index() })?,
-            &table,
-        )?,
+        Command::Unmatched(table) => {
+            describe_transactions(client, |page_index| client.call(ListUnmatchedTransactions { page_index }), &table)?
+        }
         Command::Transactions { text, table } => {
-            let search = SearchPayments { text: text.unwrap_or_default(), page_index: table.page.get_page_index() };
-            describe_transactions(client, &client.call(search)?.0, &table)?
+            let text = text.unwrap_or_default();
+            let load_page = |page_index| Ok(client.call(SearchPayments { text: text.clone(), page_index })?.0);
+            describe_transactions(client, load_page, &table)?
         }
         Command::Decision(command) => super::bank_decisions::run_command(client, command)?,
         Command::Balance => describe_balance(client)?,
@@ -175,10 +194,7 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         Command::Transfers(csv) => list_transfers(client, &csv)?,
         Command::Pay { output, execution_date } => create_payment_file(client, &output, execution_date)?,
         Command::Files(arguments) => {
-            let (files, currency) = (
-                client.call(ListPaymentFiles { page_index: arguments.page.get_page_index() })?,
-                client.call(GetCurrency)?,
-            );
+            let currency = client.call(GetCurrency)?;
             let format_row = |file: &PaymentFile| {
                 vec![
                     file.file_id.clone(),
@@ -187,11 +203,8 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
                     file.describe_states(),
                 ]
             };
-            let table = Table {
-                columns: &["file_id", "transfers", "total", "states"],
-                rows: files.rows.iter().map(format_row).collect(),
-            };
-            Output::new(&files, arguments.emit_page(&table, files.has_more)?)
+            let load_page = |page_index| client.call(ListPaymentFiles { page_index });
+            arguments.emit_pages(&["file_id", "transfers", "total", "states"], load_page, format_row)?
         }
         Command::ExportFile { file_id, output } => {
             write_payment_file(client, &file_id, &output)?;
@@ -242,7 +255,7 @@ fn describe_payment_file(client: &Client, file_id: String, csv: &CsvOption) -> a
 
 fn describe_transactions(
     client: &Client,
-    transactions: &Paged<BankTransactionRow>,
+    load_page: impl Fn(u32) -> anyhow::Result<Paged<BankTransactionRow>>,
     arguments: &TableArguments,
 ) -> anyhow::Result<Output> {
     let currency = client.call(GetCurrency)?;
@@ -252,8 +265,7 @@ fn describe_transactions(
             vec![id, amount, name, reference, text, state, member_id.unwrap_or_default(), note.unwrap_or_default()]
         };
     let columns = &["id", "amount", "payer", "reference", "text", "state", "member", "reason"];
-    let table = Table { columns, rows: transactions.rows.iter().cloned().map(format_row).collect() };
-    Ok(Output::new(transactions, arguments.emit_page(&table, transactions.has_more)?))
+    arguments.emit_pages(columns, load_page, |row| format_row(row.clone()))
 }
 
 fn list_transfers(client: &Client, csv: &CsvOption) -> anyhow::Result<Output> {

@@ -48,7 +48,8 @@ pub enum Command {
         #[arg(long, value_name = "AMOUNT")]
         amount_minor: i64,
     },
-    /// Book a debit as the reversal of a credit, or as the execution of a payment file or a transfer
+    /// Book a debit as the reversal of a credit, or as the execution of a payment file or a transfer. A credit is
+    /// marked as the return of a transfer
     Link { debit_id: String, target_id: String },
     /// Take back the last booking of a transaction
     Undo { id: String },

@@ -110,6 +110,10 @@ pub struct CdrArguments {
 }
 
 impl CsvOption {
+    pub fn is_requested(&self) -> bool {
+        self.csv.is_some()
+    }
+
     /// Writes the file if one was asked for, and returns the table as text.
     pub fn emit_table(&self, table: &Table) -> anyhow::Result<String> {
         if let Some(path) = &self.csv {

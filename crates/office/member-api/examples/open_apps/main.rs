@@ -86,7 +86,10 @@ fn main() -> Result<()> {
     let start = Instant::now();
     for rows in rows.chunks(file_row_count) {
         let bytes = format!("reference,member_id,amount\n{}", rows.concat()).into();
-        server.client.call(Actor::Shell, ImportPayments(InputFile { name: "bank.csv".into(), bytes }))?;
+        server.client.call(
+            Actor::Shell,
+            ImportPayments(InputFile { name: "bank.csv".into(), modification_time: None, bytes }),
+        )?;
     }
     let (import_duration, end) = (start.elapsed(), begin_phase("delivery"));
     let (client, (sender, delivery)) = (OfficeClient { directory: server.client.directory.clone() }, channel());

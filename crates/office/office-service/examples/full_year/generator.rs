@@ -160,7 +160,7 @@ pub fn generate_office(directory: &OfficeDirectory, month_count: u32) -> Result<
                 utc_time: None,
                 text: None,
             }));
-            let list = PaymentList::new(&books.treasury, &payments, true, time)?;
+            let list = PaymentList::new(&books.treasury, &payments, None, time)?;
             payments.iter().try_for_each(|payment| list.record_payment(payment).map(drop))?;
             for (driver, &key) in DriverId::enumerate(&keys) {
                 let first_charger = driver.0 + round % CHARGER_SET_COUNT * PART_COUNT;

@@ -46,7 +46,11 @@ fn main() -> Result<()> {
     let rows = String::from_iter(
         (0..DAILY_PAYMENT_COUNT).map(|index| format!("{:X},M{},50.00\n", rand::random::<u128>(), 10 * index)),
     );
-    let file = InputFile { name: "bank.csv".into(), bytes: format!("reference,member_id,amount\n{rows}").into() };
+    let file = InputFile {
+        name: "bank.csv".into(),
+        modification_time: None,
+        bytes: format!("reference,member_id,amount\n{rows}").into(),
+    };
     measure_action("import of a day's payments", ImportPayments(file).into())?;
     measure_action("close of the month", ClosePeriod { allows_stale_ledger: true, ..Default::default() }.into())?;
     if !is_dry_run {

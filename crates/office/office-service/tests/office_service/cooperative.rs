@@ -52,7 +52,7 @@ pub struct Cooperative {
 }
 
 pub fn build_file(text: &str) -> InputFile {
-    InputFile { name: "input.csv".into(), bytes: text.into() }
+    InputFile { name: "input.csv".into(), modification_time: None, bytes: text.into() }
 }
 
 pub fn build_price(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetPrice {

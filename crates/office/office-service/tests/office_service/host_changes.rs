@@ -127,6 +127,49 @@ fn corrected_host_is_not_debited_for_a_payment_of_a_closed_period() {
 }
 
 #[test]
+fn late_close_follows_its_payment_after_two_corrections() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.start_session(0, 5, 20_000);
+    cooperative.spread_updates();
+    set_host(&cooperative, "Inn");
+    assert_eq!(close_period(&cooperative), [600, 0]);
+    assert_eq!(["Dairy", "Dairy AG"].map(|payee| correct_host(&cooperative, payee)), [1, 1]);
+    cooperative.close_session(5, sequence, 2_000);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [60, 0]);
+}
+
+/// A payment of 6.00 is booked in period 1, and its close of -5.40 in period 2, with a sale of 1.50 by the next host.
+#[test]
+fn late_close_of_a_convicted_charger_is_withheld_exactly_if_its_payment_is() {
+    for case in 0..8 {
+        let [is_paid, is_convicted_first, is_forfeited] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 20_000);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [600, 0]);
+        if is_paid {
+            cooperative.call(build_mark_paid(&cooperative, "ORDER"));
+        }
+        set_host(&cooperative, "Inn");
+        cooperative.close_session(5, sequence, 2_000);
+        cooperative.charge_car(0, 5, 5_000);
+        cooperative.spread_updates();
+        if !is_convicted_first {
+            close_period(&cooperative);
+        }
+        cooperative.fork_log(0, 5);
+        cooperative.spread_updates();
+        let debt_minor = if is_paid { -540 } else { 0 };
+        assert_eq!(close_period(&cooperative), [debt_minor, 0], "case={case}");
+        cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited });
+        let expected = if is_forfeited { [debt_minor, 0] } else { [if is_paid { -540 } else { 60 }, 150] };
+        assert_eq!(close_period(&cooperative), expected, "case={case}");
+        assert_eq!(cooperative.get_balances_minor([Account::WithheldPayouts]), [0], "case={case}");
+    }
+}
+
+#[test]
 fn second_import_takes_the_earnings_of_the_last_former_host_only() {
     let mut cooperative = create_cooperative();
     cooperative.charge_car(0, 5, 10_000);

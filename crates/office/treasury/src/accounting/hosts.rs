@@ -11,6 +11,8 @@ const START_TIME_RESOLUTION_S: i64 = 60;
 /// A charger whose sessions are final at the office within this time has a direct connection to it.
 const MAX_DIRECT_LATENCY_S: i64 = 600;
 
+const FORMER_HOSTS_SQL: &str = "SELECT rowid AS id, * FROM former_hosts";
+
 #[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct HostChange {
     pub charger: String,
@@ -24,7 +26,8 @@ pub struct HostChange {
 
 #[derive(Deserialize)]
 struct FormerHost {
-    /// The period of the change, or of its last correction.
+    id: i64,
+    /// The period of the change.
     period: u32,
     charger: ChargerId,
     payee: String,
@@ -87,14 +90,17 @@ impl<'a> Hosts<'a> {
         let mut earned_minor = sum_earnings_minor()?;
         if takes_earnings {
             // Earlier corrections have given the former host pending sessions too.
-            treasury.execute(
-                "UPDATE former_hosts SET period = ?1 WHERE charger = ?2
-                 AND rowid > (SELECT coalesce(max(rowid), 0) FROM former_hosts WHERE charger = ?2 AND payee != ?3)",
-                keys,
-            )?;
-            for table in ["former_hosts", "former_host_earnings"] {
-                let sql = format!("UPDATE {table} SET payee = ? WHERE period = ? AND charger = ? AND payee = ?");
-                treasury.execute(&sql, (payee, period, id, &former_payee))?;
+            let condition = "charger = ?2 AND payee = ?3 AND (period = ?1
+                             OR rowid > (SELECT coalesce(max(rowid), 0) FROM former_hosts WHERE charger = ?2 AND payee != ?3))";
+            let sql = format!(
+                "INSERT OR IGNORE INTO host_corrections SELECT rowid, ?1, ?3 FROM former_hosts WHERE {condition}"
+            );
+            treasury.execute(&sql, keys)?;
+            for sql in [
+                &format!("UPDATE former_hosts SET payee = ?4 WHERE {condition}"),
+                "UPDATE former_host_earnings SET payee = ?4 WHERE period = ?1 AND charger = ?2 AND payee = ?3",
+            ] {
+                treasury.execute(sql, (period, id, &former_payee, payee))?;
             }
             self.reattribute_sales(id)?;
             earned_minor -= sum_earnings_minor()?;
@@ -112,8 +118,8 @@ impl<'a> Hosts<'a> {
     /// A session in the minute of a change may precede it, so it stays with the former host. Over a direct connection
     /// the office would have held such a session at the change, so there that minute belongs to the new host.
     pub fn resolve_recent_changes(self, sessions: &[Session], time: i64) -> Result<()> {
-        let sql = "SELECT * FROM former_hosts WHERE end_time >= ? AND period IN open_period";
-        for host in self.treasury.query_rows::<FormerHost>(sql, [time - MAX_DIRECT_LATENCY_S])? {
+        let sql = format!("{FORMER_HOSTS_SQL} WHERE end_time >= ? AND period IN open_period");
+        for host in self.treasury.query_rows::<FormerHost>(&sql, [time - MAX_DIRECT_LATENCY_S])? {
             let is_ambiguous = |session: &&Session| {
                 (session.charger == host.charger && session.sequence >= host.held_length)
                     && (0..START_TIME_RESOLUTION_S).contains(&(host.end_time - session.start_time))
@@ -129,7 +135,7 @@ impl<'a> Hosts<'a> {
     /// Attributes new sessions to the hosts at their start, and late closes to the hosts that got their payments.
     pub fn attribute_sales(self, sessions: &[Session], late_closes: &[Session]) -> Result<()> {
         let all_hosts: Vec<FormerHost> =
-            self.treasury.query_rows("SELECT * FROM former_hosts ORDER BY charger, rowid", [])?;
+            self.treasury.query_rows(&format!("{FORMER_HOSTS_SQL} ORDER BY charger, rowid"), [])?;
         for (sessions, session_count) in [(sessions, 1), (late_closes, 0)] {
             for session in sessions {
                 let hosts = &all_hosts[all_hosts.partition_point(|host| host.charger < session.charger)..];
@@ -160,11 +166,20 @@ impl<'a> Hosts<'a> {
                        FROM sessions JOIN payouts USING (period, charger) WHERE charger = ?1 AND sequence = ?2";
             let closed: Option<(u32, Option<String>)> =
                 self.treasury.find_row(sql, (session.charger, session.sequence))?;
-            if let Some((_, payee)) = closed.filter(|(period, _)| host.is_none_or(|host| host.period > *period)) {
-                return Ok(payee);
+            if let Some((period, payee)) = closed {
+                let Some(host) = host.filter(|host| host.period <= period) else { return Ok(payee) };
+                let sql =
+                    "SELECT payee FROM host_corrections WHERE former_host = ? AND period > ? ORDER BY period LIMIT 1";
+                return Ok(self.treasury.find_row(sql, (host.id, period))?.or_else(|| Some(host.payee.clone())));
             }
         }
         Ok(host.map(|host| host.payee.clone()))
+    }
+
+    /// Returns the host that was credited with a booked session whose close came later, or `None` for the only one.
+    pub fn find_paid_host(self, session: &Session) -> Result<Option<String>> {
+        let sql = format!("{FORMER_HOSTS_SQL} WHERE charger = ? ORDER BY rowid");
+        self.find_payee(&self.treasury.query_rows(&sql, [session.charger])?, session, true)
     }
 
     /// Attributes the open period's sales at `charger` again.
@@ -188,14 +203,18 @@ impl<'a> Hosts<'a> {
     }
 
     /// Attributes a release that is not stored yet to the hosts from which it was withheld. Each release takes everything,
-    /// so it consists of the periods since the last one and of the newest late withholdings.
+    /// so it consists of the periods and the late withholdings since the last one.
     pub fn attribute_release(self, charger: ChargerId, amount_minor: i64) -> Result<()> {
         let sql = "SELECT payee, withheld_minor FROM host_payouts WHERE charger = ?1 AND period NOT IN open_period
                    AND period >= (SELECT coalesce(max(period), 0) FROM payout_releases WHERE charger = ?1)";
         let mut shares: Vec<(Option<String>, i64)> = self.treasury.query_rows(sql, [charger])?;
+        let sql = "SELECT payee, amount_minor FROM late_withholdings CROSS JOIN payables ON id = payable
+                   WHERE charger = ?1 AND release_count = (SELECT count(*) FROM payout_releases WHERE charger = ?1)";
+        shares.extend(self.treasury.query_rows::<(Option<String>, i64)>(sql, [charger])?);
+        // The rest consists of the newest withholdings of schema version 3, which are all positive.
         let mut remainder_minor = amount_minor - shares.iter().map(|share| share.1).sum::<i64>();
         let sql = "SELECT payee, amount_minor FROM late_withholdings CROSS JOIN payables ON id = payable
-                   WHERE charger = ? ORDER BY id DESC";
+                   WHERE charger = ? AND release_count IS NULL ORDER BY id DESC";
         for (payee, withheld_minor) in self.treasury.query_rows(sql, [charger])? {
             let share_minor = remainder_minor.min(withheld_minor);
             remainder_minor -= share_minor;

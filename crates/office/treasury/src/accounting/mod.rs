@@ -19,3 +19,4 @@ pub(crate) mod projection;
 pub(crate) mod reversals;
 pub(crate) mod sales;
 pub(crate) mod surplus;
+pub(crate) mod withholdings;

@@ -1,19 +1,19 @@
 //! The CSV import of payments whose member is known.
 
-use std::path::Path;
-
 use cowbridge_bank::{MarkerFinder, RowMarker};
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_tables::{Cell, Row, Table, TableError};
-use jiff::Timestamp;
 use jiff::tz::{Offset, TimeZone};
 
 use crate::accounting::payments::compute_match_key;
 use crate::banking::PaymentOutcome::{Credited, Doubtful, PossibleStandingOrder};
-use crate::banking::{Duplicates, PaymentList};
+use crate::banking::{Duplicates, ListFile, PaymentList};
 use crate::parties::import::parse_identifier;
-use crate::{CsvImporter, Currency, ImportSummary, NewPayment, Prices, Result, Treasury, TreasuryError};
+use crate::{CsvImporter, Currency, DAY_S, ImportSummary, NewPayment, Prices, Result, Treasury, TreasuryError};
 
+const YEAR_S: i64 = 366 * DAY_S;
+/// An older date has a mistyped year, and would select the wrong price.
+const MAX_AGE_YEARS: i64 = 20;
 const DATE_COLUMNS: [&str; 5] = ["date", "booking_date", "value_date", "datum", "buchungsdatum"];
 
 #[derive(Clone, Copy)]
@@ -27,10 +27,10 @@ impl<'a> PaymentImporter<'a> {
     }
 
     /// Records each new payment. The member's phone collects it later.
-    pub fn import_payments(self, path: &Path, bytes: &[u8], time: i64) -> Result<ImportSummary> {
+    pub fn import_payments(self, file: ListFile, bytes: &[u8], time: i64) -> Result<ImportSummary> {
         let (currency, table) = (
             Prices::new(self.treasury).get_currency()?,
-            Table::decode(path, bytes, &["reference", "member_id", "amount"])?,
+            Table::decode(file.path, bytes, &["reference", "member_id", "amount"])?,
         );
         let date_column = DATE_COLUMNS.into_iter().find(|column| table.has_column(column)).unwrap_or("date");
         let id_column = if table.has_column("transaction_id") { "transaction_id" } else { "reference" };
@@ -40,7 +40,14 @@ impl<'a> PaymentImporter<'a> {
         let time_zone = TimeZone::system();
         let parse_booking_time = |cell: Cell| {
             let timestamp = Offset::UTC.to_timestamp(cell.parse_local_date_time(&time_zone)?);
-            timestamp.map(Timestamp::as_second).map_err(|error| cell.reject(error))
+            let booking_time = timestamp.map_err(|error| cell.reject(error))?.as_second();
+            match (booking_time - time) / YEAR_S {
+                1.. => Err(cell.reject("is over a year in the future")),
+                year_count if -year_count >= MAX_AGE_YEARS => {
+                    Err(cell.reject(format!("is over {MAX_AGE_YEARS} years ago")))
+                }
+                _ => Ok(booking_time),
+            }
         };
         let parse_payment = |row: &Row| {
             let [id_cell, member_cell, amount_cell] =
@@ -62,7 +69,7 @@ impl<'a> PaymentImporter<'a> {
         let mut payments = Vec::new();
         _ = table.visit_all_rows(|row| parse_payment(row).map(|payment| payments.push(payment)));
         let (list, mut doubtful_count) =
-            (PaymentList::new(self.treasury, &payments, id_column != "reference", time)?, 0);
+            (PaymentList::new(self.treasury, &payments, (id_column == "reference").then_some(file), time)?, 0);
         let summary = CsvImporter::new(self.treasury).import_rows(&table, |row| {
             let payment = parse_payment(row)?;
             let outcome = list.record_payment(&payment).map_err(|error| locate_error(error, row, id_column))?;

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::accounting::hosts::Hosts;
 use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
-use crate::{Account, Correction, Currency, DAY_S, Journal, Periods, Prices, Result, Treasury, TreasuryError};
+use crate::accounting::withholdings::Withholdings;
+use crate::{
+    Account, ChargerIndex, Correction, Currency, DAY_S, Journal, Periods, Prices, Result, Treasury, TreasuryError,
+};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Payout {
@@ -51,7 +54,8 @@ pub(crate) const PAYOUT_COLUMNS_SQL: &str = "SELECT name AS charger, payee, sess
     released_minor, payable_minor, withheld_minor";
 
 /// A charger that had no payee at the close gets the one that is imported later.
-const PAYABLES_SQL: &str = "SELECT id, kind, period, name AS charger, coalesce(payables.payee, sites.payee) AS payee,
+pub(super) const PAYABLES_SQL: &str =
+    "SELECT id, kind, period, name AS charger, coalesce(payables.payee, sites.payee) AS payee,
     member_id, reference, amount_minor
     FROM payables LEFT JOIN chargers USING (charger) LEFT JOIN sites USING (name)";
 
@@ -111,8 +115,8 @@ impl<'a> Payouts<'a> {
     }
 
     fn get_charger(self, name: &str) -> Result<ChargerId> {
-        let charger = self.treasury.find_row("SELECT charger FROM chargers WHERE name = ?", [name])?;
-        charger.ok_or_else(|| TreasuryError::UnknownCharger(name.into()))
+        let charger = ChargerIndex::new(self.treasury).find_charger(name)?;
+        charger.map(|(charger, _)| charger).ok_or_else(|| TreasuryError::UnknownCharger(name.into()))
     }
 
     /// Returns the totals of the chargers with sales, corrections or releases in `period`, one for each host.
@@ -162,19 +166,7 @@ impl<'a> Payouts<'a> {
     /// Withholds the unpaid payouts of chargers that were convicted after the close. A payout that holds a release has
     /// been decided on.
     pub fn withhold_unpaid_payouts(self, time: i64) -> Result<()> {
-        let sql = format!(
-            "{PAYABLES_SQL} WHERE file_id IS NULL AND standing = 'convicted' AND amount_minor > 0
-             AND (SELECT released_minor FROM payouts WHERE period = payables.period AND charger = payables.charger) = 0"
-        );
-        for Payable { id, charger, amount_minor, .. } in self.treasury.query_rows(&sql, [])? {
-            self.treasury.execute("UPDATE payables SET file_id = '' WHERE id = ?", [id])?;
-            self.treasury.execute("INSERT INTO late_withholdings VALUES (?)", [id])?;
-            let entry = Journal::new(self.treasury)
-                .begin_entry("payout withheld", time)
-                .with_party(&charger.unwrap_or_default());
-            entry.post(Account::OwedToHosts, Account::WithheldPayouts, amount_minor)?;
-        }
-        Ok(())
+        Withholdings::new(self.treasury, time).withhold_unpaid_payouts()
     }
 
     /// Adds all that closed periods have withheld from a charger to its payout in the open period, or if `is_forfeited`

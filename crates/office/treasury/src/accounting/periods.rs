@@ -1,5 +1,6 @@
 //! Closing a period. A closed period never changes: a late entry or a correction is booked in the open one.
 
+use crate::accounting::withholdings::Withholdings;
 use crate::{
     Account, Caveat, HostStatements, Journal, NetworkReports, Payouts, ProgressTracker, Reconciler, Reconciliation,
     Result, Status, Treasury, TreasuryError,
@@ -92,6 +93,7 @@ impl<'a> Periods<'a> {
             [period],
         )?;
         self.treasury.execute("INSERT INTO periods SELECT ?, ?, * FROM totals", (period, time))?;
+        Withholdings::new(self.treasury, time).deduct_paid_closes(period)?;
         self.freeze_locations()?;
         Reconciler::new(self.treasury).reconcile(Some(period), time)
     }

@@ -119,14 +119,19 @@ impl<'a> Bookings<'a> {
         })
     }
 
-    /// Adds `sign` times the amount of a refunded or returned credit to what is payable for it, against `account`.
+    /// Adds `sign` times the amount of a refunded or returned credit to what is payable for it, against `account`. A
+    /// returned transfer is payable in full, so its charges are a loss.
     fn change_repayment(self, row: &BankTransactionRow, sign: i64, kind: &str, account: Account) -> Result<()> {
-        self.get_repayment(row)?.add_amount(self.treasury, sign * row.amount_minor)?;
-        Journal::new(self.treasury).begin_entry(kind, self.time).with_reference(&row.id).post(
-            account,
-            Account::RefundsOwed,
-            sign * row.amount_minor,
-        )
+        let repayment = self.get_repayment(row)?;
+        let charges_minor = match row.state {
+            Refunded => 0,
+            _ if sign > 0 => Transfers::new(self.treasury).compute_return_charges(row)?,
+            _ => (repayment.sum_amounts(self.treasury)?.0 - row.amount_minor).max(0),
+        };
+        repayment.add_amount(self.treasury, sign * (row.amount_minor + charges_minor))?;
+        let entry = Journal::new(self.treasury).begin_entry(kind, self.time).with_reference(&row.id);
+        entry.post(account, Account::RefundsOwed, sign * row.amount_minor)?;
+        entry.post(Account::Losses, Account::RefundsOwed, sign * charges_minor)
     }
 
     pub fn return_credit(self, row: &mut BankTransactionRow) -> Result<()> {

@@ -7,7 +7,7 @@ use super::TransactionState::{
 use super::bookings::Bookings;
 use super::matching::Matcher;
 use super::reports::{CLERK_SOURCE, Reports};
-use super::{BankTransactionRow, BankTransactions, BankingError, Duplicates, Transfers};
+use super::{BankTransactionRow, BankTransactions, BankingError, Duplicates, Transfer, Transfers};
 use crate::accounting::reversals::Reversals;
 use crate::{Payments, Prices, Result, Reversal, Treasury, TreasuryError};
 
@@ -74,8 +74,12 @@ impl<'a> Decisions<'a> {
 
     /// Books a debit as the reversal of the credit `target_id`, or as the execution of the order `target_id`. What it
     /// has beyond their amount is the bank's charges. The debit of a lost payment file may have returned several credits.
+    /// An unmatched credit is marked as the return of the transfer `target_id`.
     pub fn link_debit(self, id: &str, target_id: &str) -> Result<BankTransactionRow> {
         let mut debit = self.transactions.get_transaction(id)?;
+        if debit.state == Unmatched && debit.amount_minor > 0 && !self.transfers.list_transfers(target_id)?.is_empty() {
+            return self.link_returned_transfer(debit, target_id);
+        }
         let is_further_credit = debit.state == Chargeback
             && !debit.order_id.is_empty()
             && self.transfers.list_transfers(&debit.order_id)?.is_empty()
@@ -109,6 +113,23 @@ impl<'a> Decisions<'a> {
         Matcher::new(self.treasury, self.time).rematch_debits().map(|()| debit)
     }
 
+    /// It replaces an earlier link of `credit`.
+    fn link_returned_transfer(self, mut credit: BankTransactionRow, transfer_id: &str) -> Result<BankTransactionRow> {
+        self.transfers.unlink_transaction(&credit.id, self.time)?;
+        let transfers = self.transfers.select_transfers(transfer_id, "returned", Transfer::is_returnable)?;
+        let [transfer] = &transfers[..] else {
+            return Err(credit.reject_action("linked to a whole payment file; give the ID of one transfer"));
+        };
+        if credit.amount_minor > transfer.amount_minor {
+            let amounts = [(&*credit.id, credit.amount_minor), (transfer_id, transfer.amount_minor)];
+            return Err(BankingError::reject_amounts(&Prices::new(self.treasury).get_currency()?, amounts).into());
+        }
+        self.transfers.mark_returned(transfer, &credit.id, self.time)?;
+        let note = self.transfers.describe_return(transfer, &credit)?;
+        (credit.member_id, credit.is_manual) = (None, true);
+        self.bookings.set_state(&mut credit, Unmatched, Some(note)).map(|()| credit)
+    }
+
     /// Makes an unmatched credit payable to its payer, or a returned transfer to its payee, in the next payment file.
     pub fn return_transaction(self, id: &str) -> Result<BankTransactionRow> {
         let mut row = self.transactions.get_transaction(id)?;
@@ -118,7 +139,7 @@ impl<'a> Decisions<'a> {
         match self.transfers.find_returned_transfer(&row)? {
             Some(transfer) => self.transfers.mark_returned(&transfer, id, self.time)?,
             None if !row.order_id.is_empty() => {
-                return Err(row.reject_action("returned, because it matches no single executed transfer of its order"));
+                return Err(row.reject_action("returned, because it matches no single executed transfer of its order; link it to its transfer first"));
             }
             None if row.iban.is_empty() => {
                 return Err(

@@ -52,10 +52,7 @@ impl<'a> Matcher<'a> {
                 return Ok(Some(format!("It may be the return of the transfer to {}.", transfer.name)));
             }
             self.transfers.mark_returned(&transfer, &row.id, self.time)?;
-            return Ok(Some(format!(
-                "The bank returned the transfer to {}. Correct the account, then pay it again.",
-                transfer.name
-            )));
+            return self.transfers.describe_return(&transfer, row).map(Some);
         }
         if !row.order_id.is_empty() && self.transfers.list_transfers(&row.order_id)?.is_empty() {
             return Ok(Some(

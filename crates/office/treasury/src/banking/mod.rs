@@ -27,6 +27,7 @@ pub use import::{BankImportRow, BankImportSummary, BankImporter, Subtotal};
 pub use payment_files::{Destination, PaymentFile, PaymentFiles, PlannedTransfer};
 pub use payment_list::{PaymentList, PaymentOutcome};
 pub(crate) use reports::MAX_UNDATED_AGE_DAYS;
+pub use standing_orders::ListFile;
 pub use transactions::{BankTransactionRow, BankTransactions, TransactionState};
 pub use transfers::{Transfer, TransferState, Transfers};
 

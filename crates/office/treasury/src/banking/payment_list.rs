@@ -4,7 +4,7 @@ use super::TransactionState::{Credited, Doubtful, Refunded, Reversed, Unmatched,
 use super::bookings::Bookings;
 use super::identity::{Identity, identify_reports};
 use super::reports::{LIST_SOURCE, Report, ReportKind, Reports};
-use super::standing_orders::{Resemblance, StandingOrders};
+use super::standing_orders::{ListFile, Resemblance, StandingOrders};
 use super::transactions::convert_to_booking_time;
 use super::{BankTransactionRow, BankTransactions};
 use crate::accounting::payments::{compute_match_key, convert_to_local_day};
@@ -52,18 +52,23 @@ pub(super) fn convert_payment(payment: &NewPayment, digest: &str, time: i64) -> 
 }
 
 impl<'a> PaymentList<'a> {
-    pub fn new(treasury: &'a Treasury, payments: &[NewPayment], has_transaction_ids: bool, time: i64) -> Result<Self> {
+    /// `file_without_ids` is `None` if the list has transaction IDs.
+    pub fn new(
+        treasury: &'a Treasury,
+        payments: &[NewPayment],
+        file_without_ids: Option<ListFile>,
+        time: i64,
+    ) -> Result<Self> {
         let rows =
             String::from_iter(payments.iter().flat_map(|payment| [&*payment.id, "\0", &payment.member_id, "\0"]));
         let digest = cowbridge_bank::compute_digest(rows.as_bytes());
         let reports = Vec::from_iter(payments.iter().map(|payment| convert_payment(payment, &digest, time).1));
         let identities = identify_reports(&reports, &Reports::new(treasury).list_nearby(&reports)?);
-        let references = reports.iter().filter(|_| !has_transaction_ids).map(|report| &*report.bank_reference);
-        let standing_orders = StandingOrders::add_list(treasury, &digest, &Vec::from_iter(references), time)?;
+        let standing_orders = StandingOrders::add_list(treasury, payments, file_without_ids, time)?;
         Ok(Self {
             treasury,
             standing_orders,
-            has_transaction_ids,
+            has_transaction_ids: file_without_ids.is_none(),
             digest,
             identities: reports.into_iter().map(|report| report.origin_id).zip(identities).collect(),
             time,
@@ -95,7 +100,8 @@ impl<'a> PaymentList<'a> {
         row.candidate_ids = candidate_ids.join(" ");
         Bookings::new(self.treasury, self.time).set_state(&mut row, Doubtful, Some(note.into()))?;
         // Two equal lists are two statements here, or else the rows could not be merged.
-        reports.add_report(&row.id, &Report { digest: format!("{}/{}", self.digest, self.time), ..report }).map(drop)
+        let digest = format!("{}/{}/{}", self.digest, self.time, self.standing_orders.get_file_version());
+        reports.add_report(&row.id, &Report { digest, ..report }).map(drop)
     }
 
     /// No payment has the row's identifier.

@@ -1,10 +1,16 @@
 //! Finds the rows of a payment list that may be either a stored payment or the next one of a standing order.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use cowbridge_bank::compute_digest;
+use serde::Deserialize;
 
 use super::BankTransactions;
 use super::TransactionState::Void;
 use super::reports::{MAX_DATE_DISTANCE_DAYS, MAX_UNDATED_AGE_DAYS, Report, Reports};
+use crate::accounting::payments::compute_match_key;
 use crate::{DAY_S, Members, NewPayment, Payments, Result, Treasury};
 
 /// Shorter than the interval of a weekly standing order.
@@ -19,32 +25,74 @@ pub(super) enum Resemblance {
     Doubtful(Vec<String>),
 }
 
+/// The file that a list was read from. Two months' lists of standing orders differ in nothing else.
+#[derive(Clone, Copy)]
+pub struct ListFile<'a> {
+    pub path: &'a Path,
+    pub modification_time: Option<SystemTime>,
+}
+
+#[derive(Deserialize)]
+struct RecentList {
+    path: String,
+    file_version: String,
+    rows_digest: String,
+    /// Whether rows have been added to this file, so that it repeats earlier payments by design.
+    is_cumulative: bool,
+    /// One per line.
+    match_keys: String,
+}
+
 pub(super) struct StandingOrders<'a> {
     treasury: &'a Treasury,
-    /// For each reference of a recent list without transaction IDs, whether the new list has all rows of such a list.
+    /// For each reference of a recent list without transaction IDs, whether the new list repeats or edits such a list.
     recent_references: HashMap<String, bool>,
+    file_version: String,
 }
 
 impl<'a> StandingOrders<'a> {
-    /// Stores `references`, which are those of a list without transaction IDs, and otherwise empty.
-    pub fn add_list(treasury: &'a Treasury, digest: &str, references: &[&str], time: i64) -> Result<Self> {
-        let mut recent_references = HashMap::new();
-        if !references.is_empty() {
-            let sql = "DELETE FROM recent_payment_lists WHERE time < ?";
-            treasury.execute(sql, [time - MAX_REPETITION_DELAY_DAYS * DAY_S])?;
-            let new_references = HashSet::<&str>::from_iter(references.iter().copied());
-            for keys in treasury.query_rows::<String>("SELECT match_keys FROM recent_payment_lists", [])? {
-                let is_repeated = keys.lines().all(|key| new_references.contains(key));
-                keys.lines().for_each(|key| *recent_references.entry(key.to_owned()).or_default() |= is_repeated);
-            }
-            let sql = "REPLACE INTO recent_payment_lists VALUES (?, ?, ?)";
-            treasury.execute(sql, (digest, time, references.join("\n")))?;
+    /// Stores the references of `payments`, unless `file` is `None` because the list has transaction IDs.
+    pub fn add_list(
+        treasury: &'a Treasury,
+        payments: &[NewPayment],
+        file: Option<ListFile>,
+        time: i64,
+    ) -> Result<Self> {
+        let mut orders = Self { treasury, recent_references: HashMap::new(), file_version: String::new() };
+        let Some(file) = file else { return Ok(orders) };
+        let sql = "DELETE FROM recent_payment_lists WHERE time < ?";
+        treasury.execute(sql, [time - MAX_REPETITION_DELAY_DAYS * DAY_S])?;
+        let rows = BTreeMap::from_iter(
+            payments.iter().map(|payment| (compute_match_key(&payment.id), (&payment.member_id, payment.amount_minor))),
+        );
+        let (path, rows_digest) = (file.path.to_string_lossy(), compute_digest(&serde_json::to_vec(&rows)?));
+        let modification_time = file.modification_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        orders.file_version = compute_digest(&serde_json::to_vec(&(&path, modification_time, &rows_digest))?);
+        let lists = treasury.query_rows::<RecentList>("SELECT * FROM recent_payment_lists", [])?;
+        let is_same_version = lists.iter().any(|list| list.file_version == orders.file_version);
+        // Equal rows in a file that was written again are no edit.
+        let has_equal_rows = lists.iter().any(|list| list.path == path && list.rows_digest == rows_digest);
+        let mut is_cumulative = false;
+        for list in lists {
+            let keys = list.match_keys.lines();
+            let is_contained = list.path == path && keys.clone().all(|key| rows.contains_key(key));
+            let is_repeated = is_contained && (is_same_version || !has_equal_rows || list.is_cumulative);
+            is_cumulative |= is_contained && (list.is_cumulative || (1..rows.len()).contains(&keys.clone().count()));
+            keys.for_each(|key| *orders.recent_references.entry(key.to_owned()).or_default() |= is_repeated);
         }
-        Ok(Self { treasury, recent_references })
+        let match_keys = Vec::from_iter(rows.into_keys()).join("\n");
+        let sql = "REPLACE INTO recent_payment_lists VALUES (?, ?, ?, ?, ?, ?)";
+        treasury.execute(sql, (&orders.file_version, &path, rows_digest, is_cumulative, time, match_keys))?;
+        Ok(orders)
+    }
+
+    /// Returns a digest of the path, the modification time and the rows.
+    pub fn get_file_version(&self) -> &str {
+        &self.file_version
     }
 
     /// For a row with neither a transaction ID nor a date, before it is recorded. Returns whether its reference is
-    /// known, and the list does not merely repeat or extend one of the last days.
+    /// known, and the list does not merely repeat or edit one of the last days.
     pub fn may_be_next_payment(&self, report: &Report) -> Result<bool> {
         if let Some(is_repeated) = self.recent_references.get(&report.bank_reference) {
             return Ok(!is_repeated);

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
-use self::TransferState::{Executed, Rejected, Returned, Written};
-use super::{BankTransactionRow, BankingError};
-use crate::{Account, DAY_S, Journal, Payouts, Result, Treasury};
+use self::TransferState::{Executed, Rejected, Written};
+use super::{BankTransactionRow, BankTransactions, BankingError};
+use crate::{Account, DAY_S, Journal, Payouts, Prices, Result, Treasury};
 
 pub(super) const FILE_ID_PREFIX: &str = "COWB";
 const FILE_TIME_LENGTH: usize = "20270131235959".len();
@@ -44,6 +44,12 @@ pub struct Transfer {
     pub reason: Option<String>,
 }
 
+impl Transfer {
+    pub(super) fn is_returnable(&self) -> bool {
+        matches!(self.state, Written | Executed)
+    }
+}
+
 /// Returns the first ID of a payment file or transfer in `text`, such as `COWB3-20270131120000-17`. If the
 /// transfer's number may go on after a line break, it returns the ID of the file.
 pub(super) fn find_order_id(text: &str) -> Option<String> {
@@ -63,6 +69,27 @@ pub(super) fn find_order_id(text: &str) -> Option<String> {
         (!file_number.is_empty() && time.len() == FILE_TIME_LENGTH).then(|| id.trim_end_matches('-').to_owned())
     };
     text.split(FILE_ID_PREFIX).skip(1).find_map(parse_id)
+}
+
+/// Returns whether `text` has `id`, which may be wrapped. It ends neither within a number nor in the start of a date or
+/// an amount.
+fn contains_id(text: &str, id: &str) -> bool {
+    let text = text.to_uppercase();
+    let is_separator = |character| ".,/:-".contains(character);
+    let starts_with_digit = |text: &str| text.starts_with(|character: char| character.is_ascii_digit());
+    text.match_indices(FILE_ID_PREFIX).any(|(start, _)| {
+        let suffix = &text[start..];
+        let Some(rest) = id.chars().try_fold(suffix, |rest, character| rest.trim_start().strip_prefix(character))
+        else {
+            return false;
+        };
+        let before_digits =
+            suffix[..suffix.len() - rest.len()].trim_end_matches(|character: char| character.is_ascii_digit());
+        let is_date = before_digits.ends_with(char::is_whitespace)
+            && !before_digits.trim_end().ends_with('-')
+            && rest.strip_prefix(is_separator).is_some_and(starts_with_digit);
+        !(starts_with_digit(rest) || is_date)
+    })
 }
 
 /// Removes the transfers that fail `is_match`, unless all do.
@@ -233,8 +260,42 @@ impl<'a> Transfers<'a> {
             .map(drop)
     }
 
-    /// Returns the transfer that `credit` quotes, or else a recent one of its amount to its account.
+    fn find_marked_transfer(self, credit: &BankTransactionRow) -> Result<Option<Transfer>> {
+        self.treasury.find_row(&format!("{TRANSFERS_SQL} WHERE return_id = ?"), [&credit.id])
+    }
+
+    /// Returns what the banks have deducted from the transfer that `credit` is marked to return. Charges that are not
+    /// itemized are less than the credit, and a credit that a clerk has split has none.
+    pub(super) fn compute_return_charges(self, credit: &BankTransactionRow) -> Result<i64> {
+        let Some(transfer) = self.find_marked_transfer(credit)? else { return Ok(0) };
+        let difference_minor = transfer.amount_minor - credit.amount_minor;
+        let is_split = credit.is_split_part() || BankTransactions::new(self.treasury).has_split_parts(&credit.id)?;
+        let is_charges = difference_minor == credit.charges_minor || difference_minor < credit.amount_minor;
+        Ok(if is_charges && !is_split { difference_minor } else { 0 })
+    }
+
+    /// Returns the note for a credit that is marked to return `transfer`.
+    pub(super) fn describe_return(self, transfer: &Transfer, credit: &BankTransactionRow) -> Result<String> {
+        let difference_minor = transfer.amount_minor - credit.amount_minor;
+        let amount = Prices::new(self.treasury).get_currency()?.format_amount(difference_minor);
+        let remark = match self.compute_return_charges(credit)? {
+            _ if difference_minor == 0 => String::new(),
+            0 => format!(", except for {amount}, which is not paid again"),
+            _ => format!(", less charges of {amount}, which the cooperative bears"),
+        };
+        Ok(format!(
+            "The bank returned the transfer to {}{remark}. Correct the account, then pay it again.",
+            transfer.name
+        ))
+    }
+
+    /// Returns the transfer that `credit` is marked to return or quotes, or else a recent one of its amount to its account.
     pub(super) fn find_returned_transfer(self, credit: &BankTransactionRow) -> Result<Option<Transfer>> {
+        if let marked @ Some(_) =
+            self.find_marked_transfer(credit)?.filter(|marked| credit.amount_minor <= marked.amount_minor)
+        {
+            return Ok(marked);
+        }
         let mut transfers = match &*credit.order_id {
             "" if !credit.referenced_members.is_empty() => return Ok(None),
             "" => self.treasury.query_rows(
@@ -243,15 +304,9 @@ impl<'a> Transfers<'a> {
             )?,
             _ => self.list_quoted_transfers(credit)?,
         };
-        transfers.retain(|transfer| match transfer.state {
-            Returned => transfer.return_id.as_ref() == Some(&credit.id),
-            state => state != Rejected && credit.amount_minor <= transfer.amount_minor,
-        });
-        if !credit.order_id.is_empty() {
-            narrow_transfers(&mut transfers, |transfer| transfer.state == Returned);
-            transfers.truncate(usize::from(transfers.len() == 1));
-        }
-        Ok(transfers.into_iter().min_by_key(|transfer| transfer.state != Returned))
+        transfers.retain(|transfer| transfer.is_returnable() && credit.amount_minor <= transfer.amount_minor);
+        let is_ambiguous = !credit.order_id.is_empty() && transfers.len() > 1;
+        Ok(transfers.into_iter().next().filter(|_| !is_ambiguous))
     }
 
     /// Returns the transfers that `credit` may return, given the order that it quotes. A message may have lost the last
@@ -274,8 +329,7 @@ impl<'a> Transfers<'a> {
             transfers.retain(is_quoted);
             return Ok(transfers);
         }
-        let text = String::from_iter(credit.text.to_uppercase().split_whitespace());
-        let is_in_text = |transfer: &Transfer| text.contains(&transfer.end_to_end_id);
+        let is_in_text = |transfer: &Transfer| contains_id(&credit.text, &transfer.end_to_end_id);
         let has_amount_match = transfers.iter().any(has_amount);
         narrow_transfers(&mut transfers, is_in_text);
         narrow_transfers(&mut transfers, has_amount);

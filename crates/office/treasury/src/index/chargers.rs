@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use cowbridge_node::Node;
-use cowbridge_protocol::{ChargerId, Offence};
+use cowbridge_protocol::{ChargerId, Offence, is_same_name};
 use rusqlite::params;
 
 use crate::{LedgerFacts, Result, Treasury};
@@ -16,6 +16,15 @@ pub struct ChargerIndex<'a> {
 impl<'a> ChargerIndex<'a> {
     pub fn new(treasury: &'a Treasury) -> Self {
         Self { treasury }
+    }
+
+    /// Returns the charger `name`, in any Unicode form, with its name in the roster.
+    pub fn find_charger(self, name: &str) -> Result<Option<(ChargerId, String)>> {
+        if let found @ Some(_) = self.treasury.find_row("SELECT charger, name FROM chargers WHERE name = ?", [name])? {
+            return Ok(found);
+        }
+        let chargers: Vec<(ChargerId, String)> = self.treasury.query_rows("SELECT charger, name FROM chargers", [])?;
+        Ok(chargers.into_iter().find(|(_, other)| is_same_name(other, name)))
     }
 
     /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive. The held

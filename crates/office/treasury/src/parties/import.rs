@@ -119,10 +119,10 @@ impl<'a> CsvImporter<'a> {
         let (mut host_changes, mut vat_cells) = (Vec::new(), VatCells::new());
         let table = Table::decode(path, bytes, &["charger_id", "payee"])?;
         let mut summary = self.import_rows(&table, |row| {
-            let name = row.get_cell("charger_id").require_text()?.to_owned();
-            if self.treasury.find_row::<u32>("SELECT charger FROM chargers WHERE name = ?", [&name])?.is_none() {
-                return Err(row.get_cell("charger_id").reject("is not in the roster; enrol the charger first").into());
-            }
+            let name_cell = row.get_cell("charger_id");
+            let Some((_, name)) = ChargerIndex::new(self.treasury).find_charger(name_cell.require_text()?)? else {
+                return Err(name_cell.reject("is not in the roster; enrol the charger first").into());
+            };
             let payee = parse_text(row.get_cell("payee"), MAX_NAME_LENGTH)?;
             let takes_earnings =
                 row.get_cell("takes_earnings").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;

@@ -17,7 +17,8 @@ impl<'a> LostTransfers<'a> {
         Self { treasury }
     }
 
-    /// Sets what the file has paid to the holder. Repeating it changes nothing, and another amount corrects it.
+    /// Sets what the file has paid to the holder. Repeating it changes nothing, and another amount corrects it. For
+    /// the cooperative it sets the bank's charges, which are outside these books.
     pub fn record_lost_transfer(
         self,
         file_id: &str,
@@ -33,7 +34,13 @@ impl<'a> LostTransfers<'a> {
             AccountHolder::Member(id) => {
                 ("refund", Account::RefundsOwed, id.clone(), Some(Members::new(self.treasury).get_member(&id)?))
             }
-            _ => return Err(TreasuryError::TransferToCooperative),
+            AccountHolder::Cooperative => {
+                return self
+                    .treasury
+                    .execute("REPLACE INTO lost_file_charges VALUES (?, ?)", (file_id, amount_minor))
+                    .map(drop);
+            }
+            AccountHolder::CooperativeQr => return Err(TreasuryError::TransferToCooperative),
         };
         let sql = "SELECT amount_minor FROM lost_transfers WHERE (file_id, kind, holder) = (?, ?, ?)";
         let change_minor = amount_minor - self.treasury.find_row(sql, (file_id, kind, &holder))?.unwrap_or(0);
@@ -64,7 +71,8 @@ impl<'a> LostTransfers<'a> {
     pub(crate) fn require_lost_transfers(self) -> Result<()> {
         for (file_id, debited_minor) in self.list_lost_payment_files()? {
             let sql = "SELECT (SELECT coalesce(sum(amount_minor), 0) FROM lost_transfers WHERE file_id = ?1)
-                            + (SELECT coalesce(sum(amount_minor), 0) FROM payables WHERE file_id = ?1)";
+                            + (SELECT coalesce(sum(amount_minor), 0) FROM payables WHERE file_id = ?1)
+                            + (SELECT coalesce(sum(amount_minor), 0) FROM lost_file_charges WHERE file_id = ?1)";
             if let missing_minor @ 1.. = debited_minor - self.treasury.query_row::<i64>(sql, [&file_id])? {
                 let amount = Prices::new(self.treasury).get_currency()?.format_amount(missing_minor);
                 return Err(TreasuryError::UnexplainedPaymentFile { file_id, amount });
@@ -74,10 +82,10 @@ impl<'a> LostTransfers<'a> {
     }
 
     /// A transfer whose return has been dismissed does not count, so its payee stays owed. Nor do the credits that a
-    /// clerk has linked to a debit, and that debit's charges. Those are the ones that the bank reports, or the rest of a
+    /// clerk has linked to a debit, and any charges. Those are the ones that the bank reports, or the rest of a linked
     /// debit that quotes one transfer, if the credits are more than half of it.
     fn list_lost_payment_files(self) -> Result<Vec<(String, i64)>> {
-        let sql = "SELECT lost_id, sum(CASE WHEN linked_minor IS NULL THEN -amount_minor
+        let sql = "SELECT lost_id, sum(CASE WHEN linked_minor IS NULL THEN -amount_minor - charges_minor
                                             WHEN order_id != lost_id AND 2 * linked_minor > -amount_minor THEN 0
                                             ELSE max(0, -amount_minor - linked_minor - charges_minor) END)
                    FROM (SELECT order_id, substr(order_id, 1, instr(order_id, '-') + 14) AS lost_id, amount_minor, charges_minor,

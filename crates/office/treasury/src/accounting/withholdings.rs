@@ -1,0 +1,122 @@
+//! Withholds the payouts of convicted chargers. A late close is withheld exactly if its session's payment is.
+
+use cowbridge_protocol::ChargerId;
+
+use crate::accounting::hosts::Hosts;
+use crate::accounting::payouts::PAYABLES_SQL;
+use crate::accounting::sales::Session;
+use crate::{Account, Journal, Payable, Prices, Result, Treasury};
+
+/// What one host has earned at one charger in a closed period.
+struct Share {
+    period: u32,
+    charger: ChargerId,
+    payee: Option<String>,
+}
+
+/// What the closes of sessions of earlier periods deduct from a share. Neither amount is positive.
+struct LateCloses {
+    /// For payments that the host has got.
+    paid_minor: i64,
+    withheld_minor: i64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Withholdings<'a> {
+    treasury: &'a Treasury,
+    time: i64,
+}
+
+impl<'a> Withholdings<'a> {
+    pub fn new(treasury: &'a Treasury, time: i64) -> Self {
+        Self { treasury, time }
+    }
+
+    /// See [`crate::Payouts::withhold_unpaid_payouts`]. A host's debt stays payable.
+    pub fn withhold_unpaid_payouts(self) -> Result<()> {
+        let sql = format!(
+            "{PAYABLES_SQL} WHERE file_id IS NULL AND standing = 'convicted'
+             AND (SELECT released_minor FROM payouts WHERE period = payables.period AND charger = payables.charger) = 0
+             ORDER BY period, id"
+        );
+        for Payable { id, amount_minor, .. } in self.treasury.query_rows(&sql, [])? {
+            // Any later payable of a share is a remainder from here, or a copy for a transfer that was paid twice.
+            let sql = "SELECT period, charger, payee, (SELECT withheld_minor = 0 FROM payouts
+                                                       WHERE period = own.period AND charger = own.charger)
+                           AND NOT EXISTS (SELECT 1 FROM payables WHERE id < own.id
+                                           AND (period, charger, payee) IS (own.period, own.charger, own.payee))
+                       FROM payables AS own WHERE id = ?";
+            let (period, charger, payee, is_original) = self.treasury.query_row(sql, [id])?;
+            let share = Share { period, charger, payee };
+            let mut withheld_minor = amount_minor.max(0);
+            if is_original {
+                let closes = self.sum_late_closes(&share)?;
+                let earned_minor = amount_minor - closes.paid_minor - closes.withheld_minor;
+                withheld_minor = earned_minor.max(0) + closes.withheld_minor;
+                if earned_minor <= 0 && closes.withheld_minor == 0 {
+                    continue;
+                }
+            } else if withheld_minor == 0 {
+                continue;
+            }
+            self.withhold_payable(id, charger, amount_minor)?;
+            self.add_debt(&share, amount_minor - withheld_minor)?;
+        }
+        Ok(())
+    }
+
+    /// Call it when `period` is closed. Its withheld payouts may contain closes of payments that the host has got.
+    pub fn deduct_paid_closes(self, period: u32) -> Result<()> {
+        let sql = "SELECT charger, payee FROM host_payouts WHERE period = ? AND withheld_minor != 0";
+        for (charger, payee) in self.treasury.query_rows(sql, [period])? {
+            let share = Share { period, charger, payee };
+            self.add_debt(&share, self.sum_late_closes(&share)?.paid_minor)?;
+        }
+        Ok(())
+    }
+
+    fn sum_late_closes(self, share: &Share) -> Result<LateCloses> {
+        let sql = "SELECT * FROM sessions NOT INDEXED WHERE charger = ?1 AND close_period = ?2 AND period < ?2";
+        let (tariffs, mut sums_thousandths) = (Prices::new(self.treasury).load_tariffs()?, [0_i64; 2]);
+        for session in self.treasury.query_rows::<Session>(sql, (share.charger, share.period))? {
+            let payee = Hosts::new(self.treasury).find_paid_host(&session)?;
+            if payee.is_some() && payee != share.payee {
+                continue;
+            }
+            // A forfeited payment stays withheld, and a released one does not.
+            let sql = "SELECT (EXISTS (SELECT 1 FROM payouts WHERE period = sessions.period AND charger = ?1 AND withheld_minor != 0)
+                               OR EXISTS (SELECT 1 FROM late_withholdings CROSS JOIN payables ON id = payable
+                                          WHERE period = sessions.period AND charger = ?1 AND coalesce(payee = ?3, 1)))
+                           AND coalesce((SELECT is_forfeited FROM payout_releases
+                                         WHERE period > sessions.period AND charger = ?1 ORDER BY rowid LIMIT 1), 1)
+                       FROM sessions WHERE charger = ?1 AND sequence = ?2";
+            let is_withheld: bool = self.treasury.query_row(sql, (share.charger, session.sequence, &payee))?;
+            let payout_minor_per_kwh = i64::from(tariffs.get_by_id(session.tariff).payout_minor_per_kwh);
+            sums_thousandths[usize::from(is_withheld)] +=
+                i64::from(session.returned_wh.unwrap_or(0)) * payout_minor_per_kwh;
+        }
+        let [paid_minor, withheld_minor] = sums_thousandths.map(|thousandths| -((thousandths + 500) / 1_000));
+        Ok(LateCloses { paid_minor, withheld_minor })
+    }
+
+    /// Makes `amount_minor`, which is not positive, payable, and raises what is withheld from `share` by as much.
+    fn add_debt(self, share: &Share, amount_minor: i64) -> Result<()> {
+        if amount_minor == 0 {
+            return Ok(());
+        }
+        let sql = "INSERT INTO payables (kind, period, charger, payee, amount_minor) VALUES ('payout', ?, ?, ?, ?) RETURNING id";
+        let add_payable =
+            |minor: i64| self.treasury.query_row::<i64>(sql, (share.period, share.charger, &share.payee, minor));
+        self.withhold_payable(add_payable(-amount_minor)?, share.charger, -amount_minor)?;
+        add_payable(amount_minor).map(drop)
+    }
+
+    fn withhold_payable(self, id: i64, charger: ChargerId, amount_minor: i64) -> Result<()> {
+        self.treasury.execute("UPDATE payables SET file_id = '' WHERE id = ?", [id])?;
+        let sql = "INSERT INTO late_withholdings SELECT ?, count(*) FROM payout_releases WHERE charger = ?";
+        self.treasury.execute(sql, (id, charger))?;
+        let name: String = self.treasury.query_row("SELECT name FROM chargers WHERE charger = ?", [charger])?;
+        let entry = Journal::new(self.treasury).begin_entry("payout withheld", self.time).with_party(&name);
+        entry.post(Account::OwedToHosts, Account::WithheldPayouts, amount_minor)
+    }
+}
