@@ -10,4 +10,4 @@
 
 **Cost.** A reading resumes up to 3 s later. The limit is now about 25,000 probes, or six days on screen and out of range without a reload.
 
-**Tests.** "the app follows and stops a session after 520 polls out of range".
+**Tests.** "the app follows and stops a session after 520 polls out of range", and "follows a session again after leaving its Wi-Fi" in Chromium and Firefox.

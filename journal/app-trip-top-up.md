@@ -10,4 +10,4 @@
 
 **Cost.** The table `trip_needs`, and `POST trips`. The office learns those stops before the payment instead of with it. A phone that is never online between the plan and the delivery cannot tell the office, and neither does the command line.
 
-**Tests.** `top-ups.spec.ts`.
+**Tests.** `top-ups.spec.ts`, and `deliveries_serve_each_current_trip_need_once`.

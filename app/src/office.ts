@@ -71,10 +71,14 @@ export const hasUnsentTripNeeds = computed(
   () => JSON.stringify(wallet.value?.tripNeeds ?? []) !== (profile.value.sentTripNeeds ?? "[]"),
 );
 
+/** Each start of the app repeats them, because a restored office may have lost them. */
+let hasSentTripNeeds = false;
+
 async function sendTripNeeds(): Promise<void> {
-  if (!hasUnsentTripNeeds.value) return;
-  const needs = wallet.value!.tripNeeds;
+  const needs = wallet.value?.tripNeeds ?? [];
+  if (!hasUnsentTripNeeds.value && (hasSentTripNeeds || needs.length === 0)) return;
   await fetchApi("trips", await worker.signTripNeeds(await fetchBytes("challenge"), needs));
+  hasSentTripNeeds = true;
   await updateProfile({ sentTripNeeds: JSON.stringify(needs) });
 }
 

@@ -1,7 +1,9 @@
 """Connections that a visitor holds open neither use up a server's descriptors nor keep its users out."""
 
+import hmac
 import resource
 import socket
+import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -84,3 +86,21 @@ def test_abandoned_logins_are_hashed_one_at_a_time(cooperative: Cooperative) -> 
                 connection.recv(1)
     # One hash takes 19 MiB.
     assert read_peak_memory_mib(cooperative) - initial_mib < 150
+
+
+def encode_binding_request(extra_attributes: bytes) -> bytes:
+    """Return a STUN request with USERNAME, PRIORITY, `extra_attributes` and MESSAGE-INTEGRITY."""
+    attributes = struct.pack(">HH16sHHI", 6, 16, b"cowbridge:driver", 0x24, 4, 1) + extra_attributes
+    message = struct.pack(">HHI12x", 1, len(attributes) + 24, 0x2112A442) + attributes
+    return message + struct.pack(">HH", 8, 20) + hmac.digest(b"cowbridge" * 3, message, "sha1")
+
+
+def test_odd_datagrams_write_nothing_to_the_chargers_log(cooperative: Cooperative) -> None:
+    cooperative.start_charger("C0")
+    host, port = cooperative.addresses["C0"].split(":")
+    mapped_address = struct.pack(">HH", 1, 0)
+    with socket.socket(type=socket.SOCK_DGRAM) as visitor:
+        visitor.settimeout(60)
+        visitor.sendto(encode_binding_request(mapped_address * 100), (host, int(port)))
+        assert visitor.recv(2_000).startswith(b"\x01\x01")
+    assert "STUN" not in (cooperative.directory / "C0.log").read_text()

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::binding::{AnsweredRequests, BindingRequest};
 use crate::peer::{Datagram, Peer, PeerPhase};
+use crate::start_limit::StartLimit;
 
 /// Of the peers that have opened a channel. Each takes two descriptors during a contact.
 const MAX_PEER_COUNT: usize = 64;
@@ -126,6 +127,7 @@ impl Gateway {
     async fn route_datagrams(self) -> io::Result<Infallible> {
         let socket = Arc::new(UdpSocket::from_std(self.socket)?);
         let (mut routes, mut requests) = (RouteTable::default(), AnsweredRequests::default());
+        let mut start_limit = StartLimit::default();
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
             let (byte_count, source) = socket.recv_from(&mut buffer).await?;
@@ -143,9 +145,15 @@ impl Gateway {
                 continue;
             }
             if bytes.first() == Some(&DTLS_HANDSHAKE)
-                && let Some(BindingRequest { username_fragment, bytes, .. }) = requests.remove(source)
+                && let Some(request) = requests.remove(source)
             {
-                if !routes.add_source(&username_fragment, source) {
+                if !routes.add_source(&request.username_fragment, source) {
+                    if !start_limit.admit_start(source.ip(), Instant::now()) {
+                        // A browser retransmits the record.
+                        requests.insert(source, request);
+                        continue;
+                    }
+                    let username_fragment = request.username_fragment;
                     let (datagrams, datagram_receiver) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
                     let (phase_sender, phase) = watch::channel(PeerPhase::Handshake);
                     let peer =
@@ -154,7 +162,7 @@ impl Gateway {
                     tokio::spawn(run_until_evicted(peer.run(datagram_receiver), phase_sender));
                     routes.insert(Route { username_fragment, sources: [source].into(), datagrams, phase });
                 }
-                routes.forward_datagram(source, bytes);
+                routes.forward_datagram(source, request.bytes);
             }
             routes.enforce_pool_limits();
             routes.forward_datagram(source, bytes.to_vec());

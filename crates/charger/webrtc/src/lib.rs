@@ -11,5 +11,6 @@ mod gateway;
 mod peer;
 mod redundancy;
 mod sctp_limits;
+mod start_limit;
 
 pub use gateway::Gateway;

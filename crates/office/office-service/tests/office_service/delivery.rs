@@ -1,6 +1,8 @@
 //! Credit for a driver who never reaches the office.
 
+use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::imports::ImportPayments;
+use cowbridge_phone::{TripNeed, TripNeeds};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::{Bank, PrepaidCredit, UncollectedCredit};
 use cowbridge_treasury::DAY_S;
@@ -34,4 +36,25 @@ fn driver_with_a_standing_order_charges_for_three_months_without_the_office() {
         cooperative.get_balances_minor([Bank, UncollectedCredit, PrepaidCredit]),
         [72_000, 0, 89 * 400 - 72_000]
     );
+}
+
+#[test]
+fn deliveries_serve_each_current_trip_need_once() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let (time, key) = (cooperative.advance_time(0), cooperative.phones[0].get_public_key());
+    let build_need = |(charger, expiry_time)| TripNeed { charger: ChargerId(charger), amount_wh: 30_000, expiry_time };
+    let needs = [(3, time), (u32::MAX, i64::MAX), (4, time + DAY_S)].map(build_need).into();
+    let request = TripNeeds { challenge: Vec::new(), key, needs };
+    assert!(cooperative.service.as_ref().unwrap().store_trip_needs(request).unwrap());
+    // Each payment buys 20 kWh.
+    for (index, expected_wh) in [[0, 0, 20_000], [10_000, 0, 30_000], [30_000, 0, 30_000]].into_iter().enumerate() {
+        let text = format!("transaction_id,reference,member_id,amount\nT{index},TRIP,M0,8.00");
+        cooperative.call(ImportPayments(build_file(&text)));
+        assert_eq!(cooperative.call(DeliverPayments).amount_wh, 20_000);
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        let available = cooperative.phones[0].get_balance(time).available;
+        let get_credit_wh = |charger| available.iter().find(|it| it.charger.0 == charger).map_or(0, |it| it.amount_wh);
+        assert_eq!([0, 3, 4].map(get_credit_wh), expected_wh);
+    }
 }
