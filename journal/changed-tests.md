@@ -23,7 +23,7 @@ Every test and check with a removed or changed line since 0.3.0 was checked by a
 
 | Test | Verdict |
 | --- | --- |
-| `retry_office_command` in `tests/robustness/lifecycle_run.py` | It also repeats `replace-charger` while the validators have yet to acknowledge the index, as the error asks. The command must still succeed within the same timeout. No second reader has checked this row or the next |
+| `retry_office_command` in `tests/robustness/lifecycle_run.py` | It also repeats `replace-charger` while the validators have yet to acknowledge the index, as the error asks. The command must still succeed within the same timeout. |
 | `wallet_is_answered_during_a_refresh_*` | It expected another thread's answer without waiting for it, and failed 40 of 400 runs under load. It waits now, for the same value |
 | The lifecycle swarm | Stricter: every script changes keys. Five of 3,000 new runs then stalled. Two had published a plan that `validators publish` refuses; such a plan is skipped (4 in those runs). In three, a log waited for its first plan, which is new; the drain now publishes one. The swarm does not show that the planner does: `new_log_does_not_start_under_destroyed_validators` does |
 | `validator_whose_clock_was_years_ahead_*`, `silent_validators_are_replaced_beyond_*`, `test_stall_is_shown_*` | As strict: the same eight days, with traffic in the middle |

@@ -23,7 +23,6 @@ from server_faults import inject_fault
 REPORT_THEFT = "report_theft"
 REPLACE_CHARGER = "replace_charger"
 INTERRUPTED_ATTEMPT_COUNT = 3
-TEMPORARY_REFUSALS = ["or sync with a charger", "the enrolment is not accepted yet"]
 # A run of one round has fewer drivers than `LoadRun`, and only this share of its charger faults.
 SHORT_RUN_DRIVER_COUNT = 5
 SHORT_RUN_FAULT_SHARE = 0.2
@@ -94,10 +93,13 @@ class LifecycleRun(LoadRun):
 
     def retry_office_command(self, *arguments: str) -> Any:
         """The office rightly refuses until phones bring back what it has lost, or the acknowledgements of an index."""
+        refusals = ["or sync with a charger"]
+        if arguments[0] == "replace-charger":
+            refusals.append("the enrolment is not accepted yet")
 
         def try_command() -> str:
             result = self.deployment.run_command("office", "--json", *arguments)
-            assert result.returncode == 0 or any(text in result.stderr for text in TEMPORARY_REFUSALS), result.stderr
+            assert result.returncode == 0 or any(text in result.stderr for text in refusals), result.stderr
             return result.stdout
 
         return json.loads(self.wait_until(f"the office accepts {arguments}", try_command))

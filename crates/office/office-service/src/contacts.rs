@@ -199,7 +199,7 @@ mod tests {
         });
         drop(books);
         // The worker thread answers it.
-        assert_eq!(transaction.unwrap().recv(), Ok(None));
+        assert_eq!(transaction.unwrap().recv_timeout(std::time::Duration::from_secs(300)), Ok(None));
     }
 
     #[test]

@@ -247,9 +247,8 @@ impl Run {
         machine.fault_plan.clear();
         scrub_archive(machine.get_node());
         for _ in 0..2 {
-            // A contact may fail: one in 256 has equal fingerprints for the two branches.
             for charger in (0..=LATE.0).map(ChargerId).cycle().take(24) {
-                self.cooperative.send_courier(charger);
+                assert!(self.cooperative.send_courier(charger).outcome.is_synced, "charger={charger}");
                 self.assert_safety();
             }
             let [expected, .., machine, _] = &mut self.cooperative.machines[..] else { unreachable!() };
