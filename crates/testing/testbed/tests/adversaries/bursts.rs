@@ -68,8 +68,7 @@ fn add_colluding_chargers(replay: &mut Replay, rng: &mut impl Rng) {
     }
 }
 
-/// Moves the office to a new computer. Every driver buys credit around that time, and again later, which returns the
-/// records that the office has lost.
+/// Moves the office to a new computer. Every driver buys credit around that time.
 fn add_office_restore(scenario: &mut Scenario, rng: &mut impl Rng) {
     let time = rng.random_range(1..DAY_S);
     // A grant whose phone is lost too has no copy left, so that case needs a backup that is as recent as a mirror.
@@ -77,8 +76,7 @@ fn add_office_restore(scenario: &mut Scenario, rng: &mut impl Rng) {
     let kind = FaultKind::RestoreOffice { age_s: rng.random_range(0..=max_age_s) };
     scenario.faults.push(Fault { time, until: Some(time + 7 * DAY_S), target: 0, kind });
     for driver in 0..scenario.driver_ids.len() as u32 {
-        let times = [rng.random_range(1..2 * time), 2 * DAY_S];
-        scenario.topups.extend(times.map(|time| Topup { time, driver, amount_wh: 20_000 }));
+        scenario.topups.push(Topup { time: rng.random_range(1..2 * time), driver, amount_wh: 20_000 });
     }
 }
 
