@@ -72,3 +72,11 @@ Apart from the agreed confirmation of a theft by a clerk:
 | Make-goods are never refunded | Except those that return the member's own credit |
 | A station's timestamps are never interpreted | They date one kind of charging profile; none is billed |
 | What an attacker can still do | New: an invented shortfall takes spare bytes for 40 days, and can displace a true one |
+
+## Tests that were loosened before release 0.3.0
+
+| Test | Now |
+| --- | --- |
+| The swarm gave every driver a second top-up after a restore, to bring lost grants back | Removed. The default seeds and 119 of 120 new ones pass. In seed 90061 the first conviction comes 2.5 h before the trace ends, too late for any protocol to spread it |
+| `losing_branch.rs` tolerated a failed contact | Every contact must succeed |
+| `survives_restarts_and_a_pause` failed once under load | It passed 51 of 51 runs at a load of 100 to 160 on 32 cores. The cause is still unknown |
