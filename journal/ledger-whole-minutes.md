@@ -6,9 +6,11 @@
 
 **Cause.** Entries count minutes from the founding, which was not at a whole minute.
 
-**Fix.** The founding time is rounded down. An existing cooperative's is signed, and its entries have no seconds, so there
-one ledger minute still spans midnight.
+**Fix.** The founding time is rounded down. An existing cooperative's is signed, so `count_minutes` counts the clock's minutes
+instead, and the office ignores the seconds of a start when it selects rates and hosts. Rounding the founding down wherever
+it is read was rejected, because the times of stored entries would change.
 
-**Test.** `ledger_minutes_start_at_whole_minutes`.
+**Test.** `ledger_minutes_start_at_whole_minutes`, and `test_session_at_midnight_has_the_new_vat_rate` on a cooperative of 0.3.0.
 
-**Cost.** None.
+**Cost.** In such a cooperative a new entry shows a time up to 59 s after its sale, and an upgraded charger's minute starts up to
+59 s before that of 0.3.0, like a slightly fast clock.

@@ -52,9 +52,10 @@ impl Roster {
         self.compute_digest(&[0; 32])
     }
 
-    /// Returns the whole minutes from `start_time` to `time`, or 0 for an earlier `time`.
+    /// Returns how many minutes of the clock have begun from `start_time` to `time`, or 0 for an earlier `time`. A count
+    /// then never spans midnight, even if `start_time` is no whole minute, as up to release 0.3.0.
     pub fn count_minutes(&self, time: i64) -> u32 {
-        (time.saturating_sub(self.start_time) / 60).clamp(0, i64::from(i32::MAX)) as u32
+        (time.div_euclid(60) - self.start_time.div_euclid(60)).clamp(0, i64::from(i32::MAX)) as u32
     }
 }
 

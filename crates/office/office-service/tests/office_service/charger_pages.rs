@@ -41,7 +41,11 @@ fn position_is_imported_only_for_a_charger_without_one() {
     cooperative.assert_refusal(enrolment, "import-chargers");
     let build_import = |row: &str| ImportChargers(build_file(&format!("charger_id,payee,latitude,longitude\n{row}")));
     cooperative.assert_refusal(build_import("X,Inn,91,7.25"), "outside -90 to 90");
-    assert_eq!(["X,Inn,46.5,7.25", "X,Inn,1,2"].map(|row| cooperative.call(build_import(row)).changed_count), [1, 0]);
+    assert_eq!(
+        ["X,Inn,46.5,7.25", "X,Inn,46.501,7.25"].map(|row| cooperative.call(build_import(row)).changed_count),
+        [1, 0]
+    );
+    cooperative.assert_refusal(build_import("X,Inn,1,2"), "latitude=46.5 and longitude=7.25");
     cooperative.call(RunDuties);
     let row = get_row(&cooperative, "X");
     assert_eq!((row.latitude, row.longitude), (Some(46.5), Some(7.25)));

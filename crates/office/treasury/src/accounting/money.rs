@@ -6,6 +6,7 @@ pub(crate) use cowbridge_balance::{compute_included_vat_minor, scale_rounded};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use crate::accounting::sales::truncate_to_minute;
 use crate::{OpeningBalances, Result, Treasury, TreasuryError};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -81,6 +82,12 @@ impl Tariffs {
     pub fn find_id_at(&self, time: i64) -> u32 {
         let started = self.schedule.iter().rfind(|&&id| self.get_by_id(id).effective_time <= time);
         started.or(self.schedule.first()).copied().unwrap_or(1)
+    }
+
+    /// Returns the tariff of a session that is booked at `time`. A clock that is ahead must not select one that is not in
+    /// force yet.
+    pub fn find_session_id(&self, start_time: i64, time: i64) -> u32 {
+        self.find_id_at(truncate_to_minute(start_time).min(time))
     }
 
     /// Until the first tariff is set, everything is worth nothing.

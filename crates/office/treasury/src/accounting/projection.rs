@@ -33,7 +33,7 @@ impl<'a> Projections<'a> {
                 &sales.sessions
             {
                 if find_booked((charger, sequence))?.is_none() {
-                    let tariff = tariffs.find_id_at(start_time.min(time));
+                    let tariff = tariffs.find_session_id(start_time, time);
                     sessions.push(Session {
                         charger,
                         sequence,

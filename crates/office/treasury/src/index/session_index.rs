@@ -69,8 +69,7 @@ impl Postings {
         time: i64,
     ) -> Result<()> {
         let (EntryLocation { charger, sequence, time: start_time }, driver) = (entry, posting.driver);
-        // A clock that is ahead must not select a tariff that is not in force yet.
-        let tariff = tariffs.find_id_at(start_time.min(time));
+        let tariff = tariffs.find_session_id(start_time, time);
         let (tariff, session_count, delivered_wh) = match posting.kind {
             PostingKind::Payment { amount_wh: paid_wh } => {
                 let (returned_wh, duration_minutes) = (None, None);

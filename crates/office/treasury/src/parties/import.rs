@@ -14,6 +14,8 @@ use crate::{ChargerIndex, HostStatements, Periods, Result, Treasury};
 
 const MAX_IDENTIFIER_LENGTH: usize = 140;
 const MAX_NAME_LENGTH: usize = 255;
+/// A spreadsheet may round a position to two decimal places.
+const POSITION_TOLERANCE_DEGREES: f64 = 0.005;
 
 /// The optional columns of a site, with the lengths that OCPI allows.
 const SITE_TEXT_COLUMNS: [(&str, usize); 4] = [("address", 45), ("city", 45), ("postal_code", 10), ("evse_id", 48)];
@@ -170,9 +172,19 @@ impl<'a> CsvImporter<'a> {
         if latitude.is_some() != longitude.is_some() {
             return Err(row.reject("needs both or neither of latitude and longitude").into());
         }
-        let sql =
-            "UPDATE chargers SET latitude = ?1, longitude = ?2 WHERE name = ?3 AND latitude IS NULL AND ?1 NOT NULL";
-        Ok(self.treasury.execute(sql, (latitude, longitude, name))? > 0)
+        let Some((latitude, longitude)) = latitude.zip(longitude) else { return Ok(false) };
+        let sql = "SELECT latitude, longitude FROM chargers WHERE name = ? AND latitude NOT NULL";
+        let Some(stored) = self.treasury.find_row::<(f64, f64)>(sql, [name])? else {
+            let sql = "UPDATE chargers SET latitude = ?, longitude = ? WHERE name = ?";
+            return self.treasury.execute(sql, (latitude, longitude, name)).map(|_| true);
+        };
+        if (latitude - stored.0).abs().max((longitude - stored.1).abs()) > POSITION_TOLERANCE_DEGREES {
+            let position = format!("latitude={} and longitude={}", stored.0, stored.1);
+            return Err(row
+                .reject(format!("cannot change the charger's position, {position}; leave both cells empty"))
+                .into());
+        }
+        Ok(false)
     }
 
     /// Returns whether the number of `payee` has changed.

@@ -1,4 +1,4 @@
-"""An open bug of cooperatives that an earlier release has founded. Remove the `xfail` marker together with the bug."""
+"""Rates in a cooperative whose founding time is no whole minute, as up to release 0.3.0."""
 
 import tempfile
 from collections.abc import Iterator
@@ -23,7 +23,7 @@ def upgraded(cowbridge_executable: str) -> Iterator[RecordedCooperative]:
 
 
 def test_session_at_midnight_has_the_new_vat_rate(
-    upgraded: RecordedCooperative, monkeypatch: pytest.MonkeyPatch, request: pytest.FixtureRequest
+    upgraded: RecordedCooperative, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     first_day = datetime.fromtimestamp(upgraded.state["time"], UTC).date() + timedelta(days=2)
     monkeypatch.setenv("TZ", "UTC")
@@ -46,5 +46,4 @@ def test_session_at_midnight_has_the_new_vat_rate(
     sessions = upgraded.run_office("statement", f"#{driver}")["sessions"]
     vat_basis_points, control = (session["vat_basis_points"] for session in sessions)
     assert control == 1_000
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ledger minute spans midnight"))
     assert vat_basis_points == 1_000
