@@ -6,8 +6,8 @@
 
 **Cause.** A reading has the time of the charger's report, not that of the meter's value.
 
-**Fix.** The charger already omits the power once two samples are missing. The app now marks such a reading as not current, so no message has changed.
+**Fix.** The charger already omitted the power once two samples are missing, and now does so too while the station is disconnected. The app now marks such a reading as not current, so no message has changed.
 
-**Cost.** The mark also shows between a session's start and its first sample. A station that falls silent while it waits for the car is still shown as waiting.
+**Cost.** The mark also shows between a session's start and its first sample.
 
-**Tests.** "the last reading of a silent station is not shown as current".
+**Tests.** "the last reading of a silent station is not shown as current", and `power_of_a_disconnected_station_is_unknown`.

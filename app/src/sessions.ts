@@ -77,9 +77,11 @@ export function hasCurrentReading(receipt: Receipt): boolean {
 /** Returns whether the charger answers, but has no recent value from the station's meter. */
 export function isMeterSilent(receipt: Receipt): boolean {
   const reading = findSession(receipt)?.reading;
+  if (!reading || reading.powerW !== null || !hasCurrentReading(receipt)) return false;
+  // The report that comes with the receipt precedes the station's first.
+  if (reading.phase === "waiting_for_car") return reading.time - receipt.time > MAX_READING_AGE_S;
   // A charger without a meter reports the whole payment.
-  const lacksPower = reading?.phase === "charging" && reading.powerW === null && reading.deliveredWh < receipt.paidWh;
-  return lacksPower && hasCurrentReading(receipt);
+  return reading.phase === "charging" && reading.deliveredWh < receipt.paidWh;
 }
 
 /** Describes a session whose end the wallet has not learned. */

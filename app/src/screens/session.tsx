@@ -61,7 +61,7 @@ function SessionNotice({ receipt }: { receipt: Receipt }): VNode | null {
   if (isMeterSilent(receipt)) {
     return (
       <Notice kind="info" title={formatSessionState(receipt)}>
-        Charging has started, but the meter has not reported lately. Your car may have taken more than is shown here.
+        The session goes on, but the meter has not reported lately. Your car may have taken more than is shown here.
       </Notice>
     );
   }

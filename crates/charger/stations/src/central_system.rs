@@ -179,8 +179,12 @@ impl CentralSystem {
 
     /// Returns `None` unless the session has been polled, and is open or recently closed.
     pub fn get_progress(&self, sequence: u32) -> Option<SessionProgress> {
-        let is_known = self.state.sessions.contains_key(&sequence);
-        is_known.then(|| SessionProgress::new(&self.state, sequence, self.latest_input_at))
+        let session = self.state.sessions.get(&sequence)?;
+        let progress = SessionProgress::new(&self.state, sequence, self.latest_input_at);
+        let station = self.config.find_connector(session.connector);
+        let is_connected = station.is_some_and(|(station, _)| self.links.contains_key(&station.id));
+        let power_w = progress.power_w.filter(|_| is_connected || session.close.is_some());
+        Some(SessionProgress { power_w, ..progress })
     }
 
     /// The state's clock advances by the wall clock across a restart, but at least by 1 s, and is monotonic otherwise.

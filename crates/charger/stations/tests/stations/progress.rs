@@ -62,3 +62,13 @@ fn stop_during_an_outage_survives_a_restart_and_refunds_no_delivered_energy() {
         assert_eq!(harness.list_billed_wh(), [3_000]);
     }
 }
+
+#[test]
+fn power_of_a_disconnected_station_is_unknown() {
+    for version in VERSIONS {
+        let mut harness = Harness::new(version, 5_000);
+        harness.advance_time(1);
+        harness.system.handle_disconnect("north");
+        assert_progress(&harness, SessionPhase::WaitingForCar, 0, None);
+    }
+}
