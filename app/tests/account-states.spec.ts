@@ -31,6 +31,8 @@ test("credit that the office holds in doubt is not shown as being replaced", asy
   driver,
 }) => {
   await driver.joinWithCredit(["Quarry"]);
+  // The office retires a validator only once it has heard from those that remain.
+  await cooperative.sendCourier();
   await cooperative.runOffice("retire", "Quarry", "--destroyed", "--grace-days=0");
   await cooperative.sendCourier([cooperative.officeAddress, cooperative.chargerAddresses.get(HOME_CHARGER)]);
   await driver.carryUpdates(HOME_CHARGER);
