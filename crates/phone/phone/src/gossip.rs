@@ -31,6 +31,8 @@ pub(crate) struct PhoneGossip {
     salt: Salt,
     queries: Vec<Receipt>,
     disputed_receipts: Vec<Receipt>,
+    /// Those that the peer has called final.
+    claimed_receipts: Vec<Receipt>,
     /// See [`Summary::keys`].
     peer_keys: Vec<KeyPosition>,
     peer_shortfall: Shortfall,
@@ -51,6 +53,7 @@ impl PhoneGossip {
             salt: Salt::default(),
             queries: Vec::new(),
             disputed_receipts: Vec::new(),
+            claimed_receipts: Vec::new(),
             peer_keys: Vec::new(),
             peer_shortfall: Shortfall::default(),
             receipted_lists: Vec::new(),
@@ -121,6 +124,7 @@ impl PhoneGossip {
             (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,
             (Phase::Summary, Message::Summary(wire)) => {
                 phone.finish_loading_relay()?;
+                phone.apply_finality_claims(self.charger, &mut self.claimed_receipts)?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
                 let summary = Summary { keys: std::mem::take(&mut self.peer_keys), ..summary };
                 phone.record_installations(|charger| summary.get_log(charger).end > 0)?;
@@ -172,6 +176,10 @@ impl PhoneGossip {
                 phone.relay.releases.receive_piece(piece, &phone.region.directory, time)?
             }
             (Phase::Download | Phase::Releases, Message::End) => {
+                if !self.claimed_receipts.is_empty() {
+                    phone.apply_finality_claims(self.charger, &mut self.claimed_receipts)?;
+                    phone.prune_receipted_entries()?;
+                }
                 phone.relay.releases.evict_pieces(&phone.region.directory, time);
                 self.phase = Phase::Done;
             }
@@ -198,22 +206,17 @@ impl PhoneGossip {
     }
 
     fn handle_statuses(&mut self, phone: &mut Phone, statuses: &[ReceiptStatus]) -> Result<(), ContactError> {
-        let charger = self.charger;
-        let answers = Vec::from_iter(std::mem::take(&mut self.queries).into_iter().zip(statuses));
-        phone.wallet.watched_receipts.retain_mut(|watched| {
-            let terms = watched.receipt.terms;
-            match answers.iter().find(|(asked, _)| asked.terms == terms).map(|(_, status)| **status) {
-                Some(ReceiptStatus::Final) => (watched.is_final, watched.is_disputed) = (true, false),
-                Some(ReceiptStatus::Disputed) => {
-                    watched.is_disputed = true;
-                    self.disputed_receipts.push(watched.receipt.clone());
-                    return true;
+        for (receipt, status) in std::mem::take(&mut self.queries).into_iter().zip(statuses) {
+            match status {
+                ReceiptStatus::Final => self.claimed_receipts.push(receipt),
+                ReceiptStatus::Disputed => {
+                    let watched = phone.wallet.watched_receipts.iter_mut().filter(|watched| watched.receipt == receipt);
+                    watched.for_each(|watched| watched.is_disputed = true);
+                    self.disputed_receipts.push(receipt);
                 }
-                _ => return true,
+                _ => {}
             }
-            // The issuer's own word is not enough to stop asking.
-            charger == Some(terms.charger)
-        });
+        }
         Ok(phone.save_wallet()?)
     }
 }

@@ -10,6 +10,7 @@ mod download;
 mod error;
 mod evidence_cache;
 mod files;
+mod finality;
 mod gossip;
 mod grant_view;
 mod history;

@@ -31,8 +31,8 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
     match version {
         1 => decode_stored::<v1::Wallet>(file, bytes).map(Wallet::from),
         2 => decode_stored::<v2::Wallet>(file, bytes).map(Wallet::from),
-        // Version 4 appends two maps, two sets and an option, which start empty.
-        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], None::<()>))].concat()),
+        // Version 4 appends two maps, two sets, an option and a map, which start empty.
+        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], None::<()>, 0_usize))].concat()),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }

@@ -79,18 +79,9 @@ impl Phone {
         }
     }
 
-    /// Puts those back into the relay cache that the peer lacks, and deletes those whose receipts are final.
+    /// Puts those back into the relay cache that the peer lacks.
     pub(crate) fn restore_receipted_entries(&mut self, peer: &Summary, time: i64) -> Result<(), PhoneError> {
-        let (bytes, mut kept_bytes) = (self.disk.read(FILE).map_err(convert_error)?, Vec::new());
-        for payload in salvage_frames(&bytes) {
-            let Ok((VERSION, entry, lists)) = decode::<Frame>(payload) else { continue };
-            let is_pending =
-                self.wallet.watched_receipts.iter().any(|watched| watched.receipt.terms.get_entry_id() == entry)
-                    || self.list_unanswered_payments().iter().any(|payment| payment.charger == entry.log);
-            if !is_pending {
-                continue;
-            }
-            kept_bytes.extend(encode_frame(payload));
+        for (_, entry, lists) in self.prune_receipted_entries()? {
             let (position, chain) = (peer.get_log(entry.log), self.relay.get_chain(entry.log));
             let peer_end = if position.requests_authorizations { position.authorized_end } else { position.end };
             if !position.is_closed && chain.find_authorized_end(peer_end) <= entry.sequence {
@@ -98,10 +89,26 @@ impl Phone {
                 lists.iter().for_each(|list| _ = self.receive_segments(list, time));
             }
         }
+        Ok(())
+    }
+
+    /// Deletes the entries whose receipts are final, and returns the others.
+    pub(crate) fn prune_receipted_entries(&mut self) -> Result<Vec<Frame>, PhoneError> {
+        let (bytes, mut kept_bytes, mut frames) =
+            (self.disk.read(FILE).map_err(convert_error)?, Vec::new(), Vec::new());
+        for payload in salvage_frames(&bytes) {
+            let Ok(frame @ (VERSION, entry, _)) = decode::<Frame>(payload) else { continue };
+            if self.wallet.watched_receipts.iter().any(|watched| watched.receipt.terms.get_entry_id() == entry)
+                || self.list_unanswered_payments().iter().any(|payment| payment.charger == entry.log)
+            {
+                kept_bytes.extend(encode_frame(payload));
+                frames.push(frame);
+            }
+        }
         if kept_bytes.len() < bytes.len() {
             // After a failure the next contact tries again.
             _ = self.disk.replace(FILE, &kept_bytes);
         }
-        Ok(())
+        Ok(frames)
     }
 }

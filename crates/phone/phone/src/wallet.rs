@@ -179,6 +179,8 @@ pub(crate) struct Wallet {
     pub unavailable: UnavailableChargers,
     /// The `record_end` of the newest signed answer.
     pub answer_record_end: Option<RecordNumber>,
+    /// The first charger that has called a pending receipt final, without corroboration.
+    pub finality_witnesses: BTreeMap<EntryId, ChargerId>,
 }
 
 impl Wallet {
@@ -211,6 +213,7 @@ impl Wallet {
             abandoned_requests: BTreeMap::new(),
             unavailable: UnavailableChargers::default(),
             answer_record_end: None,
+            finality_witnesses: BTreeMap::new(),
         }
     }
 

@@ -1,11 +1,11 @@
 //! Open bugs of sales and wallets. Each test first runs a control without the trigger, and expects only its last
 //! assertion to fail. Remove `should_panic` together with the bug.
 
-use cowbridge_harness::{Cooperative, OPENING_WH, ScriptedCharger, ScriptedPhone, derive_key};
+use cowbridge_harness::{Cooperative, ScriptedPhone, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_office::AccountKeys;
-use cowbridge_protocol::{ChannelId, ChannelOpening, ChargerId, DriverId, Receipt, ReceiptTerms};
-use cowbridge_sync::{AccountReport, DEFAULT_WINDOW_BYTES, Message, Offer, Payment, ReceiptStatus};
+use cowbridge_protocol::{ChannelId, ChannelOpening, ChargerId, DriverId};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment};
 
 use crate::known_issues_storage::{deliver_office_records, top_up_at};
 
@@ -50,31 +50,4 @@ fn colluding_accounts_cannot_exhaust_the_write_budget() {
     });
     assert_eq!(control, Ok(()), "control");
     assert_eq!(sale, Ok(()), "an honest driver can buy");
-}
-
-/// The tampered charger signs a receipt for an entry that it never writes.
-#[test]
-#[should_panic(expected = "a receipt that is in no ledger is not final")]
-fn tampered_charger_cannot_make_a_receipt_look_final() {
-    const TAMPERED: ChargerId = ChargerId(3);
-    let [control, status] = [ReceiptStatus::Pending, ReceiptStatus::Final].map(|claimed_status| {
-        let (mut cooperative, driver) = (Cooperative::default(), DriverId(0));
-        let (sequence, entry_hash) = (1_000_000, [1; 32]);
-        let terms = ReceiptTerms { charger: TAMPERED, sequence, entry_hash, driver, paid_wh: 1_000, advanced_wh: 0 };
-        let receipt = Receipt::sign(cooperative.founding.get_network(), &derive_key("charger", TAMPERED.0), terms);
-        let offer = Message::Offer(Offer { escrow_wh: OPENING_WH, ..Offer::default() });
-        let report = Message::AccountReport(AccountReport::default().into());
-        for (requested_wh, messages) in [
-            (1_000, vec![offer.clone(), Message::Receipt(receipt)]),
-            (0, vec![offer, report, Message::ReceiptStatuses(vec![claimed_status])]),
-        ] {
-            let (plug_in, phone) = (cooperative.plan_plug_in(requested_wh), &mut cooperative.phones[driver]);
-            let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, TAMPERED, phone, plug_in).unwrap();
-            charger.exchange(phone, &messages).unwrap();
-        }
-        ChargerId::range(0..3).for_each(|charger| _ = cooperative.plug_in(driver, charger, 0, usize::MAX));
-        cooperative.phones[driver].list_receipts().unwrap()[0].status
-    });
-    assert_eq!(control, ReceiptStatus::Pending, "control");
-    assert_ne!(status, ReceiptStatus::Final, "a receipt that is in no ledger is not final");
 }

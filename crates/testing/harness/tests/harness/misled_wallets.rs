@@ -10,7 +10,7 @@ use cowbridge_protocol::{
     AccountRow, AccountRows, Accusation, ChargerId, DriverId, EntryId, Evidence, IncomingTransfer, Operation, Receipt,
     ReceiptTerms,
 };
-use cowbridge_sync::{AccountReport, Message, Offer, OrderResult, ReissuedReceipts};
+use cowbridge_sync::{AccountReport, Message, Offer, OrderResult, ReceiptStatus, ReissuedReceipts};
 
 const DAY_S: i64 = 86_400;
 
@@ -210,4 +210,45 @@ fn one_honest_report_removes_more_false_transfers_than_a_query_lists() {
     cooperative.time += 5 * DAY_S;
     cooperative.plug_in(DriverId(0), ChargerId(1), 0, usize::MAX);
     assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 4 * i64::from(OPENING_WH));
+}
+
+#[test]
+fn one_charger_cannot_make_a_receipt_look_final() {
+    for witness in [ChargerId(3), ChargerId(2)] {
+        let mut cooperative = Cooperative::default();
+        let receipt = sign_unmatched_receipt(&cooperative, 0, 1_000);
+        visit_tampered_charger(&mut cooperative, 1_000, &[Message::Offer(build_offer()), Message::Receipt(receipt)]);
+        for _ in 0..2 {
+            let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.phones[0]);
+            let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, witness, phone, plug_in).unwrap();
+            let statuses = Message::ReceiptStatuses(vec![ReceiptStatus::Final]);
+            let report = Message::AccountReport(AccountReport::default().into());
+            charger.exchange(phone, &[Message::Offer(build_offer()), report, statuses]).unwrap();
+            charger.skip_ledger(phone);
+            assert_eq!(phone.list_receipts().unwrap()[0].status, ReceiptStatus::Pending, "witness={witness}");
+        }
+        ChargerId::range(0..3).for_each(|charger| _ = cooperative.plug_in(DriverId(0), charger, 0, usize::MAX));
+        assert_eq!(cooperative.phones[0].list_receipts().unwrap()[0].status, ReceiptStatus::Pending);
+    }
+}
+
+#[test]
+fn receipt_is_final_once_a_second_charger_says_so_or_has_accepted_it() {
+    for has_statements in [false, true] {
+        let mut cooperative = Cooperative::default();
+        cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+        cooperative.converge();
+        if has_statements {
+            cooperative.plug_in(DriverId(0), ChargerId(0), 0, usize::MAX);
+        }
+        for witness in [1, 2].map(ChargerId).into_iter().filter(|_| !has_statements) {
+            let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.phones[0]);
+            let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, witness, phone, plug_in).unwrap();
+            let statuses = Message::ReceiptStatuses(vec![ReceiptStatus::Final]);
+            charger.exchange(phone, &[Message::Offer(build_offer()), statuses]).unwrap();
+            charger.skip_ledger(phone);
+        }
+        let status = cooperative.phones[0].list_receipts().unwrap()[0].status;
+        assert_eq!(status, ReceiptStatus::Final, "has_statements={has_statements}");
+    }
 }
