@@ -9,6 +9,6 @@
 **Fix.** `Preparing` shows a car only if the station can hold no remote start. None is repeated after a restart, and the deadline of the first counts from the payment. Once the queue is empty, a cancelled or expired payment refuses a start that is newer than the connector's idle status.
 Closing it as soon as the queue looks empty was rejected, because a station may wait before it sends its queue.
 
-**Cost.** If the charger restarts while a station rejects the remote start, the payment returns and the driver pays again. A station whose status has no timestamp can still bill a cancelled payment for the time until its remote stop.
+**Cost.** If the charger restarts while a station rejects the remote start, the payment returns and the driver pays again. A [status without a timestamp](status-without-timestamp.md) needed a rule of its own.
 
 **Tests.** `preparing_shows_a_car_only_if_the_station_holds_no_remote_start` and `lapsed_payment_bills_a_queued_start_and_refuses_a_later_car` in `crates/charger/stations/tests/stations/delays.rs`, and `no_remote_start_follows_a_power_cut_that_stops_the_clock` in `restarts.rs`.

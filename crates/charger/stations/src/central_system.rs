@@ -235,23 +235,22 @@ impl CentralSystem {
         {
             if !matches!(message, Message::Sample(_)) || self.state.find_named_transaction(station, report).is_some() {
                 link.transaction_reported_at = now.monotonic_s;
+            } else {
+                link.is_queue_quiet |=
+                    now.monotonic_s - link.transaction_reported_at > self.config.get_sample_timeout_s();
             }
-            link.record_station_time(parse_time(&report.timestamp), now.monotonic_s);
+            link.record_station_time(parse_time(&report.timestamp), now);
         }
-        let Link { connected_at, transaction_reported_at, available_time, .. } = *link;
+        let Link { connected_at, is_queue_quiet, available_time, .. } = *link;
         let restarted_at = self.state.restarted_at;
-        let context = &Context {
-            config: &self.config,
-            station,
-            restarted_at,
-            connected_at,
-            transaction_reported_at,
-            available_time,
-            now,
-        };
+        let context =
+            &Context { config: &self.config, station, restarted_at, connected_at, is_queue_quiet, available_time, now };
         let mut record_outcome = |outcome: Outcome| {
             if outcome.has_reading {
                 link.record_reading(&outcome.transaction_id);
+            }
+            if outcome.is_sample_discarded {
+                link.record_discarded_sample(&outcome.transaction_id, now.monotonic_s);
             }
             if outcome.is_alive {
                 self.transaction_timers.remove(&(station.id.clone(), outcome.transaction_id));
@@ -270,7 +269,7 @@ impl CentralSystem {
             Message::Status(report) => {
                 let is_faulted = report.state >= ConnectorState::Unavailable;
                 if let Some(connector) = station.find_connector(report.ocpp_id) {
-                    link.record_status(connector, &report, now.monotonic_s);
+                    link.record_status(connector, &report, now);
                 }
                 if report.ocpp_id == Some(0) {
                     link.is_faulted = is_faulted;
@@ -351,7 +350,7 @@ impl CentralSystem {
         let lapsed_at = self.session_timers.get(&sequence).and_then(|timer| timer.lapsed_at);
         if !session.is_started
             && lapsed_at.is_some_and(|time| link.queue_probe.is_drained(time))
-            && link.follows_idle_status(connector, report)
+            && link.follows_idle_status(connector, report, session.requested_at, now)
         {
             self.state.refund_session(sequence, now.unix_s);
         }
@@ -378,8 +377,12 @@ impl CentralSystem {
             // After an outage, one that names no transaction counts only once the queue has been quiet for as long.
             let sample_timeout_s =
                 rating.sample_timeout_s * if link.connected_at > transaction.started_at { 2 } else { 1 };
-            let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s)
-                && now - link.connected_at > sample_timeout_s;
+            // Messages of other connectors postpone that.
+            let connected_s = now - link.connected_at;
+            let is_sample_awaited = connected_s <= sample_timeout_s
+                || connected_s <= 2 * u64::from(self.config.report_timeout_s)
+                    && link.has_discarded_sample(&transaction.id, now.saturating_sub(rating.sample_timeout_s));
+            let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s) && !is_sample_awaited;
             let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
             self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_frozen;
             if is_frozen {

@@ -42,9 +42,8 @@ pub(crate) enum Command {
 pub(crate) struct Profile {
     pub connector: ConnectorConfig,
     pub cutoff_s: u64,
-    /// That start by the station's clock, if the transaction is older than its payment. Some stations count a relative
-    /// profile from the transaction's start, and others from its authorization, so only an absolute one is then definite.
-    /// That also holds if the charger's own clock has missed a part of the transaction.
+    /// That start by the station's clock, which makes the profile absolute. Stations count a relative profile from the
+    /// transaction's start, from its authorization or from the profile's receipt.
     pub start_time: Option<jiff::Timestamp>,
 }
 

@@ -13,6 +13,7 @@ use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::connectors::ConnectorState;
 use crate::frame::{Version, encode_call};
 use crate::message::{Activity, Report, StatusReport, parse_time};
+use crate::meter::CLOCK_TOLERANCE_S;
 use crate::queue_probe::QueueProbe;
 use crate::state::{Flag, Phase, State, Transaction};
 
@@ -38,6 +39,8 @@ pub(crate) struct Link {
     pub is_faulted: bool,
     /// When the station last sent a message that names a known transaction, or else connected.
     pub transaction_reported_at: u64,
+    /// True once a sample without a known transaction has followed `transaction_reported_at` by a sample timeout.
+    pub is_queue_quiet: bool,
     /// The station's time in its latest status `Available`.
     pub available_time: Option<i64>,
     pub last_call_at: Option<u64>,
@@ -48,6 +51,9 @@ pub(crate) struct Link {
     clock_offset_s: i64,
     /// False while `clock_offset_s` is only assumed.
     has_timestamp: bool,
+    /// The distance of the latest timestamp from the charger's wall clock.
+    clock_error_s: Option<u64>,
+    has_rejected_absolute_profile: bool,
     /// By OCPP connector ID, for the connectors whose status this connection has reported.
     statuses: BTreeMap<u32, StatusRecord>,
     has_unanswered_call: bool,
@@ -64,8 +70,17 @@ pub(crate) struct Link {
 #[derive(Default)]
 struct StatusRecord {
     is_preparing: bool,
-    /// The station's time in the first status that excluded a transaction.
-    idle_time: Option<i64>,
+    is_available: bool,
+    /// The first status that excluded a transaction.
+    first_idle: Option<IdleStatus>,
+    /// True if a car has arrived after a status `Available`.
+    has_new_car: bool,
+}
+
+#[derive(Clone, Copy)]
+struct IdleStatus {
+    station_time: Option<i64>,
+    received_at: u64,
 }
 
 struct PendingCall {
@@ -93,6 +108,8 @@ struct StartAttempt {
 #[derive(Default)]
 struct Monitor {
     has_new_reading: bool,
+    /// When a sample was last discarded, unless a reading has followed.
+    sample_discarded_at: Option<u64>,
     /// The last cutoff that was sent, plus the start time of an absolute profile.
     cutoff_s: Option<u64>,
     next_profile_at: u64,
@@ -107,9 +124,12 @@ impl Link {
             rejected_settings: BTreeSet::new(),
             is_faulted: false,
             transaction_reported_at: now.monotonic_s,
+            is_queue_quiet: false,
             // Heartbeats set the station's clock.
             clock_offset_s: now.unix_s - now.monotonic_s as i64,
             has_timestamp: false,
+            clock_error_s: None,
+            has_rejected_absolute_profile: false,
             statuses: BTreeMap::new(),
             available_time: None,
             last_call_at: None,
@@ -125,7 +145,7 @@ impl Link {
     }
 
     pub fn record_pause(&mut self, now: u64) {
-        (self.connected_at, self.transaction_reported_at) = (now, now);
+        (self.connected_at, self.transaction_reported_at, self.is_queue_quiet) = (now, now, false);
     }
 
     pub fn record_call(&mut self, now: u64) {
@@ -134,17 +154,21 @@ impl Link {
     }
 
     /// A queued message only makes an absolute profile end earlier, until the next message.
-    pub fn record_station_time(&mut self, station_time: Option<i64>, now: u64) {
+    pub fn record_station_time(&mut self, station_time: Option<i64>, now: Time) {
         if let Some(station_time) = station_time {
-            (self.clock_offset_s, self.has_timestamp) = (station_time - now as i64, true);
+            (self.clock_offset_s, self.has_timestamp) = (station_time - now.monotonic_s as i64, true);
+            self.clock_error_s = Some(station_time.abs_diff(now.unix_s));
         }
     }
 
-    pub fn record_status(&mut self, connector: &ConnectorConfig, report: &StatusReport, now: u64) {
+    pub fn record_status(&mut self, connector: &ConnectorConfig, report: &StatusReport, now: Time) {
         let record = self.statuses.entry(connector.ocpp_id).or_default();
         record.is_preparing = report.is_preparing;
-        if report.state == ConnectorState::Available || report.activity == Some(Activity::NoTransaction) {
-            record.idle_time = record.idle_time.or(report.time);
+        record.has_new_car |=
+            record.is_available && matches!(report.state, ConnectorState::Plugged | ConnectorState::Busy);
+        record.is_available = report.state == ConnectorState::Available;
+        if record.is_available || report.activity == Some(Activity::NoTransaction) {
+            record.first_idle.get_or_insert(IdleStatus { station_time: report.time, received_at: now.monotonic_s });
         }
         if report.state == ConnectorState::Available {
             self.available_time = report.time;
@@ -155,9 +179,27 @@ impl Link {
     }
 
     /// Returns true if `report` is newer than a status without a transaction, so that it was not queued in an outage.
-    pub fn follows_idle_status(&self, connector: &ConnectorConfig, report: &Report) -> bool {
-        let idle_time = self.statuses.get(&connector.ocpp_id).and_then(|record| record.idle_time);
-        !report.is_offline && idle_time.is_some() && parse_time(&report.timestamp) > idle_time
+    /// `requested_at` is the time of the remote start.
+    pub fn follows_idle_status(
+        &self,
+        connector: &ConnectorConfig,
+        report: &Report,
+        requested_at: Option<u64>,
+        now: Time,
+    ) -> bool {
+        let Some(record) = self.statuses.get(&connector.ocpp_id).filter(|_| !report.is_offline) else { return false };
+        let (Some(idle), start_time) = (record.first_idle, parse_time(&report.timestamp)) else { return false };
+        if idle.station_time.is_some() {
+            return start_time > idle.station_time;
+        }
+        // The timestamp of a status is optional in OCPP 1.6. Heartbeats set the station's clock, so the charger's dates
+        // the start, unless the result is impossible. Then only the order of the statuses remains.
+        let possible_times =
+            requested_at.unwrap_or(0).saturating_sub(CLOCK_TOLERANCE_S)..=now.monotonic_s + CLOCK_TOLERANCE_S;
+        let started_at = start_time.and_then(|time| now.monotonic_s.checked_add_signed(time - now.unix_s));
+        started_at
+            .filter(|time| possible_times.contains(time))
+            .map_or(record.has_new_car, |time| time > idle.received_at)
     }
 
     fn convert_to_station_time(&self, time: u64) -> Option<jiff::Timestamp> {
@@ -165,7 +207,17 @@ impl Link {
     }
 
     pub fn record_reading(&mut self, transaction_id: &str) {
-        self.monitors.entry(transaction_id.to_owned()).or_default().has_new_reading = true;
+        let monitor = self.monitors.entry(transaction_id.to_owned()).or_default();
+        (monitor.has_new_reading, monitor.sample_discarded_at) = (true, None);
+    }
+
+    pub fn record_discarded_sample(&mut self, transaction_id: &str, now: u64) {
+        self.monitors.entry(transaction_id.to_owned()).or_default().sample_discarded_at = Some(now);
+    }
+
+    /// Returns true if the transaction's latest sample was discarded, at `since` or later.
+    pub fn has_discarded_sample(&self, transaction_id: &str, since: u64) -> bool {
+        self.monitors.get(transaction_id).is_some_and(|monitor| monitor.sample_discarded_at >= Some(since))
     }
 
     /// A station that rejected a start may accept it now, for example because the cable is in.
@@ -247,6 +299,16 @@ impl Link {
                 let omits_profile = profile.is_some();
                 let delay_s = if omits_profile && result == CallResult::Rejected { 0 } else { RETRY_INTERVAL_S };
                 self.starts.insert(sequence, StartAttempt { is_accepted, omits_profile, due_at: now + delay_s });
+            }
+            // Some stations support only relative profiles.
+            Command::RenewProfile { transaction_id, profile, .. }
+                if result == CallResult::Rejected
+                    && profile.start_time.is_some()
+                    && !self.has_rejected_absolute_profile =>
+            {
+                self.has_rejected_absolute_profile = true;
+                let monitor = self.monitors.entry(transaction_id).or_default();
+                (monitor.cutoff_s, monitor.has_new_reading) = (None, true);
             }
             Command::RenewProfile { sequence, transaction_id, .. } if !is_accepted => {
                 state.add_flag(Some(sequence), Flag::ProfileRejected);
@@ -347,7 +409,12 @@ impl Link {
             let predates_payment =
                 transaction.event_number.is_some() && Some(transaction.started_at) < session.requested_at;
             let is_age_uncertain = transaction.spans_restart || transaction.is_backdated;
-            let is_absolute = predates_payment || is_age_uncertain && self.has_timestamp;
+            // A station may count a relative profile from its receipt. One whose clock differs may also write local time
+            // as UTC, and would misread an absolute profile.
+            let tolerance_s = CLOCK_TOLERANCE_S.max(config.sample_interval_s.into());
+            let prefers_absolute =
+                self.clock_error_s.is_some_and(|error_s| error_s <= tolerance_s) && !self.has_rejected_absolute_profile;
+            let is_absolute = predates_payment || is_age_uncertain && self.has_timestamp || prefers_absolute;
             let start_time = self.convert_to_station_time(transaction.started_at).filter(|_| is_absolute);
             let monitor = self.monitors.get_mut(&transaction.id)?;
             // Some stations send no samples while the car pauses.

@@ -107,6 +107,9 @@ pub(crate) struct Transaction {
     /// True if `started_at` is an estimate, because its start may have been queued or delayed.
     #[serde(skip)]
     pub is_backdated: bool,
+    /// True if its latest charging state shows a car, so that `Idle` means a departure.
+    #[serde(skip)]
+    pub has_car: bool,
     /// True if a boot or a status suggests that the station has discarded it. With `has_departed`, true while none of its
     /// own events has confirmed that departure.
     pub is_in_doubt: bool,
@@ -159,6 +162,8 @@ impl State {
             transaction.started_at += downtime_s - 1;
             (transaction.unconfirmed_age_s, transaction.spans_restart) = (downtime_s - 1, true);
             transaction.meter.skip_charging_time(downtime_s);
+            // A transaction that waits for its car is in doubt.
+            transaction.has_car = transaction.has_departed || !transaction.is_in_doubt;
         }
     }
 
@@ -255,6 +260,7 @@ impl Transaction {
             unconfirmed_age_s: 0,
             spans_restart: false,
             is_backdated: false,
+            has_car: false,
             is_in_doubt: false,
             is_stop_due: false,
             has_departed: false,

@@ -17,8 +17,8 @@ pub(crate) struct Context<'a> {
     pub station: &'a StationConfig,
     pub restarted_at: u64,
     pub connected_at: u64,
-    /// See [`Link::transaction_reported_at`](crate::link::Link::transaction_reported_at).
-    pub transaction_reported_at: u64,
+    /// See [`Link::is_queue_quiet`](crate::link::Link::is_queue_quiet).
+    pub is_queue_quiet: bool,
     /// See [`Link::available_time`](crate::link::Link::available_time).
     pub available_time: Option<i64>,
     pub now: Time,
@@ -30,6 +30,8 @@ pub(crate) struct Outcome {
     /// True if the transaction is bound to a session.
     pub is_authorized: bool,
     pub has_reading: bool,
+    /// True if a sample was discarded only because the station may still be sending its queue.
+    pub is_sample_discarded: bool,
     /// True if the message restarts the transaction's timeout.
     pub is_alive: bool,
 }
@@ -107,7 +109,15 @@ impl State {
         let index = match (self.find_named_transaction(station, report), running_index) {
             (Some(index), _) => index,
             (None, Some(index)) if !self.has_successor(index) => {
-                self.is_drawing_alone(index, context).then_some(index)?
+                let Transaction { started_at, is_in_doubt, has_departed, .. } = self.transactions[index];
+                if is_in_doubt || has_departed {
+                    return None;
+                }
+                // After an outage, a sample can overtake the queue, which may hold another car's start.
+                if context.connected_at > started_at && !context.is_queue_quiet {
+                    return Some(Outcome { is_sample_discarded: true, ..self.create_outcome(index) });
+                }
+                index
             }
             (None, _) => self.apply_idle_sample(context, report)?,
         };
@@ -123,16 +133,6 @@ impl State {
             !((phase == Phase::Expired || phase == Phase::Running && (is_in_doubt || has_departed))
                 && self.has_successor(index))
         })
-    }
-
-    /// Returns whether the running transaction at `index` is known to go on. After an outage, a sample can overtake the
-    /// queue, which may hold another car's start.
-    fn is_drawing_alone(&self, index: usize, context: &Context) -> bool {
-        let transaction = &self.transactions[index];
-        let silence_s = context.now.monotonic_s - context.transaction_reported_at;
-        let is_queue_empty = context.connected_at <= transaction.started_at
-            || silence_s > transaction.meter.get_rating().sample_timeout_s;
-        is_queue_empty && !transaction.is_in_doubt && !transaction.has_departed
     }
 
     /// Counts the sample of a connector without a running transaction. Idle stations name stale transactions too, so an
@@ -254,7 +254,13 @@ impl State {
             is_replay || precedes_departure && matches!(activity, Activity::Charging | Activity::Suspended)
         };
         // A car that arrives after a departure ends the session before its readings count.
-        let activity = report.activity.filter(|activity| !is_outdated(activity));
+        let activity = report.activity.filter(|activity| !is_outdated(activity)).map(|activity| match activity {
+            Activity::NoCar if transaction.has_car => Activity::Departed,
+            activity => activity,
+        });
+        if let Some(activity) = report.activity.filter(|&activity| !is_replay && activity != Activity::Deauthorized) {
+            self.transactions[index].has_car = matches!(activity, Activity::Charging | Activity::Suspended);
+        }
         if activity == Some(Activity::Charging) {
             self.apply_activity(index, context, Activity::Charging);
         }
@@ -321,6 +327,7 @@ impl State {
             tag: report.tag.clone(),
             start: unpaid.start.take(),
             event_number: unpaid.event_number,
+            has_car: unpaid.has_car && !unpaid.has_departed,
             ..context.create_transaction(unpaid.id.clone(), ocpp_id, Some(sequence), report, earliest_at)
         };
         if has_earlier_event {
@@ -346,6 +353,7 @@ impl State {
             transaction_id: transaction.id.clone(),
             is_authorized: transaction.sequence.is_some(),
             has_reading: false,
+            is_sample_discarded: false,
             is_alive: false,
         }
     }

@@ -128,6 +128,40 @@ fn lapsed_payment_bills_a_queued_start_and_refuses_a_later_car() {
 }
 
 #[test]
+fn lapsed_payment_refuses_a_later_car_without_a_timestamp_in_the_status() {
+    // Error of the station's clock, age of the start, whether a status shows a new car.
+    for (clock_error_s, start_age_s, has_new_car, expected) in [
+        (0, 0, false, "Invalid"),
+        (0, 0, true, "Invalid"),
+        (0, 10, false, "Accepted"),
+        (0, 10, true, "Accepted"),
+        (-7_200, 0, true, "Invalid"),
+        (7_200, 0, true, "Invalid"),
+        (-7_200, 10, false, "Accepted"),
+        (7_200, 10, false, "Accepted"),
+    ] {
+        for (is_stop_requested, outage_s) in [(true, 10), (false, 200)] {
+            let mut harness = Harness::new(Version::V16, 5_000);
+            harness.advance_time(1);
+            harness.system.handle_disconnect("north");
+            harness.open_sessions[0].is_stop_requested = is_stop_requested;
+            harness.advance_time(outage_s);
+            harness.connect();
+            harness.send_status("Available");
+            harness.advance_time(3);
+            if has_new_car {
+                harness.send_status("Preparing");
+            }
+            harness.station_epoch_s = Some(harness.epoch_s + clock_error_s - start_age_s);
+            let case = format!("clock_error_s={clock_error_s}, start_age_s={start_age_s}, has_new_car={has_new_car}");
+            assert_eq!(harness.send_start(1_000), expected, "{case}");
+            harness.send_stop(json!(1_030));
+            assert_eq!(harness.list_billed_wh(), [if expected == "Accepted" { 30 } else { 0 }], "{case}");
+        }
+    }
+}
+
+#[test]
 fn preparing_shows_a_car_only_if_the_station_holds_no_remote_start() {
     for is_accepted in [false, true] {
         let mut harness = Harness::new(Version::V16, 5_000);

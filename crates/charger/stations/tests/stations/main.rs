@@ -11,6 +11,7 @@ mod idle_samples;
 mod known_issues;
 mod metering;
 mod outages;
+mod profiles;
 mod progress;
 mod random_faults;
 mod random_outages;

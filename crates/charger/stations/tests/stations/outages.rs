@@ -213,3 +213,75 @@ fn no_later_status_or_boot_unconfirms_a_departure() {
         assert_eq!(harness.list_billed_wh(), [100], "has_boot={has_boot}");
     }
 }
+
+#[test]
+fn car_that_leaves_without_energy_does_not_pay_for_the_next() {
+    let send_state = |harness: &mut Harness, state: &str, register_wh: u64| {
+        harness.send_event(
+            "Updated",
+            json!([{"value": register_wh}]),
+            json!({"transactionInfo": {"chargingState": state}}),
+        );
+    };
+    for steps in [
+        ["Idle", "Available", "outage"],
+        ["Available", "Idle", "outage"],
+        ["Available", "restart", "Idle"],
+        ["outage", "Available", "Idle"],
+        ["restart", "Occupied", "Idle"],
+    ] {
+        let mut harness = Harness::new_started(Version::V201, 5_000);
+        harness.send_charging_state("SuspendedEV");
+        for step in steps {
+            harness.advance_time(20);
+            match step {
+                "Idle" => send_state(&mut harness, step, 1_000),
+                "outage" => interrupt_link(&mut harness, 120),
+                "restart" => harness.restart(),
+                status => harness.send_status(status),
+            }
+        }
+        harness.send_status("Occupied");
+        send_state(&mut harness, "Charging", 1_100);
+        harness.send_stop(json!(1_200));
+        assert_eq!(harness.list_billed_wh(), [0], "steps={steps:?}");
+    }
+}
+
+#[test]
+fn idle_events_before_the_arrival_confirm_no_departure() {
+    for has_restart in [false, true] {
+        let mut harness = Harness::new_started(Version::V201, 5_000);
+        harness.send_charging_state("Idle");
+        interrupt_link(&mut harness, 120);
+        if has_restart {
+            harness.restart();
+        }
+        harness.send_status("Available");
+        for (state, register_wh) in [("Idle", 1_000), ("Charging", 1_100), ("Idle", 1_200)] {
+            let fields = json!({"offline": true, "transactionInfo": {"chargingState": state}});
+            harness.send_event("Updated", json!([{"value": register_wh}]), fields);
+        }
+        harness.send_stop(json!(1_200));
+        assert_eq!(harness.list_billed_wh(), [200], "has_restart={has_restart}");
+    }
+}
+
+#[test]
+fn messages_of_another_connector_stop_no_slow_car_after_an_outage() {
+    // Samples between which the other connector sends a message, rise per sample, whether a stop is expected.
+    for (busy_indices, rise_wh, is_stop_expected) in
+        [(0..4, 10, false), (5..60, 10, false), (0..4, 0, true), (0..60, 10, true)]
+    {
+        let mut harness = Harness::new_started(Version::V16, 2_000);
+        interrupt_link(&mut harness, 300);
+        for index in 0..60 {
+            harness.advance_time(10);
+            if busy_indices.contains(&index) {
+                harness.send_call("StopTransaction", json!({"transactionId": 900 + index, "meterStop": 5}));
+            }
+            send_unnamed_sample(&mut harness, 1_000 + rise_wh * (30 + index));
+        }
+        assert_eq!(harness.has_remote_stop(), is_stop_expected, "busy_indices={busy_indices:?}, rise_wh={rise_wh}");
+    }
+}

@@ -42,6 +42,9 @@ struct Transaction {
 /// It queues its transaction messages, and obeys profiles and remote stops. Its times are the harness's monotonic ones.
 struct Station {
     version: Version,
+    epoch_s: i64,
+    /// If false, a relative profile counts from the start of the transaction.
+    counts_from_receipt: bool,
     now: u64,
     register_wh: u64,
     has_car: bool,
@@ -54,9 +57,6 @@ struct Station {
 }
 
 impl Station {
-    /// The station's clock is wrong by years.
-    const EPOCH_S: i64 = 1_000_000_000;
-
     fn get_status(&self) -> &'static str {
         match (&self.transaction, self.has_car, self.version) {
             (_, false, _) => "Available",
@@ -72,7 +72,7 @@ impl Station {
     }
 
     fn queue_message(&mut self, action: &'static str, event_type: &str, mut payload: Value) {
-        let (timestamp, state) = (format_time(Self::EPOCH_S + self.now as i64), self.get_charging_state());
+        let (timestamp, state) = (format_time(self.epoch_s + self.now as i64), self.get_charging_state());
         let Some(transaction) = &mut self.transaction else { return };
         let meter_values = json!([{"timestamp": timestamp, "sampledValue": [{"value": self.register_wh}]}]);
         if self.version == Version::V201 {
@@ -94,7 +94,8 @@ impl Station {
         let (Some(transaction), Some((start_time, cutoff_s))) = (&mut self.transaction, parse_schedule(request)) else {
             return;
         };
-        let origin = start_time.map_or(transaction.started_at as i64, |time| time - Self::EPOCH_S);
+        let relative_origin = if self.counts_from_receipt { self.now } else { transaction.started_at };
+        let origin = start_time.map_or(relative_origin as i64, |time| time - self.epoch_s);
         transaction.cutoff_at = cutoff_s.saturating_add_signed(origin);
     }
 
@@ -163,7 +164,7 @@ fn draw_fault(rng: &mut ChaCha8Rng, duration_s: u64) -> Fault {
     *[Fault::LinkLoss { has_boot: rng.random() }, Fault::Pause, downtime].choose(rng).unwrap()
 }
 
-fn check_session(seed: u64) -> Result<(), String> {
+fn check_session(seed: u64, counts_from_receipt: bool) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (version, paid_wh) = (VERSIONS[seed as usize % 2], rng.random_range(300..5_000));
     let wh_per_s = rng.random_range(2..=MAXIMUM_WH_PER_S);
@@ -175,10 +176,14 @@ fn check_session(seed: u64) -> Result<(), String> {
     let stop_request_s = rng.random_bool(0.3).then(|| rng.random_range(1..400));
 
     let mut harness = Harness::new(version, paid_wh as u32);
-    (harness.station_epoch_s, harness.defers_responses) = (Some(Station::EPOCH_S), true);
+    // Such a station needs a correct clock. That of the other is wrong by years.
+    let epoch_s = if counts_from_receipt { harness.epoch_s } else { 1_000_000_000 };
+    (harness.station_epoch_s, harness.defers_responses) = (Some(epoch_s), true);
     harness.open_sessions[0].start_time = harness.epoch_s;
     let mut station = Station {
         version,
+        epoch_s,
+        counts_from_receipt,
         now: 0,
         register_wh: 4_321_987,
         has_car: false,
@@ -254,9 +259,19 @@ fn check_session(seed: u64) -> Result<(), String> {
 }
 
 /// The environment variable `SEED_COUNT` selects a longer run.
+fn check_sessions(counts_from_receipt: bool) {
+    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
+    let violations: Vec<_> =
+        (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed, counts_from_receipt).err()).collect();
+    assert!(violations.is_empty(), "violation_count={}: {violations:#?}", violations.len());
+}
+
 #[test]
 fn each_bill_is_the_energy_of_the_payers_car() {
-    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
-    let violations: Vec<_> = (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed).err()).collect();
-    assert!(violations.is_empty(), "violation_count={}: {violations:#?}", violations.len());
+    check_sessions(false);
+}
+
+#[test]
+fn profile_bounds_a_station_that_counts_from_its_receipt() {
+    check_sessions(true);
 }
