@@ -7,7 +7,7 @@
 **Cause.** The old build checked only what the candidate wrote during its trial. After the pass the new build was free to upgrade the secure store.
 
 **Fix.** The self-test runs the candidate without that restriction. It now ends by starting the old build on the candidate's secure directory, with no data directory.
-Each build so checks its successor. Release 0.3.0 lacks the check, so its successor must keep the secure files of 0.3.0 readable, and does: it only adds files and trailers.
+The package gets the same check ([fallback across releases](fallback-across-releases.md)). Release 0.3.0 lacks the check, so its successor must keep the secure files of 0.3.0 readable, and does: it only adds files and trailers.
 
 **Cost.** A release that changes a secure file must be installed on site. The check sees only the files that the self-test's sales write.
 

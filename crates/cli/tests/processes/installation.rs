@@ -494,4 +494,12 @@ fn packaged_installation_sets_owners_and_enables_the_services() {
     cooperative.write_file("machine/etc/passwd", "cowbridge:x:903:904:::\n");
     cooperative.run_command(command);
     assert_eq!(["var/lib/cowbridge/builds", "var/lib/cowbridge/builds/a"].map(get_owner), [(903, 904); 2]);
+
+    let (link_path, disk_path) =
+        (cooperative.get_path("machine/var/lib/cowbridge"), cooperative.get_path("machine/disk"));
+    fs::rename(&link_path, &disk_path).unwrap();
+    std::os::unix::fs::symlink(&disk_path, &link_path).unwrap();
+    cooperative.write_file("machine/etc/passwd", "cowbridge:x:905:906:::\n");
+    cooperative.run_command(command);
+    assert_eq!(["disk", "disk/builds/a"].map(get_owner), [(905, 906); 2]);
 }

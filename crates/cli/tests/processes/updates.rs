@@ -455,6 +455,34 @@ fn build_whose_secure_store_this_one_cannot_open_gets_no_trial() {
 }
 
 #[test]
+fn build_whose_secure_store_only_the_package_cannot_open_gets_no_trial() {
+    let mut fleet = Fleet::start();
+    let package_path = fleet.cooperative.get_path("package");
+    // A child process writes each executable, so that no other test's child inherits it as an open file.
+    let install_package = |source: &str| {
+        assert!(Command::new("install").arg(source).arg(&package_path).status().unwrap().success());
+    };
+    install_package(BINARY);
+    fleet.kill_charger(FOLLOWER);
+    let mut command = Command::new(&package_path);
+    command.args(["charger", "run", "--json", "-c", "e/charger.toml"]).current_dir(fleet.cooperative.get_path(""));
+    fleet.cooperative.start_command(FOLLOWER, command);
+    fleet.publish_release(NEW_VERSION, NO_FAULT);
+    fleet.visit_charger(FOLLOWER);
+    fleet.complete_trial(FOLLOWER, NEW_VERSION);
+
+    let script_path = fleet.cooperative.get_path("script");
+    fs::write(&script_path, create_build(OLD_VERSION, ("self_test", "[ ! -e new/secure/next ] || exit 3"))).unwrap();
+    install_package(script_path.to_str().unwrap());
+    fleet.publish_release("9.0.1", ("self_test", "touch new/secure/next"));
+    fleet.visit_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "the packaged build cannot start on the secure directory that it leaves");
+    fleet.publish_release("9.0.2", NO_FAULT);
+    fleet.visit_charger(FOLLOWER);
+    fleet.complete_trial(FOLLOWER, "9.0.2");
+}
+
+#[test]
 fn another_file_ends_a_trial() {
     let mut fleet = Fleet::start();
     for next_version in [NEW_VERSION, "9.0.1"] {

@@ -110,12 +110,19 @@ impl System {
     /// Lets the service read its configuration, and nobody else read its passwords, keys or ledger.
     pub fn set_permissions(&self) -> Result<(), RuntimeError> {
         let owner = self.has_package().then(|| self.find_user()).transpose()?;
-        let (config_directory, config_owner) = (self.root.join(CONFIG_DIRECTORY), owner.map(|(_, group)| (0, group)));
+        // Only root can replace these directories, so a symbolic link to another disk is followed.
+        let resolve_directory = |directory| {
+            let path = self.root.join(directory);
+            path.canonicalize().map_err(RuntimeError::from_io(&path))
+        };
+        let (config_directory, config_owner) =
+            (resolve_directory(CONFIG_DIRECTORY)?, owner.map(|(_, group)| (0, group)));
         set_access(&config_directory, config_owner, 0o750)?;
         for file in [CONFIG_FILE, GENESIS_FILE] {
             set_access(&config_directory.join(file), config_owner, 0o640)?;
         }
-        let secure_directory = self.root.join(SECURE_DIRECTORY);
+        let (secure_directory, data_directory) =
+            (resolve_directory(SECURE_DIRECTORY)?, resolve_directory(DATA_DIRECTORY)?);
         if let Some((user, group)) = owner {
             let change_owner = |path: &Path| match lchown(path, Some(user), Some(group)).and_then(|()| sync_file(path))
             {
@@ -127,10 +134,10 @@ impl System {
                 .read_dir()
                 .and_then(|mut entries| entries.try_for_each(|entry| change_owner(&entry?.path())))
                 .map_err(RuntimeError::from_io(&secure_directory))?;
-            change_tree_owner(&self.root.join(DATA_DIRECTORY), user, group)?;
+            change_tree_owner(&data_directory, user, group)?;
         }
         set_access(&secure_directory, owner, 0o700)?;
-        set_access(&self.root.join(DATA_DIRECTORY), owner, 0o700)
+        set_access(&data_directory, owner, 0o700)
     }
 
     /// Returns the IDs of the service's user and group. The C library would read those of the running system.

@@ -22,6 +22,9 @@ use crate::binding::{Binding, read_binding};
 use crate::installation::is_service_config;
 
 const ROLE_VARIABLE: &str = "COWBRIDGE_ROLE";
+const PACKAGE_VARIABLE: &str = "COWBRIDGE_PACKAGED_BUILD";
+/// The launcher of release 0.3.0 does not set [`PACKAGE_VARIABLE`].
+const PACKAGE_PATH: &str = "/usr/bin/cowbridge";
 
 /// What another build has started this process for.
 #[derive(Deserialize, Serialize)]
@@ -51,6 +54,7 @@ impl Role {
     pub fn build_command(&self, executable: &Path) -> Command {
         let mut command = Command::new(executable);
         command.env(ROLE_VARIABLE, serde_json::json!(self).to_string());
+        command.envs(find_packaged_build().map(|path| (PACKAGE_VARIABLE, path)));
         command
     }
 
@@ -66,6 +70,14 @@ impl Role {
         extend_watchdog_for_start();
         self.build_run_command(executable).exec()
     }
+}
+
+/// Returns the executable that the service starts, and that remains if the slots are lost.
+pub(super) fn find_packaged_build() -> Option<PathBuf> {
+    if env::var_os(ROLE_VARIABLE).is_none() {
+        return env::current_exe().ok();
+    }
+    Some(PathBuf::from(env::var_os(PACKAGE_VARIABLE).unwrap_or(PACKAGE_PATH.into()))).filter(|path| path.is_file())
 }
 
 /// The only keys that the launcher reads. A later build's configuration may have keys that this one refuses.

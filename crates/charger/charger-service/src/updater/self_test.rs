@@ -14,7 +14,7 @@ use cowbridge_protocol::SoftwareVersion;
 use cowbridge_runtime::ChildProcess;
 use serde_json::Value;
 
-use super::launcher::Role;
+use super::launcher::{Role, find_packaged_build};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -75,18 +75,36 @@ impl SelfTest {
             self.run_command("charger export --config old/charger.toml --ledger ledger.csv")?;
             if fs::read_to_string(self.directory.join("ledger.csv"))?.matches(",payment,").count() == 3 {
                 drop(new);
-                return self.try_fallback();
+                self.try_fallback("this build")?;
+                return self.try_package(candidate);
             }
         }
         bail!("its sales do not become final")
     }
 
-    /// A charger that loses its data directory loses its builds too, and starts the package. Each build checks its
-    /// successor in this way, so the package opens the secure directory of every one.
-    fn try_fallback(&self) -> anyhow::Result<()> {
+    /// A charger that loses its data directory loses its builds too, and starts the package. This build may read files
+    /// that the package cannot, so the package gets a test of its own, in a cooperative that it has founded.
+    fn try_package(&self, candidate: &Path) -> anyhow::Result<()> {
+        let Some(path) = find_packaged_build().filter(|path| *path != self.own_build) else { return Ok(()) };
+        let directory = self.directory.join("package");
+        fs::create_dir(&directory)?;
+        let package_test = Self { own_build: path, directory: directory.clone() };
+        package_test.found_cooperative()?;
+        let own_test = Self { own_build: self.own_build.clone(), directory };
+        for executable in [&self.own_build, candidate] {
+            let charger = own_test.start_charger(executable, "new")?;
+            own_test.run_command(&format!("phone plug-in {} --kwh 1", charger.address))?;
+        }
+        package_test.try_fallback("the packaged build")
+    }
+
+    /// `description` names `own_build` in the error.
+    fn try_fallback(&self, description: &str) -> anyhow::Result<()> {
         fs::remove_dir_all(self.directory.join("new/data"))?;
         let result = self.start_charger(&self.own_build, "new").map(drop);
-        result.context("this build cannot start on the secure directory that it leaves; install it as a package")
+        result.with_context(|| {
+            format!("{description} cannot start on the secure directory that it leaves; install it as a package")
+        })
     }
 
     fn found_cooperative(&self) -> anyhow::Result<()> {
