@@ -98,7 +98,7 @@ pub use top_up::{
     AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers, WalletUpdate,
     merge_parts,
 };
-pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy};
+pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy, ValidatorPolicyChange};
 pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use value_pool::PoolSlot;
 

@@ -11,7 +11,7 @@ use crate::packed_totals::{append_parts, decode_parts};
 use crate::{
     ChargerId, ChargerInfo, Claim, Closure, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey,
     LedgerKeys, MAX_CHARGER_COUNT, PublicKey, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan,
-    ValidatorPolicy,
+    ValidatorPolicy, ValidatorPolicyChange,
 };
 
 /// The hash chain restarts at each multiple of this number, which bounds a [`RecordRun`](crate::RecordRun).
@@ -237,7 +237,7 @@ pub enum PrivateRecord {
         charger: ChargerId,
         machine_key: [u8; 32],
     },
-    /// The highest record number stands. Only the office reads it.
+    /// From release 0.3.0. It is a `ChangeValidatorPolicy` of every field.
     ValidatorPolicy(ValidatorPolicy),
     /// The charger gets no later ledger key. Only the office reads it.
     ReportTheft {
@@ -255,6 +255,8 @@ pub enum PrivateRecord {
         /// How many entries of the charger's log the office held.
         held_length: u32,
     },
+    /// Sets some fields of the [`ValidatorPolicy`]. Only the office reads it.
+    ChangeValidatorPolicy(ValidatorPolicyChange),
 }
 
 /// The limits within which the office may resize rescue allowances by itself.

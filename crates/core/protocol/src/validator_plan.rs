@@ -59,6 +59,19 @@ pub struct ValidatorPolicy {
     pub valley_tolerance: u8,
 }
 
+/// Of each field, the value with the highest record number stands. `None` keeps it, even if a lost record has set it.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ValidatorPolicyChange {
+    pub is_automatic: Option<bool>,
+    pub valley_tolerance: Option<u8>,
+}
+
+impl From<ValidatorPolicy> for ValidatorPolicyChange {
+    fn from(policy: ValidatorPolicy) -> Self {
+        Self { is_automatic: Some(policy.is_automatic), valley_tolerance: Some(policy.valley_tolerance) }
+    }
+}
+
 /// The plan records that one party holds. They arrive in any order.
 #[derive(Clone, Debug, Default)]
 pub struct ValidatorPlans {

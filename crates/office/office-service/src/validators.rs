@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
 pub use cowbridge_office::{AutomaticPlan, ForcedStart, PlanReason, ValleyValidators};
-use cowbridge_office::{LogStarter, PlanPublisher, PlannerRoster, RecordRecovery, ValidatorPlanner, ValidatorSets};
+use cowbridge_office::{LogStarter, PlanPublisher, PlannerRoster, ValidatorPlanner, ValidatorSets};
 pub use cowbridge_protocol::ValidatorPolicy;
+use cowbridge_protocol::ValidatorPolicyChange;
 use cowbridge_scenario::{DAY_S, load_traffic};
 use cowbridge_slices::{
     MAX_VALLEY_TOLERANCE, PlanSummary, QuorumPlan, TrafficHistory, ValleySets, plan_nearby, plan_regional, read_slices,
@@ -44,6 +45,15 @@ impl Command for GetValidatorPolicy {
     }
 }
 
+fn change_policy(context: &mut Context, change: ValidatorPolicyChange) -> anyhow::Result<()> {
+    let may_lack_records = context.books.may_lack_records()?;
+    Ok(ValidatorPlanner::new(&mut context.books.office).change_validator_policy(
+        change,
+        may_lack_records,
+        context.time,
+    )?)
+}
+
 /// Sets whether the office publishes plans by itself.
 #[derive(Deserialize, Serialize)]
 pub struct SetAutomaticPlans {
@@ -54,12 +64,9 @@ impl Command for SetAutomaticPlans {
     type Output = ValidatorPolicy;
 
     fn run(self, context: &mut Context) -> anyhow::Result<ValidatorPolicy> {
-        let policy = ValidatorPolicy { is_automatic: self.is_automatic, ..context.books.office.get_validator_policy() };
-        if policy == context.books.office.get_validator_policy() && context.books.may_lack_records()? {
-            RecordRecovery::new(&mut context.books.office).repeat_validator_policy(context.time)?;
-        }
-        ValidatorPlanner::new(&mut context.books.office).set_validator_policy(policy, context.time)?;
-        Ok(policy)
+        let change = ValidatorPolicyChange { is_automatic: Some(self.is_automatic), valley_tolerance: None };
+        change_policy(context, change)?;
+        Ok(context.books.office.get_validator_policy())
     }
 }
 
@@ -132,9 +139,11 @@ impl Command for PublishPlan {
         let changed_valleys = plans.iter().map(|plan| plan.valley.clone()).collect();
         if !context.is_dry_run {
             PlanPublisher::new(office).publish_plans(plans, context.time)?;
-            let is_automatic = policy.is_automatic && self.slices.is_none();
-            let policy = ValidatorPolicy { is_automatic, valley_tolerance: valley_tolerance as u8 };
-            ValidatorPlanner::new(office).set_validator_policy(policy, context.time)?;
+            let change = ValidatorPolicyChange {
+                is_automatic: self.slices.is_some().then_some(false),
+                valley_tolerance: self.valley_tolerance.map(|tolerance| tolerance as u8),
+            };
+            change_policy(context, change)?;
         }
         Ok(PublishedPlan { changed_valleys, summary })
     }

@@ -231,11 +231,6 @@ impl<'a> RecordRecovery<'a> {
         self.office.save_records()
     }
 
-    /// Signs the current validator policy again, so that it overrides that of a lost record.
-    pub fn repeat_validator_policy(&mut self, time: i64) -> Result<(), OfficeError> {
-        self.office.sign_private(&PrivateRecord::ValidatorPolicy(self.office.get_validator_policy()), time).map(drop)
-    }
-
     /// Signs the sum wherever two copies of the office have each raised a driver's total from the same base, because a
     /// charger deposits only the greater. It adds no credit, so repeating it is harmless. Returns the number of records.
     pub fn sign_corrections(&mut self, time: i64) -> Result<usize, OfficeError> {

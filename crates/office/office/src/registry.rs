@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_protocol::{
     AllowanceBudget, ChargerId, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, Openings, PrivateRecord, PublicKey,
-    RecordNumber, ValidatorPolicy,
+    RecordNumber, ValidatorPolicyChange,
 };
 use cowbridge_sync::RecordSet;
 
@@ -126,7 +126,8 @@ pub struct Registry {
     pub(crate) public_record_times: BTreeMap<RecordNumber, i64>,
     last_record_time: Option<i64>,
     /// The newest one.
-    pub(crate) validator_policy: Option<(RecordNumber, ValidatorPolicy)>,
+    pub(crate) are_plans_automatic: Option<(RecordNumber, bool)>,
+    pub(crate) valley_tolerance: Option<(RecordNumber, u8)>,
     /// Per charger, the drivers with a total there.
     pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
     /// The first applied grant for each payment.
@@ -186,6 +187,11 @@ impl Registry {
         Some((driver, &grants[grants.partition_point(|grant| grant.record < number)]))
     }
 
+    fn apply_policy_change(&mut self, number: RecordNumber, change: ValidatorPolicyChange) {
+        self.are_plans_automatic = self.are_plans_automatic.max(Some(number).zip(change.is_automatic));
+        self.valley_tolerance = self.valley_tolerance.max(Some(number).zip(change.valley_tolerance));
+    }
+
     /// Applies a record that is not in `received`.
     pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh, is_rotation }: ReadRecord) {
         self.received.insert(number..number + 1);
@@ -235,9 +241,8 @@ impl Registry {
                 self.installed_machines.insert(machine_key, charger);
             }
             Some(PrivateRecord::ReportTheft { charger }) => _ = self.stolen_chargers.insert(charger),
-            Some(PrivateRecord::ValidatorPolicy(policy)) => {
-                self.validator_policy = self.validator_policy.max(Some((number, policy)))
-            }
+            Some(PrivateRecord::ValidatorPolicy(policy)) => self.apply_policy_change(number, policy.into()),
+            Some(PrivateRecord::ChangeValidatorPolicy(change)) => self.apply_policy_change(number, change),
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
             Some(PrivateRecord::WriteOff { .. }) | None => {}
         }

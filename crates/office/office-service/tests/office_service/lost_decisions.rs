@@ -13,7 +13,7 @@ use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundPayment, SetO
 use cowbridge_office_service::reports::{GetMember, ListMakeGoods, ListUnmatchedGrants};
 use cowbridge_office_service::restore::{ConfirmPayouts, MatchGrant, RecordLostTransfer, Resume};
 use cowbridge_office_service::retirement::CancelRetirement;
-use cowbridge_office_service::validators::{GetValidatorPolicy, SetAutomaticPlans};
+use cowbridge_office_service::validators::{GetValidatorPolicy, PublishPlan, SetAutomaticPlans};
 use cowbridge_office_service::{Actor, Collection, ErrorKind, Execute};
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey};
 use cowbridge_treasury::Account::*;
@@ -581,6 +581,42 @@ fn automatic_plans_that_are_turned_off_during_the_hold_stay_off() {
     cooperative.spread_updates();
     cooperative.restore_office("office", &["backup"]);
     cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.spread_updates();
+    assert!(!cooperative.call(GetValidatorPolicy).is_automatic);
+}
+
+fn build_manual_plan(cooperative: &Cooperative) -> PublishPlan {
+    let path = cooperative.get_path("plan.json");
+    let plan = json!({ "V": { "threshold": 3, "validators": ["C0", "C1", "C2", "C3"], "innerQuorumSets": [] } });
+    std::fs::write(&path, plan.to_string()).unwrap();
+    PublishPlan { slices: Some(path), ..PublishPlan::default() }
+}
+
+#[test]
+fn automatic_plans_that_are_turned_on_during_the_hold_keep_the_lost_valley_tolerance() {
+    let mut cooperative = create_cooperative();
+    cooperative.spread_updates();
+    cooperative.back_up_office();
+    cooperative.call(PublishPlan { valley_tolerance: Some(2), ..build_manual_plan(&cooperative) });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(SetAutomaticPlans { is_automatic: true });
+    cooperative.spread_updates();
+    let policy = cooperative.call(GetValidatorPolicy);
+    assert_eq!((policy.is_automatic, policy.valley_tolerance), (true, 2));
+}
+
+#[test]
+fn manual_plan_after_an_early_resume_overrides_lost_automatic_plans() {
+    let mut cooperative = create_cooperative();
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.spread_updates();
+    cooperative.back_up_office();
+    cooperative.call(SetAutomaticPlans { is_automatic: true });
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(Resume::default());
+    cooperative.call(build_manual_plan(&cooperative));
     cooperative.spread_updates();
     assert!(!cooperative.call(GetValidatorPolicy).is_automatic);
 }

@@ -16,6 +16,7 @@ use cowbridge_fba::{PlanConsent, PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{
     ChargerId, LedgerFormat, PrivateRecord, RecordNumber, Scope, Statement, ValidatorPlan, ValidatorPolicy,
+    ValidatorPolicyChange,
 };
 use cowbridge_scenario::DAY_S;
 use cowbridge_slices::DEFAULT_VALLEY_TOLERANCE;
@@ -74,11 +75,12 @@ pub(crate) struct Planning {
 
 impl Office {
     pub fn get_validator_policy(&self) -> ValidatorPolicy {
-        let default_policy = ValidatorPolicy {
-            is_automatic: self.planning.installation.has_planned_sets && !self.node.get_policy().plan_consent.is_pinned,
-            valley_tolerance: DEFAULT_VALLEY_TOLERANCE as u8,
-        };
-        self.registry.validator_policy.map_or(default_policy, |(_, policy)| policy)
+        let is_automatic =
+            self.planning.installation.has_planned_sets && !self.node.get_policy().plan_consent.is_pinned;
+        ValidatorPolicy {
+            is_automatic: self.registry.are_plans_automatic.map_or(is_automatic, |(_, value)| value),
+            valley_tolerance: self.registry.valley_tolerance.map_or(DEFAULT_VALLEY_TOLERANCE as u8, |(_, value)| value),
+        }
     }
 }
 
@@ -101,8 +103,21 @@ impl<'a> ValidatorPlanner<'a> {
     }
 
     pub fn set_validator_policy(&mut self, policy: ValidatorPolicy, time: i64) -> Result<(), OfficeError> {
-        if policy != self.office.get_validator_policy() {
-            self.office.sign_private(&PrivateRecord::ValidatorPolicy(policy), time)?;
+        self.change_validator_policy(policy.into(), false, time)
+    }
+
+    /// If the office `may_lack_records`, it also signs a redundant `change`, which overrides those of lost records.
+    pub fn change_validator_policy(
+        &mut self,
+        change: ValidatorPolicyChange,
+        may_lack_records: bool,
+        time: i64,
+    ) -> Result<(), OfficeError> {
+        let policy = self.office.get_validator_policy();
+        if change.is_automatic.is_some_and(|value| may_lack_records || value != policy.is_automatic)
+            || change.valley_tolerance.is_some_and(|value| may_lack_records || value != policy.valley_tolerance)
+        {
+            self.office.sign_private(&PrivateRecord::ChangeValidatorPolicy(change), time)?;
             self.office.planning.last_inputs = Default::default();
         }
         Ok(())
