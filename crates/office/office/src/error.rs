@@ -62,7 +62,9 @@ pub enum OfficeError {
     #[error(
         "the enrolment is not accepted yet: {acknowledgement_count} of the required {required_count} validators have \
          acknowledged the reservation of index={charger}, which keeps any copy of this office from using it too. Nothing \
-         else has changed. Repeat the command with the same request once phones have been to the validators and back"
+         else has changed. Repeat the command with the same request once phones have been to the validators and back. \
+         Validators that run release 0.3.0 or earlier never acknowledge it: upgrade them first, or pass --only-office if no \
+         other copy of this office has enrolled a charger that this one does not know"
     )]
     EnrolmentNotAccepted { charger: ChargerId, acknowledgement_count: usize, required_count: usize },
     #[error("the roster is full")]

@@ -176,6 +176,16 @@ fn office_that_may_be_a_copy_enrols_only_at_an_index_that_the_validators_have_ac
 }
 
 #[test]
+fn unacknowledged_reservation_names_outdated_validators_and_both_remedies() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.spread_updates();
+    reboot_office(&mut cooperative);
+    for expected_text in ["release 0.3.0", "upgrade", "--only-office"] {
+        cooperative.assert_refusal(build_default_enrolment(&cooperative, "late", "first"), expected_text);
+    }
+}
+
+#[test]
 fn replacement_that_awaits_its_index_schedules_no_retirement() {
     let mut cooperative = Cooperative::new(1);
     cooperative.spread_updates();
