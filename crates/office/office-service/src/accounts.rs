@@ -89,6 +89,10 @@ pub struct TopUp {
 impl Command for TopUp {
     type Output = Answer<DeskTopUp>;
 
+    fn find_cash_reference(&self) -> Option<&str> {
+        Some(self.reference.trim())
+    }
+
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
         let (amount_wh, reference, request) =
             (self.amount_wh, self.reference.trim(), context.receive_request(self.request)?);

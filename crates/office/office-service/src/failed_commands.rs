@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::ensure;
+use cowbridge_office::OfficeError;
 use cowbridge_treasury::TreasuryError;
 use nix::sys::statvfs::statvfs;
 use nix::unistd::geteuid;
@@ -35,7 +36,9 @@ fn check_free_space(path: &Path, min_free_bytes: u64, advice: &str) -> anyhow::R
 /// For the error of a command that has signed. A refusal after a signature, as for an index reservation, explains itself.
 pub(crate) fn disclose_signed_records(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(TreasuryError::Database(_) | TreasuryError::Mirror { .. }) => {
+        Some(
+            TreasuryError::Database(_) | TreasuryError::Mirror { .. } | TreasuryError::Office(OfficeError::Node(_)),
+        ) => {
             let message = format!(
                 "{error:#}. The command has signed records, such as a grant, that take effect although it has failed; \
                  once the disk works, repeat it unchanged to complete the books"

@@ -18,6 +18,12 @@ pub trait Command: Serialize {
     /// Only a command that signs nothing may run without the mirror.
     const NEEDS_MIRROR: bool = true;
 
+    /// Returns the reference of the cash payment that `run` records. The service commits it before the signature, so that
+    /// a grant which outlasts a failure gets its payment.
+    fn find_cash_reference(&self) -> Option<&str> {
+        None
+    }
+
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output>;
 }
 

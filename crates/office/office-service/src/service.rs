@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_runtime::get_unix_time;
-use cowbridge_treasury::{AuditLog, Overviews, Progress, ProgressTracker, Treasury, TreasuryError};
+use cowbridge_treasury::{AuditLog, Overviews, Payments, Progress, ProgressTracker, Treasury, TreasuryError};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard, RwLock};
 use serde::Serialize;
 use serde_json::Value;
@@ -319,6 +319,11 @@ impl Dispatcher for Invocation<'_> {
         let previous_mirror = if C::NEEDS_MIRROR { None } else { books.suspend_mirror(time)? };
         if C::NEEDS_MIRROR && !is_dry_run {
             require_free_space(directory, &books)?;
+        }
+        if let Some(reference) = command.find_cash_reference() {
+            let store_intent =
+                |books: &mut Bookkeeper| Payments::new(&books.treasury).store_top_up_intent(reference, time);
+            books.run_transaction(is_dry_run, time, store_intent)?;
         }
         let mut has_signed = false;
         let result = books.run_transaction(is_dry_run, time, |books| {

@@ -166,7 +166,8 @@ impl Bookkeeper {
         if self.has_unstored_records()? {
             self.run_atomically(false, |books| {
                 books.audit_unstored_records(time)?;
-                books.store_records(time)
+                books.store_records(time)?;
+                TopUps::new(books, time).complete_desk_top_up()
             })?;
         }
         Ok(())

@@ -97,6 +97,7 @@ impl<'a> TopUps<'a> {
     /// Records a payment at the desk for `amount_wh` at the current price, and credits it. If `reference` is already
     /// recorded, it must be this driver's and for this energy. A revoked key can only repeat a credited top-up.
     pub fn top_up_at_desk(&mut self, request: &TopUpRequest, amount_wh: u32, reference: &str) -> Result<DeskTopUp> {
+        Payments::new(&self.books.treasury).take_top_up_intent()?;
         let registry = self.books.office.get_registry()?;
         let credited = self
             .books
@@ -150,6 +151,23 @@ impl<'a> TopUps<'a> {
         };
         self.sign_top_up(request, &payment)?;
         Ok(DeskTopUp { driver, amount_wh, is_repeated: false })
+    }
+
+    /// Records the payment of a desk top-up that has signed its grant, and then failed or was killed.
+    pub(super) fn complete_desk_top_up(&self) -> Result<()> {
+        let (office, payments) = (&self.books.office, Payments::new(&self.books.treasury));
+        if let Some((reference, time)) = payments.take_top_up_intent()?
+            && let Some((driver, grant)) = office.find_top_up(&compute_match_key(&reference))?
+            && grant.time.is_none_or(|signing_time| signing_time == time)
+            && let Ok(amount_wh) = grant.sum_amount_wh().try_into()
+            && payments.list_payments(&reference)?.is_empty()
+            && Grants::new(&self.books.treasury).list_unmatched_grants()?.iter().any(|row| row.record == grant.record)
+        {
+            let owner = Members::new(&self.books.treasury).get_owner(driver)?;
+            payments.insert_desk_payment(&reference, &owner, amount_wh, time)?;
+            ReturnedGrants::new(&self.books.treasury).match_returned_grants(office, false, self.time)?;
+        }
+        Ok(())
     }
 
     /// Replaces or leaves out the chargers that cannot sell, which the phone may not know yet.

@@ -251,6 +251,16 @@ impl<'a> Payments<'a> {
         Ok(TreasuryError::PaymentConflict { reference: stored.reference.clone(), recorded })
     }
 
+    /// Notes that a grant for `reference` that is signed at `time` is paid in cash. It replaces the previous intent.
+    pub fn store_top_up_intent(self, reference: &str, time: i64) -> Result<()> {
+        self.treasury.execute("INSERT OR REPLACE INTO top_up_intent VALUES (1, ?, ?)", (reference, time)).map(drop)
+    }
+
+    /// Deletes the intent, and returns its reference and time.
+    pub fn take_top_up_intent(self) -> Result<Option<(String, i64)>> {
+        self.treasury.find_row("DELETE FROM top_up_intent RETURNING reference, time", [])
+    }
+
     /// Records cash for `amount_wh` at the current price.
     pub fn insert_desk_payment(self, reference: &str, owner: &MemberRow, amount_wh: u32, time: i64) -> Result<Payment> {
         let value_minor = Prices::new(self.treasury).load_tariffs()?.get_at(time).compute_value_minor(amount_wh.into());

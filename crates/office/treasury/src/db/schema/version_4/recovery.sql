@@ -19,3 +19,5 @@ CREATE TABLE convictions (charger INTEGER PRIMARY KEY, evidence BLOB NOT NULL) S
 CREATE TABLE selected_keys (charger INTEGER PRIMARY KEY, log_length INTEGER NOT NULL, key_id BLOB NOT NULL) STRICT;
 -- The issued identities of chargers, which only the machine with machine_key can read.
 CREATE TABLE sealed_identities (machine_key BLOB PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
+-- The desk top-up that is about to be signed, or was refused. At most one row.
+CREATE TABLE top_up_intent (id INTEGER PRIMARY KEY CHECK (id = 1), reference TEXT NOT NULL, time INTEGER NOT NULL) STRICT;
