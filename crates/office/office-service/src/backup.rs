@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{DATA_DIRECTORY, DATABASE_FILE, GENESIS_FILE, ROSTER_FILE, TREASURY_DIRECTORY};
 use crate::key_backup::Secrets;
+use crate::mirror::PENDING_MANIFEST_FILE;
 use crate::{Command, Context};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest";
@@ -106,7 +107,8 @@ impl BackUp {
         let files = files.into_iter().chain([KEY_FILE.into()]).chain((!is_mirror).then(get_database_file));
         let files =
             files.map(|file| hash_file(&target.join(&file)).map(|hash| (file, hash))).collect::<Result<_, _>>()?;
-        Ok(Manifest { network: identity.network, time: context.time, files }.write(&target.join(MANIFEST_FILE))?)
+        let manifest_path = target.join(if is_mirror { PENDING_MANIFEST_FILE } else { MANIFEST_FILE });
+        Ok(Manifest { network: identity.network, time: context.time, files }.write(&manifest_path)?)
     }
 }
 
@@ -138,6 +140,7 @@ impl Command for SetMirror {
             Some(mirror) if is_reachable => mirror.stop_mirror(write_location)?,
             _ => write_location().map(|()| false)?,
         };
+        next.iter().try_for_each(|path| context.directory.get_mirror_at(path).activate_mirror())?;
         Ok(previous.filter(|_| !is_marked).map(|mirror| mirror.path))
     }
 }

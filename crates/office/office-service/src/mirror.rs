@@ -18,6 +18,8 @@ use crate::directory::SECURE_DIRECTORY;
 
 /// The name of the manifest in a mirror that has been stopped. A rename needs no free space.
 pub(crate) const STOPPED_MANIFEST_FILE: &str = "stopped-manifest";
+/// The name of the manifest in a new mirror, until the office has stored its location.
+pub(crate) const PENDING_MANIFEST_FILE: &str = "pending-manifest";
 /// With the hash of its database appended, the name of an empty file in a stopped mirror. It needs no data block.
 const HASH_FILE_PREFIX: &str = "treasury-hash-";
 const LOCATION_FILE: &str = "mirror-location";
@@ -98,6 +100,29 @@ impl Mirror {
         owner.has_id_of(&self.office_path) && (owner.has_path_of(&self.office_path) || has_moved())
     }
 
+    fn has_no_owner(&self) -> bool {
+        matches!(MirrorOwner::read_from(&self.path), Ok(None))
+    }
+
+    /// Returns whether the office's database file was created before the last write to the mirror's `file`.
+    fn is_office_older_than(&self, file: &Path) -> bool {
+        let compare_times = || {
+            let creation_time = self.office_path.join(get_database_file()).metadata()?.created()?;
+            std::io::Result::Ok(creation_time < self.path.join(file).metadata()?.modified()?)
+        };
+        compare_times().unwrap_or(false)
+    }
+
+    /// Returns whether this directory, and not the original of which it is a copy, has set up the mirror.
+    fn has_office_set_up(&self) -> bool {
+        self.is_office_older_than(Path::new(MANIFEST_FILE))
+    }
+
+    /// For a restore, whose directory is newer than the mirror, and so could not take one without an owner.
+    pub fn claim_if_unowned(&self) -> anyhow::Result<()> {
+        if self.has_no_owner() { self.write_owner() } else { Ok(()) }
+    }
+
     /// Returns the owner's path, if that is another office directory and still exists on this machine.
     pub fn find_other_owner(&self) -> Option<PathBuf> {
         let owner = MirrorOwner::read_from(&self.path).ok()??;
@@ -110,6 +135,30 @@ impl Mirror {
             if !matches!(MirrorOwner::read_from(directory), Ok(Some(stored)) if stored == owner) {
                 owner.write(&directory.join(OWNER_FILE))?;
             }
+        }
+        Ok(())
+    }
+
+    fn get_office_directory(&self) -> OfficeDirectory {
+        OfficeDirectory { path: self.office_path.clone() }
+    }
+
+    fn rename_manifest(&self, source: &str, target: &str) -> std::io::Result<()> {
+        fs::rename(self.path.join(source), self.path.join(target))?;
+        sync_parent_directory(&self.path.join(target))
+    }
+
+    /// Lets a new mirror pass as current. Call it only once the office's location of the mirror is durable.
+    pub fn activate_mirror(&self) -> anyhow::Result<()> {
+        self.rename_manifest(PENDING_MANIFEST_FILE, MANIFEST_FILE).context("cannot activate the new mirror")
+    }
+
+    /// Completes an `office mirror` that has failed or was killed after writing the location.
+    fn complete_activation(&self) -> anyhow::Result<()> {
+        if self.path.join(PENDING_MANIFEST_FILE).exists() && self.is_owned() {
+            // Its fsync may have failed.
+            self.get_office_directory().write_mirror_directory(Some(&self.path))?;
+            self.activate_mirror()?;
         }
         Ok(())
     }
@@ -127,7 +176,14 @@ impl Mirror {
 
     /// Commits that only the mirror has are this office's own if it has made them, or is a copy of the one that has.
     fn take_ownership(&self, has_newer_commits: bool) -> anyhow::Result<()> {
-        if has_newer_commits && !self.is_owned() {
+        if self.has_no_owner() {
+            // A copy is either newer than the original's last commit, or lacks it.
+            ensure!(
+                self.has_office_set_up() || !has_newer_commits && self.is_office_older_than(&get_database_file()),
+                "it is from release 0.3.0 or earlier, which another office directory has used last, so this one is a \
+                 copy. If that office is gone, run `office restore` with the mirror"
+            );
+        } else if has_newer_commits && !self.is_owned() {
             ensure!(
                 MirrorOwner::read_from(&self.path)? == MirrorOwner::read_from(&self.office_path)?,
                 "another office has taken it over and changed it. If that one is in use, never start this one again. \
@@ -146,7 +202,7 @@ impl Mirror {
         treasury.detach_mirror();
         let convert_error =
             |error: anyhow::Error| TreasuryError::Mirror { path: path.clone(), reason: format!("{error:#}") };
-        self.require_availability().map_err(convert_error)?;
+        self.complete_activation().and_then(|()| self.require_availability()).map_err(convert_error)?;
         treasury
             .attach_mirror(&path, &|has_newer_commits| self.take_ownership(has_newer_commits).map_err(convert_error))
     }
@@ -168,7 +224,11 @@ impl Mirror {
     /// Marks the mirror as stopped, and then calls `unlink_mirror`. The other order could leave a stale mirror that passes
     /// as current. Returns false if the mark is needed and could not be written.
     pub fn stop_mirror(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
-        let is_foreign = matches!(MirrorOwner::read_from(&self.path), Ok(Some(_))) && !self.is_owned();
+        let is_foreign = match MirrorOwner::read_from(&self.path) {
+            Ok(Some(_)) => !self.is_owned(),
+            Ok(None) => !self.has_office_set_up(),
+            Err(_) => false,
+        };
         if is_foreign {
             return unlink_mirror().map(|()| true);
         }
@@ -184,13 +244,14 @@ impl Mirror {
     }
 
     fn mark_and_unlink(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
-        let rename_manifest = |source: &str, target: &str| {
-            fs::rename(self.path.join(source), self.path.join(target))?;
-            sync_parent_directory(&self.path.join(target))
-        };
-        let is_marked = rename_manifest(MANIFEST_FILE, STOPPED_MANIFEST_FILE).is_ok();
-        // If the mark stays, the office refuses changes until the command is repeated.
-        unlink_mirror().inspect_err(|_| _ = rename_manifest(STOPPED_MANIFEST_FILE, MANIFEST_FILE))?;
+        let is_marked = self.rename_manifest(MANIFEST_FILE, STOPPED_MANIFEST_FILE).is_ok();
+        // A write whose fsync has failed has still replaced the location. If the mark stays on a linked mirror, the office
+        // refuses changes until the command is repeated.
+        unlink_mirror().inspect_err(|_| {
+            if self.get_office_directory().read_mirror().is_ok_and(|mirror| mirror.as_ref() == Some(self)) {
+                _ = self.rename_manifest(STOPPED_MANIFEST_FILE, MANIFEST_FILE);
+            }
+        })?;
         Ok(is_marked)
     }
 }
@@ -231,17 +292,40 @@ impl OfficeDirectory {
 mod tests {
     use super::*;
 
+    fn create_linked_mirror(root: &Path) -> Mirror {
+        let mirror = Mirror { office_path: root.join("office"), path: root.into() };
+        fs::create_dir_all(mirror.office_path.join(SECURE_DIRECTORY)).unwrap();
+        fs::write(mirror.path.join(MANIFEST_FILE), "manifest").unwrap();
+        mirror.write_owner().unwrap();
+        mirror.get_office_directory().write_mirror_directory(Some(root)).unwrap();
+        mirror
+    }
+
+    fn list_manifests(mirror: &Mirror) -> [bool; 2] {
+        [MANIFEST_FILE, STOPPED_MANIFEST_FILE].map(|name| mirror.path.join(name).exists())
+    }
+
     #[test]
     fn mirror_is_marked_while_it_is_unlinked_and_not_after_a_failure() {
         let directory = tempfile::tempdir().unwrap();
-        let mirror = Mirror { office_path: directory.path().join("office"), path: directory.path().into() };
-        fs::write(mirror.path.join(MANIFEST_FILE), "manifest").unwrap();
-        let list_manifests = || [MANIFEST_FILE, STOPPED_MANIFEST_FILE].map(|name| mirror.path.join(name).exists());
+        let mirror = create_linked_mirror(directory.path());
         let result = mirror.stop_mirror(|| {
-            assert_eq!(list_manifests(), [false, true]);
+            assert_eq!(list_manifests(&mirror), [false, true]);
             bail!("the disk is full")
         });
         assert!(result.is_err());
-        assert_eq!(list_manifests(), [true, false]);
+        assert_eq!(list_manifests(&mirror), [true, false]);
+    }
+
+    #[test]
+    fn mirror_stays_marked_after_a_failure_that_has_replaced_the_location() {
+        let directory = tempfile::tempdir().unwrap();
+        let mirror = create_linked_mirror(directory.path());
+        let result = mirror.stop_mirror(|| {
+            mirror.get_office_directory().write_mirror_directory(None)?;
+            bail!("the fsync of the directory has failed")
+        });
+        assert!(result.is_err());
+        assert_eq!(list_manifests(&mirror), [false, true]);
     }
 }

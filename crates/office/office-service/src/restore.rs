@@ -129,6 +129,14 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
         move_aside(target, SECURE_DIRECTORY, &replaced_directory)?;
         provision_identity(&mut FileDisk::open(&secure_path)?, &identity)?;
     }
+    if let Some(mirror) = directory.read_mirror()?
+        && sources
+            .iter()
+            .any(|source| source.is_mirror && source.path.canonicalize().ok() == mirror.path.canonicalize().ok())
+        && let Err(error) = mirror.claim_if_unowned()
+    {
+        tracing::warn!(%error, path = %mirror.path.display(), "cannot store the owner of the mirror");
+    }
     fs::File::open(target)?.sync_all()?;
     let treasury = directory.open_treasury()?;
     let list_damaged_files =

@@ -11,13 +11,13 @@ use jiff::Timestamp;
 
 use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file, is_descendant};
 use crate::directory::DATA_DIRECTORY;
-use crate::mirror::{STOPPED_MANIFEST_FILE, read_stopped_hash};
+use crate::mirror::{PENDING_MANIFEST_FILE, STOPPED_MANIFEST_FILE, read_stopped_hash};
 
 pub(crate) struct Source<'a> {
     pub path: &'a Path,
     pub manifest: Manifest,
     pub database: DatabaseCopy,
-    /// Whether it is a mirror that no office has marked as stopped.
+    /// Whether it is a mirror that an office has activated, and none has marked as stopped.
     pub is_mirror: bool,
     /// Relative to `path`. They do not have the manifest's hash.
     pub damaged_files: Vec<PathBuf>,
@@ -26,8 +26,9 @@ pub(crate) struct Source<'a> {
 impl<'a> Source<'a> {
     /// Fails if the manifest or the database is damaged. Any other file may be intact elsewhere.
     pub fn open(path: &'a Path) -> anyhow::Result<Self> {
-        let is_stopped = path.join(STOPPED_MANIFEST_FILE).exists();
-        let manifest_path = path.join(if is_stopped { STOPPED_MANIFEST_FILE } else { MANIFEST_FILE });
+        let unused_name =
+            [STOPPED_MANIFEST_FILE, PENDING_MANIFEST_FILE].into_iter().find(|name| path.join(name).exists());
+        let manifest_path = path.join(unused_name.unwrap_or(MANIFEST_FILE));
         let manifest = Manifest::read(&manifest_path).context("this is not a complete backup")?;
         let (database_path, mut damaged_files) = (path.join(get_database_file()), Vec::new());
         let has_hash = |file_path: &Path, hash| hash_file(file_path).is_ok_and(|it| it == hash);
@@ -51,7 +52,13 @@ impl<'a> Source<'a> {
         ensure!(is_intact, describe_damage(&database_path));
         let database = DatabaseCopy::open(&database_path)
             .with_context(|| format!("the database in {} is damaged, or in use by a running office", path.display()))?;
-        Ok(Self { path, is_mirror: !is_stopped && !manifest.has_database(), manifest, database, damaged_files })
+        Ok(Self {
+            path,
+            is_mirror: unused_name.is_none() && !manifest.has_database(),
+            manifest,
+            database,
+            damaged_files,
+        })
     }
 
     pub fn list_intact_files(&self) -> impl Iterator<Item = &PathBuf> {

@@ -13,8 +13,10 @@ use cowbridge_office_service::restore::{
     ConfirmPayouts, GetPayoutHold, Restore, RestoreReport, Resume, restore_office,
 };
 use cowbridge_office_service::retirement::ScheduleRetirement;
+use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::{Bank, Cash, PrepaidCredit};
+use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, copy_directory};
 use crate::recovery::execute_on_mirror;
@@ -240,6 +242,133 @@ fn copy_of_the_office_neither_writes_nor_stops_the_mirror() {
     assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
 }
 
+/// Stops the office, and leaves its mirror as release 0.3.0 does.
+fn remove_owner_files(cooperative: &mut Cooperative) {
+    cooperative.service = None;
+    for name in ["office", "mirror"] {
+        fs::remove_file(cooperative.get_path(name).join("mirror-owner")).unwrap();
+    }
+}
+
+#[test]
+fn copy_of_an_office_of_0_3_0_neither_writes_nor_stops_the_mirror() {
+    for is_copy_behind in [false, true] {
+        let mut cooperative = create_cooperative();
+        remove_owner_files(&mut cooperative);
+        copy_directory(&cooperative.get_path("office"), &cooperative.get_path("copy"));
+        if is_copy_behind {
+            cooperative.restart_office();
+            cooperative.import_names("Renamed");
+            remove_owner_files(&mut cooperative);
+        }
+        cooperative.service = Some(cooperative.open_service("copy"));
+        cooperative.assert_refusal(VoidPayment { reference: "A".into() }, "this one is a copy");
+        cooperative.call(SetMirror(None));
+        cooperative.call(VoidPayment { reference: "A".into() });
+        cooperative.restart_office();
+        cooperative.import_payments("B,M0,2.00");
+        assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
+        assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+    }
+}
+
+#[test]
+fn restored_office_keeps_a_mirror_of_0_3_0_before_and_after_its_upgrade() {
+    let mut cooperative = create_cooperative();
+    fs::remove_file(cooperative.get_path("mirror/mirror-owner")).unwrap();
+    cooperative.restore_office("office", &["mirror"]);
+    cooperative.import_payments("B,M0,2.00");
+    remove_owner_files(&mut cooperative);
+    // The file system's clock can be too coarse to order the restore and that commit.
+    let database = fs::File::open(cooperative.get_path("mirror/treasury/treasury.sqlite")).unwrap();
+    database.set_modified(SystemTime::now()).unwrap();
+    cooperative.restart_office();
+    cooperative.import_payments("C,M0,4.00");
+    assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
+    assert_eq!(cooperative.get_balances_minor([Bank]), [700]);
+}
+
+#[test]
+fn mirror_whose_location_was_never_stored_restores_as_a_backup() {
+    let mut cooperative = Cooperative::new(1);
+    // A mirror at the path of the location file fails only the command's write of that file.
+    let backup = BackUp { output_directory: cooperative.get_path("office/mirror-location"), passphrase: None };
+    cooperative.assert_refusal(SetMirror(Some(backup)), "mirror-location");
+    rename_directory(&cooperative, "office/mirror-location", "mirror");
+    cooperative.import_payments("A,M0,1.00");
+    assert!(cooperative.restore_office("office", &["mirror"]).is_held);
+}
+
+#[test]
+fn office_that_is_killed_after_storing_the_location_activates_its_mirror() {
+    let mut cooperative = create_cooperative();
+    cooperative.service = None;
+    rename_directory(&cooperative, "mirror/manifest", "mirror/pending-manifest");
+    cooperative.restart_office();
+    cooperative.import_payments("B,M0,2.00");
+    assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
+/// Replaces the office by the directory `name`, and lets the server run its duties on that.
+fn start_server_on(cooperative: &mut Cooperative, name: &str) {
+    cooperative.service = None;
+    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+    rename_directory(cooperative, name, "office");
+    cooperative.advance_time(DAY_S);
+    cooperative.restart_office();
+    cooperative.service.as_ref().unwrap().call(Actor::Daemon, RunDuties).unwrap();
+}
+
+#[test]
+fn treasury_of_a_rehearsal_does_not_supersede_the_office_that_went_on() {
+    for has_later_command in [false, true] {
+        let mut cooperative = create_cooperative();
+        restore_into(&mut cooperative, "spare", &["backup"]).unwrap();
+        cooperative.service = Some(cooperative.open_service("spare"));
+        cooperative.call(Resume::default());
+        cooperative.restart_office();
+        cooperative.import_payments("B,M0,2.00");
+        start_server_on(&mut cooperative, "spare");
+        if has_later_command {
+            cooperative.call(ConfirmPayouts);
+        }
+        let error = restore_into(&mut cooperative, "office", &["mirror"]).unwrap_err();
+        assert!(error.to_string().contains("different histories"), "{error}");
+    }
+}
+
+#[test]
+fn snapshot_on_which_the_server_has_started_does_not_supersede_a_newer_backup() {
+    for has_later_command in [false, true] {
+        let mut cooperative = Cooperative::new(1);
+        copy_directory(&cooperative.get_path("office"), &cooperative.get_path("snapshot"));
+        cooperative.import_payments("A,M0,1.00");
+        cooperative.back_up_office();
+        start_server_on(&mut cooperative, "snapshot");
+        if has_later_command {
+            cooperative.import_payments("B,M0,2.00");
+            let error = restore_into(&mut cooperative, "office", &["backup"]).unwrap_err();
+            assert!(error.to_string().contains("different histories"), "{error}");
+        } else {
+            let report = restore_into(&mut cooperative, "office", &["backup"]).unwrap();
+            assert!(report.is_treasury_restored && report.is_held);
+            cooperative.restart_office();
+            assert_eq!(cooperative.get_statement(0, None).payments.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn mirror_replaces_a_restored_backup_on_which_only_the_server_has_run() {
+    let mut cooperative = create_cooperative();
+    restore_into(&mut cooperative, "restored", &["backup"]).unwrap();
+    start_server_on(&mut cooperative, "restored");
+    assert!(restore_into(&mut cooperative, "office", &["mirror"]).unwrap().is_treasury_restored);
+    cooperative.restart_office();
+    assert_eq!(cooperative.get_balances_minor([Bank]), [100]);
+}
+
 #[test]
 fn mirror_repairs_an_office_that_is_replaced_by_its_earlier_copy() {
     let mut cooperative = create_cooperative();
@@ -285,7 +414,6 @@ fn top_up_that_fails_after_its_signature_says_so_and_can_be_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the failed top-up has left a grant without a payment")]
 fn top_up_whose_mirror_commit_fails_leaves_no_grant_without_a_payment() {
     let mut cooperative = Cooperative::new(1);
     cooperative.start_mirror();
@@ -303,6 +431,18 @@ fn top_up_whose_mirror_commit_fails_leaves_no_grant_without_a_payment() {
         !statement.payments.is_empty(),
         "the failed top-up has left a grant without a payment"
     );
+    assert!(cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap().is_repeated);
+    assert_eq!(cooperative.get_balances_minor([Cash, PrepaidCredit]), [200, -200]);
+}
+
+#[test]
+fn refused_top_up_books_no_cash_for_a_later_grant_with_its_reference() {
+    let mut cooperative = Cooperative::new(2);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.try_top_up(1, &[(ChargerId(0), 10_000)], "A").unwrap_err();
+    cooperative.lose_commits(|cooperative| cooperative.buy_credit(0, ChargerId(0), "A", "4.00"));
+    cooperative.import_payments("A,M0,4.00");
+    assert_eq!(cooperative.get_balances_minor([Cash, Bank]), [0, 400]);
 }
 
 #[test]

@@ -18,6 +18,11 @@ pub(super) const BEGIN_BRANCH_SQL: &str = "INSERT INTO branches SELECT commit_co
 pub(crate) const LAST_CHANGE_TIME_SQL: &str = "SELECT max(time) FROM
     (SELECT refresh_time AS time FROM status UNION ALL SELECT time FROM audit_log WHERE id = (SELECT max(id) FROM audit_log))";
 
+/// The last entry of the audit log by which a person may have changed the books.
+const LAST_DECISION_SQL: &str = "SELECT id, time, action, parameters FROM audit_log
+    WHERE actor NOT IN ('(server)', '(phone)') AND action NOT IN ('BackUp', 'GetPassphrase', 'RunDuties', 'SetMirror')
+    ORDER BY id DESC LIMIT 1";
+
 pub(super) fn read_schema_version(connection: &Connection) -> rusqlite::Result<u32> {
     connection.pragma_query_value(None, "user_version", |row| row.get(0))
 }
@@ -26,6 +31,7 @@ pub(super) fn read_schema_version(connection: &Connection) -> rusqlite::Result<u
 pub(super) struct DatabaseVersion {
     pub schema_version: u32,
     pub is_held: bool,
+    is_stale_copy: bool,
     commit_count: i64,
     restore_count: i64,
     restore_time: Option<i64>,
@@ -44,6 +50,7 @@ impl DatabaseVersion {
         Ok(Self {
             schema_version,
             is_held,
+            is_stale_copy: read_value(3, "SELECT is_stale_copy FROM status")? == Some(1),
             commit_count: read_value(2, "SELECT commit_count FROM status")?.unwrap_or(0),
             restore_count: read_value(4, "SELECT restore_count FROM status")?
                 .unwrap_or((is_held || restore_time.is_some()).into()),
@@ -70,6 +77,17 @@ fn has_all_commits(descendant: &Connection, ancestor: &Connection) -> rusqlite::
         && branch == find_branch(descendant, earlier.commit_count)?
         // Without branches, only a restore that one copy lacks shows that they have diverged.
         && (branch.is_some() || earlier.restore_time <= later.restore_time || later.is_held && later.restore_time.is_none()))
+}
+
+/// Returns whether `other` has the last decision of `copy`, and so all earlier ones.
+fn are_decisions_included(copy: &Connection, other: &Connection) -> rusqlite::Result<bool> {
+    if read_schema_version(copy)?.min(read_schema_version(other)?) < 2 {
+        return Ok(false);
+    }
+    let decision: Option<(i64, i64, String, String)> =
+        copy.query_row(LAST_DECISION_SQL, [], |row| row.try_into()).optional()?;
+    let sql = "SELECT 1 FROM audit_log WHERE id = ? AND time = ? AND action = ? AND parameters = ?";
+    decision.map_or(Ok(true), |decision| other.prepare(sql)?.exists(decision))
 }
 
 /// Orders two databases of one history. Returns `None` if each has a commit that the other lacks.
@@ -109,10 +127,28 @@ impl DatabaseCopy {
         Ok(compare_histories(&self.connection, &other.connection)?)
     }
 
-    /// Returns whether this copy has every commit of `other`, or has taken over from its history: it has as many restores
-    /// and as late a change, and exceeds `other` in one of the two. The clock alone cannot outweigh a restore.
+    /// Returns whether this copy has every commit of `other`, or has taken over from its history. A server commits
+    /// without any command, so between two histories the decisions count first. If both have some of their own, only a
+    /// restore after the last change of `other` takes over.
     pub fn can_supersede(&self, other: &Self) -> Result<bool> {
-        let [own, foreign] = [self, other].map(|copy| (copy.version.restore_count, copy.version.last_change_time));
-        Ok(self.compare_history(other)?.map_or(own > foreign && own.1 >= foreign.1, Ordering::is_ge))
+        if let Some(order) = self.compare_history(other)? {
+            return Ok(order.is_ge());
+        }
+        let (own, foreign) = (&self.version, &other.version);
+        let has_own_decisions = !are_decisions_included(&self.connection, &other.connection)?;
+        let lacks_decisions = !are_decisions_included(&other.connection, &self.connection)?;
+        Ok(match (has_own_decisions, lacks_decisions) {
+            (false, false) => {
+                (own.restore_count, own.last_change_time) > (foreign.restore_count, foreign.last_change_time)
+            }
+            (true, true) => {
+                // The treasurer may not know of a hold that the office has begun by itself.
+                !(own.is_held && own.is_stale_copy)
+                    && own.restore_count >= foreign.restore_count
+                    && own.restore_time > foreign.restore_time
+                    && own.restore_time >= foreign.last_change_time
+            }
+            _ => has_own_decisions,
+        })
     }
 }
