@@ -1,13 +1,13 @@
-# A corrected position was reported as unchanged
+# `import-chargers` ignored a corrected position
 
-**Found by** an independent test of the operator's tools, by a model.
+**Who found it.** An independent test of the operator's tools, by a model.
 
-**Symptom.** `import-chargers` accepted a row with another position, and kept the stored one.
+**How it showed.** It reported the row as unchanged, and the charge detail records kept swapped coordinates.
 
-**Cause.** A position is fixed, because closed periods' records show it, and the import did not compare it.
+**Cause.** The import wrote only to a charger without a position.
 
-**Fix.** A position that differs by more than rounding is an error that names the stored one.
+**Fix.** It corrects an imported position until a period with sales there is closed, refuses any other change beyond rounding, and lists new positions in its output and preview.
 
-**Test.** `position_is_imported_only_for_a_charger_without_one`.
+**Cost.** One table.
 
-**Cost.** None.
+**Tests.** `position_is_imported_only_for_a_charger_without_one` and `closed_period_with_sales_fixes_an_imported_position`.

@@ -7,7 +7,7 @@
 **Cause.** It came only from the signed roster.
 
 **Fix.** `import-chargers` sets it for a charger that has none. `enroll-charger` refuses one that it would drop.
-It never changes, so neither do a closed period's records.
+A closed period's records never change; see [corrected positions](charger-position-ignored.md).
 
 **Test.** `position_is_imported_only_for_a_charger_without_one`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the closes of final payments too, and books those that precede an accepted sale. They are booked before the balances are refreshed, so that a dispute of the same session counts as a compensation at once.
 
-**Cost.** One table. A close that no accepted sale follows still needs a dispute: the charger's key alone can write it.
+**Cost.** One table. A close that no accepted sale follows [needs its own decision](late-close-without-sale.md).
 
 **Tests.** `accepted_sale_books_the_close_that_precedes_it` and `close_before_a_late_sale_returns_no_credit_that_a_dispute_has_returned`.

@@ -7,7 +7,7 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
-from console_page import confirm_preview, follow_links, log_in, submit_form, wait_for_result
+from console_page import JOB_TIMEOUT_MS, confirm_preview, follow_links, log_in, submit_form, wait_for_result
 from cooperative import Console, Cooperative
 from playwright.sync_api import Browser, Page, expect
 
@@ -150,3 +150,16 @@ def test_new_password_ends_sessions_and_no_secret_is_logged(cooperative: Coopera
     records = list_audit_records(cooperative)
     assert (records[0]["actor"], records[0]["action"]) == ("treasurer", "ChangePassword")
     assert "argon2" not in str(records)
+
+
+def test_password_change_throttles_wrong_passwords(cooperative: Cooperative, page: Page) -> None:
+    console = cooperative.start_office()
+    log_in(page, console)
+    messages = []
+    # The login refuses the sixth attempt.
+    for _ in range(6):
+        page.goto(console.url + "staff/change-password")
+        submit_form(page, current_password="wrong", password="a long password", repetition="a long password")
+        messages.append(page.get_by_role("alert").inner_text(timeout=JOB_TIMEOUT_MS))
+    assert "current password is incorrect" in messages[0]
+    assert "Too many attempts" in messages[-1]

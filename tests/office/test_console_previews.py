@@ -1,8 +1,9 @@
 """Pages and previews that must say what the office does."""
 
+import pytest
 from bank_files import PAYER_IBAN, format_details, format_entry
 from bank_office import format_id, import_entries
-from console_page import confirm_preview, expect_texts, follow_links, log_in, submit_form
+from console_page import JOB_TIMEOUT_MS, confirm_preview, expect_texts, follow_links, log_in, submit_form
 from cooperative import Cooperative
 from playwright.sync_api import Page, expect
 
@@ -43,3 +44,19 @@ def test_shows_an_allowance_plan_and_announces_its_end(cooperative: Cooperative,
     follow_links(page, "Set allowances")
     submit_form(page, cap="40", chargers="C3")
     confirm_preview(page, "This ends the plan for all chargers")
+
+
+@pytest.mark.parametrize(("cap_kwh", "charger"), [("100", "C3"), ("4000000", "C0")], ids=["retired", "excessive"])
+def test_allowance_preview_refuses_what_the_confirmation_refuses(
+    cooperative: Cooperative, page: Page, cap_kwh: str, charger: str
+) -> None:
+    cooperative.run_office("retire", "C3", "--stolen", "--grace-days=0")
+    cooperative.run_office("run-duties")
+    cooperative.run_office("allowance", "sign", "--kwh=100", "--charger=C0")
+    cooperative.get_office_error("allowance", "sign", f"--kwh={cap_kwh}", f"--charger={charger}")
+    log_in(page, cooperative.start_office(), path="allowances")
+    page.get_by_role("link", name="Set allowances").click()
+    submit_form(page, cap=cap_kwh, chargers=charger)
+    expect(page.locator("#preview, [role=alert]").first).to_be_visible(timeout=JOB_TIMEOUT_MS)
+    preview_count = page.locator("#preview").count()
+    assert preview_count == 0

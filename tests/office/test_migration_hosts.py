@@ -30,7 +30,7 @@ INSERT INTO chargers (charger, name, valley, standing, held_length, final_length
 VALUES (0, 'C0', 'V', 'good', 1, 1), (1, 'C1', 'V', 'convicted', 1, 1);
 INSERT INTO sites (name, payee) VALUES ('C0', 'Inn');
 INSERT INTO members VALUES ('M1', 'Anna', 0);
-INSERT INTO balances (driver) VALUES (0);
+INSERT INTO balances (driver, granted_wh) VALUES (0, 63000);
 INSERT INTO sessions VALUES (0, 0, 0, 100, 50000, 1, 1, 0, 1, 1, 40, 2000, 0, 0, 0, NULL);
 INSERT INTO charger_totals VALUES (1, 0, 1, 1, 50000, 50000);
 INSERT INTO former_hosts VALUES (1, 0, 'Dairy', 1000, 1);

@@ -1,6 +1,7 @@
 """The treasurer's commands."""
 
 import csv
+import json
 import os
 import shutil
 import sqlite3
@@ -243,3 +244,14 @@ def test_restore_keeps_a_newer_database_and_rejects_a_damaged_backup(cooperative
     with (cooperative.directory / "backup/treasury/treasury.sqlite").open("ab") as database:
         database.write(b"x")
     assert "is damaged" in cooperative.get_office_error("restore", "backup", "--replace-treasury")
+
+
+def test_charger_status_prints_the_last_entry(cooperative: Cooperative) -> None:
+    cooperative.fund_phone()
+    cooperative.start_charger("C0")
+    sequence = cooperative.plug_in("phone", "C0", "--kwh=1")["receipt"]["sequence"]
+    arguments = ["charger", "--config=C0/charger.toml", "status"]
+    status = json.loads(cooperative.run_command(*arguments, "--json"))
+    # It holds no other log, and the wallet's transfers may follow the sale.
+    assert sequence <= status["last_entry"] == status["held_entry_count"] - 1
+    assert f"Last entry: {status['last_entry']}\n" in cooperative.run_command(*arguments)

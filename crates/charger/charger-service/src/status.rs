@@ -24,6 +24,8 @@ pub struct ChargerStatus {
     pub not_voting_reason: Option<String>,
     pub held_entry_count: u64,
     pub final_entry_count: u64,
+    /// The sequence number of the last entry in its own log, which `office retire --last-entry` takes.
+    pub last_entry: Option<u32>,
     /// Entries that this charger or its trusted chargers have accepted, and that it lacks.
     pub missing_entry_count: u32,
     /// Logs whose data is behind the rollback guard. The charger neither votes on them nor reports them final.
@@ -111,6 +113,7 @@ impl ChargerStatus {
             not_voting_reason,
             held_entry_count: node.held_entry_count,
             final_entry_count: node.final_entry_count,
+            last_entry: charger.get_node().get_replica().get_held_length(charger.get_id()).checked_sub(1),
             missing_entry_count: node.missing_entry_count,
             recovering_log_count: node.recovering_log_count,
             record_count: node.record_count,

@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
 use cowbridge_office_service::staff::{Credential, LogIn, normalize_login};
-use cowbridge_office_service::{Actor, Execute};
+use cowbridge_office_service::{Actor, Execute, OfficeService};
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -24,10 +24,16 @@ const SESSION_DURATION_S: i64 = 12 * 3_600;
 /// A login accepts this many wrong passwords per `THROTTLE_WINDOW`.
 const MAX_FAILURE_COUNT: u32 = 5;
 const THROTTLE_WINDOW: Duration = Duration::from_secs(60);
+const THROTTLE_MESSAGE: &str = "Too many attempts. Try again in a minute.";
 
 /// Failures by login. The lock is held while a password is hashed, which bounds the memory that Argon2 takes.
 #[derive(Default)]
 pub struct LoginThrottle(Arc<Mutex<HashMap<String, FailureWindow>>>);
+
+enum PasswordRefusal {
+    Incorrect,
+    Throttled,
+}
 
 struct FailureWindow {
     start: Instant,
@@ -90,28 +96,47 @@ pub async fn log_in(State(console): State<Arc<Console>>, session: Session, Form(
     start_session(&console, session, form).await.unwrap_or_else(report_internal_error)
 }
 
-async fn start_session(console: &Console, session: Session, form: LoginForm) -> anyhow::Result<Response> {
-    let (login, mut windows) = (normalize_login(&form.login), console.login_throttle.0.clone().lock_owned().await);
+/// Blocks while it hashes the password.
+fn check_password(
+    service: &OfficeService,
+    windows: &mut HashMap<String, FailureWindow>,
+    request: LogIn,
+) -> anyhow::Result<Result<Credential, PasswordRefusal>> {
+    let login = normalize_login(&request.login);
     windows.retain(|_, window| window.start.elapsed() < THROTTLE_WINDOW);
     let window = windows.entry(login.clone()).or_insert(FailureWindow { start: Instant::now(), failure_count: 0 });
     if window.failure_count >= MAX_FAILURE_COUNT {
-        return Ok((
-            StatusCode::TOO_MANY_REQUESTS,
-            render_form(&form, Some("Too many attempts. Try again in a minute.")),
-        )
-            .into_response());
+        return Ok(Err(PasswordRefusal::Throttled));
     }
     window.failure_count += 1;
-    let (service, request) = (console.service.clone(), LogIn { login: login.clone(), password: form.password.clone() });
+    let credential = service.call(Actor::Staff(login.clone()), request)?;
+    Ok(credential.inspect(|_| _ = windows.remove(&login)).ok_or(PasswordRefusal::Incorrect))
+}
+
+/// Checks the password of an account that is logged in, under the throttle of its login. It blocks.
+pub fn require_current_password(console: &Console, request: LogIn) -> anyhow::Result<()> {
+    match check_password(&console.service, &mut console.login_throttle.0.blocking_lock(), request)? {
+        Ok(_) => Ok(()),
+        Err(PasswordRefusal::Incorrect) => anyhow::bail!("the current password is incorrect"),
+        Err(PasswordRefusal::Throttled) => anyhow::bail!(THROTTLE_MESSAGE),
+    }
+}
+
+async fn start_session(console: &Console, session: Session, form: LoginForm) -> anyhow::Result<Response> {
+    let (service, mut windows) = (console.service.clone(), console.login_throttle.0.clone().lock_owned().await);
+    let request = LogIn { login: form.login.clone(), password: form.password.clone() };
     // The hash goes on if the client disconnects, so its thread holds the lock.
-    let check_password = move || (service.call(Actor::Staff(request.login.clone()), request), windows);
-    let (credential, mut windows) = tokio::task::spawn_blocking(check_password).await?;
-    let Some(credential) = credential? else {
-        return Ok(
-            (StatusCode::FORBIDDEN, render_form(&form, Some("The login or password is incorrect."))).into_response()
-        );
-    };
-    windows.remove(&login);
+    let credential =
+        match tokio::task::spawn_blocking(move || check_password(&service, &mut windows, request)).await?? {
+            Ok(credential) => credential,
+            Err(refusal) => {
+                let (status, problem) = match refusal {
+                    PasswordRefusal::Incorrect => (StatusCode::FORBIDDEN, "The login or password is incorrect."),
+                    PasswordRefusal::Throttled => (StatusCode::TOO_MANY_REQUESTS, THROTTLE_MESSAGE),
+                };
+                return Ok((status, render_form(&form, Some(problem))).into_response());
+            }
+        };
     session.cycle_id().await?;
     session
         .insert(SESSION_KEY, SessionData { credential, expiry_time: console.service.get_time() + SESSION_DURATION_S })

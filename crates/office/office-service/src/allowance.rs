@@ -82,6 +82,7 @@ impl Command for SignAllowances {
             [] => Allowances::new(&context.books.office).assign_equal_caps(self.cap_wh),
             names => assign_cap(context, names, self.cap_wh)?,
         };
+        Allowances::new(&context.books.office).check_caps(&caps_wh)?;
         let driver_limit_wh = self.driver_limit_wh.unwrap_or(DEFAULT_DRIVER_LIMIT_WH);
         if context.is_dry_run {
             let roster = context.books.office.get_node().get_replica().get_directory();

@@ -37,12 +37,7 @@ impl Command for ResolveDispute {
 
     fn run(self, context: &mut Context) -> anyhow::Result<i64> {
         check_text("resolution", &self.resolution)?;
-        Ok(Disputes::new(&context.books.treasury).resolve_dispute(
-            &self.session,
-            self.made_good_wh,
-            &self.resolution,
-            context.time,
-        )?)
+        Ok(context.books.resolve_dispute(&self.session, self.made_good_wh, &self.resolution, context.time)?)
     }
 }
 

@@ -29,8 +29,9 @@ impl Command for GetHealth {
 
     fn run(self, context: &mut Context) -> anyhow::Result<HealthReport> {
         let (chargers, time) = (ListFleet.run(context)?.chargers, context.time);
+        let mut alarms = context.books.list_retirement_alarms(time)?;
         let office = &context.books.office;
-        let mut alarms = AlarmMonitor::new(office).list_alarms(time);
+        alarms.extend(AlarmMonitor::new(office).list_alarms(time));
         if let Err(error) = context.books.require_all_records() {
             let message = format!("The office is on hold: {error}");
             alarms.push(Alarm { kind: AlarmKind::OfficeHeld, subject: "office".into(), message });
@@ -40,7 +41,6 @@ impl Command for GetHealth {
             subject: duty.clone(),
             message: format!("The duty \"{duty}\" has failed: {message}"),
         }));
-        alarms.extend(context.books.list_retirement_alarms(time)?);
         alarms.sort();
         alarms.dedup_by(|alarm, previous| is_same_alarm(alarm, previous));
         Ok(HealthReport {

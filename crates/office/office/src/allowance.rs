@@ -7,7 +7,7 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Balances, Debts, Office, OfficeError};
+use crate::{Balances, Debts, LateSales, Office, OfficeError};
 
 /// Debts take a week to clear, so a lower limit refuses honest drivers. See `journal/rescue-allowance.md`.
 pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
@@ -87,6 +87,20 @@ impl<'a> Allowances<'a> {
         self.office.registry.members.values().map(|member| member.forgiveness_wh as u64).sum()
     }
 
+    /// Fails unless [`AllowanceIssuer::sign_allowances`] accepts `caps_wh`.
+    pub fn check_caps(self, caps_wh: &BTreeMap<ChargerId, u32>) -> Result<(), OfficeError> {
+        for (&charger, &cap_wh) in caps_wh {
+            let is_known = self.office.node.get_replica().get_directory().get_charger(charger).is_some();
+            if !is_known || cap_wh > 0 && !self.office.node.is_in_good_standing(charger) {
+                return Err(OfficeError::UnusableCharger(charger));
+            }
+            if cap_wh > MAX_AMOUNT_WH {
+                return Err(OfficeError::AllowanceTooLarge { charger, cap_wh });
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `cap_wh` for every charger in good standing.
     pub fn assign_equal_caps(self, cap_wh: u32) -> BTreeMap<ChargerId, u32> {
         self.office.list_chargers_in_good_standing().map(|charger| (charger, cap_wh)).collect()
@@ -115,15 +129,7 @@ impl<'a> AllowanceIssuer<'a> {
         driver_limit_wh: u32,
         time: i64,
     ) -> Result<(), OfficeError> {
-        for (&charger, &cap_wh) in caps_wh {
-            let is_known = self.office.node.get_replica().get_directory().get_charger(charger).is_some();
-            if !is_known || cap_wh > 0 && !self.office.node.is_in_good_standing(charger) {
-                return Err(OfficeError::UnusableCharger(charger));
-            }
-            if cap_wh > MAX_AMOUNT_WH {
-                return Err(OfficeError::AllowanceTooLarge { charger, cap_wh });
-            }
-        }
+        Allowances::new(self.office).check_caps(caps_wh)?;
         for caps_wh in Vec::from_iter(caps_wh.clone()).chunks(MAX_CHARGERS_PER_RECORD) {
             self.office.sign_private(
                 &PrivateRecord::Allowance(Allowance { driver_limit_wh, caps_wh: caps_wh.into() }),
@@ -169,11 +175,14 @@ impl<'a> AllowanceIssuer<'a> {
             );
             debtors.extend(advances.list_debts().map(|(driver, _)| driver));
         }
+        let late_debts_wh = LateSales::new(self.office).list_late_debts_wh();
         for balance in
             Balances::new(self.office).list_balances()?.into_iter().filter(|balance| debtors.contains(&balance.driver))
         {
             let mut debts = Debts::new(self.office).list_debts(balance.driver);
-            let covered_wh = balance.debt_wh - debts.iter().map(|debt| i64::from(debt.uncovered_wh)).sum::<i64>();
+            let late_wh: i64 = late_debts_wh.iter().filter(|(key, _)| key.0 == balance.driver).map(|(_, wh)| wh).sum();
+            let covered_wh =
+                balance.debt_wh - late_wh - debts.iter().map(|debt| i64::from(debt.uncovered_wh)).sum::<i64>();
             let mut credit_wh = balance.granted_wh - balance.spent_wh - covered_wh;
             debts.retain(|debt| self.office.node.is_in_good_standing(debt.charger));
             for debt in debts {

@@ -12,7 +12,9 @@ use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
 use crate::debts::{Debt, Loans, track_loan};
-use crate::late_sales::{AcceptedSales, sum_accepted_spending_wh, sum_late_spending_wh};
+use crate::late_sales::{
+    AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh, sum_late_spending_wh,
+};
 use crate::{Debts, Office, OfficeError, Replacements};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -28,7 +30,7 @@ pub struct Balance {
     pub in_transit_wh: i64,
     /// Credit in doubt at stopped logs, and all credit of a closed account.
     pub written_off_wh: i64,
-    /// Advances that the final ledger shows as not repaid. They are in none of the other terms.
+    /// Advances that final and accepted entries have not repaid. They are in none of the other terms.
     pub debt_wh: i64,
     /// The part of `debt_wh` that the cooperative bears.
     pub forgiven_wh: i64,
@@ -83,7 +85,7 @@ pub(crate) struct Position {
     pub funded_wh: i64,
     escrow_wh: i64,
     in_transit_wh: i64,
-    /// Spent by accepted late sales, less what the closes before them have returned.
+    /// What accepted entries have spent, less what they have returned and borrowed.
     late_wh: i64,
     /// What replacements, settlements and late sales have taken beyond the credit that was here and not compensated.
     surplus_wh: i64,
@@ -115,6 +117,7 @@ pub(crate) struct Books {
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
     pub accepted_sales: AcceptedSales,
+    pub late_debt_changes: LateDebtChanges,
     pub flows: FlowTable,
     /// The entries that the last checkpoint covers.
     pub checkpoint_entry_count: u64,
@@ -197,7 +200,13 @@ impl<'a> CreditPositions<'a> {
     pub(crate) fn list_drivers_at(self, charger: ChargerId) -> BTreeSet<DriverId> {
         let granted = self.office.registry.grantees.get(&charger).into_iter().flatten();
         let posted = self.office.books.flows.by_charger.get(&charger).into_iter().flat_map(HashMap::keys);
-        granted.chain(posted).copied().filter(|&driver| self.office.registry.members.contains_key(&driver)).collect()
+        let accepted = self.office.books.accepted_sales.keys().filter(|key| key.1 == charger).map(|key| &key.0);
+        granted
+            .chain(posted)
+            .chain(accepted)
+            .copied()
+            .filter(|&driver| self.office.registry.members.contains_key(&driver))
+            .collect()
     }
 
     /// Returns the chargers at which the driver has ever had credit, in ascending order.
@@ -235,7 +244,8 @@ impl<'a> CreditPositions<'a> {
             funded_wh: allocated_wh + flows.incoming_wh - replaced_wh,
             escrow_wh: escrow_wh + (allocated_wh - deposited_wh),
             in_transit_wh: flows.incoming_wh - flows.taken_in_wh,
-            late_wh: sum_late_spending_wh(self.office, driver, charger),
+            late_wh: sum_late_spending_wh(self.office, driver, charger)
+                - sum_late_debt_wh(self.office, driver, charger),
             surplus_wh: 0,
         };
         let cancelled_wh = replaced_wh + position.late_wh;
@@ -256,7 +266,7 @@ impl<'a> CreditPositions<'a> {
     pub fn list_surplus_credit(self) -> BTreeMap<DriverId, i64> {
         let members = self.office.registry.members.iter();
         let replaced = members.flat_map(|(&driver, member)| member.replaced_wh.keys().map(move |&id| (driver, id)));
-        let sold = self.office.books.accepted_sales.keys().copied();
+        let sold = self.office.books.accepted_sales.keys().chain(self.office.books.late_debt_changes.keys()).copied();
         let sold = sold.filter(|(driver, _)| self.office.registry.members.contains_key(driver));
         let mut surplus_wh = BTreeMap::new();
         for (driver, charger) in BTreeSet::from_iter(replaced.chain(sold)) {
@@ -327,16 +337,24 @@ impl<'a> Balances<'a> {
         Ok(accounts_wh + CreditPositions::new(self.office).get_position(driver, RESERVE).sum_credit_wh())
     }
 
+    /// Returns the part of the driver's debt at `charger` that the cooperative bears.
+    pub fn get_forgiven_wh(&mut self, driver: DriverId, charger: ChargerId) -> Result<i64, OfficeError> {
+        let is_enrolled = self.office.get_registry()?.members.contains_key(&driver);
+        self.office.catch_up_books()?;
+        Ok(if is_enrolled { self.assess_account(driver, charger).forgiven_wh } else { 0 })
+    }
+
     /// A write-off counts as soon as it is due, so a refund does not depend on whether its record has been signed.
     fn assess_account(&self, driver: DriverId, charger: ChargerId) -> BalanceTerms {
-        let advanced_wh = self.office.books.states[charger].get_advances().get_debt_wh(driver);
+        let advanced_wh = i64::from(self.office.books.states[charger].get_advances().get_debt_wh(driver))
+            + sum_late_debt_wh(self.office, driver, charger);
         let debts = if advanced_wh > 0 { Debts::new(self.office).list_debts(driver) } else { Vec::new() };
         let write_off_wh = debts.iter().find(|debt| debt.charger == charger).map_or(0, Debt::compute_write_off_wh);
         let (credit_wh, is_stopped) = (
             CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh(),
             !self.office.node.is_in_good_standing(charger),
         );
-        BalanceTerms::from_account(credit_wh, advanced_wh.into(), write_off_wh.into(), is_stopped)
+        BalanceTerms::from_account(credit_wh, advanced_wh, write_off_wh.into(), is_stopped)
     }
 
     /// Returns the balance of every driver, in the order of their numbers.
@@ -374,13 +392,17 @@ impl<'a> Balances<'a> {
             }
             balances.insert(driver, balance);
         }
-        for state in &self.office.books.states {
-            for (driver, _) in state.get_advances().list_debts() {
-                let Some(balance) = balances.get_mut(&driver) else { continue };
-                let terms = self.assess_account(driver, state.get_log());
-                balance.debt_wh += terms.advanced_wh;
-                balance.forgiven_wh += terms.forgiven_wh;
-            }
+        let books = &self.office.books;
+        let debtors = books
+            .states
+            .iter()
+            .flat_map(|state| state.get_advances().list_debts().map(|(driver, _)| (driver, state.get_log())));
+        let late_debtors = books.late_debt_changes.keys().copied().filter(|key| key.1.to_index() < books.states.len());
+        for (driver, charger) in BTreeSet::from_iter(debtors.chain(late_debtors)) {
+            let Some(balance) = balances.get_mut(&driver) else { continue };
+            let terms = self.assess_account(driver, charger);
+            balance.debt_wh += terms.advanced_wh;
+            balance.forgiven_wh += terms.forgiven_wh;
         }
         Ok(balances.into_values().collect())
     }

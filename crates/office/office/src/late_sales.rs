@@ -7,7 +7,9 @@ use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Deserialize;
 
 use crate::stopped_log::StoppedLog;
-use crate::{CreditPositions, Office, OfficeError, PendingClose, PendingEntries, PendingSales, PendingSession};
+use crate::{
+    CreditPositions, DebtChange, Debts, Office, OfficeError, PendingClose, PendingEntries, PendingSales, PendingSession,
+};
 
 /// A payment in the log of a retired charger that is not final.
 #[derive(Clone, Debug)]
@@ -24,9 +26,11 @@ pub struct LateEntries {
     pub sales: Vec<LateSale>,
     /// The closes of final payments.
     pub closes: Vec<(ChargerId, PendingClose)>,
+    /// In the order of their postings.
+    pub debt_changes: Vec<(ChargerId, DebtChange)>,
 }
 
-/// A late sale that the treasurer has accepted, or a final payment whose close precedes one.
+/// A late sale that the treasurer has accepted, or a final payment whose late close is accepted.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct AcceptedSale {
     pub charger: ChargerId,
@@ -40,6 +44,8 @@ pub struct AcceptedSale {
 }
 
 pub(crate) type AcceptedSales = BTreeMap<(DriverId, ChargerId), Vec<AcceptedSale>>;
+/// Of the logs with accepted sales, in the order of their postings.
+pub(crate) type LateDebtChanges = BTreeMap<(DriverId, ChargerId), Vec<DebtChange>>;
 
 pub struct LateSales<'a> {
     office: &'a mut Office,
@@ -50,7 +56,12 @@ impl<'a> LateSales<'a> {
         Self { office }
     }
 
-    pub fn set_accepted_sales(&mut self, sales: Vec<AcceptedSale>) {
+    /// `debt_changes` are all those of the logs with `sales`, in the order of their postings.
+    pub fn set_accepted_sales(&mut self, sales: Vec<AcceptedSale>, debt_changes: Vec<(ChargerId, DebtChange)>) {
+        self.office.books.late_debt_changes.clear();
+        for (charger, change) in debt_changes {
+            self.office.books.late_debt_changes.entry((change.driver, charger)).or_default().push(change);
+        }
         self.office.books.accepted_sales.clear();
         for sale in sales {
             self.office.books.accepted_sales.entry((sale.driver, sale.charger)).or_default().push(sale);
@@ -64,7 +75,9 @@ impl<'a> LateSales<'a> {
         let replica = office.node.get_replica();
         for charger in replica.list_log_ids().filter(|&log| self.has_overtaken_entries(log)) {
             let checked_length = replica.get_checked_state(charger).map_or(0, |state| state.get_length());
-            let PendingSales { sessions, closes } = PendingEntries::new(office).list_pending_sales(charger);
+            let PendingSales { sessions, closes, debt_changes } =
+                PendingEntries::new(office).list_pending_sales(charger);
+            entries.debt_changes.extend(debt_changes.into_iter().map(|change| (charger, change)));
             let closes = closes.into_iter().filter(|close| office.registry.members.contains_key(&close.driver));
             entries.closes.extend(closes.map(|close| (charger, close)));
             entries.sales.extend(
@@ -75,6 +88,12 @@ impl<'a> LateSales<'a> {
             );
         }
         Ok(entries)
+    }
+
+    /// Returns what accepted entries add to the debts that the final ledger shows, per driver and charger.
+    pub fn list_late_debts_wh(&self) -> BTreeMap<(DriverId, ChargerId), i64> {
+        let accounts = self.office.books.late_debt_changes.keys().copied();
+        accounts.map(|(driver, charger)| ((driver, charger), sum_late_debt_wh(self.office, driver, charger))).collect()
     }
 
     /// Returns whether `log` is retired with entries that are not final, and no other entries can take their sequence
@@ -100,8 +119,43 @@ pub(crate) fn sum_accepted_spending_wh(office: &Office, driver: DriverId, charge
     sales.map(|sale| i64::from(sale.paid_wh) - i64::from(sale.returned_wh.unwrap_or(0))).sum()
 }
 
-/// Returns what the driver's accepted sales at `charger` have spent beyond the final entries. A sale that the validators
-/// had backed before they stopped can become final after it was accepted.
+/// Returns what accepted entries add to the driver's final debt at `charger`. It is negative if they repay it.
+pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
+    let Some(changes) = office.books.late_debt_changes.get(&(driver, charger)) else { return 0 };
+    let Some((state, member)) = office.books.states.get(charger.to_index()).zip(office.registry.members.get(&driver))
+    else {
+        return 0;
+    };
+    let is_accepted = |change: &&DebtChange| match change.payment_sequence {
+        Some(sequence) => {
+            let mut sales = office.books.accepted_sales.get(&(driver, charger)).into_iter().flatten();
+            sales.any(|sale| sale.sequence == sequence && (change.change_wh > 0 || sale.returned_wh.is_some()))
+        }
+        // Only a final repayment of a thief's advance is returned to the member.
+        None => !Debts::new(office).has_revoked_loan(driver, member),
+    };
+    let final_debt_wh = i64::from(state.get_advances().get_debt_wh(driver));
+    let changes = changes.iter().filter(|change| change.sequence >= state.get_length()).filter(is_accepted);
+    changes.fold(final_debt_wh, |debt_wh, change| (debt_wh + change.change_wh).max(0)) - final_debt_wh
+}
+
+/// Returns the payments of the driver's sessions at `charger` that have neither a final nor an accepted close.
+pub(crate) fn sum_unclosed_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
+    let state = &office.books.states[charger];
+    let sessions = state.list_open_sessions().iter().filter(|open| state.get_driver(open.account) == Some(driver));
+    let mut paid_wh = BTreeMap::from_iter(sessions.map(|open| (open.sequence, open.paid_wh)));
+    for sale in office.books.accepted_sales.get(&(driver, charger)).into_iter().flatten() {
+        if sale.returned_wh.is_some() {
+            paid_wh.remove(&sale.sequence);
+        } else if sale.sequence >= state.get_length() {
+            paid_wh.insert(sale.sequence, sale.paid_wh);
+        }
+    }
+    paid_wh.into_values().map(i64::from).sum()
+}
+
+/// Returns what the driver's accepted sales at `charger` have spent beyond the final entries, advances included. A sale
+/// that the validators had backed before they stopped can become final after it was accepted.
 pub(crate) fn sum_late_spending_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
     let Some(sales) = office.books.accepted_sales.get(&(driver, charger)) else { return 0 };
     let compute_spending_wh = |sale: &AcceptedSale| {

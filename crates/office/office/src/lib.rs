@@ -56,7 +56,7 @@ pub use ledger_key::{LedgerKeyChanger, LedgerKeyStatus};
 pub use memory_lease::MemoryLease;
 pub use office::{Office, create_genesis};
 pub use outstanding_receipts::{OutstandingReceipts, ReceiptWait};
-pub use pending::{PendingClose, PendingEntries, PendingSales, PendingSession};
+pub use pending::{DebtChange, PendingClose, PendingEntries, PendingSales, PendingSession};
 pub use planning::{
     AutomaticPlan, ForcedStart, Installation, LogStarter, PlanReason, PlannerRoster, PlanningTask, Proposal,
     ValidatorPlanner,

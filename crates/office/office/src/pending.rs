@@ -30,11 +30,24 @@ pub struct PendingClose {
     pub duration_minutes: u32,
 }
 
+/// A posting that can change what its driver owes the charger.
+#[derive(Clone, Copy, Debug)]
+pub struct DebtChange {
+    pub sequence: u32,
+    pub driver: DriverId,
+    /// Positive for an advance. Otherwise the most that a close, a deposit or a transfer repays.
+    pub change_wh: i64,
+    /// The session of an advance or a close.
+    pub payment_sequence: Option<u32>,
+}
+
 /// What the held entries of one log add to its final ones.
 #[derive(Debug, Default)]
 pub struct PendingSales {
     pub sessions: Vec<PendingSession>,
     pub closes: Vec<PendingClose>,
+    /// In the order of their postings.
+    pub debt_changes: Vec<DebtChange>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +71,9 @@ impl<'a> PendingEntries<'a> {
         else {
             return PendingSales::default();
         };
+        let mut debt_changes = Vec::new();
         self.office.node.replay_claim(state, Claim { length, hash }, |entry| {
+            debt_changes.extend(list_debt_changes(entry.sequence, entry.postings));
             for &Posting { driver, ref kind } in entry.postings {
                 match *kind {
                     PostingKind::Payment { amount_wh } => sessions.push(PendingSession {
@@ -89,7 +104,7 @@ impl<'a> PendingEntries<'a> {
                 }
             }
         });
-        PendingSales { sessions, closes }
+        PendingSales { sessions, closes, debt_changes }
     }
 
     /// Returns the driver's sales that are expected to become final: those at chargers in good standing.
@@ -104,7 +119,24 @@ impl<'a> PendingEntries<'a> {
             let mut sales = self.list_pending_sales(charger);
             sales.sessions.retain(|session| session.driver == driver);
             sales.closes.retain(|close| close.driver == driver);
+            sales.debt_changes.retain(|change| change.driver == driver);
             (charger, sales)
         }))
     }
+}
+
+/// A close stands for its repayment, whose amount depends on which of the earlier entries are booked.
+fn list_debt_changes(sequence: u32, postings: &[Posting]) -> impl Iterator<Item = DebtChange> {
+    postings.iter().enumerate().filter_map(move |(index, posting)| {
+        let follows_close = index > 0 && matches!(postings[index - 1].kind, PostingKind::Close { .. });
+        let (change_wh, payment_sequence) = match posting.kind {
+            PostingKind::Advance { amount_wh } => (i64::from(amount_wh), Some(sequence)),
+            PostingKind::Close { payment_sequence, returned_wh, .. } => {
+                (-i64::from(returned_wh), Some(payment_sequence))
+            }
+            PostingKind::Repayment { amount_wh } if !follows_close => (-i64::from(amount_wh), None),
+            _ => return None,
+        };
+        Some(DebtChange { sequence, driver: posting.driver, change_wh, payment_sequence })
+    })
 }

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use cowbridge_protocol::{ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRecord, STEP_WH, UnavailableChargers};
 use serde::{Deserialize, Serialize};
 
+use crate::late_sales::sum_unclosed_wh;
 use crate::stopped_log::StoppedLog;
 use crate::{CreditPositions, Fleet, Office, OfficeError, PendingLogs};
 
@@ -25,7 +26,7 @@ pub struct StrandedCredit {
     pub replaceable_wh: i64,
     /// Spent or transferred on some prefix that was backed.
     pub in_doubt_wh: i64,
-    /// Final payments without a final close. They count as spent, and their delivery is unknown.
+    /// Booked payments without a booked close. They count as spent, and their delivery is unknown.
     pub unclosed_wh: i64,
 }
 
@@ -201,12 +202,9 @@ impl<'a> Replacements<'a> {
 
     fn assess_log(&self, charger: ChargerId) -> Vec<StrandedCredit> {
         let Some(log) = StoppedLog::load(self.office, charger) else { return Vec::new() };
-        let state = &self.office.books.states[charger];
         let assess_driver = |driver| {
             let position = CreditPositions::new(self.office).get_position(driver, charger);
-            let sessions = state.list_open_sessions().iter();
-            let sessions = sessions.filter(|session| state.get_driver(session.account) == Some(driver));
-            let unclosed_wh = sessions.map(|session| i64::from(session.paid_wh)).sum();
+            let unclosed_wh = sum_unclosed_wh(self.office, driver, charger);
             let credit_wh = position.sum_credit_wh();
             if credit_wh <= 0 && unclosed_wh == 0 {
                 return None;

@@ -27,7 +27,7 @@ pub struct ValleyValidators {
     /// The Byzantine validators that the set was planned to tolerate.
     #[serde(rename = "tolerated_liars")]
     pub byzantine_tolerance: usize,
-    /// Whether that is none, or fewer than an earlier set of the valley tolerated.
+    /// Whether that is none, or fewer than an earlier set of the valley tolerated and the unretired chargers allow.
     pub has_reduced_tolerance: bool,
     /// Whether the founding validators are not installed, and no plan has taken their place yet.
     pub is_awaiting_first_plan: bool,
@@ -165,10 +165,13 @@ impl<'a> ValidatorSets<'a> {
         let needed_sets = NeededSets::new(self.office, &status);
         let remaining_slack = needed_sets.find_remaining_slack();
         let byzantine_tolerance = compute_byzantine_tolerance(set);
+        let unretired_count = directory.list_chargers().filter(|&(id, _)| !directory.is_retired(id)).count();
+        let expected_tolerance =
+            self.find_expected_tolerance(&status.valley).min(unretired_count.saturating_sub(1) / 3);
         let list_names = |ids: &[ChargerId]| ids.iter().map(|&id| directory.format_charger(id)).collect();
         ValleyValidators {
             byzantine_tolerance,
-            has_reduced_tolerance: byzantine_tolerance < self.find_expected_tolerance(&status.valley).max(1),
+            has_reduced_tolerance: byzantine_tolerance < expected_tolerance.max(1),
             is_awaiting_first_plan: PendingLogs::new(self.office).is_awaiting_first_plan(&status),
             unstarted: list_names(&PendingLogs::new(self.office).list_inherited_logs(&status.valley)),
             valley: status.valley.clone(),

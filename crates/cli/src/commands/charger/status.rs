@@ -55,6 +55,9 @@ fn print_ledger(status: &ChargerStatus) {
     println!("Voting:     {}", format_answer(&status.not_voting_reason));
     println!("Sessions:   {} open", status.open_session_count);
     println!("Ledger:     {} of {} entries final", status.final_entry_count, status.held_entry_count);
+    if let Some(sequence) = status.last_entry {
+        println!("Last entry: {sequence}");
+    }
     println!("Behind by:  {} entries", status.missing_entry_count);
     if status.skipped_record_count > 0 {
         println!("Lacking:    {} office records before the newest that it holds", status.skipped_record_count);

@@ -60,6 +60,9 @@ pub fn describe_import(client: &Client, summary: &ImportSummary) -> anyhow::Resu
         text +=
             &format!("\n{} has a new host. {} gets the {amount} earned so far", change.charger, change.earnings_payee);
     }
+    for (charger, position) in &summary.positions {
+        text += &format!("\n{charger} has a new position: {position}");
+    }
     for (payee, vat_number) in &summary.kept_vat_numbers {
         text += &format!("\n{payee} keeps the VAT number {vat_number}. To remove it, set vat_number to none");
     }

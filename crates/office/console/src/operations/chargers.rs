@@ -53,7 +53,12 @@ pub const IMPORT_CHARGERS: Operation = Operation {
     },
     run: |view| {
         let summary = view.submit(ImportChargers(view.fields.require_file()?))?;
-        Ok(Outcome::new("/chargers", html! { (render_import_summary(&summary)) (render_host_changes(view, &summary)) }))
+        let positions = summary.positions.iter().map(|(charger, position)| render_cells![charger, position]);
+        let body = html! {
+            (render_import_summary(&summary)) (render_host_changes(view, &summary))
+            @if !summary.positions.is_empty() { (render_table(["Charger", "New position"], positions, "")) }
+        };
+        Ok(Outcome::new("/chargers", body))
     },
 };
 

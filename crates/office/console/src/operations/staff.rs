@@ -9,6 +9,7 @@ use maud::{Markup, html};
 
 use super::{Operation, Outcome};
 use crate::forms::{Input, render_select};
+use crate::login::require_current_password;
 use crate::view::View;
 use crate::widgets::render_facts;
 
@@ -111,10 +112,7 @@ pub const CHANGE_PASSWORD: Operation = Operation {
     },
     run: |view| {
         let password = view.fields.find_raw_text("current_password").unwrap_or_default().into();
-        ensure!(
-            view.query(LogIn { login: view.account.login.clone(), password })?.is_some(),
-            "the current password is incorrect"
-        );
+        require_current_password(&view.console, LogIn { login: view.account.login.clone(), password })?;
         Ok(create_outcome(&view.submit(ChangePassword { password_hash: hash_new_password(view)? })?))
     },
 };

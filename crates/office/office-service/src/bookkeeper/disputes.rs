@@ -1,6 +1,6 @@
 //! Disputes, and the compensations that the office must not replace again.
 
-use cowbridge_office::{PendingEntries, Replacements};
+use cowbridge_office::{Balances, PendingEntries, Replacements};
 use cowbridge_treasury::{Compensations, DisputeError, Disputes, Result, SessionKey, Statements};
 
 use super::Bookkeeper;
@@ -18,6 +18,14 @@ impl Bookkeeper {
             self.refresh(time)?;
         }
         self.load_compensations()
+    }
+
+    /// See [`Disputes::resolve_dispute`].
+    pub fn resolve_dispute(&mut self, key: &SessionKey, made_good_wh: u32, resolution: &str, time: i64) -> Result<i64> {
+        let charger = self.get_charger(&key.charger)?;
+        self.load_retirements()?;
+        let get_forgiven_wh = |driver| Ok(Balances::new(&mut self.office).get_forgiven_wh(driver, charger)?);
+        Disputes::new(&self.treasury).resolve_dispute(key, made_good_wh, resolution, get_forgiven_wh, time)
     }
 
     /// Records a complaint about a session that is final or pending.

@@ -26,8 +26,11 @@ impl Bookkeeper {
             books.load_retirements()?;
             books.load_compensations()?;
             books.refresh_balances(time)?;
-            books.refresh_sessions(time)?;
+            // The balances may forgive a late sale's advance, which must be spent before it is returned.
             SessionIndex::new(&books.treasury).book_late_sales(time)?;
+            books.refresh_sessions(time)?;
+            SessionIndex::new(&books.treasury)
+                .book_late_debts(LateSales::new(&mut books.office).list_late_debts_wh(), time)?;
             LateSaleIndex::new(&books.treasury).delete_final_sales()?;
             BalanceIndex::new(&books.treasury).store_refresh_time(time)
         });

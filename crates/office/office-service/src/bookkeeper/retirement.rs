@@ -136,7 +136,8 @@ impl Bookkeeper {
     pub(crate) fn load_retirements(&mut self) -> Result<()> {
         Replacements::new(&mut self.office)
             .set_retiring_chargers(Retirements::new(&self.treasury).list_retiring_chargers()?);
-        LateSales::new(&mut self.office).set_accepted_sales(LateSaleIndex::new(&self.treasury).list_accepted_sales()?);
+        let index = LateSaleIndex::new(&self.treasury);
+        LateSales::new(&mut self.office).set_accepted_sales(index.list_accepted_sales()?, index.list_debt_changes()?);
         Ok(())
     }
 
@@ -222,7 +223,7 @@ impl Bookkeeper {
     }
 
     /// Returns an alarm for each charger with undecided late sales, and for each retirement that waits without a limit.
-    pub(crate) fn list_retirement_alarms(&self, time: i64) -> Result<Vec<Alarm>> {
+    pub(crate) fn list_retirement_alarms(&mut self, time: i64) -> Result<Vec<Alarm>> {
         let mut alarms = Vec::new();
         for (name, sale_count) in LateSaleIndex::new(&self.treasury).count_open_sales()? {
             let message =
@@ -249,6 +250,16 @@ impl Bookkeeper {
                  again with `--grace-days 0`"
             );
             alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
+        }
+        for notice in &notices {
+            if self.is_needed_validator(notice.charger, notice.last_sequence) {
+                let name = self.office.get_node().get_replica().get_directory().format_charger(notice.charger);
+                let message = format!(
+                    "The retirement of {name} waits because sales cannot become final without its votes. Keep it running \
+                     until the validators have changed; see `office validators status`"
+                );
+                alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
+            }
         }
         Ok(alarms)
     }

@@ -3,7 +3,8 @@
 use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::member_account::GetMemberAccount;
-use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundAccount};
+use cowbridge_office_service::money::{ClosePeriod, MakeGood, MarkPaid, RefundAccount};
+use cowbridge_office_service::reports::ListPayables;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::{Correction, Discrepancy};
@@ -91,9 +92,24 @@ fn debt_that_was_lost_after_a_refund_is_not_forgiven_again() {
     cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
     cooperative.charge_car(0, FORKED_CHARGER, 30_000);
     assert_eq!(refund_account(&cooperative), 4_000);
+    let ids = cooperative.call(ListPayables).iter().map(|payable| payable.id).collect();
+    cooperative.call(MarkPaid { ids, reference: "ORDER".into() });
     cooperative.spread_updates();
     convict_charger(&mut cooperative);
     assert_eq!(cooperative.get_balances_minor([Losses, WrittenOffCredit]), [1_200, 0]);
+}
+
+#[test]
+fn debt_that_has_lowered_a_refund_is_refunded_once_it_is_forgiven() {
+    let mut cooperative = create_cooperative();
+    cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+    cooperative.charge_car(0, FORKED_CHARGER, 30_000);
+    assert_eq!(refund_account(&cooperative), 4_000);
+    cooperative.spread_updates();
+    assert_eq!(cooperative.get_balances_minor([Losses, RefundsOwed]), [0, -2_800]);
+    convict_charger(&mut cooperative);
+    cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+    assert_eq!(cooperative.get_balances_minor([Losses, RefundsOwed, WrittenOffCredit]), [1_200, -4_000, 0]);
 }
 
 #[test]

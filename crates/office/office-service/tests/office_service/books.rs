@@ -189,8 +189,10 @@ fn closed_account_is_refunded_once_at_its_purchase_price_and_takes_no_payment() 
     cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
     assert_eq!([(); 2].map(|()| cooperative.call(build_refund()).amount_minor), [1_600, 0]);
     cooperative.assert_refusal(ImportPayments(build_file("reference,member_id,amount\nB,M0,5")), "closed account");
+    let ids = cooperative.call(ListPayables).iter().map(|payable| payable.id).collect();
+    assert_eq!(cooperative.call(MarkPaid { ids, reference: "ORDER".into() }), 1_600);
     cooperative.spread_updates();
-    assert_eq!(cooperative.get_balances_minor([RefundsOwed, MakeGoods, Losses, PrepaidCredit]), [-1_600, 0, 90, 0]);
+    assert_eq!(cooperative.get_balances_minor([RefundsOwed, MakeGoods, Losses, PrepaidCredit]), [0, 0, 90, 0]);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use cowbridge_office_service::charger_keys::EnrollCharger;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::lookup::GetCharger;
+use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::retirement::ScheduleRetirement;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{ChargerRow, DAY_S};
@@ -41,12 +42,24 @@ fn position_is_imported_only_for_a_charger_without_one() {
     cooperative.assert_refusal(enrolment, "import-chargers");
     let build_import = |row: &str| ImportChargers(build_file(&format!("charger_id,payee,latitude,longitude\n{row}")));
     cooperative.assert_refusal(build_import("X,Inn,91,7.25"), "outside -90 to 90");
-    assert_eq!(
-        ["X,Inn,46.5,7.25", "X,Inn,46.501,7.25"].map(|row| cooperative.call(build_import(row)).changed_count),
-        [1, 0]
-    );
-    cooperative.assert_refusal(build_import("X,Inn,1,2"), "latitude=46.5 and longitude=7.25");
+    let rows = ["X,Inn,7.25,46.5", "X,Inn,46.5,7.25", "X,Inn,46.501,7.25", "X,Inn,,"];
+    let summaries = rows.map(|row| cooperative.call(build_import(row)));
+    assert_eq!(summaries.map(|it| (it.changed_count, it.positions.len())), [(1, 1), (1, 1), (0, 0), (0, 0)]);
+    assert!(cooperative.call(build_import("C1,Inn,46.81,9.3")).positions.is_empty());
+    cooperative.assert_refusal(build_import("C1,Inn,9.3,46.81"), "the roster fixes the position");
     cooperative.call(RunDuties);
     let row = get_row(&cooperative, "X");
     assert_eq!((row.latitude, row.longitude), (Some(46.5), Some(7.25)));
+}
+
+#[test]
+fn closed_period_with_sales_fixes_an_imported_position() {
+    let mut cooperative = Cooperative::with_extra_roster_rows(1, CHARGER_COUNT + 1, "C6,V,,\n");
+    let build_import = |row: &str| ImportChargers(build_file(&format!("charger_id,payee,latitude,longitude\n{row}")));
+    cooperative.call(build_import("C6,Inn,46.5,7.25"));
+    cooperative.buy_credit(0, ChargerId(6), "A", "20.00");
+    cooperative.charge_car(0, 6, 1_000);
+    cooperative.spread_updates_among(0..=CHARGER_COUNT);
+    cooperative.call(ClosePeriod::default());
+    cooperative.assert_refusal(build_import("C6,Inn,46.6,7.25"), "a closed period fixes the position");
 }

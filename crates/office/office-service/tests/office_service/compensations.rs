@@ -1,6 +1,7 @@
 //! Each kWh in doubt or in dispute is compensated once, by a make-good, a replacement or a refund.
 
 use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::lookup::GetCharger;
@@ -10,6 +11,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Account, Correction, Disputes, SessionKey, Treasury, format_doubt_reference};
 
 use crate::cooperative::{Cooperative, build_price};
+use crate::retirements::schedule_retirement;
 
 fn build_make_good(amount_wh: u32, reference: &str) -> MakeGood {
     let correction = Correction { reference: reference.into(), reason: "in doubt".into() };
@@ -270,4 +272,132 @@ fn dispute_stays_with_its_driver_if_another_branch_becomes_final() {
     cooperative.call(build_decision(sequence, 30_000));
     cooperative.assert_refusal(build_decision(sequence, 30_000), "no open dispute");
     assert_eq!(Vec::from_iter(cooperative.call(ListMakeGoods).into_iter().map(|row| row.member)), ["M0"]);
+}
+
+#[test]
+fn chargeback_cancels_the_unpaid_refund_of_a_dispute() {
+    let mut cooperative = create_cooperative();
+    let sequence = dispute_new_session(&mut cooperative);
+    close_account(&cooperative);
+    cooperative.call(build_decision(sequence, 25_000));
+    assert_eq!(refund_account(&cooperative), 2_000);
+    cooperative.call(ChargeBack { reference: "A".into() });
+    assert_eq!(refund_account(&cooperative), 0);
+    assert_eq!(cooperative.get_balances_minor([Account::Chargebacks, Account::Losses]), [0, 0]);
+}
+
+/// M0 gets 25 kWh as a gift, buys 25 kWh for 7.50, and uses and disputes both.
+#[test]
+fn disputes_refund_exactly_what_was_paid() {
+    for steps in [["closed", "rejected"], ["collected", "paid"], ["paid", "collected"], ["paid", "closed"], ["paid"; 2]]
+    {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.call(build_make_good(25_000, "G"));
+        cooperative.try_collect(0, ChargerId(5)).unwrap();
+        cooperative.call(build_price(30, 20));
+        cooperative.buy_credit(0, ChargerId(5), "A", "7.50");
+        let sequences = [(); 2].map(|()| dispute_new_session(&mut cooperative));
+        let select = |step| sequences.into_iter().zip(steps).filter(move |it| it.1 == step).map(|it| it.0);
+        for sequence in select("paid") {
+            cooperative.call(build_decision(sequence, 25_000));
+            cooperative.call(RefundPayment { reference: format!("dispute C5, entry {sequence}") });
+        }
+        for sequence in select("collected") {
+            cooperative.call(build_decision(sequence, 25_000));
+            cooperative.try_collect(0, ChargerId(5)).unwrap();
+        }
+        close_account(&cooperative);
+        select("closed").for_each(|sequence| _ = cooperative.call(build_decision(sequence, 25_000)));
+        assert_eq!(refund_account(&cooperative), 750, "steps={steps:?}");
+    }
+}
+
+/// M0 has bought 50 kWh at C0 for 20.00, and can borrow as much at C5.
+fn create_lending_cooperative() -> Cooperative {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
+    cooperative.call(SignAllowances {
+        cap_wh: 200_000,
+        driver_limit_wh: None,
+        reserve_percent: None,
+        chargers: vec![],
+    });
+    cooperative.spread_updates();
+    cooperative
+}
+
+/// Like [`dispute_new_session`] twice, before C5 hears of any other sale.
+fn dispute_two_sessions(cooperative: &mut Cooperative) -> [u32; 2] {
+    let sequences = [(); 2].map(|()| cooperative.start_session(0, 5, 25_000));
+    sequences.into_iter().for_each(|sequence| cooperative.close_session(5, sequence, 25_000));
+    cooperative.spread_updates();
+    sequences.into_iter().for_each(|sequence| open_dispute(cooperative, sequence));
+    sequences
+}
+
+#[test]
+fn dispute_returns_no_advance_that_is_forgiven() {
+    let mut cooperative = create_lending_cooperative();
+    cooperative.buy_credit(0, ChargerId(5), "B", "10.00");
+    cooperative.charge_car(0, 0, 50_000);
+    let sequences = dispute_two_sessions(&mut cooperative);
+    schedule_retirement(&cooperative, "C5", 0);
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    assert_eq!(cooperative.get_statement(0, None).forgiven_wh, 25_000);
+    close_account(&cooperative);
+    cooperative.assert_refusal(build_decision(sequences[1], 25_000), "spent_wh=0");
+    cooperative.call(build_decision(sequences[0], 25_000));
+    assert_eq!(refund_account(&cooperative), 1_000);
+}
+
+#[test]
+fn dispute_of_an_unpaid_advance_is_not_refunded() {
+    let mut cooperative = create_lending_cooperative();
+    cooperative.charge_car(0, 0, 25_000);
+    let sequences = dispute_two_sessions(&mut cooperative);
+    close_account(&cooperative);
+    for (sequence, expected_minor) in sequences.into_iter().zip([0, 1_000]) {
+        cooperative.call(build_decision(sequence, 25_000));
+        assert_eq!(refund_account(&cooperative), expected_minor);
+    }
+}
+
+#[test]
+fn session_that_arrives_after_the_refund_lowers_it_until_it_is_paid() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.start_session(0, 5, 30_000);
+    cooperative.call(build_price(90, 30));
+    close_account(&cooperative);
+    assert_eq!(refund_account(&cooperative), 2_000);
+    cooperative.spread_updates();
+    assert_eq!(refund_account(&cooperative), 800);
+    cooperative.close_session(5, sequence, 10_000);
+    cooperative.spread_updates();
+    assert_eq!(refund_account(&cooperative), 1_600);
+    assert_eq!(cooperative.get_balances_minor([Account::Losses]), [0]);
+}
+
+#[test]
+fn close_refunds_no_advance_that_was_written_off() {
+    let mut cooperative = create_lending_cooperative();
+    let sequence = cooperative.start_session(0, 5, 40_000);
+    cooperative.charge_car(0, 0, 40_000);
+    cooperative.spread_updates();
+    close_account(&cooperative);
+    assert_eq!(refund_account(&cooperative), 0);
+    cooperative.close_session(5, sequence, 0);
+    cooperative.spread_updates();
+    assert_eq!(refund_account(&cooperative), 400);
+    assert_eq!(cooperative.get_balances_minor([Account::Losses]), [0]);
+}
+
+#[test]
+fn dispute_of_an_overdrawn_member_repays_the_overdraft_and_does_not_lapse() {
+    let mut cooperative = create_lending_cooperative();
+    cooperative.charge_car(0, 0, 25_000);
+    let [sequence, _] = dispute_two_sessions(&mut cooperative);
+    cooperative.call(build_decision(sequence, 25_000));
+    let refund = RefundPayment { reference: format!("dispute C5, entry {sequence}") };
+    cooperative.assert_refusal(refund, "overdraft_wh=25000");
+    assert_eq!(collect_credit_wh(&mut cooperative), 0);
 }

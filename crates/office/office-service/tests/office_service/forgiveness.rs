@@ -2,11 +2,11 @@
 
 use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
-use cowbridge_office_service::money::RefundAccount;
+use cowbridge_office_service::money::{MakeGood, RefundAccount};
 use cowbridge_office_service::restore::Resume;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
-use cowbridge_treasury::DAY_S;
+use cowbridge_treasury::{Correction, DAY_S};
 
 use crate::cooperative::Cooperative;
 
@@ -275,4 +275,31 @@ fn lock_out_that_only_the_wallet_brings_back_after_a_restore_forgives_nothing() 
     cooperative.call(Resume::default());
     run_days(&mut cooperative, 3);
     assert_eq!(cooperative.get_statement(0, None).forgiven_wh, 0);
+}
+
+#[test]
+fn withdrawn_forgiveness_leaves_a_gift_a_gift() {
+    for (chargers, is_batched) in [([1, 2], false), ([2, 1], false), ([1, 2], true)] {
+        let mut cooperative = Cooperative::new(3);
+        sign_allowances(&cooperative, DRIVER_LIMIT_WH);
+        let correction = Correction { reference: "G".into(), reason: "gift".into() };
+        cooperative.call(MakeGood { member: "M0".into(), amount_wh: 30_000, correction });
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+        cooperative.spread_updates();
+        let sequences = [1, 2].map(|charger| cooperative.start_session(0, charger, DRIVER_LIMIT_WH));
+        replace_phone(&mut cooperative, 1);
+        cooperative.spread_updates();
+        assert_eq!(cooperative.get_statement(0, None).forgiven_wh, 30_000);
+        for charger in chargers {
+            cooperative.close_session(charger, sequences[charger - 1], 0);
+            if !is_batched {
+                cooperative.spread_updates();
+            }
+        }
+        assert_eq!(block_member(&mut cooperative), [130_000, 0]);
+        cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+        let refund = cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+        assert_eq!(refund.amount_minor, 4_000, "chargers={chargers:?} is_batched={is_batched}");
+    }
 }

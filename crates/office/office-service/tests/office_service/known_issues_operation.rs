@@ -1,19 +1,13 @@
 //! Open bugs of the office in operation. Each test first runs a control without the trigger, and expects only its last
 //! assertion to fail. Remove `should_panic` together with the bug.
 
-use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::accounts::RotateKey;
-use cowbridge_office_service::duties::RunDuties;
-use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::reports::ListPayables;
-use cowbridge_office_service::retirement::ScheduleRetirement;
-use cowbridge_office_service::validators::ListValidators;
 use cowbridge_protocol::{ChargerId, SecretKey};
-use cowbridge_treasury::DAY_S;
 
-use crate::cooperative::{CHARGER_COUNT, Cooperative, build_file};
+use crate::cooperative::{Cooperative, build_file};
 
 /// A backup holds the same key as the owner's phone.
 #[test]
@@ -52,28 +46,4 @@ fn sale_in_the_minute_of_a_host_change_is_paid_to_the_host_at_its_start() {
     });
     assert_eq!(control, ["Inn"], "control");
     assert_eq!(payees, ["Inn"], "the new host is paid");
-}
-
-/// Seven validators tolerate two Byzantine nodes, and six tolerate one.
-#[test]
-#[should_panic(expected = "no alarm is active")]
-fn deliberate_retirement_leaves_no_permanent_alarm() {
-    let mut cooperative = Cooperative::with_extra_roster_rows(1, CHARGER_COUNT + 1, "C6,V,46.86,9.3\n");
-    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
-    let run_days = |cooperative: &mut Cooperative, charger_count, day_count| {
-        for _ in 0..day_count {
-            cooperative.advance_time(DAY_S);
-            cooperative.charge_car(0, 0, 1_000);
-            cooperative.spread_updates_among(0..charger_count);
-        }
-        cooperative.call(RunDuties);
-        let alarms = Vec::from_iter(cooperative.call(GetHealth).alarms.into_iter().map(|alarm| alarm.message));
-        (cooperative.call(ListValidators)[0].byzantine_tolerance, alarms)
-    };
-    assert_eq!(run_days(&mut cooperative, CHARGER_COUNT + 1, 3), (2, vec![]), "control");
-    cooperative.call(ScheduleRetirement { charger: "C6".into(), cause: RetirementCause::Destroyed, grace_days: 0 });
-    let (byzantine_tolerance, alarms) = run_days(&mut cooperative, CHARGER_COUNT, 6);
-    assert_eq!(byzantine_tolerance, 1);
-    assert!(alarms.iter().all(|message| message.contains("tolerate")), "alarms={alarms:?}");
-    assert!(alarms.is_empty(), "no alarm is active: alarms={alarms:?}");
 }

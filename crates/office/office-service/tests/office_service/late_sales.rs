@@ -1,6 +1,7 @@
 //! Sales that reach the office after their charger's retirement.
 
 use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::money::{ClosePeriod, MakeGood};
@@ -277,4 +278,54 @@ fn falling_surplus_keeps_the_value_of_other_credit() {
             "price_minor={price_minor} is_closed={is_closed}"
         );
     }
+}
+
+#[test]
+fn late_close_of_an_advance_lowers_the_forgiven_debt() {
+    let mut cooperative = Cooperative::new(2);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.call(SignAllowances {
+        cap_wh: 200_000,
+        driver_limit_wh: None,
+        reserve_percent: None,
+        chargers: vec![],
+    });
+    cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+    cooperative.buy_credit(1, ChargerId(5), "B", "40.00");
+    cooperative.spread_updates();
+    let sequence = cooperative.start_session(0, 5, 30_000);
+    cooperative.spread_updates();
+    cooperative.close_session(5, sequence, 500);
+    cooperative.plug_in(1, 5, 50_000).unwrap();
+    schedule_retirement(&cooperative, "C5", 0);
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.plug_in(1, 0, 0);
+    cooperative.spread_updates_among(0..5);
+    cooperative.call(build_decision(None, true));
+    let statement = cooperative.get_statement(0, None);
+    assert_eq!((statement.balance.spent_wh, statement.balance.written_off_wh, statement.forgiven_wh), (0, 0, 500));
+    assert_eq!((statement.closing.credit_minor, cooperative.get_balances_minor([Losses])), (4_000, [20]));
+    cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn late_close_without_a_later_sale_waits_for_the_treasurer() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.start_session(0, 5, 80_000);
+    cooperative.spread_updates();
+    cooperative.close_session(5, sequence, 1_000);
+    cooperative.plug_in(0, 5, 0);
+    retire_charger(&mut cooperative);
+    deliver_entries(&mut cooperative);
+    let [sale] = &cooperative.call(ListLateSales)[..] else { panic!("one late close is listed") };
+    assert_eq!((sale.sequence, sale.paid_wh, sale.delivered_wh), (sequence, 80_000, Some(1_000)));
+    cooperative.assert_refusal(ClosePeriod::default(), "office late-sales");
+    cooperative.call(build_decision(None, false));
+    assert_eq!((cooperative.call(ListStrandedCredit)[0].unclosed_wh, sum_payouts_minor(&cooperative)), (80_000, 2_400));
+    cooperative.call(ClosePeriod::default());
+    cooperative.call(build_decision(Some(sequence), true));
+    let stranded = &cooperative.call(ListStrandedCredit)[0];
+    assert_eq!((stranded.unclosed_wh, stranded.in_doubt_wh), (0, 79_000));
+    assert_eq!((cooperative.get_statement(0, None).balance.spent_wh, sum_payouts_minor(&cooperative)), (1_000, -2_370));
+    cooperative.call(ClosePeriod::default());
 }

@@ -15,6 +15,7 @@ mod imports;
 mod known_issues;
 mod known_issues_operation;
 mod known_issues_restores;
+mod late_histories;
 mod late_sales;
 mod lost_decisions;
 mod lost_grants;

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Range;
 
 use cowbridge_fba::PlanId;
+use cowbridge_office::AlarmKind;
 use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::duties::{DutyReport, RunDuties};
@@ -253,7 +254,13 @@ fn validators_change_before_a_retirement_that_they_cannot_spare() {
     assert_eq!(list_reasons(&[first_report]), [PlanReason::LostSlack]);
     let reports = run_rounds(&mut cooperative, 0..4);
     assert!(reports.iter().all(|report| report.retired_chargers.is_empty()), "the logs of C4 and C5 need C3");
+    let list_delayed = |cooperative: &Cooperative| {
+        let alarms = cooperative.call(GetHealth).alarms.into_iter();
+        Vec::from_iter(alarms.filter(|alarm| alarm.kind == AlarmKind::RetirementDelayed).map(|alarm| alarm.subject))
+    };
+    assert_eq!(list_delayed(&cooperative), ["C3"]);
     assert!(run_rounds(&mut cooperative, ALL_CHARGERS).iter().any(|report| report.retired_chargers == ["C3"]));
+    assert_eq!(list_delayed(&cooperative), [""; 0]);
     assert_eq!(finalize_sale(&mut cooperative, 0..3), []);
 }
 
@@ -357,4 +364,27 @@ fn manual_plan_is_refused_if_its_validators_cannot_decide() {
         assert_eq!(get_validators(&cooperative).validator_count, 4);
         finalize_sale(&mut cooperative, 0..4);
     }
+}
+
+/// Seven validators tolerate two Byzantine nodes, and six tolerate one.
+#[test]
+fn deliberate_retirement_leaves_no_permanent_alarm() {
+    let mut cooperative = Cooperative::with_extra_roster_rows(1, CHARGER_COUNT + 1, "C6,V,46.86,9.3\n");
+    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    let run_days = |cooperative: &mut Cooperative, charger_count, day_count| {
+        for _ in 0..day_count {
+            cooperative.advance_time(DAY_S);
+            cooperative.charge_car(0, 0, 1_000);
+            cooperative.spread_updates_among(0..charger_count);
+        }
+        cooperative.call(RunDuties);
+        let alarms = Vec::from_iter(cooperative.call(GetHealth).alarms.into_iter().map(|alarm| alarm.message));
+        (cooperative.call(ListValidators)[0].byzantine_tolerance, alarms)
+    };
+    assert_eq!(run_days(&mut cooperative, CHARGER_COUNT + 1, 3), (2, vec![]), "control");
+    cooperative.call(ScheduleRetirement { charger: "C6".into(), cause: RetirementCause::Destroyed, grace_days: 0 });
+    let (byzantine_tolerance, alarms) = run_days(&mut cooperative, CHARGER_COUNT, 6);
+    assert_eq!(byzantine_tolerance, 1);
+    assert!(alarms.iter().all(|message| message.contains("tolerate")), "alarms={alarms:?}");
+    assert!(alarms.is_empty(), "no alarm is active: alarms={alarms:?}");
 }

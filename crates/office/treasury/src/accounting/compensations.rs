@@ -29,6 +29,10 @@ fn build_original_lot((energy_wh, value_minor, is_gift, returned_wh): CollectedP
     Lot::new(energy_wh, value_minor, is_gift).split_off(energy_wh - returned_wh)
 }
 
+pub(crate) fn sum_bought_minor(lots: &Lots) -> i64 {
+    lots.0.iter().filter(|lot| !lot.is_gift).map(|lot| lot.value_minor).sum()
+}
+
 #[derive(Clone, Copy)]
 pub struct Compensations<'a> {
     treasury: &'a Treasury,
@@ -107,42 +111,74 @@ impl<'a> Compensations<'a> {
         self.treasury.query_row("SELECT coalesce(sum(energy_wh), 0) FROM compensations WHERE driver = ?", [driver])
     }
 
-    /// Stores and returns the energy of a dispute's make-good that its refund does not pay. Without the refunded
-    /// disputes' sessions, the credit that was spent last would be left. Gifts and overdrafts in it were never bought.
-    pub(crate) fn lapse_unbought_energy(self, driver: DriverId, make_good: &Payment) -> Result<i64> {
-        let sql = "SELECT coalesce(sum(made_good_wh), 0), coalesce(sum(lapsed_wh), 0) FROM disputes
-                   JOIN payments ON id = payment WHERE disputes.driver = ? AND void_kind = 'refunded' AND id != ?";
-        let (earlier_wh, earlier_lapsed_wh): (i64, i64) = self.treasury.query_row(sql, (driver, make_good.id))?;
-        let undelivered_wh = Credits::new(self.treasury).load_credit(driver)?.sum_undelivered_wh();
-        let overdrawn_wh = (-undelivered_wh).max(0);
+    /// Returns the driver's opening balance, payments and gifts, less what refunds of disputes have paid or let lapse.
+    /// Also returns the energy of the opening balance, which stands for all credit without a payment.
+    fn list_original_lots(self, driver: DriverId, credit: &DriverCredit) -> Result<(Lots, i64)> {
+        let sql = "SELECT granted_wh - (SELECT coalesce(sum(amount_wh), 0) FROM grants WHERE driver = ?1 AND kind = 'forgiveness')
+                   FROM balances WHERE driver = ?1";
+        let (granted_wh, payments) =
+            (self.treasury.find_row::<i64>(sql, [driver])?.unwrap_or(0), self.list_collected_payments(driver)?);
+        let opening_wh = (granted_wh - payments.iter().map(|payment| payment.0).sum::<i64>()).max(0);
         let mut lots = Lots::default();
-        lots.append(self.list_collected_payments(driver)?.into_iter().map(build_original_lot));
-        lots.take_newest(undelivered_wh - self.sum_compensated_wh(driver)?);
-        let disputed = lots.take_newest(earlier_wh + make_good.amount_wh - overdrawn_wh);
-        let gift_wh: i64 = disputed.0.iter().filter(|lot| lot.is_gift).map(|lot| lot.energy_wh).sum();
-        let lapsed_wh = (gift_wh + overdrawn_wh - earlier_lapsed_wh).clamp(0, make_good.amount_wh);
+        lots.append([self.build_opening_lot(opening_wh)?]);
+        lots.append(payments.into_iter().map(build_original_lot));
+        for &(offset_wh, energy_wh) in &credit.disputed_ranges_wh {
+            let older = lots.take_oldest(opening_wh + offset_wh);
+            lots.take_oldest(energy_wh);
+            lots.prepend(older);
+        }
+        Ok((lots, opening_wh))
+    }
+
+    fn build_opening_lot(self, energy_wh: i64) -> Result<Lot> {
+        Ok(Lot::from_price(energy_wh, Prices::new(self.treasury).load_tariffs()?.get_by_id(1).price_minor_per_kwh))
+    }
+
+    /// Returns what the refund of a dispute's make-good pays. Without the disputed session, the credit that was spent
+    /// last would be left, so that is refunded, at its own price and only once. Gifts and overdrafts were never bought.
+    pub(crate) fn take_disputed_value_minor(self, driver: DriverId, make_good: &Payment, time: i64) -> Result<i64> {
+        let sql = "SELECT coalesce(sum(lapsed_wh), 0) FROM disputes WHERE driver = ?";
+        let earlier_lapsed_wh: i64 = self.treasury.query_row(sql, [driver])?;
+        let mut credit = Credits::new(self.treasury).load_credit(driver)?;
+        let lapsed_wh = (-credit.sum_undelivered_wh() - earlier_lapsed_wh).clamp(0, make_good.amount_wh);
         self.treasury.execute("UPDATE disputes SET lapsed_wh = ? WHERE payment = ?", (lapsed_wh, make_good.id))?;
-        Ok(lapsed_wh)
+        let (mut lots, opening_wh) = self.list_original_lots(driver, &credit)?;
+        lots.take_newest(credit.sum_undelivered_wh() - self.sum_compensated_wh(driver)?);
+        let disputed = lots.take_newest(make_good.amount_wh - lapsed_wh);
+        credit.disputed_ranges_wh.push((lots.sum_energy_wh() - opening_wh, disputed.sum_energy_wh()));
+        Credits::new(self.treasury).store_credit(driver, credit, time)?;
+        Ok(sum_bought_minor(&disputed))
+    }
+
+    /// Returns the last `energy_wh` of [`Self::list_original_lots`]. What they lack counts at the opening price.
+    fn list_unspent_lots(self, driver: DriverId, credit: &DriverCredit, energy_wh: i64) -> Result<Lots> {
+        let mut lots = Lots::default();
+        lots.append([self.build_opening_lot(energy_wh)?]);
+        lots.append(self.list_original_lots(driver, credit)?.0.0);
+        Ok(lots.take_newest(energy_wh))
+    }
+
+    /// Returns the credit that refunds and forfeits of a closed account have settled.
+    pub(crate) fn list_refunded_lots(self, driver: DriverId, credit: &DriverCredit) -> Result<Lots> {
+        self.list_unspent_lots(driver, credit, credit.removed_wh + credit.lost_wh - self.sum_compensated_wh(driver)?)
     }
 
     /// Returns what the member has paid for the written-off lots of a closed account.
     ///
-    /// After a compensation, that is what would be left of their payments and gifts if neither it nor its cause had
-    /// happened: the newest of them, at their own prices.
+    /// After a compensation, that is what would be left of their payments and gifts if neither it nor its
+    /// cause had happened: the newest of them, at their own prices.
     pub(crate) fn compute_refundable_minor(self, driver: DriverId, credit: &DriverCredit) -> Result<i64> {
-        let sum_bought_minor = |lots: &Lots| lots.0.iter().filter(|lot| !lot.is_gift).map(|lot| lot.value_minor).sum();
         let (payments, compensated_wh) = (self.list_collected_payments(driver)?, self.sum_compensated_wh(driver)?);
-        if compensated_wh == 0 && payments.iter().all(|&(.., returned_wh)| returned_wh == 0) {
+        let refunded_wh = (credit.removed_wh + credit.lost_wh).max(0);
+        if compensated_wh == 0
+            && credit.disputed_ranges_wh.is_empty()
+            && payments.iter().all(|&(.., returned_wh)| returned_wh == 0)
+            && !credit.has_cancelled_refund
+        {
             return Ok(sum_bought_minor(&credit.written_off));
         }
-        // An opening balance has no payment.
-        let opening_price = Prices::new(self.treasury).load_tariffs()?.get_by_id(1).price_minor_per_kwh;
-        let refunded_wh = (credit.removed_wh + credit.lost_wh).max(0);
         let unspent_wh = refunded_wh + credit.written_off.sum_energy_wh();
-        let mut lots = Lots::default();
-        lots.append([Lot::from_price(unspent_wh, opening_price)]);
-        lots.append(payments.into_iter().map(build_original_lot));
-        let mut unspent = lots.take_newest(unspent_wh - compensated_wh);
+        let mut unspent = self.list_unspent_lots(driver, credit, unspent_wh - compensated_wh)?;
         unspent.take_newest(refunded_wh - compensated_wh);
         Ok(sum_bought_minor(&unspent))
     }

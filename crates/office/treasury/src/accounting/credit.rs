@@ -4,7 +4,10 @@ use cowbridge_balance::Lots;
 use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Journal, Prices, Result, Tariff, Treasury};
+use crate::accounting::compensations::sum_bought_minor;
+use crate::accounting::money::scale_rounded;
+use crate::accounting::payouts::Repayment;
+use crate::{Account, Compensations, Journal, Members, Prices, Result, Tariff, Treasury};
 
 #[derive(Default, Deserialize, Serialize)]
 pub(crate) struct DriverCredit {
@@ -18,8 +21,18 @@ pub(crate) struct DriverCredit {
     /// The overdrafts that were written off, as far as their advances have not been forgiven since.
     #[serde(default)]
     pub lost_wh: i64,
+    /// What forgiven advances have given back, spent or not.
+    #[serde(default)]
+    pub forgiven: Lots,
+    /// Whether sessions have used refunded credit. What their closes return has the price of an overdraft.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_cancelled_refund: bool,
     /// Owed for reversed payments.
     pub chargeback_minor: i64,
+    /// The offset and the energy of what each refund of a dispute has removed from the driver's collected payments, in
+    /// order. A negative offset lies in the opening balance.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disputed_ranges_wh: Vec<(i64, i64)>,
 }
 
 impl DriverCredit {
@@ -100,7 +113,8 @@ impl<'a> Credits<'a> {
         entry.with_energy(energy_wh).post(Account::PrepaidCredit, account, lots.sum_value_minor() - overdrawn_minor)
     }
 
-    /// Makes the money follow the energy that the balances show as written off. A closed account's overdraft is a loss.
+    /// Makes the money follow the energy that the balances show as written off. A closed account's overdraft lowers
+    /// its unpaid refund, and is otherwise a loss, which credit that returns later repays.
     pub(crate) fn book_write_offs(self, time: i64) -> Result<()> {
         // The last term finds earlier write-offs, and refunds too. Their value cannot: a few watt-hours are worth 0.
         let sql = "SELECT driver, written_off_wh, is_closed FROM balances JOIN credit USING (driver)
@@ -112,10 +126,14 @@ impl<'a> Credits<'a> {
                 entry.clone().with_energy(lots.sum_energy_wh()).post(debit, credit, lots.sum_value_minor())
             };
             let mut credit = self.load_credit(driver)?;
+            let recovered = credit.lots.take_oldest(credit.lost_wh);
+            post(&recovered, Account::PrepaidCredit, Account::Losses)?;
+            credit.removed_wh += recovered.sum_energy_wh();
+            credit.lost_wh -= recovered.sum_energy_wh();
             let (previous_wh, overdraft_wh) = (credit.written_off.sum_energy_wh(), credit.overdraft.sum_energy_wh());
             let change_wh =
                 if is_closed { credit.lots.sum_energy_wh() - overdraft_wh } else { target_wh - previous_wh };
-            if change_wh == 0 {
+            if change_wh == 0 && recovered.0.is_empty() {
                 continue;
             }
             let (added, released) = (credit.lots.take_oldest(change_wh), credit.written_off.take_oldest(-change_wh));
@@ -131,11 +149,30 @@ impl<'a> Credits<'a> {
             post(&lost, Account::Losses, Account::Overdrafts)?;
             credit.written_off.append(added.0.into_iter().chain(uncovered.0));
             credit.lots.prepend(released);
+            let (cancelled_wh, cancelled_minor) = self.cancel_refund(driver, &credit, lost.sum_energy_wh())?;
+            entry.post(Account::RefundsOwed, Account::Losses, cancelled_minor)?;
             credit.removed_wh -= lost.sum_energy_wh();
-            credit.lost_wh += lost.sum_energy_wh();
+            credit.lost_wh += lost.sum_energy_wh() - cancelled_wh;
+            credit.has_cancelled_refund |= cancelled_wh > 0;
             self.store_credit(driver, credit, time)?;
         }
         Ok(())
+    }
+
+    /// Takes up to `used_wh` of refunded credit out of the account's unpaid refund. Returns that energy and its value.
+    fn cancel_refund(self, driver: DriverId, credit: &DriverCredit, used_wh: i64) -> Result<(i64, i64)> {
+        if used_wh == 0 {
+            return Ok((0, 0));
+        }
+        let refund = Repayment::for_account(Members::new(self.treasury).get_owner(driver)?.format_key());
+        let unpaid_minor = refund.sum_amounts(self.treasury)?.1.max(0);
+        let used = Compensations::new(self.treasury).list_refunded_lots(driver, credit)?.take_oldest(used_wh);
+        let bought_minor = sum_bought_minor(&used);
+        let (energy_wh, value_minor) = match bought_minor > unpaid_minor {
+            true => (scale_rounded(used.sum_energy_wh(), unpaid_minor, bought_minor), unpaid_minor),
+            false => (used.sum_energy_wh(), bought_minor),
+        };
+        refund.add_amount(self.treasury, -value_minor).map(|()| (energy_wh, value_minor))
     }
 
     /// Returns the driver's credit in Wh according to the final ledger, and what it was bought for, both less any debt.

@@ -34,6 +34,8 @@ pub enum DisputeError {
         "made_good_wh={made_good_wh} exceeds the spent_wh={spent_wh} that the member is billed and has not got back"
     )]
     ExcessiveMakeGood { made_good_wh: u32, spent_wh: i64 },
+    #[error("member={member} owes overdraft_wh={overdraft_wh}; deliver the make-good, which repays that first")]
+    Overdrawn { member: String, overdraft_wh: i64 },
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -125,13 +127,22 @@ impl<'a> Disputes<'a> {
 
     /// Gives the member `made_good_wh`, which is 0 for a rejected complaint. Returns its share of the session's cost in
     /// minor units. A member whose account is closed is refunded instead, as far as they have paid for that energy.
-    pub fn resolve_dispute(self, key: &SessionKey, made_good_wh: u32, resolution: &str, time: i64) -> Result<i64> {
+    ///
+    /// `get_forgiven_wh` returns the forgiven part of a driver's debt at the session's charger.
+    pub fn resolve_dispute(
+        self,
+        key: &SessionKey,
+        made_good_wh: u32,
+        resolution: &str,
+        get_forgiven_wh: impl FnOnce(DriverId) -> Result<i64>,
+        time: i64,
+    ) -> Result<i64> {
         let mut disputes = self.list_disputes_at(key)?.into_iter();
         let dispute = disputes.rfind(|dispute| dispute.resolution.is_none() || dispute.is_voided);
         let driver = dispute.ok_or_else(|| DisputeError::NotOpen(key.clone()))?.driver;
         self.treasury.write_atomically(|| {
             let (payment, billed_wh) = (made_good_wh > 0)
-                .then(|| self.make_good(key, driver, made_good_wh, resolution, time))
+                .then(|| self.make_good(key, driver, made_good_wh, resolution, get_forgiven_wh(driver)?, time))
                 .transpose()?
                 .unzip();
             let payment_id = payment.as_ref().map(|payment| payment.id);
@@ -155,10 +166,16 @@ impl<'a> Disputes<'a> {
         driver: DriverId,
         made_good_wh: u32,
         reason: &str,
+        forgiven_wh: i64,
         time: i64,
     ) -> Result<(Payment, i64)> {
         let ((billed_wh, cost_minor), amount_wh) = (self.get_bill(key, driver)?, i64::from(made_good_wh));
-        let spent_wh = (billed_wh - Compensations::new(self.treasury).sum_excess_wh(driver, &key.charger)?).max(0);
+        // A debt is that of the driver's last sessions at its charger.
+        let sql = "SELECT coalesce(sum(paid_wh - coalesce(returned_wh, 0)), 0) FROM sessions
+                   WHERE charger = (SELECT charger FROM chargers WHERE name = ?) AND sequence > ? AND driver = ?";
+        let later_wh: i64 = self.treasury.query_row(sql, (&key.charger, key.sequence, driver))?;
+        let excess_wh = Compensations::new(self.treasury).sum_excess_wh(driver, &key.charger)?;
+        let spent_wh = (billed_wh - excess_wh - (forgiven_wh - later_wh).max(0)).max(0);
         if amount_wh > spent_wh {
             return Err(DisputeError::ExcessiveMakeGood { made_good_wh, spent_wh }.into());
         }

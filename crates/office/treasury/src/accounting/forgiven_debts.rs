@@ -5,6 +5,7 @@ use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::credit::DriverCredit;
+use crate::accounting::surplus::take_matching_lots;
 use crate::{Account, Credits, Journal, Prices, Result, Treasury};
 
 /// One booking. It is negative if a close or credit has since repaid what was forgiven.
@@ -53,9 +54,7 @@ impl<'a> ForgivenDebts<'a> {
             let (value_minor, overdraft_minor) = if change_wh > 0 {
                 self.return_spent_credit(driver, &mut credit, change_wh)?
             } else {
-                let (spent, overdrawn_minor) =
-                    credit.spend(-change_wh, Prices::new(self.treasury).load_tariffs()?.get_at(time));
-                (-spent.sum_value_minor(), -overdrawn_minor)
+                self.withdraw_credit(driver, &mut credit, -change_wh, time)?
             };
             let entry = Journal::new(self.treasury).begin_entry("debt forgiven", time).with_driver(driver)?;
             entry.post(Account::Losses, Account::Overdrafts, overdraft_minor)?;
@@ -82,20 +81,44 @@ impl<'a> ForgivenDebts<'a> {
         (credit.lost_wh, credit.removed_wh) = (credit.lost_wh - lost_wh, credit.removed_wh + lost_wh);
         let overdrawn = credit.overdraft.take_newest(energy_wh - lost_wh);
         let rest_wh = energy_wh - lost_wh - overdrawn.sum_energy_wh();
-        let mut spent = self.list_bought_lots(driver)?;
-        spent.take_newest(credit.sum_undelivered_wh());
-        let mut returned = spent.take_newest(rest_wh);
-        // An opening balance has no payment.
-        let opening_price = Prices::new(self.treasury).load_tariffs()?.get_by_id(1).price_minor_per_kwh;
-        returned.prepend(Lots(vec![Lot::from_price(rest_wh - returned.sum_energy_wh(), opening_price)]));
-        returned.0.retain(|lot| lot.energy_wh > 0);
+        let undelivered_wh = credit.sum_undelivered_wh().max(0);
+        let returned = self.list_newest_lots(driver, undelivered_wh + rest_wh)?.take_oldest(rest_wh);
         let value_minor = returned.sum_value_minor() + overdrawn.sum_value_minor();
+        let overdrawn_minor = overdrawn.sum_value_minor();
+        credit.forgiven.prepend(overdrawn);
+        credit.forgiven.prepend(returned.clone());
         credit.lots.prepend(returned);
-        Ok((value_minor, overdrawn.sum_value_minor()))
+        Ok((value_minor, overdrawn_minor))
     }
 
-    /// Returns all the driver's top-ups, spent or not.
-    fn list_bought_lots(self, driver: DriverId) -> Result<Lots> {
+    /// Takes back `energy_wh` of the lots that forgiveness has given, first those that a close has returned too.
+    /// Returns the negated value, and the part of that which is overdrawn.
+    fn withdraw_credit(
+        self,
+        driver: DriverId,
+        credit: &mut DriverCredit,
+        energy_wh: i64,
+        time: i64,
+    ) -> Result<(i64, i64)> {
+        let mut expected = self.list_newest_lots(driver, credit.sum_undelivered_wh() - energy_wh)?;
+        let mut unexpected = credit.written_off.clone();
+        unexpected.append(credit.lots.0.iter().copied());
+        take_matching_lots(&mut unexpected, &mut expected.clone());
+        let mut given = take_matching_lots(&mut credit.forgiven, &mut unexpected);
+        let mut requested = given.take_oldest(energy_wh);
+        credit.forgiven.prepend(given);
+        requested.append(credit.forgiven.take_oldest(energy_wh - requested.sum_energy_wh()).0);
+        let matched = take_matching_lots(&mut credit.lots, &mut requested);
+        // Closes return their lots to the front, in any order.
+        let sorted = take_matching_lots(&mut credit.lots, &mut expected);
+        credit.lots.append(sorted.0);
+        let tariff = Prices::new(self.treasury).load_tariffs()?.get_at(time);
+        let (spent, overdrawn_minor) = credit.spend(energy_wh - matched.sum_energy_wh(), tariff);
+        Ok((-matched.sum_value_minor() - spent.sum_value_minor(), -overdrawn_minor))
+    }
+
+    /// Returns the last `energy_wh` of the driver's opening balance and top-ups, spent or not.
+    fn list_newest_lots(self, driver: DriverId, energy_wh: i64) -> Result<Lots> {
         let sql = "WITH own AS MATERIALIZED (
                        SELECT * FROM payments
                        WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1) OR driver = ?1)
@@ -103,6 +126,12 @@ impl<'a> ForgivenDebts<'a> {
                    FROM grants LEFT JOIN own USING (record) WHERE grants.driver = ?1 AND grants.kind = 'top-up'
                    ORDER BY record";
         let rows = self.treasury.query_rows(sql, [driver])?.into_iter();
-        Ok(Lots(rows.map(|(energy_wh, value_minor, is_gift)| Lot::new(energy_wh, value_minor, is_gift)).collect()))
+        let mut lots =
+            Lots(rows.map(|(energy_wh, value_minor, is_gift)| Lot::new(energy_wh, value_minor, is_gift)).collect());
+        // An opening balance has no payment.
+        let opening_price = Prices::new(self.treasury).load_tariffs()?.get_by_id(1).price_minor_per_kwh;
+        lots.prepend(Lots(vec![Lot::from_price((energy_wh - lots.sum_energy_wh()).max(0), opening_price)]));
+        lots.0.retain(|lot| lot.energy_wh > 0);
+        Ok(lots.take_newest(energy_wh))
     }
 }

@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::accounting::money::scale_rounded;
 use crate::accounting::payments::Payment;
 use crate::accounting::payouts::Repayment;
-use crate::{Account, Compensations, Credits, Disputes, Journal, Members, Payments, Result, Treasury, TreasuryError};
+use crate::{
+    Account, Compensations, Credits, DisputeError, Disputes, Journal, Members, Payments, Result, Treasury,
+    TreasuryError,
+};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Reversal {
@@ -62,8 +64,12 @@ impl<'a> Reversals<'a> {
         self.reverse_payment(payment, "refunded", Account::RefundsOwed, &payment.reference)?;
         if payment.void_kind.is_none() {
             let driver = Members::new(treasury).get_driver(&owner)?;
-            let lapsed_wh = Compensations::new(treasury).lapse_unbought_energy(driver, payment)?;
-            let bought_minor = payment.value_minor - scale_rounded(payment.value_minor, lapsed_wh, payment.amount_wh);
+            // What lapses makes up for an overdraft only if that is written off, and an active member would still owe it.
+            let overdraft_wh = Credits::new(treasury).load_credit(driver)?.overdraft.sum_energy_wh();
+            if overdraft_wh > 0 && Members::new(treasury).get_member(&owner)?.block_time.is_none() {
+                return Err(DisputeError::Overdrawn { member: owner, overdraft_wh }.into());
+            }
+            let bought_minor = Compensations::new(treasury).take_disputed_value_minor(driver, payment, time)?;
             let repaid_minor = Credits::new(treasury).change_credit(driver, time, |credit| {
                 let repaid_minor = credit.chargeback_minor.clamp(0, bought_minor);
                 credit.chargeback_minor -= repaid_minor;
@@ -107,16 +113,31 @@ impl<'a> Reversals<'a> {
             .with_party(&payment.format_owner())
             .with_reference(reference);
         let debt_minor = payment.compute_repaid_minor() + payment.value_minor - value_minor;
-        // The refund of a closed account includes the credit that this payment bought.
-        let refund = Repayment::for_account(payment.format_owner());
-        let offset_minor = refund.sum_amounts(treasury)?.0.clamp(0, debt_minor);
-        refund.add_amount(treasury, -offset_minor)?;
+        let offset_minor = self.cancel_refunds(payment, debt_minor)?;
         entry.post(Account::RefundsOwed, account, offset_minor)?;
         Payments::new(treasury).add_chargeback_debt(payment, (&entry, account), debt_minor - offset_minor, time)?;
         entry.with_energy(amount_wh).post(Account::UncollectedCredit, account, value_minor)?;
         let sql = "UPDATE payments SET void_kind = ?, void_period = (SELECT period FROM open_period) WHERE id = ?";
         treasury.execute(sql, (kind, payment.id))?;
         self.describe_payment(payment)
+    }
+
+    /// Cancels up to `debt_minor` of the refunds that may include what `payment` has bought: that of the closed
+    /// account, and the unpaid ones of disputes and surplus credit. Returns the cancelled amount.
+    fn cancel_refunds(self, payment: &Payment, debt_minor: i64) -> Result<i64> {
+        let (treasury, owner) = (self.treasury, payment.format_owner());
+        let sql = "SELECT * FROM payments WHERE id IN (SELECT payment FROM disputes WHERE driver = ?) ORDER BY id";
+        let make_goods = treasury.query_rows::<Payment>(sql, [Members::new(treasury).get_member(&owner)?.driver])?;
+        let account_refund = Repayment::for_account(owner.clone());
+        let mut rest_minor = debt_minor;
+        for refund in make_goods.iter().map(Repayment::for_payment).chain([Repayment::for_surplus(owner)]) {
+            let offset_minor = refund.sum_amounts(treasury)?.1.clamp(0, rest_minor);
+            refund.add_amount(treasury, -offset_minor)?;
+            rest_minor -= offset_minor;
+        }
+        let offset_minor = account_refund.sum_amounts(treasury)?.0.clamp(0, rest_minor);
+        account_refund.add_amount(treasury, -offset_minor)?;
+        Ok(debt_minor - rest_minor + offset_minor)
     }
 
     pub(crate) fn describe_payment(self, payment: &Payment) -> Result<Reversal> {

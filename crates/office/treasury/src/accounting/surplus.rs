@@ -88,12 +88,13 @@ impl<'a> SurplusCredit<'a> {
 }
 
 /// Removes from both `lots` and `requested` the energy that they hold at the same price, and returns that of `lots`,
-/// newest first. Gifts stay.
-fn take_matching_lots(lots: &mut Lots, requested: &mut Lots) -> Lots {
+/// in the order of `requested`. A gift matches only a gift.
+pub(crate) fn take_matching_lots(lots: &mut Lots, requested: &mut Lots) -> Lots {
     let mut taken = Lots::default();
     for request in &mut requested.0 {
-        for lot in lots.0.iter_mut().rev().filter(|lot| !lot.is_gift) {
+        for lot in lots.0.iter_mut().rev() {
             if let energy_wh @ 1.. = lot.energy_wh.min(request.energy_wh)
+                && lot.is_gift == request.is_gift
                 && Lots(vec![*lot, *request]).has_one_price()
             {
                 request.split_off(energy_wh);

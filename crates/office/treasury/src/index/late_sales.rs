@@ -1,7 +1,7 @@
 //! Sales that a retirement has overtaken, and the treasurer's decisions. A retired charger's key may be stolen, so none is
 //! booked by itself.
 
-use cowbridge_office::{AcceptedSale, LateEntries, LateSale, PendingClose, PendingSession};
+use cowbridge_office::{AcceptedSale, DebtChange, LateEntries, LateSale, PendingClose, PendingSession};
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,7 @@ impl LateSaleState {
     }
 }
 
+/// A late payment, or a final one whose close is late.
 #[derive(Debug, Deserialize, Serialize)]
 pub struct LateSaleRow {
     pub charger: String,
@@ -64,7 +65,14 @@ impl<'a> LateSaleIndex<'a> {
     }
 
     /// Adds new sales and closes, and the closes and authorizations of known ones.
-    pub fn store_late_entries(self, LateEntries { sales, closes }: LateEntries) -> Result<()> {
+    pub fn store_late_entries(self, LateEntries { sales, closes, debt_changes }: LateEntries) -> Result<()> {
+        let entries = debt_changes.chunk_by(|left, right| (left.0, left.1.sequence) == (right.0, right.1.sequence));
+        for (position, &(charger, change)) in entries.flat_map(|changes| (0_u32..).zip(changes)) {
+            self.treasury.execute(
+                "INSERT OR IGNORE INTO late_debt_changes VALUES (?, ?, ?, ?, ?, ?)",
+                (charger, change.sequence, position, change.driver, change.change_wh, change.payment_sequence),
+            )?;
+        }
         for LateSale { charger, session, is_authorized } in sales {
             let PendingSession { sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, .. } = session;
             self.treasury.execute(
@@ -77,7 +85,7 @@ impl<'a> LateSaleIndex<'a> {
         }
         for (charger, PendingClose { sequence, payment_sequence, driver, returned_wh, duration_minutes }) in closes {
             self.treasury.execute(
-                "INSERT OR IGNORE INTO late_closes VALUES (?, ?, ?, ?, ?, ?)",
+                "INSERT OR IGNORE INTO late_closes VALUES (?, ?, ?, ?, ?, ?, 'open')",
                 (charger, payment_sequence, sequence, driver, returned_wh, duration_minutes),
             )?;
             // The payment of a late sale can become final before its close arrives.
@@ -90,11 +98,24 @@ impl<'a> LateSaleIndex<'a> {
         Ok(())
     }
 
-    /// Deletes the sales that have become final without being accepted.
+    /// Deletes the sales and closes that have become final without being accepted.
     pub fn delete_final_sales(self) -> Result<()> {
-        let sql = "DELETE FROM late_sales
-                   WHERE state != 'accepted' AND sequence < (SELECT length FROM cursors WHERE charger = late_sales.charger)";
-        self.treasury.execute(sql, []).map(drop)
+        self.treasury.execute_batch(
+            "DELETE FROM late_sales
+             WHERE state != 'accepted' AND sequence < (SELECT length FROM cursors WHERE charger = late_sales.charger);
+             DELETE FROM late_closes
+             WHERE state != 'accepted' AND sequence < (SELECT length FROM cursors WHERE charger = late_closes.charger)",
+        )
+    }
+
+    /// Returns those of the chargers with an accepted sale, in the order of their postings.
+    pub fn list_debt_changes(self) -> Result<Vec<(ChargerId, DebtChange)>> {
+        let sql = "SELECT charger, sequence, driver, change_wh, payment_sequence FROM late_debt_changes
+                   WHERE charger IN (SELECT charger FROM accepted_sales) ORDER BY charger, sequence, position";
+        let build_change = |(charger, sequence, driver, change_wh, payment_sequence)| {
+            (charger, DebtChange { sequence, driver, change_wh, payment_sequence })
+        };
+        Ok(self.treasury.query_rows(sql, [])?.into_iter().map(build_change).collect())
     }
 
     pub fn list_accepted_sales(self) -> Result<Vec<AcceptedSale>> {
@@ -105,7 +126,7 @@ impl<'a> LateSaleIndex<'a> {
         self.treasury.query_rows(
             "SELECT chargers.name AS charger, sequence, driver, member_id, start_time, paid_wh,
                     paid_wh - returned_wh AS delivered_wh, is_authorized, state
-             FROM late_sales JOIN chargers USING (charger) LEFT JOIN members USING (driver)
+             FROM late_decisions JOIN chargers USING (charger) LEFT JOIN members USING (driver)
              ORDER BY chargers.name, sequence",
             [],
         )
@@ -133,8 +154,12 @@ impl<'a> LateSaleIndex<'a> {
             Some(sequence) => row.sequence == sequence && row.state != LateSaleState::Accepted,
             None => row.state == LateSaleState::Open,
         };
-        let mut rows = self.list_late_sales()?;
-        rows.retain(|row| row.charger == name && is_selected(row));
+        let list_selected = || -> Result<_> {
+            Ok(Vec::from_iter(
+                self.list_late_sales()?.into_iter().filter(|row| row.charger == name && is_selected(row)),
+            ))
+        };
+        let mut rows = self.store_decisions(charger, list_selected()?, is_accepted)?;
         if rows.is_empty() {
             return Err(match sequence {
                 Some(sequence) => LateSaleError::NotDecidable { charger: name, sequence },
@@ -142,10 +167,27 @@ impl<'a> LateSaleIndex<'a> {
             }
             .into());
         }
+        // The closes before a rejected sale now need decisions of their own.
+        if sequence.is_none() {
+            rows.extend(self.store_decisions(charger, list_selected()?, is_accepted)?);
+        }
+        Ok(rows)
+    }
+
+    fn store_decisions(
+        self,
+        charger: ChargerId,
+        mut rows: Vec<LateSaleRow>,
+        is_accepted: bool,
+    ) -> Result<Vec<LateSaleRow>> {
         for row in &mut rows {
             row.state = if is_accepted { LateSaleState::Accepted } else { LateSaleState::Rejected };
-            let sql = "UPDATE late_sales SET state = ? WHERE charger = ? AND sequence = ?";
-            self.treasury.execute(sql, (row.state.get_name(), charger, row.sequence))?;
+            for sql in [
+                "UPDATE late_sales SET state = ? WHERE charger = ? AND sequence = ?",
+                "UPDATE late_closes SET state = ? WHERE charger = ? AND payment_sequence = ?",
+            ] {
+                self.treasury.execute(sql, (row.state.get_name(), charger, row.sequence))?;
+            }
         }
         Ok(rows)
     }

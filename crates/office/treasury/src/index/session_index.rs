@@ -195,6 +195,26 @@ impl<'a> SessionIndex<'a> {
         self.book_accepted_sales("sessions.charger IS NULL", time)
     }
 
+    /// Books the advances and repayments that make the debts of accepted entries equal `debts_wh`. An amount returns
+    /// to 0 if its entries become final, because [`Self::advance_cursors`] then books their postings.
+    pub fn book_late_debts(self, mut debts_wh: BTreeMap<(DriverId, ChargerId), i64>, time: i64) -> Result<()> {
+        for (driver, charger, booked_wh) in self.treasury.query_rows::<(_, _, i64)>("SELECT * FROM late_debts", [])? {
+            *debts_wh.entry((driver, charger)).or_default() -= booked_wh;
+        }
+        debts_wh.retain(|_, change_wh| *change_wh != 0);
+        if debts_wh.is_empty() {
+            return Ok(());
+        }
+        let (tariff, mut postings) = (Prices::new(self.treasury).load_tariffs()?.find_id_at(time), Postings::default());
+        for ((driver, charger), change_wh) in debts_wh {
+            let sql = "INSERT INTO late_debts VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET debt_wh = debt_wh + ?3";
+            self.treasury.execute(sql, (driver, charger, change_wh))?;
+            *postings.debts_wh.entry(driver).or_default() += change_wh;
+            postings.totals.entry((charger, tariff)).or_default().spent_wh -= change_wh;
+        }
+        self.store_postings(postings, time)
+    }
+
     fn book_accepted_sales(self, condition: &str, time: i64) -> Result<()> {
         let sql = format!(
             "SELECT late.*, sessions.charger NOT NULL AS is_payment_booked

@@ -49,6 +49,9 @@ pub struct ImportSummary {
     /// For sites: the stored VAT number of each payee whose cells of `vat_number` are all empty.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub kept_vat_numbers: BTreeMap<String, String>,
+    /// For sites: each new or corrected position, as its latitude and longitude.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub positions: BTreeMap<String, String>,
 }
 
 fn parse_text(cell: Cell<'_>, max_length: usize) -> std::result::Result<String, TableError> {
@@ -118,7 +121,7 @@ impl<'a> CsvImporter<'a> {
     /// A former host keeps what the charger has earned so far, unless `takes_earnings` is `yes`. The `vat_number`
     /// `none` removes the payee's.
     pub fn import_sites(self, path: &Path, bytes: &[u8], time: i64) -> Result<ImportSummary> {
-        let (mut host_changes, mut vat_cells) = (Vec::new(), VatCells::new());
+        let (mut host_changes, mut vat_cells, mut positions) = (Vec::new(), VatCells::new(), BTreeMap::new());
         let table = Table::decode(path, bytes, &["charger_id", "payee"])?;
         let mut summary = self.import_rows(&table, |row| {
             let name_cell = row.get_cell("charger_id");
@@ -130,9 +133,10 @@ impl<'a> CsvImporter<'a> {
                 row.get_cell("takes_earnings").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;
             let takes_earnings = takes_earnings.as_deref() == Some("YES");
             let host_change = Hosts::new(self.treasury).change_host(&name, &payee, takes_earnings, time)?;
-            let is_changed = self.import_vat_number(row, &payee, &mut vat_cells)?
-                | self.import_position(row, &name)?
-                | host_change.is_some();
+            let position = self.import_position(row, &name)?;
+            let is_changed =
+                self.import_vat_number(row, &payee, &mut vat_cells)? | position.is_some() | host_change.is_some();
+            positions.extend(position.map(|position| (name.clone(), position)));
             host_changes.extend(host_change);
             let mut values = vec![Some(name.clone()), Some(payee)];
             for (column, max_length) in SITE_TEXT_COLUMNS {
@@ -157,11 +161,12 @@ impl<'a> CsvImporter<'a> {
         ChargerIndex::new(self.treasury).copy_sites()?;
         Periods::new(self.treasury).freeze_locations()?;
         HostStatements::new(self.treasury).issue_late_host_statements(time)?;
-        Ok(ImportSummary { host_changes, ..summary })
+        Ok(ImportSummary { host_changes, positions, ..summary })
     }
 
-    /// Returns whether the charger has got a position. One that it has stays, because closed periods' records show it.
-    fn import_position(self, row: &Row, name: &str) -> Result<bool> {
+    /// Returns the charger's position if it has changed. That of the roster is signed, and a closed period's records
+    /// never change.
+    fn import_position(self, row: &Row, name: &str) -> Result<Option<String>> {
         let parse_degrees = |column, limit: f64| {
             row.get_cell(column).parse_optional(|cell| match cell.parse_float()? {
                 degrees if degrees.abs() <= limit => Ok(degrees),
@@ -172,19 +177,29 @@ impl<'a> CsvImporter<'a> {
         if latitude.is_some() != longitude.is_some() {
             return Err(row.reject("needs both or neither of latitude and longitude").into());
         }
-        let Some((latitude, longitude)) = latitude.zip(longitude) else { return Ok(false) };
-        let sql = "SELECT latitude, longitude FROM chargers WHERE name = ? AND latitude NOT NULL";
-        let Some(stored) = self.treasury.find_row::<(f64, f64)>(sql, [name])? else {
-            let sql = "UPDATE chargers SET latitude = ?, longitude = ? WHERE name = ?";
-            return self.treasury.execute(sql, (latitude, longitude, name)).map(|_| true);
-        };
-        if (latitude - stored.0).abs().max((longitude - stored.1).abs()) > POSITION_TOLERANCE_DEGREES {
-            let position = format!("latitude={} and longitude={}", stored.0, stored.1);
-            return Err(row
-                .reject(format!("cannot change the charger's position, {position}; leave both cells empty"))
-                .into());
+        let Some((latitude, longitude)) = latitude.zip(longitude) else { return Ok(None) };
+        let sql = "SELECT latitude, longitude, charger IN imported_positions, EXISTS (
+                       SELECT 1 FROM charger_totals JOIN periods USING (period) WHERE charger = chargers.charger)
+                   FROM chargers WHERE name = ? AND latitude NOT NULL";
+        if let Some((old_latitude, old_longitude, is_imported, has_closed_sales)) =
+            self.treasury.find_row::<(f64, f64, bool, bool)>(sql, [name])?
+        {
+            if (old_latitude - latitude).abs().max((old_longitude - longitude).abs()) <= POSITION_TOLERANCE_DEGREES {
+                return Ok(None);
+            }
+            if !is_imported || has_closed_sales {
+                let source = if is_imported { "a closed period" } else { "the roster" };
+                let problem = format!(
+                    "has latitude={latitude} and longitude={longitude}, but {source} fixes the position of {name} at \
+                     {old_latitude:.5}, {old_longitude:.5}; leave both cells empty"
+                );
+                return Err(row.reject(problem).into());
+            }
         }
-        Ok(false)
+        self.treasury.execute("REPLACE INTO imported_positions SELECT charger FROM chargers WHERE name = ?", [name])?;
+        let sql = "UPDATE chargers SET latitude = ?, longitude = ? WHERE name = ?";
+        self.treasury.execute(sql, (latitude, longitude, name))?;
+        Ok(Some(format!("latitude {latitude}, longitude {longitude}")))
     }
 
     /// Returns whether the number of `payee` has changed.

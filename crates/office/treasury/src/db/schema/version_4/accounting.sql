@@ -7,7 +7,7 @@ CREATE INDEX payables_by_file ON payables (file_id);
 ALTER TABLE sessions ADD COLUMN closed_price_minor_per_kwh INTEGER;
 
 -- A charger that has forked can have given two drivers one sequence number. `payment` is the make-good, and `billed_wh`
--- the session's energy at the time of that decision. `lapsed_wh` is the part of a refunded make-good that was not bought.
+-- the session's energy at the time of that decision. `lapsed_wh` is the part of a refunded make-good that was overdrawn.
 ALTER TABLE disputes RENAME TO v3_disputes;
 CREATE TABLE disputes (
     charger TEXT NOT NULL, sequence INTEGER NOT NULL, driver INTEGER NOT NULL, time INTEGER NOT NULL,
@@ -43,3 +43,6 @@ WHERE void_kind IS NOT 'void';
 
 -- Whether an entry after `last_sequence` may move credit, which prevents the retirement.
 ALTER TABLE retirements ADD COLUMN has_later_activity INTEGER NOT NULL DEFAULT 0;
+
+-- The chargers whose position comes from `import-chargers`, and not from the roster.
+CREATE TABLE imported_positions (charger INTEGER PRIMARY KEY) STRICT;

@@ -22,25 +22,53 @@ CREATE TABLE late_sales (
     PRIMARY KEY (charger, sequence)
 ) STRICT, WITHOUT ROWID;
 
--- Those that wait for the treasurer. A convicted charger's sales cannot be accepted.
-CREATE VIEW open_late_sales AS
-SELECT late_sales.*, name, paid_wh - coalesce(returned_wh, 0) AS energy_wh FROM late_sales CROSS JOIN chargers USING (charger)
-WHERE state = 'open' AND standing = 'retired';
-
 -- Closes of retired chargers that were not final, although their payments were. `sequence` is the close's own entry.
 CREATE TABLE late_closes (
     charger INTEGER NOT NULL, payment_sequence INTEGER NOT NULL, sequence INTEGER NOT NULL, driver INTEGER NOT NULL,
-    returned_wh INTEGER NOT NULL, duration_minutes INTEGER NOT NULL, PRIMARY KEY (charger, payment_sequence)
+    returned_wh INTEGER NOT NULL, duration_minutes INTEGER NOT NULL,
+    state TEXT NOT NULL CHECK (state IN ('open', 'accepted', 'rejected')),
+    PRIMARY KEY (charger, payment_sequence)
 ) STRICT, WITHOUT ROWID;
+
+-- Each with its session, unless that is a late sale itself. `is_implied` says that an accepted late sale follows it.
+CREATE VIEW late_closed_sessions AS
+SELECT closes.charger, payment_sequence AS sequence, closes.driver, start_time, paid_wh, closes.returned_wh,
+       closes.duration_minutes, state, closes.sequence AS close_sequence,
+       EXISTS (SELECT 1 FROM late_sales
+               WHERE charger = closes.charger AND sequence >= closes.sequence AND state = 'accepted') AS is_implied
+FROM late_closes AS closes CROSS JOIN sessions ON (sessions.charger, sessions.sequence) = (closes.charger, payment_sequence)
+WHERE payment_sequence NOT IN (SELECT sequence FROM late_sales WHERE charger = closes.charger AND state = 'accepted');
+
+-- What the treasurer decides. A close needs no decision of its own while an open or accepted late sale follows it.
+CREATE VIEW late_decisions AS
+SELECT *, paid_wh - coalesce(returned_wh, 0) AS energy_wh FROM late_sales
+UNION ALL SELECT charger, sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, 0, state, 0
+FROM late_closed_sessions AS closes
+WHERE state = 'accepted' OR NOT EXISTS (
+    SELECT 1 FROM late_sales WHERE charger = closes.charger AND sequence >= close_sequence AND state != 'rejected');
+
+-- Those that wait for the treasurer. A convicted charger's sales cannot be accepted.
+CREATE VIEW open_late_sales AS
+SELECT late_decisions.*, name FROM late_decisions CROSS JOIN chargers USING (charger)
+WHERE state = 'open' AND standing = 'retired';
 
 -- The sessions whose payment or close the treasurer has accepted. A sale is accepted with the closes that precede it.
 CREATE VIEW accepted_sales AS
 SELECT charger, sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, 1 AS has_late_payment
 FROM late_sales WHERE state = 'accepted'
-UNION ALL SELECT closes.charger, payment_sequence, closes.driver, start_time, paid_wh, closes.returned_wh, closes.duration_minutes, 0
-FROM late_closes AS closes CROSS JOIN sessions ON (sessions.charger, sessions.sequence) = (closes.charger, payment_sequence)
-WHERE closes.sequence <= (SELECT max(sequence) FROM late_sales WHERE charger = closes.charger AND state = 'accepted')
-AND payment_sequence NOT IN (SELECT sequence FROM late_sales WHERE charger = closes.charger AND state = 'accepted');
+UNION ALL SELECT charger, sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, 0
+FROM late_closed_sessions WHERE state = 'accepted' OR is_implied;
+
+-- The columns are those of `DebtChange`. `position` orders the changes of one entry.
+CREATE TABLE late_debt_changes (
+    charger INTEGER NOT NULL, sequence INTEGER NOT NULL, position INTEGER NOT NULL, driver INTEGER NOT NULL,
+    change_wh INTEGER NOT NULL, payment_sequence INTEGER, PRIMARY KEY (charger, sequence, position)
+) STRICT, WITHOUT ROWID;
+
+-- What `debts` and `charger_totals` contain of those changes.
+CREATE TABLE late_debts (
+    driver INTEGER NOT NULL, charger INTEGER NOT NULL, debt_wh INTEGER NOT NULL, PRIMARY KEY (driver, charger)
+) STRICT, WITHOUT ROWID;
 
 -- Credit that a driver has got twice, at the prices that they were charged for it. `lots` is JSON.
 CREATE TABLE surplus_credit (driver INTEGER PRIMARY KEY, lots TEXT NOT NULL) STRICT;
