@@ -10,4 +10,4 @@
 
 **Cost.** Two tables. Two cases leave a debt forgiven that a final deposit would have repaid: the charger has no accepted sale, or the member has borrowed under a revoked key. Only final repayments of a thief's advances are returned, so a late one could exceed the driver limit.
 
-**Tests.** `late_close_of_an_advance_lowers_the_forgiven_debt`; `late_histories.rs` compares random histories with the same ones made final in time, and rejects entries at random.
+**Tests.** `late_close_of_an_advance_lowers_the_forgiven_debt` and `accepted_advance_that_becomes_final_is_forgiven_once`; `late_histories.rs` compares random histories with the same ones made final in time, and rejects entries at random.

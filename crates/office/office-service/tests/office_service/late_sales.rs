@@ -143,6 +143,30 @@ fn close_that_follows_the_acceptance_lowers_the_debt_or_refunds_its_repayment() 
 
 #[test]
 fn accepted_sale_that_becomes_final_is_not_booked_again() {
+    check_sale_that_becomes_final(create_cooperative, -3_200);
+}
+
+#[test]
+fn accepted_advance_that_becomes_final_is_forgiven_once() {
+    let create_lending_cooperative = || {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.call(SetAutomaticPlans { is_automatic: false });
+        cooperative.call(SignAllowances {
+            cap_wh: 200_000,
+            driver_limit_wh: None,
+            reserve_percent: None,
+            chargers: vec![],
+        });
+        cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+        cooperative.spread_updates();
+        cooperative
+    };
+    check_sale_that_becomes_final(create_lending_cooperative, -4_000);
+}
+
+/// Retires C5 while each number of validators has backed a sale of 20 kWh. `expected_minor` is the member's debt less
+/// their credit.
+fn check_sale_that_becomes_final(create_cooperative: fn() -> Cooperative, expected_minor: i64) {
     let mut final_count = 0;
     for echo_count in 0..5 {
         let mut cooperative = create_cooperative();
@@ -170,7 +194,7 @@ fn accepted_sale_that_becomes_final_is_not_booked_again() {
         let [debt_minor, credit_minor] = cooperative.get_balances_minor([Chargebacks, PrepaidCredit]);
         assert_eq!(
             (debt_minor + credit_minor, sum_payouts_minor(&cooperative)),
-            (-3_200, 600),
+            (expected_minor, 600),
             "echo_count={echo_count}"
         );
     }
