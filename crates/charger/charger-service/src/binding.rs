@@ -107,40 +107,49 @@ fn has_copied_counter_file(secure_directory: &Path, binding: &FileId) -> io::Res
 
 /// Replaces the counter files by one that `disk` renames. `disk` is the secure directory, which must be an original.
 pub(crate) fn start_counter_file(secure_directory: &Path, disk: &mut FileDisk) -> Result<(), RuntimeError> {
-    let mut create_file = || -> io::Result<()> {
-        let binding = match secure_directory.join(BINDING_FILE).metadata() {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            metadata => FileId::from(metadata?),
-        };
-        for entry in secure_directory.read_dir()? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(COUNTER_FILE_PREFIX) {
-                fs::remove_file(entry.path())?;
-            }
-        }
-        let staging_path = secure_directory.join(STAGING_FILE);
-        let id = FileId::from(File::create(&staging_path)?.metadata()?);
-        let prefix = format!("{COUNTER_FILE_PREFIX}{}{}", binding.format_for_name(), id.format_for_name());
-        fs::rename(staging_path, secure_directory.join(format!("{prefix}0")))?;
+    let prefix = count_skipped_inodes(secure_directory)
+        .and_then(|skipped_count| replace_counter_files(secure_directory, skipped_count))
+        .map_err(RuntimeError::from_io(secure_directory))?;
+    if let Some(prefix) = prefix {
         disk.count_writes_in_name(prefix);
-        Ok(())
+    }
+    Ok(())
+}
+
+/// Returns the new file's name without its count, or `None` if the directory has no binding.
+fn replace_counter_files(secure_directory: &Path, skipped_count: usize) -> io::Result<Option<String>> {
+    let binding = match secure_directory.join(BINDING_FILE).metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        metadata => FileId::from(metadata?),
     };
-    create_file().map_err(RuntimeError::from_io(secure_directory))
+    for entry in secure_directory.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(COUNTER_FILE_PREFIX) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    let staging_path = secure_directory.join(STAGING_FILE);
+    let id = FileId::from(create_after_free_inodes(&staging_path, skipped_count)?.metadata()?);
+    let prefix = format!("{COUNTER_FILE_PREFIX}{}{}", binding.format_for_name(), id.format_for_name());
+    fs::rename(staging_path, secure_directory.join(format!("{prefix}0")))?;
+    Ok(Some(prefix))
 }
 
 /// The caller must hold the directory's lock.
 pub(crate) fn write_binding(secure_directory: &Path, stage: Stage) -> Result<(), RuntimeError> {
     let (path, staging_path) = (secure_directory.join(BINDING_FILE), secure_directory.join(STAGING_FILE));
     let replace_file = || -> io::Result<()> {
-        let has_creation_times = secure_directory.metadata()?.created().is_ok();
-        let mut file =
-            create_after_free_inodes(&staging_path, if has_creation_times { 0 } else { SKIPPED_INODE_COUNT })?;
+        let mut file = create_after_free_inodes(&staging_path, count_skipped_inodes(secure_directory)?)?;
         file.write_all(&BindingFile { id: file.metadata()?.into(), stage }.encode_file())?;
         file.sync_all()?;
         fs::rename(&staging_path, &path)?;
         File::open(secure_directory)?.sync_all()
     };
     replace_file().map_err(RuntimeError::from_io(&path))
+}
+
+fn count_skipped_inodes(directory: &Path) -> io::Result<usize> {
+    Ok(if directory.metadata()?.created().is_ok() { 0 } else { SKIPPED_INODE_COUNT })
 }
 
 /// Without creation times only the inode number tells a file from its copy, and ext4 assigns the lowest free one. So a
@@ -160,6 +169,17 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(BINDING_FILE);
         let inode = create_after_free_inodes(&path, SKIPPED_INODE_COUNT).unwrap().metadata().unwrap().ino();
+        fs::remove_file(&path).unwrap();
+        assert_ne!(File::create(&path).unwrap().metadata().unwrap().ino(), inode);
+    }
+
+    #[test]
+    fn restored_file_does_not_get_the_inode_of_the_deleted_counter_file() {
+        let directory = tempfile::tempdir().unwrap();
+        write_binding(directory.path(), Stage::Service).unwrap();
+        let prefix = replace_counter_files(directory.path(), SKIPPED_INODE_COUNT).unwrap().unwrap();
+        let path = directory.path().join(format!("{prefix}0"));
+        let inode = path.metadata().unwrap().ino();
         fs::remove_file(&path).unwrap();
         assert_ne!(File::create(&path).unwrap().metadata().unwrap().ino(), inode);
     }
