@@ -239,12 +239,20 @@ impl CentralSystem {
                 link.is_queue_quiet |=
                     now.monotonic_s - link.transaction_reported_at > self.config.get_sample_timeout_s();
             }
-            link.record_station_time(parse_time(&report.timestamp), now);
+            link.clock.record_report(parse_time(&report.timestamp), report.is_offline, now);
         }
         let Link { connected_at, is_queue_quiet, available_time, .. } = *link;
         let restarted_at = self.state.restarted_at;
-        let context =
-            &Context { config: &self.config, station, restarted_at, connected_at, is_queue_quiet, available_time, now };
+        let context = &Context {
+            config: &self.config,
+            station,
+            restarted_at,
+            connected_at,
+            is_queue_quiet,
+            is_clock_current: link.clock.is_current,
+            available_time,
+            now,
+        };
         let mut record_outcome = |outcome: Outcome| {
             if outcome.has_reading {
                 link.record_reading(&outcome.transaction_id);
@@ -377,11 +385,11 @@ impl CentralSystem {
             // After an outage, one that names no transaction counts only once the queue has been quiet for as long.
             let sample_timeout_s =
                 rating.sample_timeout_s * if link.connected_at > transaction.started_at { 2 } else { 1 };
-            // Messages of other connectors postpone that.
-            let connected_s = now - link.connected_at;
+            // Messages of other connectors postpone that, and a long queue postpones the status that shows a pause.
+            let (connected_s, since) = (now - link.connected_at, now.saturating_sub(rating.sample_timeout_s));
             let is_sample_awaited = connected_s <= sample_timeout_s
                 || connected_s <= 2 * u64::from(self.config.report_timeout_s)
-                    && link.has_discarded_sample(&transaction.id, now.saturating_sub(rating.sample_timeout_s));
+                    && (link.has_discarded_sample(&transaction.id, since) || transaction.assumed_at >= Some(since));
             let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s) && !is_sample_awaited;
             let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
             self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_frozen;

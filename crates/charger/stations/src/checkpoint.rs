@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::OpenSession;
 use crate::state::{Phase, Session, State, Transaction};
 
-/// It changes twice per session: with the first remote start, and with the start reading.
+/// It changes with the first remote start of a session, with its start, and with a start reading that comes later.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Checkpoint {
     saved_at: u64,
@@ -20,7 +20,10 @@ impl Checkpoint {
     /// Returns true if it had to copy `state`.
     pub(crate) fn update_from(&mut self, state: &State) -> bool {
         let sessions = state.sessions.iter().filter(|(_, session)| session.close.is_none());
-        if !sessions.clone().any(|(sequence, session)| is_ahead(session, self.sessions.get(sequence))) {
+        if !sessions.clone().any(|(&sequence, _)| {
+            list_steps(sequence, &state.sessions, &state.transactions)
+                > list_steps(sequence, &self.sessions, &self.transactions)
+        }) {
             return false;
         }
         let transactions = state.transactions.iter().filter(|other| state.find_paying_session(other).is_some());
@@ -39,13 +42,14 @@ impl State {
     pub(crate) fn restore_checkpoint(&mut self, checkpoint: Checkpoint, open_sessions: &[OpenSession]) {
         self.saved_at = self.saved_at.max(checkpoint.saved_at);
         self.last_transaction_id = self.last_transaction_id.max(checkpoint.last_transaction_id);
-        for (sequence, session) in checkpoint.sessions {
+        for (&sequence, session) in &checkpoint.sessions {
             let is_open = open_sessions.iter().any(|open| open.sequence == sequence);
-            if !is_open || !is_ahead(&session, self.sessions.get(&sequence)) {
+            let steps = list_steps(sequence, &checkpoint.sessions, &checkpoint.transactions);
+            if !is_open || steps <= list_steps(sequence, &self.sessions, &self.transactions) {
                 continue;
             }
             self.connectors.entry(session.connector).or_default().idle_meter = None;
-            self.sessions.insert(sequence, session);
+            self.sessions.insert(sequence, session.clone());
             if let Some(paid) = checkpoint.transactions.iter().find(|other| other.sequence == Some(sequence)) {
                 self.transactions.retain(|other| {
                     !other.is_running_on(&paid.station_id, paid.ocpp_id)
@@ -66,8 +70,10 @@ impl State {
     }
 }
 
-/// Returns whether `session` has reached a step that `copy` has not.
-fn is_ahead(session: &Session, copy: Option<&Session>) -> bool {
-    let get_steps = |session: &Session| (session.close.is_some(), session.is_started, session.requested_at.is_some());
-    get_steps(session) > copy.map(get_steps).unwrap_or_default()
+/// Returns the steps that session `sequence` has reached, the latest first, so that a later stage compares as greater.
+fn list_steps(sequence: u32, sessions: &BTreeMap<u32, Session>, transactions: &[Transaction]) -> [bool; 4] {
+    let Some(session) = sessions.get(&sequence) else { return [false; 4] };
+    let has_reading =
+        transactions.iter().any(|other| other.sequence == Some(sequence) && other.meter.get_register_wh().is_some());
+    [session.close.is_some(), has_reading, session.is_started, session.requested_at.is_some()]
 }

@@ -18,6 +18,9 @@ pub(crate) enum Command {
     TriggerStatus {
         ocpp_id: u32,
     },
+    TriggerSample {
+        ocpp_id: u32,
+    },
     /// A call without any effect. See [`QueueProbe`](crate::queue_probe::QueueProbe).
     ProbeQueue,
     Start {
@@ -103,6 +106,9 @@ impl Command {
             Self::TriggerStatus { ocpp_id } => {
                 ("TriggerMessage", json!({"requestedMessage": "StatusNotification", "connectorId": ocpp_id}))
             }
+            Self::TriggerSample { ocpp_id } => {
+                ("TriggerMessage", json!({"requestedMessage": "MeterValues", "connectorId": ocpp_id}))
+            }
             Self::ProbeQueue => ("GetConfiguration", json!({"key": ["HeartbeatInterval"]})),
             Self::Start { ocpp_id, tag, .. } => {
                 ("RemoteStartTransaction", json!({"connectorId": ocpp_id, "idTag": tag}))
@@ -133,6 +139,9 @@ impl Command {
                 "TriggerMessage",
                 json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": 1}}),
             ),
+            Self::TriggerSample { ocpp_id } => {
+                ("TriggerMessage", json!({"requestedMessage": "MeterValues", "evse": {"id": ocpp_id}}))
+            }
             Self::ProbeQueue => ("GetTransactionStatus", json!({})),
             Self::Start { sequence, ocpp_id, tag, .. } => (
                 "RequestStartTransaction",

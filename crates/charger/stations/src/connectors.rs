@@ -90,7 +90,10 @@ impl State {
             // Some stations send no samples while the car pauses.
             if activity == Some(Activity::Suspended) {
                 let (timeout_s, now) = (context.config.offline_timeout_s, context.now.monotonic_s);
-                self.transactions[index].apply_station_time(report.time, timeout_s, now);
+                let transaction = &mut self.transactions[index];
+                transaction.apply_station_time(report.time, timeout_s, now);
+                // The queue that has preceded this status does not show when the pause began.
+                transaction.meter.remove_unverified_time(std::mem::take(&mut transaction.assumed_charging_s), now);
             }
             let transaction = &self.transactions[index];
             // After an outage the status overtakes the queue, which may still hold the stop.

@@ -20,6 +20,7 @@ mod report_timer;
 mod server;
 mod simulated_station;
 mod state;
+mod station_clock;
 mod status;
 mod store;
 mod suspensions;

@@ -16,6 +16,7 @@ use crate::message::{Activity, Report, StatusReport, parse_time};
 use crate::meter::CLOCK_TOLERANCE_S;
 use crate::queue_probe::QueueProbe;
 use crate::state::{Flag, Phase, State, Transaction};
+use crate::station_clock::StationClock;
 
 const CALL_TIMEOUT_S: u64 = 10;
 /// The timeout of a call that delays a stop or a start.
@@ -47,12 +48,7 @@ pub(crate) struct Link {
     /// True if the connection began with a `BootNotification`.
     pub has_booted: bool,
     pub queue_probe: QueueProbe,
-    /// The station's clock, less the monotonic one.
-    clock_offset_s: i64,
-    /// False while `clock_offset_s` is only assumed.
-    has_timestamp: bool,
-    /// The distance of the latest timestamp from the charger's wall clock.
-    clock_error_s: Option<u64>,
+    pub clock: StationClock,
     has_rejected_absolute_profile: bool,
     /// By OCPP connector ID, for the connectors whose status this connection has reported.
     statuses: BTreeMap<u32, StatusRecord>,
@@ -108,6 +104,9 @@ struct StartAttempt {
 #[derive(Default)]
 struct Monitor {
     has_new_reading: bool,
+    /// True once this connection has sent a reading, or has shown that none is queued.
+    is_reported: bool,
+    sample_requested_at: Option<u64>,
     /// When a sample was last discarded, unless a reading has followed.
     sample_discarded_at: Option<u64>,
     /// The last cutoff that was sent, plus the start time of an absolute profile.
@@ -125,10 +124,7 @@ impl Link {
             is_faulted: false,
             transaction_reported_at: now.monotonic_s,
             is_queue_quiet: false,
-            // Heartbeats set the station's clock.
-            clock_offset_s: now.unix_s - now.monotonic_s as i64,
-            has_timestamp: false,
-            clock_error_s: None,
+            clock: StationClock::new(now),
             has_rejected_absolute_profile: false,
             statuses: BTreeMap::new(),
             available_time: None,
@@ -153,14 +149,6 @@ impl Link {
         self.queue_probe.record_call(now);
     }
 
-    /// A queued message only makes an absolute profile end earlier, until the next message.
-    pub fn record_station_time(&mut self, station_time: Option<i64>, now: Time) {
-        if let Some(station_time) = station_time {
-            (self.clock_offset_s, self.has_timestamp) = (station_time - now.monotonic_s as i64, true);
-            self.clock_error_s = Some(station_time.abs_diff(now.unix_s));
-        }
-    }
-
     pub fn record_status(&mut self, connector: &ConnectorConfig, report: &StatusReport, now: Time) {
         let record = self.statuses.entry(connector.ocpp_id).or_default();
         record.is_preparing = report.is_preparing;
@@ -173,9 +161,7 @@ impl Link {
         if report.state == ConnectorState::Available {
             self.available_time = report.time;
         }
-        if report.activity == Some(Activity::Suspended) {
-            self.record_station_time(report.time, now);
-        }
+        self.clock.record_timestamp(report.time, now);
     }
 
     /// Returns true if `report` is newer than a status without a transaction, so that it was not queued in an outage.
@@ -202,13 +188,9 @@ impl Link {
             .map_or(record.has_new_car, |time| time > idle.received_at)
     }
 
-    fn convert_to_station_time(&self, time: u64) -> Option<jiff::Timestamp> {
-        jiff::Timestamp::from_second(time as i64 + self.clock_offset_s).ok()
-    }
-
     pub fn record_reading(&mut self, transaction_id: &str) {
         let monitor = self.monitors.entry(transaction_id.to_owned()).or_default();
-        (monitor.has_new_reading, monitor.sample_discarded_at) = (true, None);
+        (monitor.has_new_reading, monitor.is_reported, monitor.sample_discarded_at) = (true, true, None);
     }
 
     pub fn record_discarded_sample(&mut self, transaction_id: &str, now: u64) {
@@ -391,7 +373,7 @@ impl Link {
         let rating = config.get_rating(&station.id, Some(connector.ocpp_id));
         let age_s = now - started_at.unwrap_or(now);
         let cutoff_s = age_s + rating.compute_duration_s(session.paid_wh.into()) + rating.sample_timeout_s;
-        let start_time = started_at.and_then(|time| self.convert_to_station_time(time));
+        let start_time = started_at.and_then(|time| self.clock.convert_time(time, false));
         let omits_profile = self.starts.get(&sequence).is_some_and(|attempt| attempt.omits_profile);
         Some(Command::Start {
             sequence,
@@ -412,20 +394,32 @@ impl Link {
             // A station may count a relative profile from its receipt. One whose clock differs may also write local time
             // as UTC, and would misread an absolute profile.
             let tolerance_s = CLOCK_TOLERANCE_S.max(config.sample_interval_s.into());
+            let is_charging = transaction.meter.is_charging();
             let prefers_absolute =
-                self.clock_error_s.is_some_and(|error_s| error_s <= tolerance_s) && !self.has_rejected_absolute_profile;
-            let is_absolute = predates_payment || is_age_uncertain && self.has_timestamp || prefers_absolute;
-            let start_time = self.convert_to_station_time(transaction.started_at).filter(|_| is_absolute);
-            let monitor = self.monitors.get_mut(&transaction.id)?;
-            // Some stations send no samples while the car pauses.
-            let is_current = std::mem::take(&mut monitor.has_new_reading) || !transaction.meter.is_charging();
+                self.clock.is_synchronized(is_charging, tolerance_s) && !self.has_rejected_absolute_profile;
+            let is_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp() || prefers_absolute;
+            let start_time = self.clock.convert_time(transaction.started_at, is_charging).filter(|_| is_absolute);
+            let monitor = self.monitors.entry(transaction.id.clone()).or_default();
+            // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause, and
+            // only a requested sample is sure to show their present time.
+            let is_outdated = !monitor.is_reported
+                || self.connected_at > transaction.started_at && monitor.sample_requested_at < Some(self.connected_at);
+            if !is_charging
+                && is_outdated
+                && now - self.connected_at > config.get_sample_timeout_s()
+                && self.queue_probe.poll_drained(self.connected_at, now)
+            {
+                (monitor.is_reported, monitor.sample_requested_at) = (true, Some(now));
+                return Some(Command::TriggerSample { ocpp_id: connector.ocpp_id });
+            }
+            let is_current = std::mem::take(&mut monitor.has_new_reading) || !is_charging && monitor.is_reported;
             if !is_current || transaction.is_stop_due || now < monitor.next_profile_at {
                 return None;
             }
             let (rating, bound) = (transaction.meter.get_rating(), transaction.meter.get_bound(now));
             let mut verified_s = (now - transaction.started_at).saturating_sub(bound.unverified_s);
             // Without timestamps, only the energy shows time that the charger has missed.
-            if !self.has_timestamp && (transaction.spans_restart || transaction.unconfirmed_age_s > 0) {
+            if !self.clock.has_timestamp() && (transaction.spans_restart || transaction.unconfirmed_age_s > 0) {
                 verified_s = verified_s.max(rating.compute_duration_s(bound.energy_wh.min(session.paid_wh.into())));
             }
             let remaining_s = rating.compute_duration_s(u64::from(session.paid_wh).saturating_sub(bound.energy_wh));

@@ -62,8 +62,9 @@ pub(crate) struct Meter {
     active: Option<Series>,
     candidate: Option<Series>,
     /// The latest readings that a count from zero has rejected, and that can be the lifetime register. Oldest first.
+    /// The store has a file of their own for them.
     #[serde(skip)]
-    rejected_registers_wh: Vec<u64>,
+    pub rejected_registers_wh: Vec<u64>,
     has_outlet_sample: bool,
     received_at: u64,
     /// Until this time, readings may come from the station's offline queue.
@@ -219,9 +220,17 @@ impl Meter {
         self.charging_since = self.charging_since.map(|since| since + duration_s);
     }
 
-    /// Adds time that has passed since the last reading, if the station was charging.
+    /// Adds time that has passed since the last reading.
     pub fn add_charging_time(&mut self, duration_s: u64) {
-        self.charging_s += if self.is_charging() { duration_s } else { 0 };
+        self.charging_s += duration_s;
+    }
+
+    /// Excludes up to `duration_s` from the charging time since the register last showed progress.
+    pub fn remove_unverified_time(&mut self, duration_s: u64, now: u64) {
+        let duration_s = duration_s.min(self.get_bound(now).unverified_s);
+        if let Some(series) = &mut self.active {
+            series.latest.verified_s += duration_s;
+        }
     }
 
     /// Moves the start and all readings back by `duration_s`, so that the energy of that time is plausible.

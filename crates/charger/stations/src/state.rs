@@ -26,6 +26,9 @@ pub struct State {
     /// When this process began. Every time that an earlier one stored is lower.
     #[serde(skip)]
     pub(crate) restarted_at: u64,
+    /// True if the charger's clock has stood still or gone back across the restart.
+    #[serde(skip)]
+    pub(crate) is_downtime_unmeasured: bool,
     pub(crate) last_transaction_id: u32,
     /// By sequence number.
     pub(crate) sessions: BTreeMap<u32, Session>,
@@ -110,6 +113,12 @@ pub(crate) struct Transaction {
     /// True if its latest charging state shows a car, so that `Idle` means a departure.
     #[serde(skip)]
     pub has_car: bool,
+    /// Missed time without new energy that counts as charging time, unless a status shows that the car has paused.
+    #[serde(skip)]
+    pub assumed_charging_s: u64,
+    /// When `assumed_charging_s` last grew.
+    #[serde(skip)]
+    pub assumed_at: Option<u64>,
     /// True if a boot or a status suggests that the station has discarded it. With `has_departed`, true while none of its
     /// own events has confirmed that departure.
     pub is_in_doubt: bool,
@@ -143,6 +152,7 @@ impl State {
         Self {
             saved_at: 0,
             restarted_at: 0,
+            is_downtime_unmeasured: false,
             last_transaction_id: unix_s.rem_euclid(1 << 30) as u32,
             sessions: BTreeMap::new(),
             transactions: Vec::new(),
@@ -157,7 +167,7 @@ impl State {
     /// readings plausible, but moves no cutoff until the station confirms it.
     pub(crate) fn record_restart(&mut self, now: u64) {
         let downtime_s = now - self.saved_at;
-        self.restarted_at = now;
+        (self.restarted_at, self.is_downtime_unmeasured) = (now, downtime_s == 1);
         for transaction in self.transactions.iter_mut().filter(|transaction| transaction.phase != Phase::Stopped) {
             transaction.started_at += downtime_s - 1;
             (transaction.unconfirmed_age_s, transaction.spans_restart) = (downtime_s - 1, true);
@@ -261,6 +271,8 @@ impl Transaction {
             spans_restart: false,
             is_backdated: false,
             has_car: false,
+            assumed_charging_s: 0,
+            assumed_at: None,
             is_in_doubt: false,
             is_stop_due: false,
             has_departed: false,
@@ -288,7 +300,11 @@ impl Transaction {
 
     /// If the station's clock cannot measure a downtime either, the energy of `offline_timeout_s` is plausible once.
     pub fn allow_unmeasured_downtime(&mut self, station_time: Option<i64>, offline_timeout_s: u32) {
-        if self.spans_restart && self.compute_station_age_s(station_time).is_none() {
+        // Until energy has flowed, a message can be from the second of the start, and a register of 0 can mean "not ready".
+        let start_time = self.start.as_ref().and_then(|(_, timestamp)| parse_time(timestamp));
+        let is_at_start = self.meter.get_billable_wh() == 0
+            && (station_time.is_some() && station_time == start_time || self.meter.get_register_wh() == Some(0));
+        if self.spans_restart && !is_at_start && self.compute_station_age_s(station_time).is_none() {
             let missed_s = u64::from(offline_timeout_s).saturating_sub(self.unconfirmed_age_s);
             self.meter.backdate_readings(missed_s);
             self.unconfirmed_age_s += missed_s;

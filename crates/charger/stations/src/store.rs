@@ -14,17 +14,34 @@ use crate::state::{Connector, Flag, Phase, Session, State, Transaction};
 
 const STATE_FILE: &str = "stations";
 const STATE_VERSION: u16 = 2;
+/// Holds [`Meter::rejected_registers_wh`] by sequence number. Release 0.3.0 would refuse another field in [`STATE_FILE`].
+const REJECTED_REGISTERS_FILE: &str = "rejected-registers";
+const REJECTED_REGISTERS_VERSION: u16 = 1;
 
 impl State {
     /// Returns a new state if `disk` holds none, or a damaged one.
     pub fn load(disk: &dyn Disk, config: &Config, unix_s: i64) -> Result<Self, StorageError> {
-        match Self::load_intact(disk, config, unix_s) {
+        let mut state = match Self::load_intact(disk, config, unix_s) {
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "starting without the stations' earlier transactions and meter readings");
-                Ok(Self::new(unix_s))
+                Self::new(unix_s)
             }
-            result => result,
+            result => result?,
+        };
+        if let Err(error) = state.load_rejected_registers(disk) {
+            tracing::warn!(%error, "starting without the rejected meter readings");
         }
+        Ok(state)
+    }
+
+    fn load_rejected_registers(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
+        let mut registers_wh: BTreeMap<u32, Vec<u64>> =
+            load_value(disk, REJECTED_REGISTERS_FILE, REJECTED_REGISTERS_VERSION)?.unwrap_or_default();
+        for transaction in &mut self.transactions {
+            transaction.meter.rejected_registers_wh =
+                transaction.sequence.and_then(|sequence| registers_wh.remove(&sequence)).unwrap_or_default();
+        }
+        Ok(())
     }
 
     /// Like [`Self::load`], but damage is an error.
@@ -39,6 +56,15 @@ impl State {
     }
 
     pub fn save(&self, disk: &mut dyn Disk) -> Result<(), StorageError> {
+        let registers_wh: BTreeMap<_, _> = self
+            .transactions
+            .iter()
+            .filter(|other| !other.meter.rejected_registers_wh.is_empty() && self.find_paying_session(other).is_some())
+            .filter_map(|transaction| Some((transaction.sequence?, &transaction.meter.rejected_registers_wh)))
+            .collect();
+        if !registers_wh.is_empty() {
+            save_value(disk, REJECTED_REGISTERS_FILE, REJECTED_REGISTERS_VERSION, &registers_wh)?;
+        }
         save_value(disk, STATE_FILE, STATE_VERSION, self)
     }
 }
@@ -92,6 +118,7 @@ impl StateV1 {
         State {
             saved_at: now,
             restarted_at: 0,
+            is_downtime_unmeasured: false,
             last_transaction_id: self.last_transaction_id,
             transactions: transactions.collect(),
             sessions,

@@ -19,6 +19,8 @@ pub(crate) struct Context<'a> {
     pub connected_at: u64,
     /// See [`Link::is_queue_quiet`](crate::link::Link::is_queue_quiet).
     pub is_queue_quiet: bool,
+    /// See [`StationClock::is_current`](crate::station_clock::StationClock::is_current).
+    pub is_clock_current: bool,
     /// See [`Link::available_time`](crate::link::Link::available_time).
     pub available_time: Option<i64>,
     pub now: Time,
@@ -194,11 +196,13 @@ impl State {
                 return true;
             }
         }
-        let Some((Some(start_wh), timestamp)) = &known.start else { return false };
-        let is_copy = report.timestamp == *timestamp || report.tag.is_some() && report.tag == known.tag;
-        report.is_first
-            && !is_copy
-            && (is_interrupted || known.phase == Phase::Stopped && report.readings.begin_wh != Some(*start_wh))
+        let Some((start_wh, timestamp)) = &known.start else { return false };
+        // Without a start reading, `timestamp` may be that of an event that has overtaken the start.
+        let is_same_start = report.timestamp == *timestamp
+            || start_wh.is_none() && parse_time(&report.timestamp) <= parse_time(timestamp);
+        // Only the tag of a payment is used once.
+        let is_copy = is_same_start || known.sequence.is_some() && report.tag.is_some() && report.tag == known.tag;
+        report.is_first && !is_copy && (is_interrupted || known.phase == Phase::Stopped)
     }
 
     /// Returns the transaction for a stop with an unknown ID: the one that its tag and readings identify, or else a
@@ -233,7 +237,7 @@ impl State {
         let (timeout_s, now) = (context.config.offline_timeout_s, context.now.monotonic_s);
         let station_time = parse_time(&report.timestamp);
         let missed_s = transaction.apply_station_time(station_time, timeout_s, now);
-        if transaction.meter.get_register_wh().is_some() && !report.is_first {
+        if self.is_downtime_unmeasured && transaction.meter.get_register_wh().is_some() && !report.is_first {
             transaction.allow_unmeasured_downtime(station_time, timeout_s);
         }
         let previous_sequence = transaction.sequence;
@@ -274,8 +278,16 @@ impl State {
         let mut flags = transaction.meter.apply_readings(if is_replay { &begin } else { &report.readings }, now);
         let has_new_energy = transaction.meter.get_bound(now).energy_wh > previous_wh;
         // The missed time may be a step of the station's clock, which must not make a rising register look frozen.
-        if !has_new_energy && transaction.sequence == previous_sequence {
+        if has_new_energy {
+            transaction.assumed_charging_s = 0;
+        } else if missed_s > 0
+            && transaction.meter.is_charging()
+            && transaction.sequence == previous_sequence
+            && !context.is_clock_current
+        {
             transaction.meter.add_charging_time(missed_s);
+            transaction.assumed_charging_s += missed_s;
+            transaction.assumed_at = Some(now);
         }
         // A new event shows that the queue has more, or that the transaction has survived a boot.
         let is_continued = numbers.is_some_and(|(previous, current)| current > previous)

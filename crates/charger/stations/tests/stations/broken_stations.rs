@@ -50,6 +50,24 @@ fn unpaid_transaction_with_a_reused_id_is_refused_and_counted() {
     assert_eq!((harness.list_billed_wh(), harness.system.get_status().unattributed_wh), (vec![100], 50));
 }
 
+#[test]
+fn reused_id_with_an_equal_or_missing_start_reading_is_refused_and_counted() {
+    for first_samples in [json!([{"value": 0}]), json!([])] {
+        let mut harness = Harness::new(Version::V201, 5_000);
+        harness.open_sessions.clear();
+        harness.station_epoch_s = Some(1_700_000_000);
+        let fields = json!({"evse": {"id": 1}, "idToken": {"idToken": "CARD"}});
+        harness.send_event("Started", first_samples, fields.clone());
+        harness.send_stop(json!(0));
+        harness.advance_time(60);
+        send_boot(&mut harness);
+        harness.send_event("Started", json!([{"value": 0}]), fields);
+        assert!(!harness.is_selling());
+        harness.send_stop(json!(50));
+        assert_eq!(harness.system.get_status().unattributed_wh, 50);
+    }
+}
+
 fn run_session(harness: &mut Harness, delivered_wh: u64) {
     harness.add_payment(harness.closes.len() as u32 + 5, 5_000);
     harness.send_start(1_000);

@@ -1,6 +1,7 @@
-//! OCPP lets the station choose the origin of a relative profile, which may be the profile's receipt.
+//! The cutoff follows the payment, whichever origin the station gives a relative profile and however old its messages are.
 
 use cowbridge_stations::Version;
+use serde_json::json;
 
 use crate::harness::{Harness, VERSIONS};
 
@@ -33,4 +34,79 @@ fn renewed_profile_is_relative_if_the_clocks_differ_or_the_station_rejects_an_ab
             assert_eq!((harness.get_schedule(), harness.list_flags()), ((None, 100 + 450 + 20), vec![]));
         }
     }
+}
+
+/// Returns the time until the latest profile cuts the power of a transaction that began at `start_time`.
+fn get_remaining_s(harness: &Harness, start_time: i64) -> i64 {
+    let (origin, cutoff_s) = harness.get_schedule();
+    origin.unwrap_or(start_time) + cutoff_s as i64 - harness.get_station_time().unwrap()
+}
+
+/// Calls `send` with timestamps that are `age_s` old.
+fn send_queued(harness: &mut Harness, age_s: i64, send: impl FnOnce(&mut Harness)) {
+    let epoch_s = harness.station_epoch_s;
+    harness.station_epoch_s = epoch_s.map(|epoch_s| epoch_s - age_s);
+    send(harness);
+    harness.station_epoch_s = epoch_s;
+}
+
+#[test]
+fn cutoff_of_a_car_that_pauses_without_samples_moves_on_after_an_outage() {
+    for (version, clock_error_s) in VERSIONS.into_iter().flat_map(|version| [(version, 0), (version, -7_200)]) {
+        for (has_restart, has_queue) in [(false, false), (false, true), (true, false), (true, true)] {
+            for has_status_time in [true, false] {
+                let mut harness = create_charging_station(version, clock_error_s, false);
+                let start_time = harness.epoch_s + clock_error_s + 1;
+                harness.send_charging_state("SuspendedEV");
+                harness.skip_time(3_600);
+                (if has_restart { Harness::restart } else { Harness::connect })(&mut harness);
+                let mut status =
+                    json!({"evseId": 1, "connectorId": 1, "status": "SuspendedEV", "connectorStatus": "Occupied"});
+                if !has_status_time {
+                    status["timestamp"] = json!(null);
+                }
+                harness.send_call("StatusNotification", status);
+                if has_queue {
+                    send_queued(&mut harness, 3_000, |harness| harness.send_reading(1_500));
+                }
+                harness.advance_time(30);
+                let is_sample_requested =
+                    harness.list_calls("Trigger").iter().any(|call| call["requestedMessage"] == "MeterValues");
+                if is_sample_requested && !has_status_time {
+                    harness.send_reading(1_500);
+                }
+                harness.advance_time(600);
+                let remaining_s = get_remaining_s(&harness, start_time);
+                assert!(
+                    remaining_s.abs_diff(450 + 20) < 10,
+                    "remaining_s={remaining_s}, version={version:?}, clock_error_s={clock_error_s}, \
+                     has_restart={has_restart}, has_queue={has_queue}, has_status_time={has_status_time}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn pause_from_before_an_outage_moves_no_cutoff_until_the_queue_is_empty() {
+    let mut harness = create_charging_station(Version::V16, 0, false);
+    harness.send_status("SuspendedEV");
+    let profile_count = harness.list_calls("SetChargingProfile").len();
+    harness.skip_time(3_600);
+    harness.connect();
+    harness.ignores_call = |action, _| action == "GetConfiguration";
+    harness.send_status("SuspendedEVSE");
+    harness.advance_time(60);
+    assert_eq!(harness.list_calls("SetChargingProfile").len(), profile_count);
+}
+
+#[test]
+fn cutoff_of_a_paused_car_follows_a_clock_that_is_set_back() {
+    let mut harness = create_charging_station(Version::V16, 0, false);
+    harness.send_status("SuspendedEV");
+    harness.restart();
+    harness.send_readings([1_500]);
+    harness.station_epoch_s = Some(harness.epoch_s - 3_600);
+    harness.send_readings([1_500]);
+    assert_eq!(get_remaining_s(&harness, 0), 450 + 20);
 }

@@ -167,3 +167,94 @@ fn older_state_file_reopens_no_closed_session() {
         assert_eq!(harness.send_start(1_050), "Invalid");
     }
 }
+
+#[test]
+fn start_reading_that_follows_the_start_survives_the_loss_of_the_state_file() {
+    for is_older in [false, true] {
+        let mut harness = Harness::new(Version::V201, 5_000);
+        harness.advance_time(1);
+        harness.send_event("Started", json!([]), json!({"evse": {"id": 1}, "transactionInfo": {"remoteStartId": 5}}));
+        let disk = if is_older { harness.disk.copy_contents() } else { MemoryDisk::new() };
+        harness.send_samples(json!([{"value": 1_000, "context": "Transaction.Begin"}]));
+        harness.send_readings([1_100, 1_200, 1_300]);
+        harness.disk = disk;
+        harness.restart();
+        harness.send_readings([1_400]);
+        harness.send_stop(json!(1_400));
+        assert_eq!(harness.list_billed_wh(), [400], "is_older={is_older}");
+    }
+}
+
+#[test]
+fn register_that_was_rejected_before_a_restart_still_exposes_a_stop_reading_in_kwh() {
+    for readings_wh in [&[800_010][..], &[800_010, 800]] {
+        let mut harness = Harness::new_started_at(Version::V16, 5_000, 0);
+        harness.send_readings(readings_wh.iter().copied());
+        restart_after(&mut harness, 90, 0);
+        harness.send_stop(json!(800));
+        assert_eq!(harness.list_billed_wh(), [0], "readings_wh={readings_wh:?}");
+    }
+}
+
+#[test]
+fn event_in_the_second_of_a_queued_start_shows_no_stopped_clock() {
+    for (start_wh, next_wh) in [(0, 123_456), (1_000, 21_000)] {
+        let mut harness = Harness::new(Version::V201, 30_000);
+        harness.station_epoch_s = Some(1_700_000_000);
+        harness.advance_time(1);
+        restart_after(&mut harness, 5, -5);
+        harness.send_start(start_wh);
+        harness.send_reading(next_wh);
+        harness.send_readings([next_wh + 100, next_wh + 200]);
+        harness.send_stop(json!(next_wh + 200));
+        assert_eq!(harness.list_billed_wh(), [200], "start_wh={start_wh}");
+    }
+}
+
+#[test]
+fn downtime_is_billed_if_both_clocks_stand_still() {
+    let mut harness = create_charging_station(Version::V16, 5_000);
+    restart_after(&mut harness, 300, -300);
+    harness.station_epoch_s = Some(1_700_000_000 - 310);
+    harness.send_reading(4_100);
+    harness.send_stop(json!(4_100));
+    assert_eq!(harness.list_billed_wh(), [3_100]);
+}
+
+#[test]
+fn pause_in_a_downtime_is_no_frozen_register_if_the_queue_precedes_the_status() {
+    let mut harness = create_charging_station(Version::V16, 2_000);
+    restart_after(&mut harness, 600, 0);
+    for age_s in (0..=590).rev().step_by(10) {
+        harness.advance_time(1);
+        harness.station_epoch_s = Some(1_700_000_000 - age_s);
+        harness.send_reading(1_100);
+    }
+    harness.send_status("SuspendedEV");
+    harness.send_readings([1_100; 10]);
+    let (start_time, cutoff_s) = harness.get_schedule();
+    let remaining_s = start_time.unwrap() + cutoff_s as i64 - harness.get_station_time().unwrap();
+    // The 60 s in which the queue was sent count as charging.
+    assert!(!harness.has_remote_stop() && remaining_s.abs_diff(190 + 20 - 60) < 10, "remaining_s={remaining_s}");
+}
+
+#[test]
+fn later_step_of_the_stations_clock_makes_no_coarse_register_look_frozen() {
+    let mut harness = create_charging_station(Version::V16, 2_000);
+    restart_after(&mut harness, 5, 0);
+    harness.send_readings([1_100, 1_200, 1_200, 1_200, 1_300]);
+    harness.station_epoch_s = Some(1_700_003_600);
+    harness.send_readings([1_300; 5]);
+    let (start_time, cutoff_s) = harness.get_schedule();
+    assert!(!harness.has_remote_stop() && start_time.map(|time| time + cutoff_s as i64) > harness.get_station_time());
+}
+
+#[test]
+fn downtime_that_the_charger_measures_makes_no_large_step_plausible_without_timestamps() {
+    let mut harness = Harness::new_started(Version::V16, 20_000);
+    harness.send_readings([1_100]);
+    restart_after(&mut harness, 10, 0);
+    harness.send_readings([15_000, 15_100, 15_200]);
+    harness.send_stop(json!(15_200));
+    assert_eq!(harness.list_billed_wh(), [300]);
+}
