@@ -11,6 +11,7 @@
 
 **Cost.** An office of 0.3.0 that was moved by `cp` after its last commit, or whose file system has no creation times, needs one `restore` with its mirror.
 
-**Limits.** Nothing in such a mirror names its office. So a block-level copy still takes it, and so does a trial `restore` that names it while the server of 0.3.0 is stopped, as under 0.3.0.
+**A second fix.** Nothing in such a mirror names its office, so a block-level copy still takes it, and so does a trial `restore` that names it. Schema version 4 therefore renames the column by which 0.3.0 finds a newer mirror.
+The original then refuses that mirror, before and after its upgrade, and needs `office mirror` with an empty directory.
 
-**Tests.** `copy_of_an_office_of_0_3_0_neither_writes_nor_stops_the_mirror`; `restored_office_keeps_a_mirror_of_0_3_0_before_and_after_its_upgrade` guards the opposite case.
+**Tests.** `copy_of_an_office_of_0_3_0_neither_writes_nor_stops_the_mirror`, `earlier_release_cannot_read_the_commit_count_of_a_migrated_mirror`; `restored_office_keeps_a_mirror_of_0_3_0_before_and_after_its_upgrade` guards the opposite case.

@@ -28,7 +28,7 @@ fn list_results(cooperative: &Cooperative, action: &str) -> Vec<String> {
 fn assert_first_batch_is_audited(procedure: impl Call, action: &str) {
     let cooperative = create_waiting_members(MEMBER_COUNT);
     let sql = format!(
-        "CREATE TRIGGER fail_commit BEFORE UPDATE OF commit_count ON status
+        "CREATE TRIGGER fail_commit BEFORE UPDATE OF total_commit_count ON status
          WHEN (SELECT count(*) FROM grants) = {MEMBER_COUNT} BEGIN SELECT raise(ABORT, 'disk I/O error'); END"
     );
     rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap().execute_batch(&sql).unwrap();

@@ -189,7 +189,7 @@ fn restore_accepts_a_mirror_that_0_3_0_has_hashed_and_kept_in_use() {
     let mut cooperative = create_cooperative();
     cooperative.back_up_office();
     fs::File::open(cooperative.get_path("backup/manifest")).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-    let sql = "PRAGMA journal_mode = truncate; UPDATE status SET commit_count = commit_count + 1";
+    let sql = "PRAGMA journal_mode = truncate; UPDATE status SET total_commit_count = total_commit_count + 1";
     let database_path = cooperative.get_path("backup/treasury/treasury.sqlite");
     rusqlite::Connection::open(database_path).unwrap().execute_batch(sql).unwrap();
     assert!(cooperative.restore_office("office", &["backup"]).is_held);
@@ -418,7 +418,8 @@ fn top_up_whose_mirror_commit_fails_leaves_no_grant_without_a_payment() {
     let mut cooperative = Cooperative::new(1);
     cooperative.start_mirror();
     cooperative.try_collect(0, ChargerId(0)).unwrap();
-    let sql = "CREATE TRIGGER fail_commit BEFORE UPDATE OF commit_count ON status WHEN EXISTS (SELECT 1 FROM grants)
+    let sql =
+        "CREATE TRIGGER fail_commit BEFORE UPDATE OF total_commit_count ON status WHEN EXISTS (SELECT 1 FROM grants)
                BEGIN SELECT raise(ABORT, 'disk I/O error'); END";
     execute_on_mirror(&mut cooperative, sql);
     let message = cooperative.try_top_up(0, &[(ChargerId(0), 5_000)], "DESK").unwrap_err().message;

@@ -240,7 +240,8 @@ fn poll_returns_no_grant_that_the_mirror_lacks() {
     cooperative.start_mirror();
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     cooperative.import_payments("A,M0,4.00");
-    let sql = "CREATE TRIGGER fail_commit BEFORE UPDATE OF commit_count ON status WHEN EXISTS (SELECT 1 FROM grants)
+    let sql =
+        "CREATE TRIGGER fail_commit BEFORE UPDATE OF total_commit_count ON status WHEN EXISTS (SELECT 1 FROM grants)
                BEGIN SELECT raise(ABORT, 'the disk is full'); END";
     execute_on_mirror(&mut cooperative, sql);
     assert!(cooperative.try_collect(0, ChargerId(0)).unwrap_err().message.contains("the disk is full"));

@@ -179,7 +179,7 @@ impl Treasury {
         let has_changes = self.connection.total_changes() != self.initial_change_count.get();
         let branch_id = self.branch_id.take().map_or_else(|| self.query_row("SELECT random()", []), Ok)?;
         if has_changes {
-            self.execute("UPDATE status SET commit_count = commit_count + 1", [])?;
+            self.execute("UPDATE status SET total_commit_count = total_commit_count + 1", [])?;
             self.execute(BEGIN_BRANCH_SQL, [branch_id])?;
         }
         self.mirror.iter().try_for_each(Mirror::commit)?;

@@ -12,7 +12,7 @@ use crate::db::database::open_connection;
 use crate::{Result, TreasuryError};
 
 /// Its parameter is the connection's branch ID.
-pub(super) const BEGIN_BRANCH_SQL: &str = "INSERT INTO branches SELECT commit_count, ?1 FROM status
+pub(super) const BEGIN_BRANCH_SQL: &str = "INSERT INTO branches SELECT total_commit_count, ?1 FROM status
     WHERE ?1 IS NOT (SELECT id FROM branches ORDER BY first_commit_count DESC LIMIT 1)";
 
 pub(crate) const LAST_CHANGE_TIME_SQL: &str = "SELECT max(time) FROM
@@ -51,7 +51,11 @@ impl DatabaseVersion {
             schema_version,
             is_held,
             is_stale_copy: read_value(3, "SELECT is_stale_copy FROM status")? == Some(1),
-            commit_count: read_value(2, "SELECT commit_count FROM status")?.unwrap_or(0),
+            commit_count: match schema_version {
+                ..4 => read_value(2, "SELECT commit_count FROM status")?,
+                _ => read_value(4, "SELECT total_commit_count FROM status")?,
+            }
+            .unwrap_or(0),
             restore_count: read_value(4, "SELECT restore_count FROM status")?
                 .unwrap_or((is_held || restore_time.is_some()).into()),
             restore_time,

@@ -172,6 +172,21 @@ mod tests {
     }
 
     #[test]
+    fn earlier_release_cannot_read_the_commit_count_of_a_migrated_mirror() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, mirror_path] = ["own", "mirror"].map(|name| directory.path().join(name));
+        [&path, &mirror_path].into_iter().for_each(|path| create_version_2_database(path, 1));
+        // Releases 0.2.0 and 0.3.0 run this query before they replace their database.
+        let read_commit_count = || {
+            let connection = Connection::open(&mirror_path).unwrap();
+            connection.query_row("SELECT commit_count FROM status", [], |row| row.get::<_, i64>(0)).ok()
+        };
+        assert_eq!(read_commit_count(), Some(1));
+        Treasury::open(&path).unwrap().attach_mirror(&mirror_path, &|_| Ok(())).unwrap();
+        assert_eq!(read_commit_count(), None);
+    }
+
+    #[test]
     fn failed_commit_after_that_of_the_mirror_says_that_it_takes_effect() {
         let directory = tempfile::tempdir().unwrap();
         let [path, mirror_path] = ["own", "mirror"].map(|name| directory.path().join(name));

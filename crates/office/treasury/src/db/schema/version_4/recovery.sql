@@ -3,6 +3,9 @@
 -- Release 0.3.0 took the founding records from any visitor.
 DELETE FROM records WHERE record BETWEEN 4294959102 AND 4294967295;
 
+-- Earlier releases copy a mirror with a greater commit_count over their own database, whatever its schema version. Without
+-- that column they refuse the mirror.
+ALTER TABLE status RENAME COLUMN commit_count TO total_commit_count;
 -- The history of this copy: each row begins a series of commits by one connection, which has a random ID.
 CREATE TABLE branches (first_commit_count INTEGER PRIMARY KEY, id INTEGER NOT NULL) STRICT;
 -- How often this history has continued from a state that may lack changes.
