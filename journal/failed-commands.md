@@ -19,3 +19,4 @@ the two commits would cost the lease, and a `COMMIT` that reports an error may s
 The intent alone has no effect. The transaction that stores a grant whose command has not committed also books the cash, if the intent matches. Committing the payment first was rejected: every later refusal would have left it in the books.
 A failed fsync of the guard or the journal now gets the same disclosure as one of the database. No design can make "failed" mean "no effect": the last fsync can report an error after its data is durable, and undoing it needs another write to that disk.
 It costs one more commit for each desk top-up, and the table `top_up_intent`. The tests are `top_up_whose_mirror_commit_fails_leaves_no_grant_without_a_payment` and `refused_top_up_books_no_cash_for_a_later_grant_with_its_reference`.
+A sweep failed, and then killed, a top-up at each of its fsyncs: 35 with a mirror, 25 without. Each run left both the grant and the payment or neither, each error with an effect said so, and each repetition credited once.
