@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cowbridge_protocol::ChargerId;
-use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use cowbridge_storage::{Disk, StorageError, save_value};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
+use crate::monitor::load_or_default;
 
 const CHECKPOINT_FILE: &str = "overdue-checkpoint";
 const CHECKPOINT_VERSION: u16 = 1;
@@ -24,10 +25,7 @@ pub(crate) struct OverdueCheckpoint {
 
 impl OverdueCheckpoint {
     pub fn load(disk: &dyn Disk) -> Result<Self, StorageError> {
-        match load_value(disk, CHECKPOINT_FILE, CHECKPOINT_VERSION) {
-            Err(StorageError::Corrupt { .. }) => Ok(Self::default()),
-            result => result.map(Option::unwrap_or_default),
-        }
+        load_or_default(disk, CHECKPOINT_FILE, CHECKPOINT_VERSION)
     }
 
     /// Notes the pending entries once a day. While there are none, it writes nothing.

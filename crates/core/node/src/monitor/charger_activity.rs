@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use cowbridge_fba::PlanConsent;
 use cowbridge_protocol::{ChargerId, Scope};
 use cowbridge_sync::StatementCache;
 use serde::{Deserialize, Serialize};
@@ -43,10 +44,18 @@ impl ChargerActivity {
 }
 
 /// A signature whose date was far from its arrival. Either it is old, or its charger's clock is wrong.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Deserialize, Serialize)]
 struct MisdatedSignature {
     arrival_time: i64,
     delay_s: i64,
+}
+
+/// The part of the table that has a file of its own.
+#[derive(Default, Deserialize, Serialize)]
+pub(super) struct ActivityDetails {
+    misdated_signatures: BTreeMap<ChargerId, MisdatedSignature>,
+    /// From each signer's latest statement, unless it is the default.
+    pub plan_consents: BTreeMap<ChargerId, PlanConsent>,
 }
 
 /// A charger that has signed nothing has a row only if the office may have missed its signatures.
@@ -57,7 +66,7 @@ pub(super) struct ActivityTable {
     #[serde(skip)]
     has_missed_signatures: bool,
     #[serde(skip)]
-    misdated_signatures: BTreeMap<ChargerId, MisdatedSignature>,
+    pub details: ActivityDetails,
 }
 
 impl ActivityTable {
@@ -83,8 +92,15 @@ impl ActivityTable {
         let mut has_new_signature = false;
         self.add_missing_rows(replica, time);
         for (id, _) in replica.get_directory().list_chargers() {
-            let counter = statements.get_statement(id, Scope::Primary).map(|statement| statement.counter);
-            has_new_signature |= self.record_position(id, counter, replica, time);
+            let statement = statements.get_statement(id, Scope::Primary);
+            has_new_signature |= self.record_position(id, statement.map(|it| it.counter), replica, time);
+            // After a restart, a late phone can bring an older statement.
+            let newest_counter = self.rows.get(&id).and_then(|activity| activity.statement_minute);
+            match statement.filter(|it| Some(it.counter) >= newest_counter).map(|it| it.extensions.read_plan_consent())
+            {
+                Some(consent) if consent == PlanConsent::default() => _ = self.details.plan_consents.remove(&id),
+                consent => self.details.plan_consents.extend(consent.map(|consent| (id, consent))),
+            }
         }
         for activity in self.rows.values_mut() {
             // The clock can be set back.
@@ -137,11 +153,11 @@ impl ActivityTable {
     /// and their delay does not fall, as it does in a download.
     fn confirm_return(&mut self, id: ChargerId, delay_s: i64, time: i64) -> bool {
         if delay_s.abs() <= MAX_SIGNATURE_GAP_S {
-            self.misdated_signatures.remove(&id);
+            self.details.misdated_signatures.remove(&id);
             return true;
         }
         let signature = MisdatedSignature { arrival_time: time, delay_s };
-        let first = self.misdated_signatures.entry(id).or_insert(signature);
+        let first = self.details.misdated_signatures.entry(id).or_insert(signature);
         if delay_s < first.delay_s - MAX_SIGNATURE_GAP_S || time < first.arrival_time {
             *first = signature;
         }

@@ -9,8 +9,10 @@ mod validator_lags;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cowbridge_fba::PlanConsent;
 use cowbridge_protocol::{ChargerId, Side};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::charger_activity::ActivityTable;
@@ -24,6 +26,8 @@ use crate::replica::{LANE_COUNT, Lanes, combine_lanes};
 
 const MONITOR_FILE: &str = "finality-monitor";
 const MONITOR_VERSION: u16 = 3;
+const DETAILS_FILE: &str = "finality-monitor-details";
+const DETAILS_VERSION: u16 = 1;
 const SAVE_INTERVAL_S: u64 = 3_600;
 /// The sides in the order in which a validator reaches them.
 const PHASES: [Side; Side::COUNT] = [Side::Echoed, Side::Voted, Side::Ratified, Side::Accepted];
@@ -100,13 +104,24 @@ fn list_awaited_validators(committee: &Committee, replica: &Replica, log: Charge
     plan.federation.get_own_set().collect_nodes().into_iter().filter(|&id| !has_reached(id, side)).collect()
 }
 
+/// For a register that starts anew if it is absent or damaged.
+pub(crate) fn load_or_default<T: Default + DeserializeOwned>(
+    disk: &dyn Disk,
+    file: &str,
+    version: u16,
+) -> Result<T, StorageError> {
+    match load_value(disk, file, version) {
+        Err(StorageError::Corrupt { .. }) => Ok(T::default()),
+        result => result.map(Option::unwrap_or_default),
+    }
+}
+
 impl FinalityMonitor {
     /// Without an intact file, all ages start anew.
     pub fn open(disk: &dyn Disk) -> Result<Self, StorageError> {
-        match load_value(disk, MONITOR_FILE, MONITOR_VERSION) {
-            Err(StorageError::Corrupt { .. }) => Ok(Self::default()),
-            result => Ok(result?.unwrap_or_default()),
-        }
+        let mut monitor: Self = load_or_default(disk, MONITOR_FILE, MONITOR_VERSION)?;
+        monitor.activities.details = load_or_default(disk, DETAILS_FILE, DETAILS_VERSION)?;
+        Ok(monitor)
     }
 
     /// `time` is that of the start.
@@ -134,6 +149,7 @@ impl FinalityMonitor {
     pub fn save_changes(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
         if std::mem::take(&mut self.has_unsaved_contact) {
             self.save_time = Some(time);
+            save_value(disk, DETAILS_FILE, DETAILS_VERSION, &self.activities.details)?;
             save_value(disk, MONITOR_FILE, MONITOR_VERSION, self)?;
         }
         Ok(())
@@ -145,6 +161,10 @@ impl FinalityMonitor {
 
     pub fn get_charger_activities(&self) -> &BTreeMap<ChargerId, ChargerActivity> {
         self.activities.get_rows()
+    }
+
+    pub fn get_plan_consents(&self) -> &BTreeMap<ChargerId, PlanConsent> {
+        &self.activities.details.plan_consents
     }
 
     pub fn find_absent_validators(&self, committee: &Committee, replica: &Replica) -> AbsentValidators {

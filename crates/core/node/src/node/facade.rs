@@ -116,6 +116,11 @@ impl Node {
         self.monitor.get_charger_activities()
     }
 
+    /// Returns the consents that statements have declared to the office, other than the default. Empty at a charger.
+    pub fn get_plan_consents(&self) -> &BTreeMap<ChargerId, cowbridge_fba::PlanConsent> {
+        self.monitor.get_plan_consents()
+    }
+
     pub fn get_identity(&self) -> &Identity {
         &self.identity
     }

@@ -145,16 +145,6 @@ impl<'a> ValidatorPlanner<'a> {
         }
     }
 
-    /// Returns the consents that statements declare, other than the default.
-    fn collect_plan_consents(&self) -> BTreeMap<ChargerId, PlanConsent> {
-        let (node, is_default) = (&self.office.node, |consent: &PlanConsent| *consent == PlanConsent::default());
-        let find_consent = |(id, _)| {
-            let consent = node.get_statements().get_statement(id, Scope::Primary)?.extensions.read_plan_consent();
-            (!is_default(&consent)).then_some((id, consent))
-        };
-        node.get_replica().get_directory().list_chargers().filter_map(find_consent).collect()
-    }
-
     /// Returns whether a plan of `set` could not decide or stop a log without the `absent` validators.
     fn is_blocked(&self, set: &QuorumSet, is_absent: impl Fn(ChargerId) -> bool) -> bool {
         let stop_set = ValidatorSets::new(self.office).draft_stop_set(set.clone());
@@ -206,7 +196,7 @@ impl<'a> ValidatorPlanner<'a> {
         let is_unheard =
             |&&id: &&ChargerId| self.office.node.get_statements().get_statement(id, Scope::Primary).is_none();
         let (mut consents, pinned) =
-            (self.collect_plan_consents(), PlanConsent { is_pinned: true, ..Default::default() });
+            (self.office.node.get_plan_consents().clone(), PlanConsent { is_pinned: true, ..Default::default() });
         consents.extend(validators.intersection(&liveness.running).filter(is_unheard).map(|&id| (id, pinned)));
         let is_change = (std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs)
             | (std::mem::replace(&mut self.office.planning.last_consents, consents.clone()) != consents);
@@ -338,13 +328,13 @@ impl<'a> ValidatorPlanner<'a> {
     pub fn require_usable_plans(&mut self, plans: &[ValidatorPlan]) -> Result<(), OfficeError> {
         let statuses = ValidatorSets::new(self.office).list_installed_valleys();
         let Liveness { failed, .. } = self.assess_chargers(&statuses);
-        let (office, consents) = (&*self.office, self.collect_plan_consents());
+        let (office, consents) = (&*self.office, self.office.node.get_plan_consents());
         let find_failure = |id, set: &QuorumSet| match id {
             _ if office.registry.is_stolen(id) => Some("stolen"),
             _ if PendingLogs::new(office).is_unissued(id) => Some("not installed"),
             _ if Voters::new(office).is_outdated(id) => Some("outdated release"),
             _ if !Voters::new(office).is_eligible(id) => Some("retiring"),
-            _ if is_refusing(&consents, id, set) => Some("refuses this plan"),
+            _ if is_refusing(consents, id, set) => Some("refuses this plan"),
             _ if failed.contains(&id) || statuses.iter().any(|it| it.absent_validators.silent.contains(&id)) => {
                 Some("silent")
             }

@@ -97,9 +97,11 @@ pub fn check_reversals(run: &Run, findings: &mut Findings) {
             *length = end.final_length.max(*length);
         }
     }
-    let is_still_final = |row: &Finality| {
+    let mut late_hashes = HashMap::new();
+    let mut is_still_final = |row: &Finality| {
         let observer = run.is_survivor[row.observer].then_some(row.observer);
         late_lengths.get(&(observer, row.charger)).is_some_and(|&length| row.sequence < length)
+            && *late_hashes.entry((row.observer, row.charger, row.sequence)).or_insert(row.entry_hash) == row.entry_hash
     };
     for row in run.iterate_due_finality() {
         let final_hash = run.find_final_hash(row.charger, row.sequence);

@@ -123,6 +123,13 @@ pub fn check_conservation(run: &Run, findings: &mut Findings) {
         return findings.notes.push("the record has no balances.csv".into());
     };
     let ledger_file = if run.record.office_ledger.is_some() { "office_ledger.csv" } else { "ledger.csv" };
+    let office_rows = run.record.office_ledger.as_deref().unwrap_or_default();
+    for entry in office_rows.chunk_by(|a, b| (a.charger, a.sequence) == (b.charger, b.sequence)) {
+        let expected_rows = run.find_entry(entry[0].charger, entry[0].sequence);
+        findings.require(expected_rows.is_empty() || entry.iter().eq(expected_rows.iter().copied()), || {
+            format!("office_ledger.csv has other rows for {}", run.describe_entry(entry[0].charger, entry[0].sequence))
+        });
+    }
     let mut balances = vec![None; run.caps_wh.len()];
     for row in rows {
         findings.require(balances[row.driver as usize].replace(*row).is_none(), || {

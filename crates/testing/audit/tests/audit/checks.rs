@@ -247,3 +247,18 @@ fn compares_the_balances_with_the_ledger_of_an_office_that_lags() {
         record.office_ledger.insert(record.ledger.clone())[0].entry_hash = [7; 32];
     });
 }
+
+#[test]
+fn lagging_ledger_hides_neither_a_changed_hash_nor_a_double_debit() {
+    assert_violation("finality_never_reversed", "lacks it", |record| {
+        let (observer, charger) = (ChargerId(1), ChargerId(1));
+        let build_row = |entry_hash| Finality { time: 4 * HOUR_S, observer, charger, sequence: 1, entry_hash };
+        record.finality.extend([[7; 32], [8; 32]].map(build_row));
+        record.late_lengths.push(LateLength { observer, charger, final_length: 2 });
+    });
+    assert_violation("credit_conserved", "office_ledger.csv has other rows", |record| {
+        record.office_ledger = Some([&record.ledger[..], &record.ledger[4..]].concat());
+        let balance = &mut record.balances.as_mut().unwrap()[1];
+        (balance.spent_wh, balance.escrow_wh) = (2_000, balance.escrow_wh - 1_000);
+    });
+}

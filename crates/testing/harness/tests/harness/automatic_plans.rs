@@ -13,6 +13,8 @@ use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{ChargerId, DriverId, ValidatorPolicy};
 use cowbridge_storage::MemoryDisk;
 
+use crate::liveness::{open_office, restart_office};
+
 pub const DAY_S: i64 = 86_400;
 
 pub static ONE_VALLEY: LazyLock<Founding> = LazyLock::new(|| Founding::new(7));
@@ -141,6 +143,20 @@ fn daily_restart_of_the_office_does_not_postpone_a_replacement() {
 }
 
 #[test]
+fn office_with_a_wrong_clock_replaces_silent_validators_despite_daily_restarts() {
+    let (data, mut secure) = (MemoryDisk::new(), MemoryDisk::new());
+    provision_identity(&mut secure, &ONE_VALLEY.office_identity).unwrap();
+    let restart_office = |Cooperative { office, time, .. }: &mut Cooperative| {
+        let (disks, validator_policy) =
+            (Disks { data: Box::new(data.clone()), secure: Box::new(secure.clone()) }, office.get_validator_policy());
+        *office =
+            Office::open(ONE_VALLEY.network.clone(), office.get_node().get_policy().clone(), disks, *time).unwrap();
+        ValidatorPlanner::new(office).set_validator_policy(validator_policy, 0).unwrap();
+    };
+    assert!(find_replacement_day(restart_office).is_some());
+}
+
+#[test]
 fn validators_that_return_one_after_another_are_not_replaced() {
     let mut cooperative = create_cooperative(&ONE_VALLEY, QuorumSet::new_flat(5, ChargerId::range(0..7)));
     for (day_count, reachable) in [(1, 0..7), (10, 0..3), (1, 0..5), (1, 0..6), (5, 0..7)] {
@@ -194,10 +210,13 @@ pub fn set_min_tolerances(cooperative: &mut Cooperative, min_fault_tolerance: u3
 #[test]
 fn plan_that_its_own_validators_would_block_waits_for_their_consent() {
     let mut cooperative = create_cooperative(&ONE_VALLEY, QuorumSet::new_flat(5, ChargerId::range(0..7)));
+    let data = MemoryDisk::new();
+    open_office(&mut cooperative, &data);
     set_min_tolerances(&mut cooperative, 2);
     run_days(&mut cooperative, 1, 0..7);
     assert_eq!(run_days(&mut cooperative, 30, 0..5), []);
 
+    restart_office(&mut cooperative, &data);
     let set = QuorumSet::new_flat(4, ChargerId::range(0..5));
     let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[("valley", &set)].into(), true).unwrap();
     let error = ValidatorPlanner::new(&mut cooperative.office).require_usable_plans(&plans).unwrap_err();
