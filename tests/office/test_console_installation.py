@@ -14,6 +14,7 @@ INSTALL = ["charger", "install", ".", "--root=machine", "--no-meter", "--listen=
 def test_replaces_a_charger_and_repeats_the_download(cooperative: Cooperative, page: Page) -> None:
     cooperative.fund_phone()
     cooperative.run_office("import-chargers", cooperative.write_file("hosts.csv", "charger_id,payee\nC0,Old Mill\n"))
+    cooperative.run_office("allowance", "sign", "--kwh=500")
     cooperative.run_command(*INSTALL, is_failure_expected=True)
     [request] = cooperative.directory.glob("?????-?????.request")
     code = request.read_text().strip().lower().replace("-", " ")
@@ -30,7 +31,7 @@ def test_replaces_a_charger_and_repeats_the_download(cooperative: Cooperative, p
     follow_links(page, "Replace the machine")
     page.get_by_label("Somebody has seen").check()
     submit_form(page, request=code)
-    confirm_preview(page, "New name C0-2", "Änna Beispiel (M1) 50.000 kWh")
+    confirm_preview(page, "New name C0-2", "possible loss grows by 500.000 kWh", "Änna Beispiel (M1) 50.000 kWh")
     assert download_result(page).read_bytes().startswith(b"cowbridge installation")
 
     page.goto(console.url + "charger?name=C0-2")

@@ -37,7 +37,7 @@ pub struct ChargerReplacement {
     pub notice: Option<RetirementNotice>,
     /// Only in a dry run: the command would change nothing but to reserve an index, and has to be repeated.
     pub is_awaiting_acceptance: bool,
-    /// The cap that this call has signed for the successor.
+    /// The cap that this call signs for the successor.
     pub allowance_cap_wh: Option<u32>,
     /// `None` in a dry run.
     pub issued: Option<IssuedCharger>,
@@ -65,12 +65,17 @@ impl Command for ReplaceCharger {
             .transpose()?;
         let retirement_time = notice.as_ref().map(|notice| notice.due_time).or(scheduled_time).filter(|_| is_active);
         Retirements::new(&books.treasury).copy_site(&self.charger, &name)?;
+        // A lost record may have revoked the allowance.
+        let terms = match books.may_lack_records()? {
+            true => None,
+            false => AllowanceIssuer::new(&mut books.office).find_inherited_terms(charger, earlier_successor)?,
+        };
         let mut replacement = ChargerReplacement {
             successor: name.clone(),
             retirement_time,
             notice,
             is_awaiting_acceptance,
-            allowance_cap_wh: None,
+            allowance_cap_wh: terms.map(|terms| terms.cap_wh),
             issued: None,
         };
         if context.is_dry_run {
@@ -93,10 +98,9 @@ impl Command for ReplaceCharger {
             }
         };
         replacement.issued = Some(KeyIssuer::new(context, &self.request)?.answer_request(successor, false)?);
-        // A lost record may have revoked the allowance.
-        if !context.books.may_lack_records()? {
-            replacement.allowance_cap_wh =
-                AllowanceIssuer::new(&mut context.books.office).copy_fixed_allowance(charger, successor, time)?;
+        if let Some(terms) = terms {
+            let caps_wh = [(successor, terms.cap_wh)].into();
+            AllowanceIssuer::new(&mut context.books.office).sign_allowances(&caps_wh, terms.driver_limit_wh, time)?;
         }
         context.books.refresh_chargers(context.time)?;
         Ok(replacement)

@@ -139,22 +139,18 @@ impl<'a> AllowanceIssuer<'a> {
         Ok(())
     }
 
-    /// Gives `successor` the fixed allowance of `charger`, unless it has had one of its own. Under a budget the daily fitting
-    /// gives it a cap instead. Returns the signed cap.
-    pub fn copy_fixed_allowance(
+    /// Returns the fixed allowance of `charger`, unless `successor` has had one of its own. Under a budget the daily fitting
+    /// gives it a cap instead. `successor` is `None` before its enrolment.
+    pub fn find_inherited_terms(
         &mut self,
         charger: ChargerId,
-        successor: ChargerId,
-        time: i64,
-    ) -> Result<Option<u32>, OfficeError> {
+        successor: Option<ChargerId>,
+    ) -> Result<Option<AllowanceTerms>, OfficeError> {
         let registry = self.office.get_registry()?;
         let has_budget = registry.allowance_budget.is_some_and(|(_, budget)| budget.is_some());
-        let (_, AllowanceTerms { cap_wh, driver_limit_wh }) =
-            registry.allowances.get(&charger).map(AllowanceHistory::get_newest).unwrap_or_default();
-        if has_budget || cap_wh == 0 || registry.allowances.contains_key(&successor) {
-            return Ok(None);
-        }
-        self.sign_allowances(&[(successor, cap_wh)].into(), driver_limit_wh, time).map(|()| Some(cap_wh))
+        let has_own = successor.is_some_and(|successor| registry.allowances.contains_key(&successor));
+        let terms = registry.allowances.get(&charger).map(|history| history.get_newest().1);
+        Ok(terms.filter(|terms| terms.cap_wh > 0 && !has_budget && !has_own))
     }
 
     /// Returns a row for each charger that has ever had an allowance. A debt beyond its driver's credit counts as lost

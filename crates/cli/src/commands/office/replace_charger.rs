@@ -51,7 +51,7 @@ pub fn run_command(
         None => format!("\n{charger} is out of service already. Credit that is still there moves to {successor}."),
     };
     if let Some(energy) = allowance_cap_wh.map(|cap_wh| format_energy(cap_wh.into())) {
-        output.text += &format!("\n{successor} has the same rescue allowance, with a cap of {energy} kWh.");
+        output.text += &format!("\n{successor} gets the same rescue allowance, with a cap of {energy} kWh.");
     }
     if is_awaiting_acceptance {
         output.text += &format!("\n{ACCEPTANCE_NOTICE}");

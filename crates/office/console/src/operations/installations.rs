@@ -9,7 +9,7 @@ use maud::{Markup, html};
 
 use super::chargers::{create_charger_outcome, render_charger_form, render_member_credit};
 use super::{Operation, Outcome};
-use crate::format::format_date;
+use crate::format::{format_date, format_kwh};
 use crate::forms::{Input, render_checkbox};
 use crate::view::View;
 use crate::widgets::render_facts;
@@ -90,6 +90,9 @@ fn replace_charger(view: &View) -> anyhow::Result<Outcome> {
             "New name" => replacement.successor,
             "Old machine retired" => date.unwrap_or_else(|| "already out of service".into()),
         })
+        @if let Some(cap_wh) = replacement.allowance_cap_wh {
+            p { "The new machine gets the same rescue allowance, so the possible loss grows by " (format_kwh(cap_wh)) "." }
+        }
         @if replacement.is_awaiting_acceptance { p.alert { (ACCEPTANCE_NOTICE) } }
         @if let Some(notice) = &replacement.notice {
             @if let Some(warning) = notice.format_dependency_warning() { p.alert { (warning) } }
