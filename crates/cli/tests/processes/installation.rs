@@ -462,6 +462,17 @@ fn installation_sets_up_stations_access_point_and_labels() {
 }
 
 #[test]
+fn installation_leaves_the_release_keys_readable_for_an_office() {
+    let cooperative = Cooperative::create();
+    cooperative.prepare_stick();
+    for expected_mode in [0o750, 0o751] {
+        cooperative.run_command(&format!("charger install stick --root machine {SITE}"));
+        assert_eq!(cooperative.get_path("machine/etc/cowbridge").metadata().unwrap().mode() & 0o777, expected_mode);
+        cooperative.write_file("machine/usr/lib/systemd/system/cowbridge-office.service", "");
+    }
+}
+
+#[test]
 #[ignore = "needs root, to change owners, and systemctl"]
 fn packaged_installation_sets_owners_and_enables_the_services() {
     let cooperative = Cooperative::create();

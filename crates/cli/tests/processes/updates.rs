@@ -497,6 +497,23 @@ fn another_file_ends_a_trial() {
 }
 
 #[test]
+fn withdrawal_of_a_file_for_another_base_ends_no_trial() {
+    let mut fleet = Fleet::start();
+    let build = create_build(NEW_VERSION, NO_FAULT);
+    fleet.publish_release(NEW_VERSION, NO_FAULT);
+    let mut delta = ReleaseFile::create(describe_build(NEW_VERSION, &build), &build, Some(b"another base")).unwrap();
+    KEY_SEEDS[..2].iter().for_each(|&seed| sign_file(&mut delta, seed));
+    fs::write(fleet.cooperative.get_path("delta"), delta.encode()).unwrap();
+    for files in ["release delta", "release"] {
+        fleet.cooperative.run_command(&format!("office publish-release {files} --keys keys"));
+        fleet.cooperative.run_command(&format!("phone plug-in {}", fleet.office.address));
+        fleet.visit_charger(FOLLOWER);
+        fleet.wait_for_state(FOLLOWER, "on trial");
+    }
+    fleet.complete_trial(FOLLOWER, NEW_VERSION);
+}
+
+#[test]
 fn trial_that_starts_while_the_stations_are_offline_needs_a_sale() {
     let mut fleet = Fleet::start();
     let config_path = fleet.cooperative.get_path("e/charger.toml");

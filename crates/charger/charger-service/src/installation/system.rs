@@ -22,6 +22,7 @@ pub const ACCESS_POINT_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ip
 const NETWORK_START_DELAY: Duration = Duration::from_secs(10);
 const USER_NAME: &str = "cowbridge";
 const CHARGER_UNIT: &str = "cowbridge-charger.service";
+const OFFICE_UNIT: &str = "cowbridge-office.service";
 const ACCESS_POINT_UNITS: [&str; 2] = ["hostapd.service", "systemd-networkd.service"];
 const UNIT_DIRECTORIES: [&str; 3] = ["etc/systemd/system", "usr/lib/systemd/system", "lib/systemd/system"];
 const CONFIG_DIRECTORY: &str = "etc/cowbridge";
@@ -117,7 +118,8 @@ impl System {
         };
         let (config_directory, config_owner) =
             (resolve_directory(CONFIG_DIRECTORY)?, owner.map(|(_, group)| (0, group)));
-        set_access(&config_directory, config_owner, 0o750)?;
+        // An office on the same machine reads the release keys there.
+        set_access(&config_directory, config_owner, if self.has_unit(OFFICE_UNIT) { 0o751 } else { 0o750 })?;
         for file in [CONFIG_FILE, GENESIS_FILE] {
             set_access(&config_directory.join(file), config_owner, 0o640)?;
         }

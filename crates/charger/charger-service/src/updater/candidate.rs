@@ -3,12 +3,16 @@
 use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
-use std::{io, process, thread};
+use std::{fs, io, process, thread};
 
+use cowbridge_charger::Charger;
 use cowbridge_protocol::{PublishedFile, Release};
+use cowbridge_release::{ReleaseFile, hash_executable};
 use cowbridge_runtime::{RuntimeError, allocate_for_other_threads};
+use cowbridge_storage::FileDisk;
 
 use super::restart::can_restart;
+use super::slots::{Build, get_slots_directory};
 use super::trial_link::{Request, TrialLink};
 use super::verdict::ServiceCounts;
 use super::{UpdateStatus, get_own_release, list_published_files};
@@ -25,15 +29,32 @@ pub(super) fn run_trial(
 ) -> Result<Infallible, RuntimeError> {
     let link = TrialLink::new(io::stdin().as_fd().try_clone_to_owned()?.into());
     let config = ChargerConfig { release: fallback, trial_link: Some(link.clone()), ..config.clone() };
-    let charger = allocate_for_other_threads(|| config.open_charger())?;
-    // One of them is the file on trial. The supervisor of release 0.3.0 does not say which.
-    let initial_files = list_published_files(&charger, get_own_release().software_version);
+    let mut charger = allocate_for_other_threads(|| config.open_charger())?;
+    let own_files = list_own_files(&config, &mut charger)?;
     // A build that was installed before needs no publication, but yields to another file of its version.
-    let is_published = move |files: &[PublishedFile]| match initial_files.is_empty() {
+    let is_published = move |files: &[PublishedFile]| match own_files.is_empty() {
         true => has_passed_before && files.is_empty(),
-        false => initial_files.iter().all(|file| files.contains(file)),
+        false => own_files.iter().any(|file| files.contains(file)),
     };
     ChargerService::run(&config, charger, move |service| send_heartbeats(&service, &link, is_published))
+}
+
+/// Lists the published files that yield this build. The supervisor of release 0.3.0 does not say which it has unpacked.
+fn list_own_files(config: &ChargerConfig, charger: &mut Charger) -> io::Result<Vec<PublishedFile>> {
+    let version = get_own_release().software_version;
+    let slots = FileDisk::open_read_only(&get_slots_directory(&config.data_directory))?;
+    let Some(build) = Build::find_on_trial(&slots, version) else { return Ok(Vec::new()) };
+    let executable_hash = hash_executable(&fs::read(build.get_path(&config.data_directory))?);
+    let (mut files, next_keys) = (list_published_files(charger, version), build.into_next_keys());
+    files.retain(|file| {
+        let bytes = charger.get_node_mut().read_release_file(&file.root);
+        bytes.and_then(|bytes| ReleaseFile::decode(&bytes).ok()).is_some_and(|release| {
+            let manifest = release.get_manifest();
+            manifest.executable_hash == executable_hash
+                && manifest.next_keys.as_ref().map(ToString::to_string) == next_keys
+        })
+    });
+    Ok(files)
 }
 
 fn send_heartbeats(

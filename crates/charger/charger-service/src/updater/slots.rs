@@ -71,6 +71,11 @@ impl Build {
         Self::find_newest(disk, |build| !build.has_passed && build.get_id() == *id)
     }
 
+    /// Returns the candidate of `version`, for the build that does not know its own ID.
+    pub fn find_on_trial(disk: &dyn Disk, version: SoftwareVersion) -> Option<Self> {
+        Self::find_newest(disk, |build| !build.has_passed && build.version == version)
+    }
+
     /// Returns `None` for the packaged build.
     pub fn find_running(config: &ChargerConfig) -> Option<Self> {
         let passed = PassedBuilds::read(&config.secure_directory);
