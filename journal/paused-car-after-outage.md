@@ -8,6 +8,8 @@
 
 **Fix.** A paused car's profile is dated by the highest timestamp, including those of statuses, until messages arrive at the pace of real time. Once the queue is empty, a paused transaction is asked for a sample, and gets profiles without one. A charging car's profile is still dated by its latest reading, which keeps the bound while a queue is sent.
 
+A random test with such stations then showed false stops as `meter_frozen`, in 1 of 2,000 sessions and after a first fix in 8 of 30,000: the outage had counted as charging time, or the pause was lost with the state file. That time is now taken back if the queue has no sample or dates the pause, and a silent transaction is asked for an event.
+
 **Cost.** Three more calls per connection with a paused car, whose cutoff moves only after two sampling intervals.
 
-**Tests.** `cutoff_of_a_car_that_pauses_without_samples_moves_on_after_an_outage` in `crates/charger/stations/tests/stations/profiles.rs`.
+**Tests.** `cutoff_of_a_car_that_pauses_without_samples_moves_on_after_an_outage` in `crates/charger/stations/tests/stations/profiles.rs`, and `car_that_pauses_without_samples_gets_its_energy` in `random_outages.rs`.

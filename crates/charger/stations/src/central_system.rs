@@ -250,6 +250,7 @@ impl CentralSystem {
             connected_at,
             is_queue_quiet,
             is_clock_current: link.clock.is_current,
+            report_age_s: link.clock.get_report_age_s(),
             available_time,
             now,
         };

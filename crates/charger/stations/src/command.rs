@@ -140,7 +140,7 @@ impl Command {
                 json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": 1}}),
             ),
             Self::TriggerSample { ocpp_id } => {
-                ("TriggerMessage", json!({"requestedMessage": "MeterValues", "evse": {"id": ocpp_id}}))
+                ("TriggerMessage", json!({"requestedMessage": "TransactionEvent", "evse": {"id": ocpp_id}}))
             }
             Self::ProbeQueue => ("GetTransactionStatus", json!({})),
             Self::Start { sequence, ocpp_id, tag, .. } => (

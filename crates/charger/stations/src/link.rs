@@ -104,7 +104,7 @@ struct StartAttempt {
 #[derive(Default)]
 struct Monitor {
     has_new_reading: bool,
-    /// True once this connection has sent a reading, or has shown that none is queued.
+    /// True once this connection has sent a reading since `connected_at`, or has shown that none is queued.
     is_reported: bool,
     sample_requested_at: Option<u64>,
     /// When a sample was last discarded, unless a reading has followed.
@@ -142,6 +142,8 @@ impl Link {
 
     pub fn record_pause(&mut self, now: u64) {
         (self.connected_at, self.transaction_reported_at, self.is_queue_quiet) = (now, now, false);
+        self.clock.record_pause();
+        self.monitors.values_mut().for_each(|monitor| monitor.is_reported = false);
     }
 
     pub fn record_call(&mut self, now: u64) {
@@ -247,6 +249,16 @@ impl Link {
             .or_else(|| self.poll_profile(config, station, state, now))
             .or_else(|| self.queue_probe.poll_probe(config.report_timeout_s, now).then_some(Command::ProbeQueue))
             .or_else(|| self.setup_commands.pop_front())?;
+        // A paused transaction that has queued no sample did not charge during the outage.
+        if let Command::TriggerSample { ocpp_id } = command {
+            for transaction in state
+                .transactions
+                .iter_mut()
+                .filter(|other| other.is_running_on(&station.id, Some(ocpp_id)) && !other.meter.is_charging())
+            {
+                transaction.meter.remove_silent_time(state.restarted_at, self.connected_at, now);
+            }
+        }
         let (action, payload) = command.encode(self.version);
         let frame = encode_call(&id, action, &payload);
         self.pending_call = Some(PendingCall { id, command, sent_at: now });
@@ -402,10 +414,12 @@ impl Link {
             let monitor = self.monitors.entry(transaction.id.clone()).or_default();
             // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause, and
             // only a requested sample is sure to show their present time.
-            let is_outdated = !monitor.is_reported
-                || self.connected_at > transaction.started_at && monitor.sample_requested_at < Some(self.connected_at);
-            if !is_charging
-                && is_outdated
+            // In OCPP 2.0.1 it also shows a pause that a lost state file has recorded.
+            let is_unasked =
+                self.connected_at > transaction.started_at && monitor.sample_requested_at < Some(self.connected_at);
+            let is_outdated =
+                if is_charging { is_unasked && !monitor.is_reported } else { is_unasked || !monitor.is_reported };
+            if is_outdated
                 && now - self.connected_at > config.get_sample_timeout_s()
                 && self.queue_probe.poll_drained(self.connected_at, now)
             {

@@ -53,6 +53,16 @@ impl StationClock {
         self.reference = Some((offset_s, now.monotonic_s));
     }
 
+    /// After a pause of this process, an old timestamp is that of a queued message, and no step of the clock.
+    pub fn record_pause(&mut self) {
+        self.reference = None;
+    }
+
+    /// Returns how long the latest transaction message was queued, as far as newer timestamps show.
+    pub fn get_report_age_s(&self) -> u64 {
+        self.present_offset_s.zip(self.latest_offset_s).map_or(0, |(present_s, latest_s)| present_s.abs_diff(latest_s))
+    }
+
     pub fn has_timestamp(&self) -> bool {
         self.present_offset_s.is_some()
     }

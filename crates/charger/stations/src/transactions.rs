@@ -21,6 +21,8 @@ pub(crate) struct Context<'a> {
     pub is_queue_quiet: bool,
     /// See [`StationClock::is_current`](crate::station_clock::StationClock::is_current).
     pub is_clock_current: bool,
+    /// See [`StationClock::get_report_age_s`](crate::station_clock::StationClock::get_report_age_s).
+    pub report_age_s: u64,
     /// See [`Link::available_time`](crate::link::Link::available_time).
     pub available_time: Option<i64>,
     pub now: Time,
@@ -288,6 +290,10 @@ impl State {
             transaction.meter.add_charging_time(missed_s);
             transaction.assumed_charging_s += missed_s;
             transaction.assumed_at = Some(now);
+        }
+        // A pause began when its event was queued. A downtime has not counted as charging time.
+        if activity == Some(Activity::Suspended) && transaction.meter.is_charging() {
+            transaction.meter.remove_unverified_time(context.report_age_s.min(now - context.restarted_at), now);
         }
         // A new event shows that the queue has more, or that the transaction has survived a boot.
         let is_continued = numbers.is_some_and(|(previous, current)| current > previous)

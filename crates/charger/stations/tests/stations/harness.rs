@@ -285,6 +285,10 @@ impl Harness {
     }
 }
 
+pub fn is_sample_request(payload: &Value) -> bool {
+    matches!(payload["requestedMessage"].as_str(), Some("MeterValues" | "TransactionEvent"))
+}
+
 pub fn format_time(unix_s: i64) -> String {
     jiff::Timestamp::from_second(unix_s).unwrap().to_string()
 }

@@ -3,7 +3,7 @@
 use cowbridge_stations::Version;
 use serde_json::json;
 
-use crate::harness::{Harness, VERSIONS};
+use crate::harness::{Harness, VERSIONS, is_sample_request};
 
 /// Returns a station that has delivered 500 of 5,000 Wh in 100 s.
 fn create_charging_station(version: Version, clock_error_s: i64, rejects_absolute_profile: bool) -> Harness {
@@ -70,8 +70,7 @@ fn cutoff_of_a_car_that_pauses_without_samples_moves_on_after_an_outage() {
                     send_queued(&mut harness, 3_000, |harness| harness.send_reading(1_500));
                 }
                 harness.advance_time(30);
-                let is_sample_requested =
-                    harness.list_calls("Trigger").iter().any(|call| call["requestedMessage"] == "MeterValues");
+                let is_sample_requested = harness.list_calls("Trigger").iter().any(is_sample_request);
                 if is_sample_requested && !has_status_time {
                     harness.send_reading(1_500);
                 }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use crate::correct_meter::MAXIMUM_WH_PER_S;
-use crate::harness::{Harness, VERSIONS, format_time, parse_schedule};
+use crate::harness::{Harness, VERSIONS, format_time, is_sample_request, parse_schedule};
 
 const SEED_COUNT: u64 = 2_000;
 const SAMPLE_INTERVAL_S: u64 = 10;
@@ -33,6 +33,15 @@ enum Fault {
     Downtime { clock_step_s: i64, is_state_lost: bool },
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    Plain,
+    /// The station has a correct clock, and counts a relative profile from its receipt.
+    CountsFromReceipt,
+    /// The car pauses once. The station reports each change of the charging state, and samples only while power flows.
+    SilentPause,
+}
+
 struct Transaction {
     started_at: u64,
     cutoff_at: u64,
@@ -43,8 +52,10 @@ struct Transaction {
 struct Station {
     version: Version,
     epoch_s: i64,
-    /// If false, a relative profile counts from the start of the transaction.
-    counts_from_receipt: bool,
+    variant: Variant,
+    is_car_paused: bool,
+    /// The charging state in the last second.
+    previous_state: &'static str,
     now: u64,
     register_wh: u64,
     has_car: bool,
@@ -68,7 +79,11 @@ impl Station {
 
     fn get_charging_state(&self) -> &'static str {
         let is_charging = self.transaction.as_ref().is_some_and(|transaction| self.now < transaction.cutoff_at);
-        if is_charging { "Charging" } else { "SuspendedEVSE" }
+        match (is_charging, self.is_car_paused) {
+            (true, false) => "Charging",
+            (true, true) => "SuspendedEV",
+            (false, _) => "SuspendedEVSE",
+        }
     }
 
     fn queue_message(&mut self, action: &'static str, event_type: &str, mut payload: Value) {
@@ -94,7 +109,8 @@ impl Station {
         let (Some(transaction), Some((start_time, cutoff_s))) = (&mut self.transaction, parse_schedule(request)) else {
             return;
         };
-        let relative_origin = if self.counts_from_receipt { self.now } else { transaction.started_at };
+        let relative_origin =
+            if self.variant == Variant::CountsFromReceipt { self.now } else { transaction.started_at };
         let origin = start_time.map_or(relative_origin as i64, |time| time - self.epoch_s);
         transaction.cutoff_at = cutoff_s.saturating_add_signed(origin);
     }
@@ -112,7 +128,12 @@ impl Station {
         if !self.has_car {
             self.stop_transaction();
         } else if let Some(transaction) = &self.transaction {
-            if (self.now - transaction.started_at).is_multiple_of(SAMPLE_INTERVAL_S) {
+            let (state, is_silent) = (self.get_charging_state(), self.variant == Variant::SilentPause);
+            let is_changed = std::mem::replace(&mut self.previous_state, state) != state;
+            let is_sample_due = (self.now - transaction.started_at).is_multiple_of(SAMPLE_INTERVAL_S);
+            if is_sample_due && !(is_silent && state != "Charging")
+                || is_silent && is_changed && self.version == Version::V201
+            {
                 self.queue_message("MeterValues", "Updated", json!({"connectorId": 1}));
             }
         } else if let Some((mut request, _)) = self.remote_start.take() {
@@ -150,6 +171,8 @@ impl Station {
                     self.remote_start = Some((payload, self.now));
                 } else if action.ends_with("StopTransaction") {
                     self.stop_transaction();
+                } else if is_sample_request(&payload) && self.variant == Variant::SilentPause {
+                    self.queue_message("MeterValues", "Updated", json!({"connectorId": 1}));
                 } else if action == "SetChargingProfile" {
                     self.apply_profile(&payload);
                 }
@@ -164,7 +187,7 @@ fn draw_fault(rng: &mut ChaCha8Rng, duration_s: u64) -> Fault {
     *[Fault::LinkLoss { has_boot: rng.random() }, Fault::Pause, downtime].choose(rng).unwrap()
 }
 
-fn check_session(seed: u64, counts_from_receipt: bool) -> Result<(), String> {
+fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (version, paid_wh) = (VERSIONS[seed as usize % 2], rng.random_range(300..5_000));
     let wh_per_s = rng.random_range(2..=MAXIMUM_WH_PER_S);
@@ -174,16 +197,19 @@ fn check_session(seed: u64, counts_from_receipt: bool) -> Result<(), String> {
     let vacated_s = if arrival_s == SESSION_TIMEOUT_S { 0 } else { departure_s };
     let second_arrival_s = vacated_s.max(REPORT_TIMEOUT_S) + rng.random_range(3..100);
     let stop_request_s = rng.random_bool(0.3).then(|| rng.random_range(1..400));
+    let pause = (variant == Variant::SilentPause).then(|| rng.random_range(1..300)..rng.random_range(300..1_500));
 
     let mut harness = Harness::new(version, paid_wh as u32);
-    // Such a station needs a correct clock. That of the other is wrong by years.
-    let epoch_s = if counts_from_receipt { harness.epoch_s } else { 1_000_000_000 };
+    // Any other station's clock is wrong by years.
+    let epoch_s = if variant == Variant::CountsFromReceipt { harness.epoch_s } else { 1_000_000_000 };
     (harness.station_epoch_s, harness.defers_responses) = (Some(epoch_s), true);
     harness.open_sessions[0].start_time = harness.epoch_s;
     let mut station = Station {
         version,
         epoch_s,
-        counts_from_receipt,
+        variant,
+        is_car_paused: false,
+        previous_state: "",
         now: 0,
         register_wh: 4_321_987,
         has_car: false,
@@ -199,6 +225,7 @@ fn check_session(seed: u64, counts_from_receipt: bool) -> Result<(), String> {
         let now = station.now + 1;
         let is_payer = now < second_arrival_s;
         station.has_car = !is_payer || (arrival_s..departure_s).contains(&now);
+        station.is_car_paused = pause.as_ref().is_some_and(|pause| pause.contains(&now));
         delivered_wh += station.run_second(wh_per_s) * u64::from(is_payer);
         if fault.is_none() && now < FAULT_PERIOD_S && rng.random_bool(0.015) {
             let duration_s = *[1, 5, 30, 100, 250, 600].choose(&mut rng).unwrap();
@@ -252,26 +279,33 @@ fn check_session(seed: u64, counts_from_receipt: bool) -> Result<(), String> {
     is_correct.then_some(()).ok_or_else(|| {
         format!(
             "seed={seed} paid_wh={paid_wh} billed_wh={billed_wh:?} delivered_wh={delivered_wh} wh_per_s={wh_per_s} \
-             arrival_s={arrival_s} departure_s={departure_s} stop_request_s={stop_request_s:?} flags={:?} faults={faults:?}",
+             arrival_s={arrival_s} departure_s={departure_s} stop_request_s={stop_request_s:?} pause={pause:?} flags={:?} faults={faults:?}",
             harness.list_flags()
         )
     })
 }
 
 /// The environment variable `SEED_COUNT` selects a longer run.
-fn check_sessions(counts_from_receipt: bool) {
+fn check_sessions(variant: Variant) {
     let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
     let violations: Vec<_> =
-        (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed, counts_from_receipt).err()).collect();
+        (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed, variant).err()).collect();
     assert!(violations.is_empty(), "violation_count={}: {violations:#?}", violations.len());
 }
 
 #[test]
 fn each_bill_is_the_energy_of_the_payers_car() {
-    check_sessions(false);
+    check_sessions(Variant::Plain);
 }
 
 #[test]
 fn profile_bounds_a_station_that_counts_from_its_receipt() {
-    check_sessions(true);
+    check_sessions(Variant::CountsFromReceipt);
+}
+
+#[test]
+fn car_that_pauses_without_samples_gets_its_energy() {
+    check_sessions(Variant::SilentPause);
+    // A queued pause without new energy, one that only a lost state file has recorded, and one that the queue ends.
+    [9_813, 16_941, 58_694].into_iter().for_each(|seed| check_session(seed, Variant::SilentPause).unwrap());
 }
