@@ -178,6 +178,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A charger's name with decomposed accents was not found](charger-name-accents.md)
 - [`import-chargers` ignored a corrected position](charger-position-ignored.md)
 - [A charger without a position blocked `export-cdrs` for good](charger-without-position.md)
+- [The checkpoint lacked a start reading that followed the start](checkpoint-late-start-reading.md)
 - [A cloned disk wrote to the original's mirror](cloned-disk.md)
 - [A member who left was refunded their own repaid advances](closure-refunds-repaid-advances.md)
 - [A usual charger could not have a comma in its name](comma-in-usual-charger.md)
@@ -186,6 +187,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Two key changes that do not know each other](concurrent-key-changes.md)
 - [`confirm-move` accepted a RAM disk](confirm-move-ram-disk.md)
 - [Held connections ended the office, and locked stations out](connection-floods.md)
+- [A restarted office published a plan that its validators refuse](consents-after-restart.md)
 - [An allowance plan was invisible](console-allowance-plan.md)
 - [The preview of allowances accepted what the confirmation refused](console-allowance-preview.md)
 - [A charger that "cannot retire" was retired](console-cannot-retire.md)
@@ -193,6 +195,7 @@ One file each: who found it, its cause, the fix and its cost.
 - ["Change my password" did not limit wrong attempts](console-password-change-throttle.md)
 - [Transactions were missing on a member's page, and not filtered](console-transactions.md)
 - [A rehearsal of the upgrade on a copy changed the real books](copy-of-an-old-office.md)
+- [`rsync` restored a secure directory that started](counter-file-without-creation-times.md)
 - [A cut-off office reported all other validators as silent](cut-off-office-blames-validators.md)
 - [A damaged `stations` register stopped a charger](damaged-stations-register.md)
 - [A stopped mirror with a flipped bit was restored](damaged-stopped-mirror.md)
@@ -230,6 +233,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Reconnecting visitors evicted a paying phone from the gateway](gateway-reconnections.md)
 - [One WebRTC connection stalled the gateway](gateway-streams.md)
 - [Damage unblocked a phone](guarded-revocations.md)
+- [A healthy car was stopped as frozen after a restart](healthy-car-stopped-after-restart.md)
 - [A wallet missed credit that another phone had moved](hidden-foreign-order.md)
 - [A period without traffic made healthy validators silent](holiday-drops-validators.md)
 - [The first price counted a former host's sessions twice](host-change-before-first-price.md)
@@ -285,12 +289,14 @@ One file each: who found it, its cause, the fix and its cost.
 - [An abandoned mirror replaced a newer treasury](mirror-history.md)
 - [A copy of the office changed the books of the original](mirror-owner.md)
 - [Stopping a mirror broke it, or left it looking current](mirror-stop-mark.md)
+- [Restarts under a wrong clock hid dead validators](misdated-signatures-after-restart.md)
 - [A mirror that was moved went stale](moved-mirror.md)
 - [A retirement waited for a needed validator without an alarm](needed-validator-alarm.md)
 - [A validator that had never signed counted as running](never-heard-validator.md)
 - [A charger that was never idle installed nothing](never-idle-charger.md)
 - [A new valley started under a destroyed set](new-log-under-destroyed-validators.md)
 - [The manual's upgrade command removed the office's package](office-package-upgrade.md)
+- [An office could not read the release keys](office-release-keys-access.md)
 - [Old records and idle logs never reached a charger](old-data.md)
 - [A restored phone got no receipts beyond 65,536 entries](old-receipts.md)
 - [A restored or upgraded office planned with dead chargers](old-signatures-revive-dead-chargers.md)
@@ -299,6 +305,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Restarts kept authorizations from the validators](overdue-after-restarts.md)
 - [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)
 - [A poll that overlapped a purchase made its retry pay twice](overlapping-poll-paid-twice.md)
+- [A car that paused across an outage got no more power](paused-car-after-outage.md)
 - [A bank payment was never delivered](payment-was-never-delivered.md)
 - [Rejecting a reused reference reopened earlier payouts](payout-reused-reference.md)
 - [A plan was funded by credit that a debt had used up](plan-funded-despite-debt.md)
@@ -320,14 +327,17 @@ One file each: who found it, its cause, the fix and its cost.
 - [The office published a plan that its validators refuse](refused-plans.md)
 - [A reinstalled charger could not open its data](reinstallation-owner.md)
 - [A reinstalled charger got the office's current quorum sets](reinstalled-quorum-set.md)
+- [A restart forgot a rejected register](rejected-register-after-restart.md)
 - [A recall for a repaid debt took later credit](repaid-debt-is-recalled-again.md)
 - [A repair deleted intact sales](repairs-keep-own-entries.md)
 - [A repeated desk top-up was credited twice, or at another price](repeated-desk-top-ups.md)
 - [A charger that became `NAME#INDEX` had no host](repeated-enrolment-host.md)
 - [Replaced credit went to a charger that was not installed](replacement-destination.md)
+- [A replacement's preview did not show its allowance](replacement-preview-allowance.md)
 - [A replay with an enrolment panicked at its end](replay-with-enrolment.md)
 - [A restored office told the treasurer to wait for validators of 0.3.0](reservation-with-old-validators.md)
 - [A restart ended the pause of automatic plans](restart-ends-pause-of-plans.md)
+- [A restart made a day of energy plausible](restart-made-a-day-plausible.md)
 - [A wrong clock at a restore credited payments twice, or held them for a year](restore-clock.md)
 - [After a restore, a top-up repaid a forgiven advance](restore-collects-forgiven-debt.md)
 - [A restore showed pending receipts as final](restore-marked-receipts-final.md)
@@ -337,6 +347,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A retirement overtook a sale behind a closure of 96 days](retirement-behind-closure.md)
 - [Retirements removed validators that a log still needed](retirement-removes-needed-validator.md)
 - [A returned grant changed closed statements](returned-grant-in-closed-period.md)
+- [A reused transaction ID with the same start reading was taken for a replay](reused-id-with-equal-reading.md)
 - [A reused transaction ID charged for free](reused-transaction-id.md)
 - [The guard dropped old revocations](revocation-pages.md)
 - [Revocations were lost around a restore](revocations-after-a-restore.md)
@@ -346,6 +357,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A late close kept the price of the whole payment](session-late-close-price.md)
 - [A purchase repeated only one of two lost stops](several-lost-stops.md)
 - [`check` compared the office's books with another party's ledger](short-drain-credit.md)
+- [Two violations escaped their own checks after a short drain](short-drain-escapes.md)
 - [`check` took a lagging ledger for reversed finality](short-drain-reversals.md)
 - [A wallet accepted an altered answer](signed-answers.md)
 - [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
@@ -374,6 +386,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Credit went to chargers that were destroyed or not installed](unavailable-chargers.md)
 - [A recall at a retired charger inflated the wallet's reserve](unfinal-recall-inflated-the-reserve.md)
 - [A sample without a transaction billed the previous driver](unnamed-samples.md)
+- [The withdrawal of another file ended a trial](unrelated-file-ended-trial.md)
 - [Files that a command reported and did not sync](unsynced-output-files.md)
 - [A needed validator lost the key after ten days without a visitor](unvisited-retired-validator.md)
 - [The upgrade returns advances of phones that were replaced before it](upgrade-returns-forgiven-advances.md)

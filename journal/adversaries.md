@@ -209,8 +209,8 @@ regional sets with changes of plan): no failure in 4,200 runs, and none needed t
 the recorded cases 7238 and 9969 need none either, so they also meet the old deadline.
 
 `restore_office` with an old backup failed `credit_conserved` on one of 60 seeds: a grant that was signed after the backup
-never came back within the trace. Such a grant returns with its driver's next top-up, so the swarm gives every driver one
-after the restoration. `invent_debt` was written after the wallet's fix, and has never failed.
+never came back within the trace. Such a grant returns with its driver's next top-up, so the swarm gave every driver one
+after the restoration, [for a while](changed-tests.md). `invent_debt` was written after the wallet's fix, and has never failed.
 
 The test of equal records for any thread count failed in 5 of 40 runs. Threads were the wrong suspect. A garbage phone had
 corrupted a message that holds a signature of the handshake, whose keys come from the operating system, and whether the

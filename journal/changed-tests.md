@@ -80,3 +80,108 @@ Apart from the agreed confirmation of a theft by a clerk:
 | The swarm gave every driver a second top-up after a restore, to bring lost grants back | Removed. The default seeds and 119 of 120 new ones pass. In seed 90061 the first conviction comes 2.5 h before the trace ends, too late for any protocol to spread it |
 | `losing_branch.rs` tolerated a failed contact | Every contact must succeed |
 | `survives_restarts_and_a_pause` failed once under load | It passed 51 of 51 runs at a load of 100 to 160 on 32 cores. The cause is still unknown |
+
+## Second reading, of the changes after 353558b
+
+Every test, fixture and checker with a removed or changed line was read by a model that had not written the change, except the deleted scripts of `tests/known_issues`. It ran only `gateway.rs`. No promise has lost its check.
+
+### Replaced, because the old assertion was the bug or a rule has changed
+
+| Test | Verdict |
+| --- | --- |
+| `finality_never_reversed` in `check` | Narrower alone, as strict in sum. An entry that the ledger lacks is excused while its observer holds that length as final, but then fails `equal_ledgers`. The exit code is the same, and the swarms demand both checks in the same runs |
+| `credit_conserved` in `check` | As strict in sum. It compares with the office's ledger, whose rows and hashes must match the first charger's. Different debits fail `equal_ledgers` |
+| `sort_observations` of the testbed | It drops updates and differences that name a charger enrolled during the run, at which it used to panic. Digests still cover those logs; the spread of such updates is unchecked |
+| `daily_contacts_during_an_overdue_transfer_send_the_credit_once` | Stricter: 30 kWh on every route |
+| `complete_contacts_without_a_sale_never_pass` | Stricter: the exception is gone |
+| `handshakes_from_many_hosts_do_not_evict_a_contact` | As strict: it overfills the new pool, and expects its exact size |
+| `imported_position_is_corrected_until_a_period_is_closed` | Another rule, checked as exactly: a position can be corrected, unless the roster or a closed period fixes it. |
+| `closed_account_is_refunded_once_*`, `debt_that_was_lost_after_a_refund_*` | As strict: the same losses, once the refund is paid. New tests assert the unpaid case |
+| Seed 461303 in `random_faults.rs` | Stricter: correct instead of ambiguous |
+
+### Expected failures that now pass
+
+| Test | Verdict |
+| --- | --- |
+| `returned_grant_takes_no_other_members_payment_*` | The same credit, and equal amounts too, but only after a clerk's `match-grant`. The control, with the other order of imports, is gone |
+| `one_charger_cannot_make_a_receipt_look_final` | Stricter: pending instead of not final, with two liars in turn. It does not cover a false receipt under a number that the log really has |
+| `rolled_back_office_gives_no_log_a_second_first_plan`, `revocations_beyond_one_page_*`, `pending_sales_survive_damage_*`, `no_remote_start_follows_*`, `session_is_billed_in_full_after_*`, `top_up_whose_mirror_commit_fails_*` | Stricter: more cases or assertions |
+| The console's throttle, `Last entry`, commas, accents, dates, uninstalled chargers | Stricter: exact values or errors |
+| `test_documented_upgrade_keeps_the_office_package` | Stricter: every command of two pages. `apt` may now refuse one, which is the fix; the last must install |
+| The app's twelve known issues | As strict or stricter. Three wait for their text instead of reading it once |
+| The other moved tests | The same assertions |
+
+### Another set-up, with the same assertions
+
+| Test | Verdict |
+| --- | --- |
+| `test_clerk_decides_about_an_undated_row_*` | Narrower: a repeated list keeps its modification time. A list that is written again now waits for a clerk, which new tests assert |
+| `manual_delivery_after_an_early_resume_*` | As strict, with an undated payment. The old set-up has a test of its own |
+| `early_resume_credits_no_undated_payment_*`, `snapshot_that_includes_memory_*` | Still expected failures, for the cases that remain |
+| "credit that the office holds in doubt" | As strict: a courier runs first, because an unheard validator now justifies no retirement |
+| `test_migration_hosts.py` | As strict: the member now has the credit that they spent |
+| The stations' `harness.rs` | As strict, but every restart now has the checkpoint. A state file of 0.3.0 without one was tried only by hand |
+| `waves.rs`, `slots.rs`, `mirror_is_marked_*` | As strict. The order of waves no longer varies by seed, because it is fixed |
+| `wallet_is_answered_during_a_refresh_*` | Stricter: the wait has a timeout |
+| `retry_office_command`, `losing_branch.rs`, `add_office_restore` in `bursts.rs` | Stricter: one excuse each is gone |
+| `test_replaces_a_charger_*`, `validators_change_before_a_retirement_*`, `refuses_a_later_version_*` | Stricter: more assertions |
+| All others | Helpers, imports, signatures, a renamed column or a new field. No bytes of the test vectors changed |
+
+### New tests that were widened after their first run
+
+| Test | Verdict |
+| --- | --- |
+| `random_outages.rs`: 32 s of excess instead of 27 s | Justified. The 27 s are promised only while the station is connected, and `random_faults.rs` still demands them. The bill stays exact. The manual now states the third interval |
+| The witness of `small_errors_bill_no_more_than_*` | Justified: the manual had both tolerances before. It checks that a bill is plausible, not that it is right. It only prints the number of overbilled sessions, so that could rise unnoticed |
+
+### Older loosenings, against the promises
+
+| Test | Verdict |
+| --- | --- |
+| `lifecycle_run.py` turns automatic plans off | Acceptable. The successor rightly waited for its wave, and no check changed. The other load runs keep the plans on. No run on real processes has an automatic plan during a release and a key change |
+| `promise_checks.py` allows `RateLimited` at one charger | Justified by the limit of 64 open sessions per driver, but wider than needed: it counts no sessions, so a false refusal there passes. Everyone must still be served after the drain |
+| It allows `OutOfService` there | **Wider than needed now.** It was for 1,024 open sessions. At 64 each that takes 16 drivers, and no run has as many. Only an earlier release in the rolling upgrade can reach the limit |
+| The swarm's continuation | Sound. It applies only if `equal_ledgers` alone fails, and only for entries of tampered logs or late deposits that became final in the last four days. Every check must then pass. Equality is promised only after enough trips |
+| The swarm's delivery stops | Sound. Only a driver who has met no surviving honest charger for four days gets one, and nothing is promised for an undelivered entry. Five regression seeds keep the stop for all drivers |
+| `wallets.mismatched` | Sound. A phone must deduct a receipt that the office may still bill. The tolerance is only the unused part of such payments, and a test shows that an invented debt counts. Only two tests assert this counter; the swarms do not |
+| The phone fuzzer's bound | Sound. It grows only by the requested amount, on the two channels that an undelivered payment could have used. Each payment must still be at most the request |
+
+### Promises that the manual now states more weakly
+
+| Promise | Change |
+| --- | --- |
+| Chargers reach finality without a manual plan | Without a mirror, a reboot or a clock step of over 2 s before a log's first plan needs `validators start` |
+| The office replaces validators automatically | Not if their owners' settings would block the plan |
+| Weakened validators raise an alarm | Not if the unretired chargers allow no more tolerance |
+| The ledger key changes after a retirement | A silent retired validator is spared until those that are heard suffice |
+| A station's timestamps are ignored | They measure a downtime and date profiles. Bills need its clock to run. With a wrong clock it must count a profile from the transaction's start |
+| Only plausible rises are billed | If no clock shows a downtime, one step may be as large as `offline_timeout_s` allows |
+| A phone keeps the entries of its receipt | Not on a full disk, so the sale is lost if the charger is destroyed |
+| A transfer order executes at most once | More can move after a change of key, and a declined request can execute after a lost data directory |
+| A payment that a tampered charger never writes counts for 60 days | And then until its next report |
+| Wallet and office agree on the balance | With an office of 0.3.0, a top-up is shown only after a charger has reported it |
+| A repeated import changes nothing | An undated list without IDs that is written or uploaded again waits for a clerk |
+| With the mirror nothing is lost | No payment, decision or signed record |
+| `restore` takes the newest treasury | It refuses if each has commands of its own, unless one was restored after the other's last change |
+| A restored or copied office conflicts with no lost record | Except after a snapshot with memory and without a mirror, until its clock is stepped |
+| A replacement is enrolled at once | After a restore or reboot, only once two thirds of the validators are upgraded |
+| Connections cannot evict a paying phone | A visitor with 64 addresses can, or with 256 during its handshake |
+| A trial starts only on an idle charger | After a day, sessions may be open |
+| Validators upgrade in waves | In a set of four, a silent one holds up the others until it is replaced |
+| 0.2.0 works with later releases | After activation its phones carry no votes |
+| An overdue log gets its authorizations everywhere after 72 h | After three to four days |
+| Gapless numbers need nothing; overlap suffices for agreement; a bill is bounded by the power; a retirement can be cancelled; no promise needs online contacts | Each now has the exception that another page already had: a restored disk image; `--others-never-ran` and `--only-office`; `meter = "full"`; a theft; first finality and the books |
+
+### New tests that can fail now and then
+
+No new test needs a fixed port, or a variable, file or tool that `.ci/run` lacks.
+
+| Test | Verdict |
+| --- | --- |
+| `restored_file_does_not_get_the_inode_of_the_deleted_binding`, and `*_counter_file` | **A race.** If another thread or process frees a lower inode just before the file is created, the file gets it twice. Each test frees 256 while the other runs. The same system calls in Python failed 7 of 1,200 times, on ext4 at a load of 80. Repaired: most of 20 trials must differ |
+| "a restored unpaid payment does not date a later receipt" | **It lost its start at noon** when it moved. It compares the days of two clocks, so it can fail around midnight. Repaired |
+| `test_password_change_throttles_wrong_passwords` | Six page loads and five hashes must fit into 60 s. Low risk |
+| "the app follows and stops a session after 520 polls" | 520 negotiations must fit into the test's 300 s. Low risk |
+| `connectivity_checks_do_not_evict_a_handshake` | It must end within the handshake's 10 s. It took at most 0.13 s in 15 runs at a load of 80 |
+| `trial_that_starts_while_the_stations_are_offline_*`, "follows a session again after leaving its Wi-Fi" | Fixed waits of 1 s and 2 s. A delay can hide a bug, and should not fail them |
+| `copy_of_an_office_of_0_3_0_*`, `restored_office_keeps_a_mirror_of_0_3_0_*` | They need a temporary directory with creation times |

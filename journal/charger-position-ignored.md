@@ -10,4 +10,4 @@
 
 **Cost.** One table.
 
-**Tests.** `position_is_imported_only_for_a_charger_without_one` and `closed_period_with_sales_fixes_an_imported_position`.
+**Tests.** `imported_position_is_corrected_until_a_period_is_closed` and `closed_period_with_sales_fixes_an_imported_position`.

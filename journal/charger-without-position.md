@@ -9,6 +9,6 @@
 **Fix.** `import-chargers` sets it for a charger that has none. `enroll-charger` refuses one that it would drop.
 A closed period's records never change; see [corrected positions](charger-position-ignored.md).
 
-**Test.** `position_is_imported_only_for_a_charger_without_one`.
+**Test.** `imported_position_is_corrected_until_a_period_is_closed`.
 
 **Cost.** None.

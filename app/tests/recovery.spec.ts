@@ -244,6 +244,9 @@ test("an enrolled phone can choose a backup", async ({ driver }) => {
 });
 
 test("a restored unpaid payment does not date a later receipt", async ({ browser, cooperative, driver }) => {
+  // It starts at noon, so that the phone and the charger are on the same day.
+  await cooperative.advanceClock(1.5 * 86_400 - (Math.floor(Date.now() / 1000) % 86_400));
+  await driver.advanceDays(0);
   await driver.joinWithCredit();
   await driver.preparePayment(30, 1);
   // The link closes in place of the third message, which holds the payment.

@@ -164,23 +164,35 @@ fn create_after_free_inodes(path: &Path, skipped_count: usize) -> io::Result<Fil
 mod tests {
     use super::*;
 
+    const TRIAL_COUNT: usize = 20;
+
+    /// `create_file` returns a file in the given directory. Other processes free inodes too, so a single trial can reuse one.
+    fn assert_inode_is_rarely_reused(create_file: impl Fn(&Path) -> std::path::PathBuf) {
+        let is_reused = |_: &usize| {
+            let directory = tempfile::tempdir().unwrap();
+            let path = create_file(directory.path());
+            let inode = path.metadata().unwrap().ino();
+            fs::remove_file(&path).unwrap();
+            File::create(&path).unwrap().metadata().unwrap().ino() == inode
+        };
+        let reuse_count = (0..TRIAL_COUNT).filter(is_reused).count();
+        assert!(reuse_count < TRIAL_COUNT / 2, "reuse_count={reuse_count} of {TRIAL_COUNT}");
+    }
+
     #[test]
     fn restored_file_does_not_get_the_inode_of_the_deleted_binding() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join(BINDING_FILE);
-        let inode = create_after_free_inodes(&path, SKIPPED_INODE_COUNT).unwrap().metadata().unwrap().ino();
-        fs::remove_file(&path).unwrap();
-        assert_ne!(File::create(&path).unwrap().metadata().unwrap().ino(), inode);
+        assert_inode_is_rarely_reused(|directory| {
+            create_after_free_inodes(&directory.join(BINDING_FILE), SKIPPED_INODE_COUNT).unwrap();
+            directory.join(BINDING_FILE)
+        });
     }
 
     #[test]
     fn restored_file_does_not_get_the_inode_of_the_deleted_counter_file() {
-        let directory = tempfile::tempdir().unwrap();
-        write_binding(directory.path(), Stage::Service).unwrap();
-        let prefix = replace_counter_files(directory.path(), SKIPPED_INODE_COUNT).unwrap().unwrap();
-        let path = directory.path().join(format!("{prefix}0"));
-        let inode = path.metadata().unwrap().ino();
-        fs::remove_file(&path).unwrap();
-        assert_ne!(File::create(&path).unwrap().metadata().unwrap().ino(), inode);
+        assert_inode_is_rarely_reused(|directory| {
+            write_binding(directory, Stage::Service).unwrap();
+            let prefix = replace_counter_files(directory, SKIPPED_INODE_COUNT).unwrap().unwrap();
+            directory.join(format!("{prefix}0"))
+        });
     }
 }

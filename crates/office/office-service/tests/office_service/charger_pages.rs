@@ -36,7 +36,7 @@ fn only_a_later_sale_blocks_a_retirement() {
 }
 
 #[test]
-fn position_is_imported_only_for_a_charger_without_one() {
+fn imported_position_is_corrected_until_a_period_is_closed() {
     let cooperative = Cooperative::with_extra_roster_rows(1, CHARGER_COUNT, "X,V,,\n");
     let enrolment = EnrollCharger { position: Some((46.5, 7.25)), ..cooperative.build_enrolment("X", "X") };
     cooperative.assert_refusal(enrolment, "import-chargers");
