@@ -8,6 +8,6 @@
 
 **Fix.** It signs the open orders again, and repeats them at the next contact. Until then the app says so.
 
-**Cost.** A source restarts its nonces with each key. If it has executed the old order and the wallet has not heard of that, the amount moves twice. No credit is lost. Abandoning the order instead has the same risk, and would also show credit as ready that may have left.
+**Cost.** A source must [recognize an order that it has executed](order-executed-under-two-keys.md).
 
 **Tests.** "a transfer that a new key has voided is sent again".

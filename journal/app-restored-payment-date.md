@@ -8,6 +8,6 @@
 
 **Fix.** A restored wallet does so only within a day, in which a purchase may be a retry. Later it takes the receipts from the charger's report, with their own times.
 
-**Cost.** A receipt does not name its payment, so within that day another phone's session can still get the payment's time and connector. The booked time corrects the first.
+**Cost.** A receipt does not name its payment, so within that day another phone's session can still get the payment's time, until the booked one corrects it. See also [its connector](restored-payment-connector.md).
 
 **Tests.** "a restored unpaid payment does not date a later receipt".

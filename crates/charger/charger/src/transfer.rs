@@ -15,6 +15,11 @@ const PAYMENT_BUDGET_RESERVE: u32 = WRITE_BUDGET_CAPACITY / 4;
 /// A charger with fewer visitors often takes entries without their authorizations.
 const BUSY_DAILY_SESSIONS: f32 = 12.0;
 
+/// How far a nonce may exceed the minute of its order's execution, given a phone's wrong clock.
+const MAX_NONCE_LEAD_MINUTES: u32 = 24 * 60;
+/// Bounds the search for an executed order, whose nonce the driver chooses. It is weeks of the busiest log.
+const MAX_SEARCHED_ENTRY_COUNT: usize = 2_048;
+
 impl Charger {
     /// Executes an order whose source is this charger, or puts it into the log, where its source will find it.
     pub(crate) fn take_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> OrderResult {
@@ -39,6 +44,28 @@ impl Charger {
             order.nonce <= account.order_nonce
                 && account.get_key_record() == RecordLookup::new(replica).find_key_record(order.driver)
         })
+    }
+
+    /// Returns whether the own log has recently executed `order`. A wallet signs its open orders again after a change of
+    /// key, which resets the account's nonce.
+    fn has_executed_order(&self, order: &TransferOrder) -> bool {
+        let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return false };
+        let (sequences, mut minute) = ((0..state.get_length()).rev(), state.get_minute());
+        for entry in sequences.take(MAX_SEARCHED_ENTRY_COUNT).filter_map(|it| replica.read_entry(self.id, it)) {
+            if minute.saturating_add(MAX_NONCE_LEAD_MINUTES) < order.nonce {
+                break;
+            }
+            let is_execution = |(index, operation): (usize, &Operation)| {
+                matches!(*operation, Operation::TransferOut { account, destination, limit_wh, nonce, .. }
+                    if (destination, limit_wh, nonce) == (order.destination, order.limit_wh, order.nonce)
+                        && state.find_driver(&entry, index, account) == Some(order.driver))
+            };
+            if entry.operations.iter().enumerate().any(is_execution) {
+                return true;
+            }
+            minute = minute.wrapping_sub(entry.elapsed_minutes as u32);
+        }
+        false
     }
 
     /// After a failed write the node sends nothing more.
@@ -81,6 +108,7 @@ impl Charger {
             return Some(OrderResult::Forwarded);
         }
         let draft = self.draft_account(driver).ok().filter(|draft| nonce > draft.account.order_nonce)?;
+        (!self.has_executed_order(&order.value)).then_some(())?;
         let amount_wh = Some(limit_wh.min(draft.account.escrow_wh)).filter(|&amount_wh| amount_wh > 0)?;
         let transfer = Operation::TransferOut { account: draft.account_index, destination, amount_wh, limit_wh, nonce };
         let claim = self.append_draft(draft, vec![transfer], order.signature.as_bytes(), time).ok()?;

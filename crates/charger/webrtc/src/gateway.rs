@@ -209,6 +209,20 @@ mod tests {
         }
     }
 
+    /// An open bug: the gateway cannot tell the addresses of one visitor from as many phones.
+    #[test]
+    #[should_panic(expected = "the phone keeps its peer")]
+    fn visitor_with_many_addresses_does_not_evict_a_contact() {
+        let [has_control_peer, has_peer] = [MAX_PEER_COUNT - 1, MAX_PEER_COUNT].map(|address_count| {
+            let mut routes = RouteTable::default();
+            let sources = (1..).take(1 + address_count).map(|host| build_source(host, 1));
+            let _receivers = Vec::from_iter(sources.map(|source| add_peer(&mut routes, source, PeerPhase::Contact)));
+            routes.find_route(build_source(1, 1)).is_some()
+        });
+        assert!(has_control_peer, "control");
+        assert!(has_peer, "the phone keeps its peer");
+    }
+
     #[tokio::test]
     async fn evicted_peer_ends_while_it_waits_for_the_charger() {
         let (mut routes, (phase_sender, phase)) = (RouteTable::default(), watch::channel(PeerPhase::Handshake));

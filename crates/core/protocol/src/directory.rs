@@ -213,6 +213,11 @@ impl Directory {
         self.public_records.get(&self.joined.find_enrolment(charger)?.record)
     }
 
+    /// Returns the newest record that names a successor of `charger`, or withdraws one.
+    pub fn find_succession(&self, charger: ChargerId) -> Option<&Arc<Record>> {
+        self.public_records.get(&self.successors.get(&charger)?.0)
+    }
+
     /// Lists the enrolment of `charger`, and the records that make it a successor.
     pub fn list_charger_records(&self, charger: ChargerId) -> impl Iterator<Item = &Arc<Record>> {
         self.get_enrolment(charger).into_iter().flat_map(move |enrolment| {

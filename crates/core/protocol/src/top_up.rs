@@ -89,6 +89,8 @@ pub struct WalletUpdate {
     pub unavailable: UnavailableChargers,
     /// The office's signature of [`Self::get_signed_fields`]. `None` from an office of release 0.3.0 or earlier.
     pub signature: Option<Signature>,
+    /// The public records that enrol and name the successors of retiring chargers. Each has its own signature.
+    pub successor_records: Vec<Arc<Record>>,
 }
 
 #[derive(Serialize)]
@@ -99,9 +101,9 @@ impl<T: Serialize> Signable for SignedFields<T> {
 }
 
 impl WalletUpdate {
-    /// Returns every field but the signature.
+    /// Returns the fields before the signature.
     pub fn get_signed_fields(&self) -> impl Signable {
-        let Self { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, signature: _ } = self;
+        let Self { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, .. } = self;
         SignedFields((driver, key, key_record, is_replacement, grants, rows, summary, unavailable))
     }
 }

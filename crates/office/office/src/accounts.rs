@@ -1,10 +1,12 @@
 //! A driver's account from enrolment to closure, and what the office tells the driver's wallet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
-    Annex, DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, RecordNumber, RecordSummary, WalletUpdate,
+    Annex, ChargerId, DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, Record, RecordNumber, RecordSummary,
+    WalletUpdate,
 };
 
 use crate::{Allowances, Destinations, IssuedGrant, Member, Office, OfficeError};
@@ -120,9 +122,28 @@ impl<'a> AccountReader<'a> {
         });
         let key_record = key_record.and_then(|record| self.office.read_signed_record(record));
         let (unavailable, signature) = (Destinations::new(self.office).list_unavailable_chargers(), None);
-        let update =
-            WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, signature };
+        let successor_records = self.list_successor_records(&unavailable.retiring);
+        let update = WalletUpdate {
+            driver,
+            key,
+            key_record,
+            is_replacement,
+            grants,
+            rows,
+            summary,
+            unavailable,
+            signature,
+            successor_records,
+        };
         Ok(self.sign_update(update))
+    }
+
+    /// Returns the records that name and enrol the successors of `chargers`, in ascending order.
+    fn list_successor_records(self, chargers: &BTreeSet<ChargerId>) -> Vec<Arc<Record>> {
+        let directory = self.office.node.get_replica().get_directory();
+        let chargers = chargers.iter().flat_map(|&id| [id].into_iter().chain(directory.list_successors(id)));
+        let records = chargers.flat_map(|id| [directory.find_succession(id), directory.get_enrolment(id)]).flatten();
+        BTreeMap::from_iter(records.map(|record| (record.value.number, record.clone()))).into_values().collect()
     }
 
     fn sign_update(self, update: WalletUpdate) -> WalletUpdate {
@@ -136,9 +157,19 @@ impl<'a> AccountReader<'a> {
         let driver = self.office.get_registry()?.find_key_owner(&key).ok_or(OfficeError::UnknownKey)?;
         let enrolment = self.office.registry.members[&driver].key_records.iter().rfind(|(_, held)| **held == Some(key));
         let key_record = enrolment.and_then(|(&record, _)| self.office.read_signed_record(record));
-        let (is_replacement, grants, rows, summary, unavailable, signature) = Default::default();
-        let update =
-            WalletUpdate { driver, key, key_record, is_replacement, grants, rows, summary, unavailable, signature };
+        let (is_replacement, grants, rows, summary, unavailable, signature, successor_records) = Default::default();
+        let update = WalletUpdate {
+            driver,
+            key,
+            key_record,
+            is_replacement,
+            grants,
+            rows,
+            summary,
+            unavailable,
+            signature,
+            successor_records,
+        };
         Ok(self.sign_update(update))
     }
 }

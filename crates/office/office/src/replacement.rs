@@ -66,10 +66,8 @@ impl<'a> Destinations<'a> {
     pub fn list_unavailable_chargers(self) -> UnavailableChargers {
         let chargers = self.office.node.get_replica().get_directory().list_chargers().map(|(charger, _)| charger);
         let chargers = Vec::from_iter(chargers.filter(|&charger| self.office.node.is_in_good_standing(charger)));
-        // A wallet learns of a successor from a grant that is redirected there, so it must still ask for one.
-        let is_retiring = |&charger: &ChargerId| !self.can_hold_credit(self.redirect_credit(charger));
         UnavailableChargers {
-            retiring: chargers.iter().copied().filter(is_retiring).collect(),
+            retiring: chargers.iter().copied().filter(|&charger| !self.can_hold_credit(charger)).collect(),
             uninstalled: chargers.into_iter().filter(|&charger| !self.is_installed(charger)).collect(),
         }
     }

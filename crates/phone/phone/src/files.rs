@@ -99,22 +99,30 @@ impl PortableFile for RequestFile {
 impl PortableFile for WalletUpdate {
     const KIND: &'static str = "answer";
     const VERSION: u16 = 2;
-    /// Earlier wallets ignore the second frame, and earlier offices write none.
+    /// Earlier wallets ignore the frames after the first, and earlier offices write none. An empty third one is omitted.
     const HAS_SEVERAL_FRAMES: bool = true;
 
     fn encode_file(&self) -> Vec<u8> {
         let (payload, second) = (encode(self), encode(&(&self.unavailable, &self.signature)));
-        let first = &payload[..payload.len() - second.len()];
-        [format_header(Self::KIND, Self::VERSION).into_bytes(), encode_frame(first), encode_frame(&second)].concat()
+        let third = encode(&self.successor_records);
+        let first = &payload[..payload.len() - second.len() - third.len()];
+        let frames = [first, &second, &third].into_iter().take(if self.successor_records.is_empty() { 2 } else { 3 });
+        format_header(Self::KIND, Self::VERSION).into_bytes().into_iter().chain(frames.flat_map(encode_frame)).collect()
     }
 
     fn decode_file(bytes: &[u8]) -> Result<Self, FileError> {
         let (version, frames) = split_header::<Self>(bytes)?;
-        Ok(match decode_frame(frames)? {
-            (first, _) if version == 1 => decode::<v1::WalletUpdate>(first)?.into(),
-            (first, []) => decode(&[first, &encode(&(UnavailableChargers::default(), None::<Signature>))].concat())?,
-            (first, rest) => decode(&[first, decode_frame(rest)?.0].concat())?,
-        })
+        let (first, mut rest) = decode_frame(frames)?;
+        if version == 1 {
+            return Ok(decode::<v1::WalletUpdate>(first)?.into());
+        }
+        let mut payload = first.to_vec();
+        for default in [encode(&(UnavailableChargers::default(), None::<Signature>)), encode(&Vec::<Record>::new())] {
+            let (fields, next) = if rest.is_empty() { (&default[..], rest) } else { decode_frame(rest)? };
+            payload.extend(fields);
+            rest = next;
+        }
+        Ok(decode(&payload)?)
     }
 }
 

@@ -15,6 +15,14 @@ impl Phone {
             || statements.any(|statement| statement.get_length(entry.log, Side::Accepted) > entry.sequence)
     }
 
+    /// Returns whether the office's newest plan for `log` has no validator but `charger`.
+    fn is_sole_validator(&self, charger: ChargerId, log: ChargerId) -> bool {
+        let directory = self.get_directory();
+        let plan =
+            directory.get_charger(log).and_then(|info| directory.get_plans().list_plans(&info.valley).next_back());
+        plan.is_some_and(|(_, plan)| plan.validators == [charger])
+    }
+
     /// Takes the word of `witness`, or with `None` of the office, that `receipts` are final. It leaves those in `receipts`
     /// that lack corroboration, and saves the wallet if that has changed.
     pub(crate) fn apply_finality_claims(
@@ -31,7 +39,10 @@ impl Phone {
         let doubted_witness =
             witness.filter(|_| self.get_directory().list_chargers().any(|(id, _)| is_second_charger(id)));
         let is_final = |receipt: &mut Receipt| {
-            doubted_witness.is_none_or(|witness| self.is_corroborated(witness, receipt.terms.get_entry_id()))
+            let entry = receipt.terms.get_entry_id();
+            doubted_witness.is_none_or(|witness| {
+                self.is_sole_validator(witness, entry.log) || self.is_corroborated(witness, entry)
+            })
         };
         let final_receipts = Vec::from_iter(receipts.extract_if(.., is_final));
         let wallet = &mut self.wallet;

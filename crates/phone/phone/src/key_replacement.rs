@@ -25,6 +25,7 @@ impl Phone {
     }
 
     /// A source that has the new key ignores the old one's orders, so the next contact repeats them under the new key.
+    /// They keep their nonces, by which a source recognizes one that it has executed.
     fn reissue_orders(&mut self) -> Result<(), PhoneError> {
         let Wallet { network, key, accounts, transfers, .. } = &mut self.wallet;
         let rows = accounts.get_rows(Basis::Shown);

@@ -13,6 +13,8 @@ use crate::{Phone, Transit};
 /// Per contact. A charger rejects more.
 const MAX_ORDER_COUNT: usize = 8;
 const MAX_REPEATED_ORDER_COUNT: usize = 4;
+/// How long a request for another destination still reuses the nonce of an abandoned one.
+const NONCE_REUSE_TIMEOUT_MINUTES: u32 = 21 * 24 * 60;
 
 /// What the wallet knows at the charger in front of it.
 #[derive(Clone, Copy)]
@@ -153,9 +155,8 @@ impl Phone {
         });
         let (withdrawals, wallet) = (Vec::from_iter(withdrawals.take(max_count)), &mut self.wallet);
         let sign_withdrawal = |withdrawal: TransferOrder| {
-            // No later order may reuse the withdrawn nonce.
-            let site = wallet.sites.entry(withdrawal.source).or_default();
-            site.order_nonce = site.order_nonce.max(withdrawal.nonce);
+            let request = wallet.abandoned_requests.entry((withdrawal.source, withdrawal.destination));
+            request.and_modify(|request| request.has_withdrawal = true);
             let (order, state) = (wallet.key.sign(&wallet.network, withdrawal), TransferState::Unanswered);
             let arrival_time = time + TRANSFER_DURATION_S;
             wallet.transfers.push(OwnTransfer { order: order.clone(), state, time, arrival_time });
@@ -164,23 +165,40 @@ impl Phone {
         withdrawals.into_iter().map(sign_withdrawal).collect()
     }
 
+    /// Returns whether a request should reuse `nonce`, which is that of the last abandoned order to its source. A source
+    /// executes an old nonce only at a sale, so it does so only while that order is likely to arrive and to be executed.
+    fn must_reuse_nonce(&self, Transfer { source, destination, .. }: Transfer, nonce: u32, minute: u32) -> bool {
+        let requests = self.wallet.abandoned_requests.iter();
+        let mut requests = requests.filter(|(route, request)| route.0 == source && request.nonce == nonce);
+        match requests.clone().find(|(route, _)| route.1 == destination) {
+            Some((_, request)) => !request.has_withdrawal,
+            None => {
+                minute.saturating_sub(nonce) < NONCE_REUSE_TIMEOUT_MINUTES
+                    && !requests.any(|(route, request)| request.has_withdrawal || !self.is_usable(route.1))
+            }
+        }
+    }
+
     /// A nonce is the current minute, or else exceeds the last one that the source is known to have executed. Another
     /// single charger's word on that does not count: it could use up the nonces of an honest source.
     ///
     /// An overdue request may still arrive, and a charger could decline or withhold requests and later have all of them
     /// executed. So a request reuses the nonce of an abandoned order, which makes the two mutually exclusive.
     fn sign_order(&mut self, stop: Stop, transfer: Transfer) -> Option<Signed<TransferOrder>> {
-        let (Transfer { source, destination, amount_wh: limit_wh }, wallet) = (transfer, &mut self.wallet);
+        let Transfer { source, destination, amount_wh: limit_wh } = transfer;
+        let minute = self.region.directory.get_roster().count_minutes(stop.time);
+        let last_nonce = self.wallet.sites.get(&source).map_or(0, |site| site.order_nonce);
+        let must_reuse_nonce = source != stop.charger && self.must_reuse_nonce(transfer, last_nonce, minute);
+        let wallet = &mut self.wallet;
         let executed_nonce = match source == stop.charger {
             true => stop.order_nonce,
             false => wallet.accounts.get_rows(Basis::Confirmed).get(&source).map_or(0, |row| row.order_nonce),
         };
         let site = wallet.sites.entry(source).or_default();
-        let minute = self.region.directory.get_roster().count_minutes(stop.time);
         let mut tracked_orders = wallet.transfers.iter().map(|transfer| transfer.order.value);
         let is_abandoned = site.order_nonce > executed_nonce
             && !tracked_orders.any(|order| (order.source, order.nonce) == (source, site.order_nonce));
-        if !is_abandoned || source == stop.charger {
+        if !is_abandoned || !must_reuse_nonce {
             site.order_nonce = minute.max(site.order_nonce.max(executed_nonce).checked_add(1)?);
         }
         let order = TransferOrder { driver: stop.driver, source, destination, limit_wh, nonce: site.order_nonce };

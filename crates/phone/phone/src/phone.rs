@@ -244,12 +244,17 @@ impl Phone {
             self.receive_records(allowances.map(|slip| slip.record.clone()))?;
         }
         let public_record_count = self.get_directory().list_public_records().count();
-        self.receive_records(update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record)).cloned())?;
+        let records = update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record));
+        self.receive_records(records.chain(&update.successor_records).cloned())?;
         if self.get_directory().list_public_records().count() > public_record_count {
             self.save_public_records()?;
         }
         let is_new_driver = self.wallet.driver.is_none();
         self.wallet.apply_update(update);
+        let record_end = update.summary.as_ref().map(|summary| summary.record_end);
+        if record_end.is_some() && record_end == self.wallet.answer_record_end {
+            self.abandon_void_requests();
+        }
         if is_new_driver {
             self.watch_stored_receipts()?;
         }

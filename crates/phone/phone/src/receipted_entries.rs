@@ -12,6 +12,7 @@ use cowbridge_storage::frames::{encode_frame, salvage_frames};
 use cowbridge_sync::Summary;
 use serde_bytes::ByteBuf;
 
+use crate::upload_plan::RECEIPT_AUTHORIZATION_RANGE;
 use crate::{Phone, PhoneError};
 
 const VERSION: u16 = 1;
@@ -79,11 +80,16 @@ impl Phone {
         }
     }
 
-    /// Puts those back into the relay cache that the peer lacks.
+    /// Puts those back into the relay cache that the peer lacks, or may hold without their authorizations.
     pub(crate) fn restore_receipted_entries(&mut self, peer: &Summary, time: i64) -> Result<(), PhoneError> {
         for (_, entry, lists) in self.prune_receipted_entries()? {
             let (position, chain) = (peer.get_log(entry.log), self.relay.get_chain(entry.log));
-            let peer_end = if position.requests_authorizations { position.authorized_end } else { position.end };
+            let peer_end = match position.requests_authorizations {
+                true => position.authorized_end,
+                false if position.end.saturating_sub(entry.sequence) > RECEIPT_AUTHORIZATION_RANGE => position.end,
+                // The upload gives it authorizations unasked.
+                false => position.claimed_length.min(position.end),
+            };
             if !position.is_closed && chain.find_authorized_end(peer_end) <= entry.sequence {
                 // Each list was well-formed when it arrived.
                 lists.iter().for_each(|list| _ = self.receive_segments(list, time));

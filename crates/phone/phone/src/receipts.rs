@@ -30,7 +30,7 @@ pub struct Delivery {
 pub struct StoredReceipt {
     pub receipt: Receipt,
     pub time: i64,
-    /// `None` if another phone has paid, and the session had ended when this one got the receipt.
+    /// `None` if another phone may have paid, and the session had ended when this one got the receipt.
     pub connector: Option<u16>,
     /// On the word of the chargers visited since.
     pub status: ReceiptStatus,
@@ -197,6 +197,7 @@ impl Phone {
             let delivery = returns_wh.get(&receipt.terms.get_entry_id()).and_then(|&returned_wh| {
                 Some(Delivery { delivered_wh: receipt.terms.paid_wh.checked_sub(returned_wh)?, returned_wh })
             });
+            let connector = connector.or_else(|| self.wallet.sessions.find_connector(receipt.terms.get_entry_id()));
             StoredReceipt { receipt, time, connector, status, delivery }
         };
         let mut receipts =

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Phone;
 use crate::account_view::{Basis, get_log_length};
 use crate::positions::clamp_amount;
-use crate::wallet::{AbandonedRequest, OwnPayment, TRANSFER_DURATION_S, TransferState, UNKNOWN_TIME};
+use crate::wallet::{OwnPayment, TRANSFER_DURATION_S, UNKNOWN_TIME};
 
 const DAY_S: i64 = 86_400;
 /// How long the last entries of an earlier phone may take to reach the chargers that this one visits.
@@ -150,6 +150,20 @@ impl Phone {
         Ok(self.save_wallet()?)
     }
 
+    /// Abandons the open requests for a stopped destination, which their sources decline. Call it with the office's newest
+    /// answer. Mere delay does not count there, because the office may lag behind every charger that the driver visits.
+    pub(crate) fn abandon_void_requests(&mut self) {
+        let rows = self.wallet.accounts.get_rows(Basis::Shown);
+        let is_stopped = |charger| !self.is_usable(charger) || rows.get(&charger).is_some_and(|row| row.is_stopped);
+        let (void, kept) = self.wallet.transfers.iter().cloned().partition::<Vec<_>, _>(|transfer| {
+            transfer.get_entry().is_none()
+                && !transfer.is_reported(rows)
+                && is_stopped(transfer.order.value.destination)
+        });
+        self.wallet.transfers = kept;
+        self.wallet.abandoned_requests.extend(void.iter().filter_map(|transfer| transfer.describe_abandonment()));
+    }
+
     /// Forgets the wallet's own payments, transfers and debts once the confirmed rows account for them.
     fn drop_confirmed_events(&mut self, witness: ChargerId, stopped_logs: &[ChargerId], time: i64) {
         let wallet = &mut self.wallet;
@@ -172,12 +186,8 @@ impl Phone {
                 || incoming.any(|reported| Some(reported.source) == transfer.get_entry() && !reported.is_final);
             if is_pending && transfer.arrival_time <= time {
                 // An overdue request has failed, and the credit is still at its source.
-                if matches!(transfer.state, TransferState::Travelling | TransferState::Unanswered) {
-                    let order = transfer.order.value;
-                    if !order.is_withdrawal() {
-                        let request = AbandonedRequest { nonce: order.nonce, is_withdrawn: false };
-                        wallet.abandoned_requests.insert((order.source, order.destination), request);
-                    }
+                if transfer.get_entry().is_none() {
+                    wallet.abandoned_requests.extend(transfer.describe_abandonment());
                     return false;
                 }
                 transfer.arrival_time = time + TRANSFER_DURATION_S / 4;

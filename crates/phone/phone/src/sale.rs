@@ -254,6 +254,7 @@ impl PhoneSale {
                 receipt.terms.sequence == unseen.sequence && (connector != 0 || requested_wh == unseen.requested_wh)
             });
             if is_retry && *is_running && requested_wh > 0 {
+                phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), connector);
                 return self.finish_purchase(phone, link, outcome, receipt.clone());
             }
         }
@@ -302,7 +303,10 @@ impl PhoneSale {
         if receipt.terms.sequence >= unanswered.min_sequence && !is_ambiguous {
             // Format version 1 did not store the time.
             let time = if unanswered.time == 0 { self.stop.time } else { unanswered.time };
-            phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), unanswered.connector);
+            // If the payment has come with a backup, the receipt may be another phone's. The report names the connector.
+            if phone.wallet.recovery.is_none() || self.payment_count > 0 {
+                phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), unanswered.connector);
+            }
             phone.store_own_receipt(time, receipt, true)?;
             self.count_payment(phone, &receipt.terms, unanswered.requested_wh);
         }

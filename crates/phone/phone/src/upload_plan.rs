@@ -21,7 +21,7 @@ pub(crate) struct Recipient<'a> {
 }
 
 /// A log that has grown by more since a pending receipt has been there to give its authorizations to other phones.
-const RECEIPT_AUTHORIZATION_RANGE: u32 = 2 * BLOCK_LENGTH;
+pub(crate) const RECEIPT_AUTHORIZATION_RANGE: u32 = 2 * BLOCK_LENGTH;
 
 /// Returns the entry from which the recipient gets authorizations unasked. A log that ends soon after a pending receipt
 /// may be that of a destroyed charger, and then this phone may hold the last copy. Validators check entries in order,

@@ -111,6 +111,13 @@ impl OwnTransfer {
         }
     }
 
+    /// Returns the item for [`Wallet::abandoned_requests`]. A withdrawal has none.
+    pub fn describe_abandonment(&self) -> Option<((ChargerId, ChargerId), AbandonedRequest)> {
+        let order = self.order.value;
+        let request = AbandonedRequest { nonce: order.nonce, has_withdrawal: false, is_withdrawn: false };
+        (!order.is_withdrawal()).then_some(((order.source, order.destination), request))
+    }
+
     /// Returns whether `rows` show what has become of the order.
     pub fn is_reported(&self, rows: &AccountRows) -> bool {
         let TransferOrder { source, nonce, .. } = self.order.value;
@@ -126,6 +133,8 @@ impl OwnTransfer {
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub(crate) struct AbandonedRequest {
     pub nonce: u32,
+    /// The wallet has signed its withdrawal.
+    pub has_withdrawal: bool,
     /// A charger has forwarded its withdrawal.
     pub is_withdrawn: bool,
 }

@@ -353,3 +353,28 @@ fn late_close_without_a_later_sale_waits_for_the_treasurer() {
     assert_eq!((cooperative.get_statement(0, None).balance.spent_wh, sum_payouts_minor(&cooperative)), (1_000, -2_370));
     cooperative.call(ClosePeriod::default());
 }
+
+#[test]
+fn late_advance_under_a_revoked_key_costs_at_most_one_driver_limit() {
+    // The thief's advances at C1 and at C5. Only the first is final.
+    for amounts_wh in [[30_000, 30_000], [20_000, 20_000]] {
+        let mut cooperative = Cooperative::new(2);
+        cooperative.call(SetAutomaticPlans { is_automatic: false });
+        let driver_limit_wh = Some(30_000);
+        cooperative.call(SignAllowances { cap_wh: 200_000, driver_limit_wh, reserve_percent: None, chargers: vec![] });
+        cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+        cooperative.spread_updates();
+        cooperative.charge_car(0, 1, amounts_wh[0]);
+        cooperative.charge_car(0, 5, amounts_wh[1]);
+        cooperative.call(Block { member: "M0".into() });
+        retire_charger(&mut cooperative);
+        cooperative.plug_in(0, 5, 0);
+        deliver_entries(&mut cooperative);
+        assert_eq!(cooperative.call(build_decision(None, true)).len(), 1);
+        (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+        let statement = cooperative.get_statement(0, None);
+        assert!(statement.closing.credit_wh >= 70_000, "amounts_wh={amounts_wh:?}: {statement:?}");
+        assert_eq!(statement.closing.credit_wh - statement.forgiven_wh, 100_000 - 2 * i64::from(amounts_wh[0]));
+        cooperative.call(ClosePeriod::default());
+    }
+}

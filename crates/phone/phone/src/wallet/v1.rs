@@ -109,7 +109,19 @@ pub(crate) struct WalletUpdate {
 
 impl From<WalletUpdate> for cowbridge_protocol::WalletUpdate {
     fn from(WalletUpdate { driver, key, key_record, holdings_wh, grants }: WalletUpdate) -> Self {
-        let (is_replacement, (rows, unavailable)) = (!holdings_wh.is_empty(), Default::default());
-        Self { driver, key, key_record, is_replacement, grants, rows, summary: None, unavailable, signature: None }
+        let (is_replacement, (rows, summary, unavailable, signature, successor_records)) =
+            (!holdings_wh.is_empty(), Default::default());
+        Self {
+            driver,
+            key,
+            key_record,
+            is_replacement,
+            grants,
+            rows,
+            summary,
+            unavailable,
+            signature,
+            successor_records,
+        }
     }
 }

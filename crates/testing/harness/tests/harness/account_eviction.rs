@@ -125,3 +125,27 @@ fn catching_up_evicts_before_the_commit() {
     node.check_received_entries(&mut ChargerId(0));
     assert_eq!(node.get_replica().count_resident_accounts(), DRIVER_COUNT as usize / 2);
 }
+
+#[test]
+fn damaged_pages_make_no_wallet_forget_a_payment() {
+    let mut cooperative = evict_all_accounts();
+    let (charger, backup) = (ChargerId(EVICTING_CHARGER as u32), cooperative.phones[0].back_up_wallet());
+    cooperative.phones[1] = cooperative.founding.create_phone(DriverId(0), &MemoryDisk::new());
+    cooperative.phones[2].restore_wallet(&backup).unwrap();
+    // Phone 1 knows of the payment only from this charger.
+    let founding_backup = cooperative.phones[1].back_up_wallet();
+    cooperative.phones[1].restore_wallet(&founding_backup).unwrap();
+    let read_totals_wh = |cooperative: &mut Cooperative| {
+        [0, 1, 2].map(|index| {
+            assert!(cooperative.plug_in(DriverId(index), charger, 0, usize::MAX).outcome.has_report);
+            cooperative.phones[index as usize].get_balance(cooperative.time).get_total_wh()
+        })
+    };
+    assert_eq!(read_totals_wh(&mut cooperative), [199_000; 3]);
+    let machine = &mut cooperative.machines[charger];
+    machine.data.truncate("archive", 0).unwrap();
+    machine.restart(0);
+    for round in 0..3 {
+        assert_eq!(read_totals_wh(&mut cooperative), [199_000; 3], "round={round}");
+    }
+}

@@ -512,3 +512,26 @@ fn old_payment_counts_until_a_report_includes_it() {
         assert_eq!(get_total_wh(&cooperative), TOTAL_WH - 20_000, "charger={charger}");
     }
 }
+
+#[test]
+fn restored_unanswered_payment_does_not_give_its_connector_to_the_session_of_another_phone() {
+    for is_session_open in [true, false] {
+        let mut cooperative = cut_purchase(1, |cooperative, _| {
+            !cooperative.phones[0].list_unanswered_payments().is_empty()
+                && cooperative.machines.iter().all(|machine| machine.charger.list_open_sessions().count() == 0)
+        });
+        let charger = cooperative.phones[0].list_unanswered_payments()[0].charger;
+        let backup = cooperative.phones[0].back_up_wallet();
+        let plug_in = PlugIn { connector: 2, ..cooperative.plan_plug_in(5_000) };
+        run_contact(&mut cooperative.phones[0], &mut cooperative.machines[charger].charger, plug_in, usize::MAX);
+        if !is_session_open {
+            cooperative.machines[charger].close_sessions(cooperative.time);
+            // The next entry writes the close.
+            cooperative.buy_energy(DriverId(2), charger, 100).unwrap();
+        }
+        cooperative.phones[1].restore_wallet(&backup).unwrap();
+        cooperative.plug_in(DriverId(1), charger, 0, usize::MAX);
+        let connectors = cooperative.phones[1].list_receipts().unwrap().into_iter().map(|stored| stored.connector);
+        assert_eq!(Vec::from_iter(connectors), [is_session_open.then_some(2)]);
+    }
+}

@@ -3,8 +3,10 @@
 
 use std::sync::LazyLock;
 
+use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedCharger, derive_key};
 use cowbridge_ledger::Citations;
+use cowbridge_office::{PlanPublisher, ValidatorSets};
 use cowbridge_phone::{Phone, PlanOutlook};
 use cowbridge_protocol::{
     AccountRow, AccountRows, Accusation, ChargerId, DriverId, EntryId, Evidence, IncomingTransfer, Operation, Receipt,
@@ -250,5 +252,23 @@ fn receipt_is_final_once_a_second_charger_says_so_or_has_accepted_it() {
         }
         let status = cooperative.phones[0].list_receipts().unwrap()[0].status;
         assert_eq!(status, ReceiptStatus::Final, "has_statements={has_statements}");
+    }
+}
+
+#[test]
+fn receipt_is_final_on_the_word_of_its_sole_validator() {
+    for (witness, expected_status) in [(ChargerId(0), ReceiptStatus::Final), (ChargerId(1), ReceiptStatus::Pending)] {
+        let (mut cooperative, quorum_set) = (Cooperative::default(), QuorumSet::new_flat(1, [ChargerId(0)]));
+        let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[("valley", &quorum_set)].into(), true);
+        PlanPublisher::new(&mut cooperative.office).publish_plans(plans.unwrap(), 0).unwrap();
+        cooperative.send_courier_to_office();
+        cooperative.send_courier(ChargerId(0));
+        cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
+        let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.phones[0]);
+        let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, witness, phone, plug_in).unwrap();
+        let statuses = Message::ReceiptStatuses(vec![ReceiptStatus::Final]);
+        charger.exchange(phone, &[Message::Offer(build_offer()), statuses]).unwrap();
+        charger.skip_ledger(phone);
+        assert_eq!(phone.list_receipts().unwrap()[0].status, expected_status, "witness={witness}");
     }
 }

@@ -1,7 +1,7 @@
 //! What a wallet takes from the office's answers. Each driver starts with 50 kWh at each of 4 chargers.
 
 use cowbridge_harness::{Cooperative, OPENING_WH};
-use cowbridge_office::{AccountKeys, Installation, Replacements, ValidatorPlanner};
+use cowbridge_office::{AccountKeys, AccountReader, ChargerLifecycle, Installation, Replacements, ValidatorPlanner};
 use cowbridge_phone::{PlanOutlook, PortableFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
@@ -130,4 +130,40 @@ fn wallet_avoids_a_charger_until_it_has_evidence_of_its_installation() {
         cooperative.plug_in(DRIVER, if is_visited { AVOIDED } else { ChargerId(0) }, 0, usize::MAX);
         assert!(is_in_next_top_up(&cooperative), "is_visited={is_visited}");
     }
+}
+
+#[test]
+fn answer_ends_a_request_whose_destination_is_retired() {
+    for is_executed in [false, true] {
+        let mut cooperative = Cooperative::default();
+        cooperative.phones[0].plan_stop(AVOIDED, 70_000, None, cooperative.time).unwrap();
+        cooperative.plug_in(DRIVER, AVOIDED, 0, usize::MAX);
+        assert_eq!(cooperative.phones[0].get_balance(cooperative.time).in_transit.len(), 1);
+        if is_executed {
+            cooperative.converge();
+        }
+        ChargerLifecycle::new(&mut cooperative.office).retire_charger(AVOIDED, cooperative.time).unwrap();
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&[0, 1, 2].map(ChargerId));
+        cooperative.send_courier_to_office();
+        let answer = issue_answer(&mut cooperative);
+        cooperative.phones[0].apply_update(&answer).unwrap();
+        let balance = cooperative.phones[0].get_balance(cooperative.time);
+        let stranded_wh = balance.stranded.iter().map(|credit| i64::from(credit.amount_wh)).sum::<i64>();
+        let expected_wh = if is_executed { (230_000, 70_000) } else { (250_000, 50_000) };
+        assert_eq!((balance.get_total_wh(), stranded_wh), expected_wh, "is_executed={is_executed}");
+    }
+}
+
+#[test]
+fn answer_without_a_grant_names_the_successor_of_a_replaced_charger() {
+    let (mut cooperative, successor) = (Cooperative::default(), ChargerId(2));
+    cooperative.phones[0].set_usual_chargers(&[AVOIDED]).unwrap();
+    ChargerLifecycle::new(&mut cooperative.office).sign_succession(AVOIDED, successor, 0).unwrap();
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+    let key = cooperative.phones[0].get_public_key();
+    let answer = AccountReader::new(&cooperative.office).build_update(key, None).unwrap();
+    cooperative.phones[0].apply_update(&WalletUpdate::decode_file(&answer.encode_file()).unwrap()).unwrap();
+    assert_eq!(cooperative.phones[0].get_usual_chargers(), [successor]);
+    assert!(!is_in_next_top_up(&cooperative));
 }

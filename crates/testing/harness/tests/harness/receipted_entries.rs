@@ -27,7 +27,7 @@ pub fn assert_payer_delivers(mut cooperative: Cooperative, receipt: &Receipt) {
     assert_eq!(payments.last(), Some(&(receipt.terms.sequence, PAYER, 1_000)));
 }
 
-fn restart_payer(cooperative: &mut Cooperative) {
+pub fn restart_payer(cooperative: &mut Cooperative) {
     let disk = cooperative.phone_disks[PAYER].clone();
     disk.lose_unsynced(0);
     cooperative.phones[PAYER] = Phone::open(cooperative.founding.region.clone(), Box::new(disk)).unwrap();

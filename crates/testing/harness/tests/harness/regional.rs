@@ -157,3 +157,22 @@ fn long_backlog_of_a_destroyed_charger_survives_the_restart_of_its_only_holder()
         assert_eq!(payment_count, sale_count, "stripped_count={stripped_count}");
     }
 }
+
+#[test]
+fn payer_without_a_relay_cache_gives_authorizations_to_a_charger_that_holds_the_stripped_entries() {
+    for sale_count in [2, 70] {
+        let mut cooperative = create_cooperative();
+        for index in 1..=sale_count {
+            cooperative.buy_energy(DriverId(u32::from(index < sale_count)), ChargerId(0), 10).unwrap();
+        }
+        [0, 4].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+        cooperative.replace_courier();
+        crate::receipted_entries::restart_payer(&mut cooperative);
+        assert!(cooperative.plug_in(DriverId(0), ChargerId(4), 0, usize::MAX).outcome.is_synced);
+        for _ in 0..20 {
+            cooperative.time += 8 * 3_600;
+            cooperative.gossip_among(&[4, 1, 2, 3].map(ChargerId));
+        }
+        assert_eq!(cooperative.machines[4].list_final_payments(ChargerId(0)).len(), sale_count);
+    }
+}

@@ -2,7 +2,7 @@
 //! of 4 chargers. A transfer arrives only when a test sends the courier, days later.
 
 use cowbridge_harness::{Cooperative, OPENING_WH, derive_key};
-use cowbridge_office::AllowanceIssuer;
+use cowbridge_office::{AccountKeys, AllowanceIssuer};
 use cowbridge_phone::PlanOutlook::{self, Expected, Funded, Late, Unfunded};
 use cowbridge_phone::{BackupFile, Phone, PortableFile, Region};
 use cowbridge_protocol::{ChargerId, DriverId};
@@ -438,4 +438,66 @@ fn cut_purchase_from_a_transfer_that_has_just_arrived_lowers_the_balance() {
     let (cooperative, paid_wh, has_report) = (0..).step_by(50).find_map(buy_until).unwrap();
     assert_eq!((paid_wh, has_report), (70_000, false));
     assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 130_000);
+}
+
+/// Replaces the key of driver 0, whose wallet keeps its open orders.
+fn rotate_key(cooperative: &mut Cooperative) {
+    let key = derive_key("driver", 100);
+    let update =
+        AccountKeys::new(&mut cooperative.office).replace_key(DriverId(0), key.get_public_key(), cooperative.time);
+    cooperative.phones[0].adopt_key(key, &update.unwrap()).unwrap();
+}
+
+#[test]
+fn request_that_is_open_during_a_change_of_key_moves_the_credit_once() {
+    // The source is charger 0 or 1.
+    for (next_charger, requested_wh) in [(0, 0), (0, 1_000), (1, 0), (1, 1_000), (3, 0)] {
+        for is_executed in [false, true] {
+            let mut cooperative = create_commuter();
+            plan_stop(&mut cooperative, ChargerId(2), 20_000, 13);
+            visit_charger(&mut cooperative, ChargerId(3));
+            if is_executed {
+                deliver_transfers(&mut cooperative);
+            }
+            rotate_key(&mut cooperative);
+            cooperative.send_courier_to_office();
+            cooperative.converge();
+            cooperative.plug_in(DriverId(0), ChargerId(next_charger), requested_wh, usize::MAX);
+            deliver_late_requests(&mut cooperative);
+            visit_charger(&mut cooperative, ChargerId(2));
+            let context =
+                format!("next_charger={next_charger}, requested_wh={requested_wh}, is_executed={is_executed}");
+            let balance = cooperative.phones[0].get_balance(cooperative.time);
+            assert_eq!(balance.get_total_wh(), 100_000 - i64::from(requested_wh), "{context}");
+            assert_eq!(sum_in_transit_wh(&cooperative, ChargerId(2)), 0, "{context}");
+            assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 99_000), 20_000, "{context}");
+        }
+    }
+}
+
+#[test]
+fn later_request_does_not_reuse_the_nonce_of_a_withdrawn_or_executed_one() {
+    for (is_executed, destination) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
+        let mut cooperative = create_commuter();
+        plan_stop(&mut cooperative, ChargerId(2), 30_000, 13);
+        for day in 0..11 {
+            // Charger 0 funds the stop once the request to charger 1 is overdue.
+            visit_charger(&mut cooperative, ChargerId([3, 0][day % 2]));
+            if is_executed && day == 0 {
+                [3, 1].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+            }
+            cooperative.time += DAY_S;
+        }
+        deliver_late_requests(&mut cooperative);
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 99_000), if is_executed { 60_000 } else { 30_000 });
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(0), 99_000), 20_000);
+        cooperative.converge();
+        [0, 3].into_iter().for_each(|charger| visit_charger(&mut cooperative, ChargerId(charger)));
+        // Only charger 1 has credit left, and it sells nothing from now on.
+        plan_stop(&mut cooperative, ChargerId(destination), 15_000, 20);
+        visit_charger(&mut cooperative, ChargerId(0));
+        deliver_transfers(&mut cooperative);
+        let paid_wh = buy_energy_wh(&mut cooperative, ChargerId(destination), 15_000);
+        assert_eq!(paid_wh, 15_000, "is_executed={is_executed}, destination={destination}");
+    }
 }
