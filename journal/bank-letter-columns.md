@@ -6,7 +6,7 @@
 
 **Cause.** Any column with a `C` counted as one of directions.
 
-**Fix.** None does if the mapping has a column for the direction or for debits, or if the column has other single letters too.
+**Fix.** None does if the mapping has a column for the direction or for debits, or if the column has [`A` and `B`](bank-stray-letter.md) too.
 
 **Test.** `test_column_of_classes_is_no_direction`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** Names were compared as bytes.
 
-**Fix.** The directory, `import-chargers` and the payout commands compare canonical decompositions, and prefer an exact match.
+**Fix.** The directory, `import-chargers`, receipts, disputes and the payout commands compare canonical decompositions, and prefer an exact match.
 Rosters are signed, so they stay as they are.
 
-**Test.** `test_charger_names.py`.
+**Test.** `test_charger_names.py` and `dispute_finds_a_charger_by_another_unicode_form_of_its_name`.
 
 **Cost.** None.

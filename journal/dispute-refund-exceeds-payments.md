@@ -8,6 +8,6 @@
 
 **Fix.** A dispute's refund removes a range from the member's payments and gifts, and pays what that range cost. Every later refund uses the rest. A chargeback also cancels unpaid refunds of disputes and surplus credit. A dispute cannot return the part of a session that is a forgiven debt at its charger. `refund-payment` refuses for an active member with an overdraft, who would lose the make-good and still owe the overdraft.
 
-**Cost.** One field of the stored credit. Granting a dispute needs the whole final ledger. Grants of kind `forgiveness` belong to no session, so the clerk must still check a dispute of a thief's session against the statement.
+**Cost.** One field of the stored credit. Granting a dispute needs the whole final ledger.
 
 **Tests.** `disputes_refund_exactly_what_was_paid`, `chargeback_cancels_the_unpaid_refund_of_a_dispute`, `dispute_returns_no_advance_that_is_forgiven` and `dispute_of_an_unpaid_advance_is_not_refunded`.

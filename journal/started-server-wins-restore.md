@@ -9,6 +9,6 @@
 **Fix.** The audit log shows which copy has commands that the other lacks. If only one has, it wins. If both have, one wins only by a restore after the other's last change, and not by a hold that it has begun itself.
 Leaving the refresh time out of the last change was rejected: any command on the spare machine would have had the same effect.
 
-**Cost.** `restore` refuses in more cases. A rehearsal that is resumed after the real office's last change still looks like its successor; a running server makes a change with each round of duties.
+**Cost.** `restore` refuses in more cases. A rehearsal that is resumed after the real office's last change [can look like its successor](rehearsal-wins-restore.md).
 
 **Tests.** `treasury_of_a_rehearsal_does_not_supersede_the_office_that_went_on`, `snapshot_on_which_the_server_has_started_does_not_supersede_a_newer_backup`, `mirror_replaces_a_restored_backup_on_which_only_the_server_has_run`.

@@ -153,12 +153,20 @@ def test_saved_table_has_all_pages(cooperative: Cooperative) -> None:
         assert len(set((cooperative.directory / "table.csv").read_text().splitlines())) == 121
 
 
-@pytest.mark.parametrize(("keys", "classes"), [(["debit"], "CDC"), ([], "ACD")])
+@pytest.mark.parametrize(("keys", "classes"), [(["debit"], "CDCD"), ([], "ACDB")])
 def test_column_of_classes_is_no_direction(cooperative: Cooperative, keys: list[str], classes: str) -> None:
     save_mapping(cooperative, "date", "amount", "text", *keys)
     rows = "".join(f"{BOOKING_DATE};{10 + index};;{REFERENCE};{letter}\n" for index, letter in enumerate(classes))
     export = f"date;amount;debit;text;class\n{rows}{BOOKING_DATE};-2;;Fee;\n"
-    assert import_file(cooperative, export) == {"credited": 3_300, "outgoing": -200}
+    assert import_file(cooperative, export) == {"credited": 4_600, "outgoing": -200}
+
+
+@pytest.mark.parametrize("letter", ["A", "F"])
+def test_one_other_letter_does_not_hide_unsigned_debits(cooperative: Cooperative, letter: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = [f"40;{REFERENCE};C", f"25;{REFERENCE};D", f"-3;Fee;{letter}"]
+    export = "date;amount;text;type\n" + "".join(f"{BOOKING_DATE};{row}\n" for row in rows)
+    assert 'column type: value "D"' in get_import_error(cooperative, export)
 
 
 def test_export_of_only_the_credits_cannot_hide_a_reversal(cooperative: Cooperative) -> None:

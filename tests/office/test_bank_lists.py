@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+import subprocess
 import zipfile
 from contextlib import closing
 from datetime import UTC, datetime
@@ -181,6 +182,16 @@ def test_only_the_same_file_repeats_an_undated_list(cooperative: Cooperative) ->
     assert cooperative.run_office("import-payments", path)["doubtful_count"] == 1
     cooperative.run_office("bank", "separate", "RENT#4")
     assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([10_000, 700], [])
+
+
+def test_lists_with_one_name_in_two_directories_are_different_files(cooperative: Cooperative) -> None:
+    for month, rows in [("january", "RENT,M1,50\n"), ("february", "RENT,M1,50\nNEW,M2,7\n")]:
+        directory = cooperative.directory / month
+        directory.mkdir()
+        (directory / "payments.csv").write_text(f"{HEADER}\n{rows}")
+        command = [cooperative.executable, "office", "--directory=../office", "import-payments", "payments.csv"]
+        subprocess.run(command, cwd=directory, check=True, timeout=120)
+    assert (get_uncollected_minor(cooperative), len(list_unmatched(cooperative))) == ([5_000, 700], 1)
 
 
 def test_cumulative_list_raises_no_doubt(cooperative: Cooperative) -> None:

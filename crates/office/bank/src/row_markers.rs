@@ -17,6 +17,8 @@ const DEBIT_WORDS: &str = "DEBITED OUTGOING OUTBOUND WITHDRAWAL CHARGEBACK RETUR
     RUECKLASTSCHRIFT ABBUCHUNG AUSGANG ZAHLUNGSAUSGANG AUSZAHLUNG STORNO PRELEVEMENT ADDEBITO";
 /// Each marks a debit only as a whole cell.
 const DEBIT_CODES: &str = "S D DR DB DBT OUT AF DARE";
+/// Beside both of these, `C` and `D` are classes. One other letter may be a kind of transaction, such as a fee.
+const CLASS_LETTERS: [&str; 2] = ["A", "B"];
 
 const STATUS_TITLES: &str = "STS STATE STATO ETAT STATUT ZUSTAND";
 const BOOKED_WORDS: &str = "BOOKED BOOK COMPLETED COMPLETE SETTLED PAID POSTED CLEARED SUCCESS SUCCESSFUL SUCCEEDED OK \
@@ -69,8 +71,8 @@ struct ColumnKind {
     may_be_region: bool,
     /// Whether a row has a value such as `H` here, so that `S` marks a debit even if other debits have a sign.
     has_credit_code: bool,
-    /// Whether a row has a single letter here that is no direction, so that `C` and `D` are classes beside `A`.
-    has_other_letter: bool,
+    /// Whether a row has each of `CLASS_LETTERS` here.
+    has_class_letters: [bool; 2],
 }
 
 impl ColumnKind {
@@ -97,7 +99,7 @@ impl ColumnKind {
             is_foreign: has_part(FOREIGN_TITLE_PARTS),
             may_be_region: name == "STATE",
             has_credit_code: false,
-            has_other_letter: false,
+            has_class_letters: [false; 2],
         }
     }
 }
@@ -128,9 +130,10 @@ impl<'a> MarkerFinder<'a> {
     pub fn record_credit_codes(&mut self, row: &Row) {
         for (index, kind) in &mut self.columns {
             let text = row.get_cell_at(*index).get_text().unwrap_or_default().to_uppercase();
-            let is_letter = matches!(text.as_bytes(), [b'A'..=b'Z']);
             kind.has_credit_code |= is_listed(CREDIT_WORDS, &text);
-            kind.has_other_letter |= is_letter && !is_listed(CREDIT_WORDS, &text) && !is_listed(DEBIT_CODES, &text);
+            if let Some(position) = CLASS_LETTERS.iter().position(|&letter| letter == text) {
+                kind.has_class_letters[position] = true;
+            }
         }
     }
 
@@ -170,7 +173,7 @@ impl<'a> MarkerFinder<'a> {
         } else if is_phrase && is_unbooked || is_listed(column.unbooked_values, &code) {
             Some(RowMarker::Status)
         } else {
-            let has_direction_codes = column.has_credit_code && !column.has_other_letter;
+            let has_direction_codes = column.has_credit_code && column.has_class_letters.contains(&false);
             let is_debit =
                 is_listed(DIRECTION_DEBIT_WORDS, &code) || has_direction_codes && is_listed(DEBIT_CODES, &code);
             (is_debit || may_be_debit && !self.has_known_directions).then_some(RowMarker::Direction)

@@ -58,7 +58,12 @@ impl Fields {
                 Some(file_name) => {
                     // A browser sends no modification time, so each upload counts as another file.
                     let modification_time = Some(std::time::SystemTime::now());
-                    self.file = Some(Arc::new(InputFile { name: file_name.into(), modification_time, bytes }));
+                    self.file = Some(Arc::new(InputFile {
+                        name: file_name.into(),
+                        canonical_path: None,
+                        modification_time,
+                        bytes,
+                    }));
                 }
                 None => {
                     ensure!(bytes.len() <= MAX_VALUE_BYTES, "field {name} exceeds {MAX_VALUE_BYTES} bytes");

@@ -61,6 +61,6 @@ impl Query for FindDispute {
     type Output = Option<Dispute>;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
-        Ok(Disputes::new(treasury).find_dispute(&self.0)?)
+        Ok(Disputes::new(treasury).find_dispute(&self.0.resolve_name(treasury)?)?)
     }
 }

@@ -18,8 +18,12 @@ pub const MAX_IMPORT_BYTES: u64 = 256 << 20;
 /// A file's contents, so that an upload and a local file take the same path through the code.
 #[derive(Clone, Deserialize, Serialize)]
 pub struct InputFile {
-    /// Labels errors. With `modification_time`, it tells a repeated import from another file with equal contents.
+    /// Labels errors.
     pub name: PathBuf,
+    /// With `modification_time`, it tells a repeated import from another file with equal contents. `name` does that for
+    /// an upload or a pipe.
+    #[serde(default)]
+    pub canonical_path: Option<PathBuf>,
     #[serde(default)]
     pub modification_time: Option<SystemTime>,
     #[serde(with = "hex")]
@@ -33,7 +37,12 @@ impl InputFile {
             .and_then(|file| file.take(MAX_IMPORT_BYTES + 1).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(byte_count as u64 <= MAX_IMPORT_BYTES, "{} exceeds {MAX_IMPORT_BYTES} bytes", path.display());
-        Ok(Self { name: path.into(), modification_time: Some(path.metadata()?.modified()?), bytes })
+        Ok(Self {
+            name: path.into(),
+            canonical_path: path.canonicalize().ok(),
+            modification_time: Some(path.metadata()?.modified()?),
+            bytes,
+        })
     }
 }
 
@@ -79,7 +88,9 @@ impl Command for ImportPayments {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
-        let (file, time) = (ListFile { path: &self.0.name, modification_time: self.0.modification_time }, context.time);
+        let (path, canonical_path) = (&self.0.name, self.0.canonical_path.as_ref().unwrap_or(&self.0.name));
+        let (file, time) =
+            (ListFile { path, canonical_path, modification_time: self.0.modification_time }, context.time);
         context.run_on_treasury(|treasury, _| PaymentImporter::new(treasury).import_payments(file, &self.0.bytes, time))
     }
 }

@@ -93,7 +93,7 @@ implement_query!(ListOpenItems -> OpenItems, |request, treasury| Overviews::new(
 pub struct FindSession(pub SessionKey);
 
 implement_query!(FindSession -> Option<SessionRow>, |Self(key), treasury| {
-    Statements::new(treasury).find_session(&key.charger, key.sequence)?
+    Statements::new(treasury).find_session(&key.resolve_name(treasury)?.charger, key.sequence)?
 });
 
 #[derive(Deserialize, Serialize)]

@@ -94,6 +94,8 @@ pub(crate) fn choose_database<'a>(
     let copies = || sources.iter().map(|source| &source.database).chain(own);
     let is_newest =
         |copy: &DatabaseCopy| copies().map(|other| copy.can_supersede(other)).fold_ok(true, |all, it| all && it);
+    let may_be_rehearsal =
+        |own: &DatabaseCopy| copies().map(|other| own.may_be_rehearsal(other)).fold_ok(false, |any, it| any || it);
     let mut newest = None;
     for source in sources.iter().sorted_by_key(|source| source.is_mirror) {
         newest = is_newest(&source.database)?.then_some(source).or(newest);
@@ -104,7 +106,7 @@ pub(crate) fn choose_database<'a>(
             Ok((source.is_mirror && own.is_held() && !source.database.is_held()).then_some(source))
         }
         (_, Some(source)) => Ok(Some(source)),
-        (Some(own), None) if is_newest(own)? => Ok(None),
+        (Some(own), None) if is_newest(own)? && !may_be_rehearsal(own)? => Ok(None),
         _ => {
             let names = sources.iter().map(|source| source.path.display().to_string());
             let mut descriptions = names.chain(["the office's own".into()]).zip(copies()).map(|(name, copy)| {

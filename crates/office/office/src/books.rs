@@ -11,7 +11,7 @@ use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
-use crate::debts::{Debt, Loans, track_loan};
+use crate::debts::{Debt, LimitedAdvances, Loans, track_loan};
 use crate::late_sales::{
     AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh, sum_late_spending_wh,
 };
@@ -277,6 +277,15 @@ impl<'a> CreditPositions<'a> {
         surplus_wh
     }
 
+    /// Returns the drivers whose grants for forgiven advances include energy that closes have returned since, and that
+    /// energy.
+    pub fn list_excess_forgiveness(self) -> BTreeMap<DriverId, i64> {
+        let members = self.office.registry.members.iter().filter(|(_, member)| member.forgiveness_wh > 0);
+        let excesses_wh =
+            members.map(|(&driver, _)| (driver, Debts::new(self.office).assess_debts(driver).excess_grant_wh));
+        excesses_wh.filter(|&(_, excess_wh)| excess_wh > 0).collect()
+    }
+
     /// Returns the chargers at which the driver has credit, as of the last [`crate::Balances::list_balances`].
     pub fn list_holdings(self, driver: DriverId) -> Vec<(ChargerId, i64)> {
         let chargers = self.list_chargers_of(driver).into_iter();
@@ -337,11 +346,19 @@ impl<'a> Balances<'a> {
         Ok(accounts_wh + CreditPositions::new(self.office).get_position(driver, RESERVE).sum_credit_wh())
     }
 
-    /// Returns the part of the driver's debt at `charger` that the cooperative bears.
-    pub fn get_forgiven_wh(&mut self, driver: DriverId, charger: ChargerId) -> Result<i64, OfficeError> {
+    /// Returns the part of the driver's debt at `charger` that the cooperative bears, and the advances that
+    /// decisions limit at any charger.
+    pub fn assess_forgiveness(
+        &mut self,
+        driver: DriverId,
+        charger: ChargerId,
+    ) -> Result<(i64, LimitedAdvances), OfficeError> {
         let is_enrolled = self.office.get_registry()?.members.contains_key(&driver);
         self.office.catch_up_books()?;
-        Ok(if is_enrolled { self.assess_account(driver, charger).forgiven_wh } else { 0 })
+        if !is_enrolled {
+            return Ok(Default::default());
+        }
+        Ok((self.assess_account(driver, charger).forgiven_wh, Debts::new(self.office).list_limited_advances(driver)))
     }
 
     /// A write-off counts as soon as it is due, so a refund does not depend on whether its record has been signed.

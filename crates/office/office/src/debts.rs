@@ -122,6 +122,8 @@ struct RevokedAdvances {
     charger: ChargerId,
     decision: RecordNumber,
     amount_wh: i64,
+    /// The length of the log after the last of them.
+    log_length: u32,
     /// The part of `amount_wh` that was still uncovered at `decision`, and at each recent key change before it.
     uncovered_wh: Vec<(RecordNumber, i64)>,
     /// Of the allowance in force at `decision`.
@@ -130,12 +132,23 @@ struct RevokedAdvances {
     has_open_session: bool,
 }
 
+/// The advances of one driver that decisions limit.
+#[derive(Debug, Default)]
+pub struct LimitedAdvances {
+    /// Per charger and key: the length of the log after the last advance, and the amount.
+    pub amounts_wh: Vec<(ChargerId, u32, i64)>,
+    /// The part of their sum that is not forgiven.
+    pub unforgiven_wh: i64,
+}
+
 #[derive(Default)]
 pub(crate) struct DebtAssessment {
     /// By ascending charger.
     pub debts: Vec<Debt>,
     /// Forgiven, but repaid by the member and not yet granted again.
     pub returnable_wh: u32,
+    /// Granted as forgiven, and then returned by a close too.
+    pub excess_grant_wh: i64,
     /// The time of the last advance at a charger where a session under a revoked key is still open.
     pub open_session_minute: Option<u32>,
 }
@@ -178,6 +191,26 @@ impl<'a> Debts<'a> {
         member.key.is_some() && account.is_some_and(|account| member.find_decision(account.get_key_record()).is_none())
     }
 
+    /// Returns whether any part of the driver's debt at `charger`, final or not, may be a thief's advance.
+    pub fn may_owe_revoked_advance(self, driver: DriverId, member: &Member, charger: ChargerId) -> bool {
+        self.has_revoked_loan(driver, member)
+            && (!self.has_valid_key_at(driver, charger)
+                || self.list_all_revoked_advances(driver).iter().any(|it| it.charger == charger))
+    }
+
+    pub fn list_limited_advances(self, driver: DriverId) -> LimitedAdvances {
+        let revoked = self.list_all_revoked_advances(driver);
+        LimitedAdvances {
+            amounts_wh: revoked.iter().map(|it| (it.charger, it.log_length, it.amount_wh)).collect(),
+            unforgiven_wh: revoked.iter().map(|it| it.amount_wh).sum::<i64>() - sum_forgiven_wh(&revoked),
+        }
+    }
+
+    fn list_all_revoked_advances(self, driver: DriverId) -> Vec<RevokedAdvances> {
+        let loans = self.office.books.loans.get(&driver).into_iter().flatten();
+        loans.flat_map(|(&charger, loan)| self.list_revoked_advances(driver, charger, loan)).collect()
+    }
+
     /// Returns whether `key_record` is `decision`, or precedes it by at most [`REPORT_TIMEOUT_S`].
     fn is_reported_by(self, key_record: RecordNumber, decision: RecordNumber) -> bool {
         let find_time = |record| AccountReader::new(self.office).find_signing_time(record);
@@ -205,7 +238,16 @@ impl<'a> Debts<'a> {
             let has_open_session = state.list_open_sessions().iter().any(|session| {
                 session.sequence < period.log_length && state.get_driver(session.account) == Some(driver)
             });
-            Some(RevokedAdvances { charger, decision, amount_wh, uncovered_wh, driver_limit_wh, has_open_session })
+            let log_length = period.log_length;
+            Some(RevokedAdvances {
+                charger,
+                decision,
+                amount_wh,
+                log_length,
+                uncovered_wh,
+                driver_limit_wh,
+                has_open_session,
+            })
         };
         loan.periods.iter().filter_map(assess_period).collect()
     }
@@ -215,8 +257,7 @@ impl<'a> Debts<'a> {
         let Some((loans, member)) = books.loans.get(&driver).zip(registry.members.get(&driver)) else {
             return DebtAssessment::default();
         };
-        let revoked =
-            Vec::from_iter(loans.iter().flat_map(|(&charger, loan)| self.list_revoked_advances(driver, charger, loan)));
+        let revoked = self.list_all_revoked_advances(driver);
         let signed_wh = BTreeMap::from_iter(RecordLookup::new(node.get_replica()).list_write_offs(driver));
         let mut rest_wh = sum_forgiven_wh(&revoked) - member.forgiveness_wh;
         let sum_revoked_wh =
@@ -261,6 +302,7 @@ impl<'a> Debts<'a> {
         DebtAssessment {
             debts,
             returnable_wh: rest_wh.min(max_return_wh).clamp(0, u32::MAX.into()) as u32,
+            excess_grant_wh: excess_wh,
             open_session_minute: open_advances.map(|it| loans[&it.charger].minute).max(),
         }
     }

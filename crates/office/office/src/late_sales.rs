@@ -126,13 +126,14 @@ pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: Charg
     else {
         return 0;
     };
+    // Only a final repayment of a thief's advance is returned to the member.
+    let counts_repayments = !Debts::new(office).may_owe_revoked_advance(driver, member, charger);
     let is_accepted = |change: &&DebtChange| match change.payment_sequence {
         Some(sequence) => {
             let mut sales = office.books.accepted_sales.get(&(driver, charger)).into_iter().flatten();
             sales.any(|sale| sale.sequence == sequence && (change.change_wh > 0 || sale.returned_wh.is_some()))
         }
-        // Only a final repayment of a thief's advance is returned to the member.
-        None => !Debts::new(office).has_revoked_loan(driver, member),
+        None => counts_repayments,
     };
     let final_debt_wh = i64::from(state.get_advances().get_debt_wh(driver));
     let changes = changes.iter().filter(|change| change.sequence >= state.get_length()).filter(is_accepted);

@@ -48,7 +48,7 @@ pub use chargers::{ChargerLifecycle, KeyIssues};
 pub use checkpoint::Checkpoints;
 pub use contact::OfficeContact;
 use debts::Debts;
-pub use debts::FORGIVENESS_GRANT;
+pub use debts::{FORGIVENESS_GRANT, LimitedAdvances};
 pub use duties::{Duty, DutyKind, DutyOutcome, Hold, LedgerDuty, list_duties};
 pub use error::OfficeError;
 pub use late_sales::{AcceptedSale, LateEntries, LateSale, LateSales};

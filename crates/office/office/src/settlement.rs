@@ -165,7 +165,8 @@ impl<'a> Settlements<'a> {
     /// has repaid of forgiven advances. The driver can use no charger that is owed a write-off, so the office repays it
     /// once that charger can no longer lend under a revoked key.
     fn forgive_debts(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
-        let DebtAssessment { debts, returnable_wh, open_session_minute } = Debts::new(self.office).assess_debts(driver);
+        let DebtAssessment { debts, returnable_wh, open_session_minute, .. } =
+            Debts::new(self.office).assess_debts(driver);
         let is_settled =
             open_session_minute.is_none_or(|minute| self.count_minutes(time).abs_diff(minute) >= CLOSE_TIMEOUT_MINUTES);
         let mut amounts_wh = Vec::from_iter(debts.iter().map(|debt| (debt.charger, debt.compute_write_off_wh())));

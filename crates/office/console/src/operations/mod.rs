@@ -142,7 +142,7 @@ fn build_single_row_file<const N: usize>(cells: [(&str, &str); N]) -> anyhow::Re
     let mut writer = TableWriter::new(Vec::new(), &columns)?;
     writer.write_row(&values.each_ref().map(|value| value as _))?;
     let name = format!("form for {}", values.join(", ").trim_end_matches([',', ' ']));
-    Ok(InputFile { name: name.into(), modification_time: None, bytes: writer.finish()? })
+    Ok(InputFile { name: name.into(), canonical_path: None, modification_time: None, bytes: writer.finish()? })
 }
 
 fn render_import_summary(summary: &ImportSummary) -> Markup {

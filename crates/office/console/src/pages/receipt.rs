@@ -6,7 +6,7 @@ use cowbridge_office_service::disputes::{FindDispute, ListDisputes};
 use cowbridge_office_service::inspection::{ListPendingSessions, PendingSession};
 use cowbridge_office_service::lookup::FindSession;
 use cowbridge_office_service::reports::GetMember;
-use cowbridge_protocol::DriverId;
+use cowbridge_protocol::{DriverId, is_same_name};
 use cowbridge_treasury::{ChargerRow, Dispute, DisputeError, SessionKey, Standing};
 use maud::{Markup, html};
 
@@ -42,7 +42,7 @@ pub fn parse_receipt<'a>(text: &str, chargers: &'a [ChargerRow]) -> Option<Recei
     let (energy, rest) = lowercase.split_once("kwh at ").unwrap_or(("", &lowercase));
     let (name, sequence) = rest.rsplit_once(SEPARATORS)?;
     let name = name.trim_end_matches(SEPARATORS).trim_end_matches("entry").trim_end_matches(SEPARATORS);
-    let candidates = chargers.iter().filter(|charger| charger.name.to_lowercase() == name);
+    let candidates = chargers.iter().filter(|charger| is_same_name(&charger.name.to_lowercase(), name));
     Some(Receipt {
         charger: candidates.max_by_key(|charger| text.contains(&charger.name))?,
         sequence: sequence.parse().ok()?,

@@ -88,7 +88,7 @@ fn main() -> Result<()> {
         let bytes = format!("reference,member_id,amount\n{}", rows.concat()).into();
         server.client.call(
             Actor::Shell,
-            ImportPayments(InputFile { name: "bank.csv".into(), modification_time: None, bytes }),
+            ImportPayments(InputFile { name: "bank.csv".into(), canonical_path: None, modification_time: None, bytes }),
         )?;
     }
     let (import_duration, end) = (start.elapsed(), begin_phase("delivery"));

@@ -48,6 +48,7 @@ fn main() -> Result<()> {
     );
     let file = InputFile {
         name: "bank.csv".into(),
+        canonical_path: None,
         modification_time: None,
         bytes: format!("reference,member_id,amount\n{rows}").into(),
     };

@@ -22,14 +22,15 @@ impl Bookkeeper {
 
     /// See [`Disputes::resolve_dispute`].
     pub fn resolve_dispute(&mut self, key: &SessionKey, made_good_wh: u32, resolution: &str, time: i64) -> Result<i64> {
-        let charger = self.get_charger(&key.charger)?;
+        let (charger, key) = (self.get_charger(&key.charger)?, &key.resolve_name(&self.treasury)?);
         self.load_retirements()?;
-        let get_forgiven_wh = |driver| Ok(Balances::new(&mut self.office).get_forgiven_wh(driver, charger)?);
-        Disputes::new(&self.treasury).resolve_dispute(key, made_good_wh, resolution, get_forgiven_wh, time)
+        let assess_forgiveness = |driver| Ok(Balances::new(&mut self.office).assess_forgiveness(driver, charger)?);
+        Disputes::new(&self.treasury).resolve_dispute(key, made_good_wh, resolution, assess_forgiveness, time)
     }
 
     /// Records a complaint about a session that is final or pending.
     pub fn open_dispute(&self, key: &SessionKey, complaint: &str, time: i64) -> Result<()> {
+        let key = &key.resolve_name(&self.treasury)?;
         let mut pending =
             PendingEntries::new(&self.office).list_pending_sales(self.get_charger(&key.charger)?).sessions.into_iter();
         let driver =

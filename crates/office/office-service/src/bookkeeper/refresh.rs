@@ -72,8 +72,12 @@ impl Bookkeeper {
             BalanceIndex::new(treasury).store_balance(balance)?;
         }
         if !is_held {
-            SurplusCredit::new(treasury)
-                .book_surplus_credit(CreditPositions::new(office).list_surplus_credit(), time)?;
+            let positions = CreditPositions::new(office);
+            SurplusCredit::new(treasury).book_surplus_credit(
+                positions.list_surplus_credit(),
+                positions.list_excess_forgiveness(),
+                time,
+            )?;
         }
         MissingCredit::new(treasury).store_missing_credit(office, time)?;
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)

@@ -2,9 +2,9 @@
 
 use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::allowance::SignAllowances;
-use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
+use cowbridge_office_service::disputes::{FindDispute, OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
-use cowbridge_office_service::lookup::GetCharger;
+use cowbridge_office_service::lookup::{FindSession, GetCharger};
 use cowbridge_office_service::money::{ChargeBack, MakeGood, RefundAccount, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::{ListMakeGoods, ListPayables};
 use cowbridge_protocol::ChargerId;
@@ -400,4 +400,22 @@ fn dispute_of_an_overdrawn_member_repays_the_overdraft_and_does_not_lapse() {
     let refund = RefundPayment { reference: format!("dispute C5, entry {sequence}") };
     cooperative.assert_refusal(refund, "overdraft_wh=25000");
     assert_eq!(collect_credit_wh(&mut cooperative), 0);
+}
+
+#[test]
+fn dispute_finds_a_charger_by_another_unicode_form_of_its_name() {
+    let (roster_name, typed_name) = ("Bru\u{308}cke", "Br\u{fc}cke");
+    let mut cooperative = Cooperative::with_extra_roster_rows(1, 6, &format!("{roster_name},V,46.86,9.3\n"));
+    cooperative.issue_named_charger(roster_name);
+    cooperative.buy_credit(0, ChargerId(6), "A", "20.00");
+    let sequence = cooperative.start_session(0, 6, 10_000);
+    cooperative.close_session(6, sequence, 10_000);
+    cooperative.spread_updates_among(0..7);
+    let [stored, session] = [roster_name, typed_name].map(|name| SessionKey { charger: name.into(), sequence });
+    assert!(cooperative.call(FindSession(stored.clone())).is_some(), "control");
+    assert!(cooperative.call(FindSession(session.clone())).is_some());
+    cooperative.call(OpenDispute { session: session.clone(), complaint: "no energy".into() });
+    cooperative.assert_refusal(OpenDispute { session: stored, complaint: "no energy".into() }, "already has a dispute");
+    assert_eq!(cooperative.call(FindDispute(session.clone())).unwrap().charger, roster_name);
+    assert_eq!(cooperative.call(ResolveDispute { session, made_good_wh: 10_000, resolution: "true".into() }), 400);
 }

@@ -52,7 +52,7 @@ pub struct Cooperative {
 }
 
 pub fn build_file(text: &str) -> InputFile {
-    InputFile { name: "input.csv".into(), modification_time: None, bytes: text.into() }
+    InputFile { name: "input.csv".into(), canonical_path: None, modification_time: None, bytes: text.into() }
 }
 
 pub fn build_price(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetPrice {
@@ -106,8 +106,13 @@ impl Cooperative {
     }
 
     pub fn issue_next_charger(&mut self) {
+        self.issue_named_charger(&format!("C{}", self.chargers.len()));
+    }
+
+    /// `name` is the next one in the roster.
+    pub fn issue_named_charger(&mut self, name: &str) {
         let index = self.chargers.len();
-        self.issue_charger(&format!("C{index}"), &format!("C{index}"));
+        self.issue_charger(name, &format!("C{index}"));
         self.install_charger(index);
     }
 

@@ -2,13 +2,17 @@
 
 use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
+use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::money::{MakeGood, RefundAccount};
 use cowbridge_office_service::restore::Resume;
+use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
+use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
-use cowbridge_treasury::{Correction, DAY_S};
+use cowbridge_treasury::{Correction, DAY_S, SessionKey};
 
 use crate::cooperative::Cooperative;
+use crate::retirements::schedule_retirement;
 
 const DRIVER_LIMIT_WH: u32 = 30_000;
 const CAP_WH: u32 = 500_000;
@@ -302,4 +306,131 @@ fn withdrawn_forgiveness_leaves_a_gift_a_gift() {
         let refund = cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
         assert_eq!(refund.amount_minor, 4_000, "chargers={chargers:?} is_batched={is_batched}");
     }
+}
+
+/// Opens a dispute about member 0's session `index` at `charger`, counted from the oldest, and returns its decision.
+fn open_dispute(cooperative: &Cooperative, charger: &str, index: usize, made_good_wh: u32) -> ResolveDispute {
+    let sessions = cooperative.get_statement(0, None).sessions.into_iter().filter(|row| row.charger == charger);
+    let mut sequences = Vec::from_iter(sessions.map(|row| row.sequence));
+    sequences.sort_unstable();
+    let session = SessionKey { charger: charger.into(), sequence: sequences[index] };
+    cooperative.call(OpenDispute { session: session.clone(), complaint: "stolen phone".into() });
+    ResolveDispute { session, made_good_wh, resolution: "granted".into() }
+}
+
+#[test]
+fn disputes_of_a_thiefs_sessions_return_at_most_what_the_member_bears() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 3]);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[1, 2, 3].map(|charger| (ChargerId(charger), 50_000)), "B").unwrap();
+    run_days(&mut cooperative, 2);
+    cooperative.charge_car(0, 2, 15_000);
+    run_days(&mut cooperative, 2);
+    assert_eq!(read_balance_wh(&mut cooperative), [205_000, 60_000]);
+    cooperative.call(open_dispute(&cooperative, "C3", 0, 20_000));
+    // The member's own session does not count against the limit.
+    cooperative.call(open_dispute(&cooperative, "C2", 1, 15_000));
+    let decision = open_dispute(&cooperative, "C2", 0, 10_001);
+    let session = decision.session.clone();
+    cooperative.assert_refusal(decision, "spent_wh=10000");
+    cooperative.call(ResolveDispute { session, made_good_wh: 10_000, resolution: "granted".into() });
+    cooperative.assert_refusal(open_dispute(&cooperative, "C1", 0, 1), "spent_wh=0");
+}
+
+#[test]
+#[should_panic(expected = "the member gets each session back once")]
+fn decision_forgives_no_session_that_a_dispute_has_returned() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
+    run_days(&mut cooperative, 1);
+    for charger in ["C1", "C2"] {
+        cooperative.call(open_dispute(&cooperative, charger, 0, DRIVER_LIMIT_WH));
+    }
+    replace_phone(&mut cooperative, 1);
+    run_days(&mut cooperative, 1);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    run_days(&mut cooperative, 2);
+    let net_minor: i64 = cooperative.get_balances_minor([PrepaidCredit, Chargebacks]).iter().sum();
+    assert_eq!(net_minor, -4_000, "the member gets each session back once");
+}
+
+/// Member 0 pays 80.00, and a thief's two sessions are still open when 30 kWh are granted for them.
+fn grant_forgiveness_before_closes(cooperative: &mut Cooperative) -> [u32; 2] {
+    let sequences = [1, 2].map(|charger| cooperative.start_session(0, charger, DRIVER_LIMIT_WH));
+    replace_phone(cooperative, 1);
+    cooperative.try_top_up(0, &[1, 2].map(|charger| (ChargerId(charger), 50_000)), "B").unwrap();
+    for _ in 0..2 {
+        cooperative.spread_updates_among([0, 1, 2, 4, 5].into_iter());
+        cooperative.advance_time(11 * DAY_S);
+    }
+    assert_eq!(cooperative.get_statement(0, None).forgiven_wh, 30_000);
+    sequences
+}
+
+#[test]
+fn member_owes_the_forgiveness_grant_that_later_closes_make_unnecessary() {
+    for (delivered_wh, forgiven_wh, refund_minor) in [(0, 0, 8_000), (20_000, 10_000, 6_800), (30_000, 30_000, 6_800)] {
+        let mut cooperative = create_cooperative(&[]);
+        let sequences = grant_forgiveness_before_closes(&mut cooperative);
+        (1..).zip(sequences).for_each(|(charger, sequence)| cooperative.close_session(charger, sequence, delivered_wh));
+        for _ in 0..2 {
+            run_days(&mut cooperative, 2);
+            let expected_minor = [30_000 - forgiven_wh, forgiven_wh].map(|energy_wh| energy_wh * 40 / 1_000);
+            assert_eq!(cooperative.get_balances_minor([Chargebacks, Losses]), expected_minor);
+            assert_eq!(cooperative.get_statement(0, None).forgiven_wh, forgiven_wh);
+            cooperative.restart_office();
+        }
+        block_member(&mut cooperative);
+        cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+        let refund = cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+        assert_eq!(refund.amount_minor, refund_minor, "delivered_wh={delivered_wh}");
+    }
+}
+
+#[test]
+fn thiefs_advance_that_arrives_later_cancels_the_debt_for_a_forgiveness_grant() {
+    let mut cooperative = create_cooperative(&[]);
+    cooperative.charge_car(0, 3, DRIVER_LIMIT_WH);
+    let sequences = grant_forgiveness_before_closes(&mut cooperative);
+    cooperative.close_session(2, sequences[1], 0);
+    cooperative.spread_updates_among([0, 1, 2, 4, 5].into_iter());
+    assert_eq!(cooperative.get_balances_minor([Chargebacks, Losses]), [1_200, 0]);
+    run_days(&mut cooperative, 3);
+    assert_eq!(cooperative.get_balances_minor([Chargebacks, RefundsOwed]), [0, 0]);
+    assert_eq!(read_balance_wh(&mut cooperative), [170_000, 30_000]);
+}
+
+/// Member 0 repays an advance of 30 kWh at C5 by a deposit that its retirement overtakes. Returns what is forgiven.
+fn repay_advance_late(mut cooperative: Cooperative, requested_wh: u32) -> i64 {
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.charge_car(0, 5, DRIVER_LIMIT_WH);
+    cooperative.spread_updates();
+    cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "LATE").unwrap();
+    cooperative.plug_in(0, 5, requested_wh);
+    schedule_retirement(&cooperative, "C5", 0);
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.plug_in(0, 0, 0);
+    cooperative.spread_updates_among(0..5);
+    if !cooperative.call(ListLateSales).is_empty() {
+        cooperative.call(DecideLateSales { charger: "C5".into(), sequence: None, is_accepted: true });
+    }
+    assert!(cooperative.reconcile_books().is_balanced);
+    cooperative.get_statement(0, None).forgiven_wh
+}
+
+#[test]
+fn late_deposit_repays_an_own_advance_after_a_theft() {
+    let mut cooperative = create_cooperative(&[20_000]);
+    replace_phone(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[(ChargerId(1), 20_000)], "B").unwrap();
+    run_days(&mut cooperative, 2);
+    assert_eq!(repay_advance_late(cooperative, 5_000), 0);
+}
+
+/// Without a late sale, the treasurer decides nothing about the log, whose key may be stolen.
+#[test]
+#[should_panic(expected = "the deposit repays the advance")]
+fn late_deposit_without_a_sale_repays_an_advance() {
+    let [control, forgiven_wh] = [5_000, 0].map(|paid_wh| repay_advance_late(create_cooperative(&[]), paid_wh));
+    assert_eq!(control, 0, "control");
+    assert_eq!(forgiven_wh, 0, "the deposit repays the advance");
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_charger::BlockingContact;
 use cowbridge_office_service::bank::SetBankAccount;
+use cowbridge_office_service::bank_decisions::RejectOrder;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::money::{ClosePeriod, MarkPaid, ReleasePayout};
@@ -167,6 +168,48 @@ fn late_close_of_a_convicted_charger_is_withheld_exactly_if_its_payment_is() {
         assert_eq!(close_period(&cooperative), expected, "case={case}");
         assert_eq!(cooperative.get_balances_minor([Account::WithheldPayouts]), [0], "case={case}");
     }
+}
+
+/// Dairy's payment of 6.00 is paid and then rejected. Its close of -5.40 is in period 2, with a sale of 1.50.
+#[test]
+fn late_close_of_a_convicted_charger_is_withheld_once_its_payment_is_rejected() {
+    for case in 0..4 {
+        let [is_convicted_first, is_forfeited] = [1, 2].map(|bit| case & bit != 0);
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 20_000);
+        cooperative.spread_updates();
+        close_period(&cooperative);
+        cooperative.call(build_mark_paid(&cooperative, "ORDER"));
+        cooperative.close_session(5, sequence, 2_000);
+        cooperative.charge_car(0, 5, 5_000);
+        cooperative.spread_updates();
+        if !is_convicted_first {
+            close_period(&cooperative);
+        }
+        cooperative.fork_log(0, 5);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [-540, 0], "case={case}");
+        cooperative.call(RejectOrder { order_id: "ORDER".into(), reason: "closed account".into() });
+        assert_eq!(close_period(&cooperative), [0, 0], "case={case}");
+        assert_eq!(cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited }), 210, "case={case}");
+        assert_eq!(close_period(&cooperative), [if is_forfeited { 0 } else { 210 }, 0], "case={case}");
+        assert_eq!(cooperative.get_balances_minor([Account::WithheldPayouts]), [0], "case={case}");
+    }
+}
+
+#[test]
+fn correction_moves_a_pending_session_of_an_earlier_tenure() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.start_session(0, 5, 20_000);
+    cooperative.spread_updates();
+    cooperative.close_session(5, sequence, 2_000);
+    cooperative.charge_car(0, 5, 10_000);
+    set_host(&cooperative, "Mill");
+    assert_eq!(close_period(&cooperative), [600, 0]);
+    set_host(&cooperative, "Dairy");
+    correct_host(&cooperative, "Inn");
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [60, 300]);
 }
 
 #[test]

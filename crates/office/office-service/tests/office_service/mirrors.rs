@@ -338,6 +338,58 @@ fn treasury_of_a_rehearsal_does_not_supersede_the_office_that_went_on() {
     }
 }
 
+/// Restores the backup on a spare machine, resumes it and runs `rehearse`. Returns whether a restore from the mirror
+/// then keeps that treasury, which lacks payment A.
+fn is_rehearsal_kept(rehearse: impl FnOnce(&Cooperative)) -> bool {
+    let mut cooperative = create_cooperative();
+    restore_into(&mut cooperative, "spare", &["backup"]).unwrap();
+    start_server_on(&mut cooperative, "spare");
+    cooperative.call(Resume::default());
+    rehearse(&cooperative);
+    match restore_into(&mut cooperative, "office", &["mirror"]) {
+        Ok(report) => !report.is_treasury_restored,
+        Err(error) => {
+            assert!(error.to_string().contains("different histories"), "{error}");
+            false
+        }
+    }
+}
+
+#[test]
+fn resumed_rehearsal_does_not_supersede_an_idle_office() {
+    assert!(!is_rehearsal_kept(|_| {}));
+    assert!(!is_rehearsal_kept(|cooperative| cooperative.call(ConfirmPayouts)));
+}
+
+#[test]
+fn rehearsal_does_not_supersede_an_office_whose_server_went_on() {
+    for has_command in [false, true] {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        restore_into(&mut cooperative, "spare", &["backup"]).unwrap();
+        cooperative.service = Some(cooperative.open_service("spare"));
+        cooperative.call(RunDuties);
+        if has_command {
+            cooperative.import_payments("B,M0,2.00");
+        }
+        cooperative.advance_time(DAY_S);
+        cooperative.restart_office();
+        cooperative.service.as_ref().unwrap().call(Actor::Daemon, RunDuties).unwrap();
+        let error = restore_into(&mut cooperative, "spare", &["backup", "mirror"]).unwrap_err();
+        assert!(error.to_string().contains("different histories"), "{error}");
+    }
+}
+
+/// Its files equal those of an office that has taken over.
+#[test]
+#[should_panic(expected = "the rehearsal is not kept")]
+fn rehearsal_with_an_import_does_not_supersede_an_idle_office() {
+    assert!(
+        !is_rehearsal_kept(|cooperative| _ = cooperative.import_payments("B,M0,2.00")),
+        "the rehearsal is not kept"
+    );
+}
+
 #[test]
 fn snapshot_on_which_the_server_has_started_does_not_supersede_a_newer_backup() {
     for has_later_command in [false, true] {

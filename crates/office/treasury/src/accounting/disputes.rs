@@ -1,17 +1,28 @@
 //! Disputed sessions. A final session never changes, so a justified complaint ends in a make-good.
 
-use cowbridge_protocol::DriverId;
+use cowbridge_office::LimitedAdvances;
+use cowbridge_protocol::{ChargerId, DriverId};
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::money::scale_rounded;
 use crate::accounting::payments::{Payment, PaymentKind};
-use crate::{Account, Compensations, Members, Paged, Payments, Result, Reversals, SessionRow, Statements, Treasury};
+use crate::{
+    Account, ChargerIndex, Compensations, Members, Paged, Payments, Result, Reversals, SessionRow, Statements, Treasury,
+};
 
 /// What a receipt shows.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct SessionKey {
     pub charger: String,
     pub sequence: u32,
+}
+
+impl SessionKey {
+    /// Returns the key with the Unicode form that the charger's name has in the roster.
+    pub fn resolve_name(&self, treasury: &Treasury) -> Result<Self> {
+        let found = ChargerIndex::new(treasury).find_charger(&self.charger)?;
+        Ok(Self { charger: found.map_or_else(|| self.charger.clone(), |(_, name)| name), sequence: self.sequence })
+    }
 }
 
 impl std::fmt::Display for SessionKey {
@@ -53,6 +64,13 @@ pub struct Dispute {
     /// Whether its make-good has been voided since. It can then be decided again.
     #[serde(default)]
     pub is_voided: bool,
+}
+
+struct BilledSession {
+    driver: DriverId,
+    charger: ChargerId,
+    sequence: u32,
+    billed_wh: i64,
 }
 
 const DISPUTES_SQL: &str = "SELECT *, coalesce(member_id, '#' || driver) AS member,
@@ -128,13 +146,14 @@ impl<'a> Disputes<'a> {
     /// Gives the member `made_good_wh`, which is 0 for a rejected complaint. Returns its share of the session's cost in
     /// minor units. A member whose account is closed is refunded instead, as far as they have paid for that energy.
     ///
-    /// `get_forgiven_wh` returns the forgiven part of a driver's debt at the session's charger.
+    /// `assess_forgiveness` returns the forgiven part of a driver's debt at the session's charger, and their advances
+    /// under revoked keys.
     pub fn resolve_dispute(
         self,
         key: &SessionKey,
         made_good_wh: u32,
         resolution: &str,
-        get_forgiven_wh: impl FnOnce(DriverId) -> Result<i64>,
+        assess_forgiveness: impl FnOnce(DriverId) -> Result<(i64, LimitedAdvances)>,
         time: i64,
     ) -> Result<i64> {
         let mut disputes = self.list_disputes_at(key)?.into_iter();
@@ -142,7 +161,7 @@ impl<'a> Disputes<'a> {
         let driver = dispute.ok_or_else(|| DisputeError::NotOpen(key.clone()))?.driver;
         self.treasury.write_atomically(|| {
             let (payment, billed_wh) = (made_good_wh > 0)
-                .then(|| self.make_good(key, driver, made_good_wh, resolution, get_forgiven_wh(driver)?, time))
+                .then(|| self.make_good(key, driver, made_good_wh, resolution, assess_forgiveness(driver)?, time))
                 .transpose()?
                 .unzip();
             let payment_id = payment.as_ref().map(|payment| payment.id);
@@ -159,6 +178,37 @@ impl<'a> Disputes<'a> {
         })
     }
 
+    /// Returns the part of `debt_wh` that `session` has borrowed. A debt is that of the driver's last sessions among the
+    /// first `log_length` entries of its charger.
+    fn compute_advanced_wh(self, session: &BilledSession, log_length: u32, debt_wh: i64) -> Result<i64> {
+        let sql = "SELECT coalesce(sum(paid_wh - coalesce(returned_wh, 0)), 0) FROM sessions
+                   WHERE charger = ? AND sequence > ? AND sequence < ? AND driver = ?";
+        let later_wh: i64 =
+            self.treasury.query_row(sql, (session.charger, session.sequence, log_length, session.driver))?;
+        Ok(if session.sequence < log_length { (debt_wh - later_wh).clamp(0, session.billed_wh) } else { 0 })
+    }
+
+    /// Returns the part of `advances` that `session` has borrowed.
+    fn sum_limited_wh(self, session: &BilledSession, advances: &LimitedAdvances) -> Result<i64> {
+        let amounts_wh = advances.amounts_wh.iter().filter(|&&(charger, ..)| charger == session.charger);
+        let parts_wh =
+            amounts_wh.map(|&(_, log_length, amount_wh)| self.compute_advanced_wh(session, log_length, amount_wh));
+        Ok(parts_wh.sum::<Result<i64>>()?.min(session.billed_wh))
+    }
+
+    /// Returns the part of `advances` that neither forgiveness nor a dispute has given back.
+    fn compute_returnable_wh(self, driver: DriverId, advances: &LimitedAdvances) -> Result<i64> {
+        let sql = "SELECT charger, sequence, billed_wh, made_good_wh FROM granted_disputes WHERE driver = ?";
+        let mut returnable_wh = advances.unforgiven_wh;
+        for (charger, sequence, billed_wh, made_good_wh) in
+            self.treasury.query_rows::<(_, _, i64, i64)>(sql, [driver])?
+        {
+            let limited_wh = self.sum_limited_wh(&BilledSession { driver, charger, sequence, billed_wh }, advances)?;
+            returnable_wh -= (made_good_wh - (billed_wh - limited_wh)).max(0);
+        }
+        Ok(returnable_wh.max(0))
+    }
+
     /// Returns the make-good, and the energy that the session is billed with.
     fn make_good(
         self,
@@ -166,16 +216,17 @@ impl<'a> Disputes<'a> {
         driver: DriverId,
         made_good_wh: u32,
         reason: &str,
-        forgiven_wh: i64,
+        (forgiven_wh, advances): (i64, LimitedAdvances),
         time: i64,
     ) -> Result<(Payment, i64)> {
         let ((billed_wh, cost_minor), amount_wh) = (self.get_bill(key, driver)?, i64::from(made_good_wh));
-        // A debt is that of the driver's last sessions at its charger.
-        let sql = "SELECT coalesce(sum(paid_wh - coalesce(returned_wh, 0)), 0) FROM sessions
-                   WHERE charger = (SELECT charger FROM chargers WHERE name = ?) AND sequence > ? AND driver = ?";
-        let later_wh: i64 = self.treasury.query_row(sql, (&key.charger, key.sequence, driver))?;
+        let charger = self.treasury.query_row("SELECT charger FROM chargers WHERE name = ?", [&key.charger])?;
+        let session = BilledSession { driver, charger, sequence: key.sequence, billed_wh };
+        let forgiven_wh = self
+            .compute_advanced_wh(&session, u32::MAX, forgiven_wh)?
+            .max(self.sum_limited_wh(&session, &advances)? - self.compute_returnable_wh(driver, &advances)?);
         let excess_wh = Compensations::new(self.treasury).sum_excess_wh(driver, &key.charger)?;
-        let spent_wh = (billed_wh - excess_wh - (forgiven_wh - later_wh).max(0)).max(0);
+        let spent_wh = (billed_wh - excess_wh - forgiven_wh).max(0);
         if amount_wh > spent_wh {
             return Err(DisputeError::ExcessiveMakeGood { made_good_wh, spent_wh }.into());
         }

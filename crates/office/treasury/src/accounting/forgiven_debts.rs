@@ -1,5 +1,7 @@
 //! Advances that the cooperative bears. Their sessions stay billed, and the member gets the credit back as a loss.
 
+use std::collections::BTreeMap;
+
 use cowbridge_balance::{Lot, Lots};
 use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
@@ -37,9 +39,20 @@ impl<'a> ForgivenDebts<'a> {
 
     /// Returns the part of the driver's forgiven advances that grants have made good up to `last_period`.
     pub fn sum_forgiveness_grants_wh(self, driver: Option<DriverId>, last_period: u32) -> Result<i64> {
-        let sql =
-            "SELECT coalesce(sum(amount_wh), 0) FROM grants WHERE driver = ? AND kind = 'forgiveness' AND period <= ?";
+        let sql = "SELECT coalesce(sum(amount_wh), 0)
+                          - (SELECT coalesce(sum(change_wh), 0) FROM excess_forgiveness WHERE driver = ?1 AND period <= ?2)
+                   FROM grants WHERE driver = ?1 AND kind = 'forgiveness' AND period <= ?2";
         self.treasury.query_row(sql, (driver, last_period))
+    }
+
+    /// Stores the part of each driver's grants that no longer counts as forgiven.
+    pub fn store_excess_forgiveness(self, excess_wh: &BTreeMap<DriverId, i64>) -> Result<()> {
+        let (sql, mut changes_wh) = ("SELECT driver, change_wh FROM excess_forgiveness", excess_wh.clone());
+        for (driver, stored_wh) in self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {
+            *changes_wh.entry(driver).or_default() -= stored_wh;
+        }
+        let sql = "INSERT INTO excess_forgiveness SELECT ?1, period, ?2 FROM open_period WHERE ?2 != 0";
+        changes_wh.into_iter().try_for_each(|change| self.treasury.execute(sql, change).map(drop))
     }
 
     /// Makes the money follow the advances that the balances show as forgiven, and those that grants have made good.
@@ -47,6 +60,7 @@ impl<'a> ForgivenDebts<'a> {
         let sql = "SELECT driver, sum(energy_wh) AS change_wh
                    FROM (SELECT driver, forgiven_wh AS energy_wh FROM balances WHERE forgiven_wh != 0
                          UNION ALL SELECT driver, amount_wh FROM grants WHERE kind = 'forgiveness'
+                         UNION ALL SELECT driver, -change_wh FROM excess_forgiveness
                          UNION ALL SELECT driver, -energy_wh FROM forgiven_debts)
                    GROUP BY driver HAVING change_wh != 0";
         for (driver, change_wh) in self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {

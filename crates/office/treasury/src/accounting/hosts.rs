@@ -89,15 +89,12 @@ impl<'a> Hosts<'a> {
         };
         let mut earned_minor = sum_earnings_minor()?;
         if takes_earnings {
-            // Earlier corrections have given the former host pending sessions too.
-            let condition = "charger = ?2 AND payee = ?3 AND (period = ?1
-                             OR rowid > (SELECT coalesce(max(rowid), 0) FROM former_hosts WHERE charger = ?2 AND payee != ?3))";
-            let sql = format!(
-                "INSERT OR IGNORE INTO host_corrections SELECT rowid, ?1, ?3 FROM former_hosts WHERE {condition}"
-            );
-            treasury.execute(&sql, keys)?;
+            // The former host's tenures of closed periods may have pending sessions too.
+            let sql = "INSERT OR IGNORE INTO host_corrections
+                       SELECT rowid, ?1, ?3 FROM former_hosts WHERE charger = ?2 AND payee = ?3";
+            treasury.execute(sql, keys)?;
             for sql in [
-                &format!("UPDATE former_hosts SET payee = ?4 WHERE {condition}"),
+                "UPDATE former_hosts SET payee = ?4 WHERE charger = ?2 AND payee = ?3",
                 "UPDATE former_host_earnings SET payee = ?4 WHERE period = ?1 AND charger = ?2 AND payee = ?3",
             ] {
                 treasury.execute(sql, (period, id, &former_payee, payee))?;

@@ -6,7 +6,7 @@ use cowbridge_balance::{Lot, Lots};
 use cowbridge_protocol::DriverId;
 
 use crate::accounting::payouts::Repayment;
-use crate::{Account, Credits, Journal, Members, Prices, Result, Treasury};
+use crate::{Account, Credits, ForgivenDebts, Journal, Members, Prices, Result, Treasury};
 
 const REVERSAL_KIND: &str = "surplus reversed";
 
@@ -21,7 +21,18 @@ impl<'a> SurplusCredit<'a> {
     }
 
     /// Books the changes that make each driver's surplus equal `surplus_wh`. It falls if a close or a transfer arrives.
-    pub fn book_surplus_credit(self, mut surplus_wh: BTreeMap<DriverId, i64>, time: i64) -> Result<()> {
+    ///
+    /// `excess_forgiveness_wh` adds to it. That energy stays with the driver, so its forgiveness is withdrawn instead.
+    pub fn book_surplus_credit(
+        self,
+        mut surplus_wh: BTreeMap<DriverId, i64>,
+        excess_forgiveness_wh: BTreeMap<DriverId, i64>,
+        time: i64,
+    ) -> Result<()> {
+        ForgivenDebts::new(self.treasury).store_excess_forgiveness(&excess_forgiveness_wh)?;
+        for (driver, excess_wh) in excess_forgiveness_wh {
+            *surplus_wh.entry(driver).or_default() += excess_wh;
+        }
         let rows = self.treasury.query_rows::<(DriverId, String)>("SELECT * FROM surplus_credit", [])?;
         let mut booked = BTreeMap::<DriverId, Lots>::new();
         for (driver, json) in rows {

@@ -57,7 +57,10 @@ impl<'a> Withholdings<'a> {
                     continue;
                 }
             } else if withheld_minor == 0 {
-                continue;
+                withheld_minor = self.compute_excess_debt_minor(&share)?.max(amount_minor);
+                if withheld_minor == 0 {
+                    continue;
+                }
             }
             self.withhold_payable(id, charger, amount_minor)?;
             self.add_debt(&share, amount_minor - withheld_minor)?;
@@ -73,6 +76,21 @@ impl<'a> Withholdings<'a> {
             self.add_debt(&share, self.sum_late_closes(&share)?.paid_minor)?;
         }
         Ok(())
+    }
+
+    /// Returns the part of the debts of [`Self::add_debt`] whose payments have been withheld since, because their
+    /// transfer has failed. It is not positive.
+    fn compute_excess_debt_minor(self, share: &Share) -> Result<i64> {
+        let sql = "SELECT amount_minor, id IN (SELECT payable FROM late_withholdings) FROM payables
+                   WHERE (period, charger, payee) IS (?, ?, ?) ORDER BY id";
+        let payables: Vec<(i64, bool)> = self.treasury.query_rows(sql, (share.period, share.charger, &share.payee))?;
+        let sql = "SELECT withheld_minor = 0 FROM payouts WHERE period = ? AND charger = ?";
+        let has_original: bool = self.treasury.query_row(sql, (share.period, share.charger))?;
+        let (original, remainders) = payables.split_at(has_original.into());
+        let closes = self.sum_late_closes(share)?;
+        let earned_minor = original.first().map_or(0, |payable| payable.0 - closes.paid_minor - closes.withheld_minor);
+        let debt_minor: i64 = remainders.iter().filter(|payable| !payable.1).map(|payable| payable.0.min(0)).sum();
+        Ok((debt_minor - closes.paid_minor - earned_minor.min(0)).clamp(closes.withheld_minor, 0))
     }
 
     fn sum_late_closes(self, share: &Share) -> Result<LateCloses> {

@@ -28,7 +28,9 @@ pub(super) enum Resemblance {
 /// The file that a list was read from. Two months' lists of standing orders differ in nothing else.
 #[derive(Clone, Copy)]
 pub struct ListFile<'a> {
+    /// Labels errors.
     pub path: &'a Path,
+    pub canonical_path: &'a Path,
     pub modification_time: Option<SystemTime>,
 }
 
@@ -65,7 +67,7 @@ impl<'a> StandingOrders<'a> {
         let rows = BTreeMap::from_iter(
             payments.iter().map(|payment| (compute_match_key(&payment.id), (&payment.member_id, payment.amount_minor))),
         );
-        let (path, rows_digest) = (file.path.to_string_lossy(), compute_digest(&serde_json::to_vec(&rows)?));
+        let (path, rows_digest) = (file.canonical_path.to_string_lossy(), compute_digest(&serde_json::to_vec(&rows)?));
         let modification_time = file.modification_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         orders.file_version = compute_digest(&serde_json::to_vec(&(&path, modification_time, &rows_digest))?);
         let lists = treasury.query_rows::<RecentList>("SELECT * FROM recent_payment_lists", [])?;

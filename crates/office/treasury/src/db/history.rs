@@ -18,10 +18,10 @@ pub(super) const BEGIN_BRANCH_SQL: &str = "INSERT INTO branches SELECT total_com
 pub(crate) const LAST_CHANGE_TIME_SQL: &str = "SELECT max(time) FROM
     (SELECT refresh_time AS time FROM status UNION ALL SELECT time FROM audit_log WHERE id = (SELECT max(id) FROM audit_log))";
 
-/// The last entry of the audit log by which a person may have changed the books.
+/// The last entry of the audit log by which a person may have changed the books. `?1` leaves out the ends of holds.
 const LAST_DECISION_SQL: &str = "SELECT id, time, action, parameters FROM audit_log
     WHERE actor NOT IN ('(server)', '(phone)') AND action NOT IN ('BackUp', 'GetPassphrase', 'RunDuties', 'SetMirror')
-    ORDER BY id DESC LIMIT 1";
+    AND NOT (?1 AND action IN ('ConfirmPayouts', 'Resume')) ORDER BY id DESC LIMIT 1";
 
 pub(super) fn read_schema_version(connection: &Connection) -> rusqlite::Result<u32> {
     connection.pragma_query_value(None, "user_version", |row| row.get(0))
@@ -84,12 +84,12 @@ fn has_all_commits(descendant: &Connection, ancestor: &Connection) -> rusqlite::
 }
 
 /// Returns whether `other` has the last decision of `copy`, and so all earlier ones.
-fn are_decisions_included(copy: &Connection, other: &Connection) -> rusqlite::Result<bool> {
+fn are_decisions_included(copy: &Connection, other: &Connection, ignores_holds: bool) -> rusqlite::Result<bool> {
     if read_schema_version(copy)?.min(read_schema_version(other)?) < 2 {
         return Ok(false);
     }
     let decision: Option<(i64, i64, String, String)> =
-        copy.query_row(LAST_DECISION_SQL, [], |row| row.try_into()).optional()?;
+        copy.query_row(LAST_DECISION_SQL, [ignores_holds], |row| row.try_into()).optional()?;
     let sql = "SELECT 1 FROM audit_log WHERE id = ? AND time = ? AND action = ? AND parameters = ?";
     decision.map_or(Ok(true), |decision| other.prepare(sql)?.exists(decision))
 }
@@ -131,26 +131,35 @@ impl DatabaseCopy {
         Ok(compare_histories(&self.connection, &other.connection)?)
     }
 
+    /// Returns whether this copy has left the history of `other` by a restore, and has decided nothing since except to
+    /// end its holds.
+    pub fn may_be_rehearsal(&self, other: &Self) -> Result<bool> {
+        Ok(self.version.restore_time > other.version.restore_time
+            && self.compare_history(other)?.is_none()
+            && are_decisions_included(&self.connection, &other.connection, true)?)
+    }
+
     /// Returns whether this copy has every commit of `other`, or has taken over from its history. A server commits
     /// without any command, so between two histories the decisions count first. If both have some of their own, only a
-    /// restore after the last change of `other` takes over.
+    /// restore takes over. No restore takes over from a history that has changed since.
     pub fn can_supersede(&self, other: &Self) -> Result<bool> {
         if let Some(order) = self.compare_history(other)? {
             return Ok(order.is_ge());
         }
         let (own, foreign) = (&self.version, &other.version);
-        let has_own_decisions = !are_decisions_included(&self.connection, &other.connection)?;
-        let lacks_decisions = !are_decisions_included(&other.connection, &self.connection)?;
+        let is_restored = own.restore_time > foreign.restore_time;
+        if is_restored && own.restore_time < foreign.last_change_time {
+            return Ok(false);
+        }
+        let has_own_decisions = !are_decisions_included(&self.connection, &other.connection, false)?;
+        let lacks_decisions = !are_decisions_included(&other.connection, &self.connection, false)?;
         Ok(match (has_own_decisions, lacks_decisions) {
             (false, false) => {
                 (own.restore_count, own.last_change_time) > (foreign.restore_count, foreign.last_change_time)
             }
             (true, true) => {
                 // The treasurer may not know of a hold that the office has begun by itself.
-                !(own.is_held && own.is_stale_copy)
-                    && own.restore_count >= foreign.restore_count
-                    && own.restore_time > foreign.restore_time
-                    && own.restore_time >= foreign.last_change_time
+                !(own.is_held && own.is_stale_copy) && own.restore_count >= foreign.restore_count && is_restored
             }
             _ => has_own_decisions,
         })

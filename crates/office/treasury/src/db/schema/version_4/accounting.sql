@@ -36,7 +36,7 @@ UNION ALL SELECT driver, charger, min(made_good_wh, billed_wh - paid_wh + return
 WHERE billed_wh > paid_wh - returned_wh;
 
 CREATE VIEW granted_disputes AS
-SELECT sessions.driver, sessions.charger, made_good_wh, billed_wh, paid_wh, returned_wh
+SELECT sessions.driver, sessions.charger, sessions.sequence, made_good_wh, billed_wh, paid_wh, returned_wh
 FROM disputes CROSS JOIN payments ON id = payment CROSS JOIN chargers ON name = disputes.charger CROSS JOIN sessions
 ON (sessions.charger, sessions.sequence, sessions.driver) = (chargers.charger, disputes.sequence, disputes.driver)
 WHERE void_kind IS NOT 'void';
