@@ -122,6 +122,12 @@ impl Command for PublishPlan {
             "valley_tolerance={valley_tolerance} must be between 1 and {MAX_VALLEY_TOLERANCE}"
         );
         context.books.require_all_records()?;
+        // The statements that bring the ledger back also say which plans the validators refuse.
+        ensure!(
+            !cowbridge_treasury::SessionIndex::new(&context.books.treasury)
+                .is_ahead_of(context.books.office.get_node().get_replica())?,
+            "the office's ledger is behind its books, so it cannot judge a plan; wait for a phone, or sync with a charger"
+        );
         let roster = ValidatorPlanner::new(&mut context.books.office).build_planner_roster();
         let (plan, traffic) = self.choose_plan(context, &roster, valley_tolerance)?;
         let is_shared =

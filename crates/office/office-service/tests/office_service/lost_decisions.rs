@@ -622,6 +622,20 @@ fn manual_plan_after_an_early_resume_overrides_lost_automatic_plans() {
 }
 
 #[test]
+fn manual_plan_waits_for_the_ledger_after_a_restore_from_the_mirror() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    cooperative.start_mirror();
+    cooperative.charge_car(0, 0, 1_000);
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["mirror"]);
+    let error = cooperative.try_call(build_manual_plan(&cooperative)).map(drop).unwrap_err();
+    assert!(error.to_string().contains("cannot judge a plan"), "{error}");
+    cooperative.spread_updates();
+    cooperative.call(build_manual_plan(&cooperative));
+}
+
+#[test]
 fn lost_desk_top_up_of_a_blocked_member_can_be_entered_again() {
     let mut cooperative = create_cooperative();
     cooperative.try_collect(0, ChargerId(0)).unwrap();
