@@ -18,3 +18,31 @@ fn station_that_falsely_reports_a_pause_is_stopped() {
     assert!(control, "control");
     assert!(is_stopped, "the station gets a remote stop");
 }
+
+/// See `journal/profile-counted-from-receipt.md`.
+#[test]
+#[should_panic(expected = "the profile exceeds the payment")]
+fn profile_bounds_a_station_with_a_wrong_clock_that_counts_from_its_receipt() {
+    let mut harness = Harness::new(Version::V16, 5_000);
+    harness.station_epoch_s = Some(harness.epoch_s + 7_200);
+    harness.advance_time(1);
+    harness.send_start(1_000);
+    harness.send_readings((1_050..=1_500).step_by(50));
+    let ((start_time, cutoff_s), now) = (harness.get_schedule(), harness.get_station_time().unwrap());
+    let remaining_s = start_time.unwrap_or(now) + cutoff_s as i64 - now;
+    assert!(remaining_s <= 450 + 30, "the profile exceeds the payment: remaining_s={remaining_s}");
+}
+
+/// See `journal/restart-made-a-day-plausible.md`.
+#[test]
+#[should_panic(expected = "the offset is billed")]
+fn offset_after_a_restart_is_not_billed_if_no_clock_runs() {
+    let mut harness = Harness::new_started(Version::V16, 20_000);
+    harness.send_readings([1_100]);
+    harness.skip_time(10);
+    harness.epoch_s -= 10;
+    harness.restart();
+    harness.send_readings([15_000, 15_100, 15_200]);
+    harness.send_stop(serde_json::json!(15_200));
+    assert!(harness.list_billed_wh()[0] <= 500, "the offset is billed");
+}
