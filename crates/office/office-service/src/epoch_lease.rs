@@ -26,19 +26,21 @@ fn read_boot_time() -> io::Result<i64> {
     boot_time.ok_or_else(|| io::Error::other("/proc/stat has no btime"))
 }
 
-/// Fails if the clock has been stepped since the last call for `file`.
-fn update_boot_time(file: &File) -> io::Result<()> {
+/// Fails if the clock has been stepped since the last call for `file`, and then deletes it at `path`, because the step
+/// may be reverted.
+fn update_boot_time(file: &File, path: &Path) -> io::Result<()> {
     let (boot_time, mut bytes) = (read_boot_time()?, [0; _]);
     // A new file has none, and neither has one of release 0.3.0.
     let stored_time = file.read_exact_at(&mut bytes, BOOT_TIME_OFFSET).ok().map(|()| i64::from_le_bytes(bytes));
     if stored_time.is_some_and(|time| time.abs_diff(boot_time) > MAX_CLOCK_STEP_S) {
+        fs::remove_file(path)?;
         return Err(io::Error::other("the clock has been stepped"));
     }
     file.write_all_at(&boot_time.to_le_bytes(), BOOT_TIME_OFFSET)
 }
 
-/// One file per epoch, which holds a [`Token`], the confirmed end and the boot time, and an empty one per claimed
-/// charger index.
+/// One file per epoch, which holds a [`Token`], the confirmed end and the boot time, an empty one per claimed
+/// charger index, and one with the first number of the last epoch that has begun.
 pub(crate) struct SharedMemoryLease {
     office_key: SecretKey,
     /// The next number of an epoch whose file could not be created, and which only this process can continue.
@@ -60,6 +62,11 @@ impl SharedMemoryLease {
         Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-epoch-{name}"))
     }
 
+    fn get_last_epoch_path(&self) -> PathBuf {
+        let name = hex::encode(self.office_key.derive::<16>("last epoch name", &()));
+        Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-last-epoch-{name}"))
+    }
+
     fn compute_token(&self, number: RecordNumber) -> Token {
         self.office_key.derive("epoch lease token", &number)
     }
@@ -68,8 +75,9 @@ impl SharedMemoryLease {
     fn offer_number(&mut self, number: RecordNumber) {
         let path = self.get_path(Epoch::from_record(number));
         let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&path);
-        let write_file =
-            |file: File| update_boot_time(&file).and_then(|()| file.write_all_at(&self.compute_token(number), 0));
+        let write_file = |file: File| {
+            update_boot_time(&file, &path).and_then(|()| file.write_all_at(&self.compute_token(number), 0))
+        };
         if let Err(error) = file.and_then(write_file) {
             tracing::warn!(%error, ?path, "cannot share the epoch; each start of the office will begin a new one");
             self.private_number = Some(number);
@@ -77,9 +85,10 @@ impl SharedMemoryLease {
     }
 
     fn lock_file(&self, epoch: Epoch) -> io::Result<File> {
-        let file = OpenOptions::new().read(true).write(true).open(self.get_path(epoch))?;
+        let path = self.get_path(epoch);
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
         file.try_lock()?;
-        update_boot_time(&file)?;
+        update_boot_time(&file, &path)?;
         Ok(file)
     }
 
@@ -112,8 +121,20 @@ impl EpochLease for SharedMemoryLease {
 
     fn begin_epoch(&mut self, generation: u32) -> Epoch {
         let epoch = Epoch::new(generation, rand::random());
+        let path = self.get_last_epoch_path();
+        if let Err(error) = fs::write(&path, epoch.get_first_number().to_le_bytes()) {
+            tracing::warn!(%error, ?path, "cannot store the last epoch");
+        }
         self.offer_number(epoch.get_first_number() + 1);
         epoch
+    }
+
+    fn is_last_epoch(&self, epoch: Epoch) -> bool {
+        match fs::read(self.get_last_epoch_path()) {
+            Ok(bytes) => bytes == epoch.get_first_number().to_le_bytes(),
+            // Neither the founding epoch nor one of release 0.3.0 is stored.
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
     }
 
     fn confirm_numbers(&mut self, end: RecordNumber) {

@@ -30,6 +30,9 @@ pub trait EpochLease: Send {
     /// Returns a random epoch of `generation`, and claims its first number.
     fn begin_epoch(&mut self, generation: u32) -> Epoch;
 
+    /// Returns false if any copy has begun an epoch after `epoch`.
+    fn is_last_epoch(&self, epoch: Epoch) -> bool;
+
     /// Notes that the records of the epoch of `end` are durable below it, and so may have left the office.
     fn confirm_numbers(&mut self, end: RecordNumber);
 
@@ -94,12 +97,13 @@ impl Office {
         self.save_records()
     }
 
-    /// Returns whether the lease shows where the newest held epoch ends, so that no record can be lost without a trace.
+    /// Returns whether the lease shows where the newest held epoch ends and that none follows it, so that no record can
+    /// be lost without a trace.
     pub fn knows_last_record(&self) -> bool {
         let epoch = Epoch::from_record(self.guard.next_number);
         let held_end = self.node.get_replica().get_held_records().last().map_or(0, |run| run.end);
-        Epoch::from_record(held_end) <= epoch
-            && self.signing.lease.as_ref().is_some_and(|lease| lease.find_confirmed_end(epoch).is_some())
+        let Some(lease) = &self.signing.lease else { return false };
+        Epoch::from_record(held_end) <= epoch && lease.find_confirmed_end(epoch).is_some() && lease.is_last_epoch(epoch)
     }
 
     /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant

@@ -206,3 +206,19 @@ fn resume_corrects_a_restore_time_in_the_future() {
     cooperative.import_dated_payment("NEW,M0,4.00");
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 10_000);
 }
+
+#[test]
+fn second_restore_on_one_machine_awaits_the_grants_of_the_first() {
+    let mut cooperative = create_cooperative();
+    cooperative.import_payments("A,M0,4.00");
+    cooperative.advance_time(2 * DAY_S);
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 0);
+    cooperative.advance_time(8 * DAY_S);
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1, "the second restore");
+    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
+}

@@ -2,13 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cowbridge_office_service::accounts::Collect;
 use cowbridge_office_service::backup::SetMirror;
+use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::money::VoidPayment;
-use cowbridge_protocol::{ChargerId, RecordNumber};
+use cowbridge_office_service::restore::Resume;
+use cowbridge_protocol::{ChargerId, Epoch, RecordNumber};
 use cowbridge_treasury::Account::Bank;
+use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, copy_directory};
 
@@ -140,4 +143,40 @@ fn moved_office_keeps_its_mirror() {
     cooperative.import_payments("A,M0,1.00");
     assert!(!cooperative.restore_office("moved", &["mirror"]).is_held);
     assert_eq!(cooperative.get_balances_minor([Bank]), [100]);
+}
+
+/// Simulates a step of the clock, which moves the kernel's boot time away from the one in the lease file, if that exists.
+fn step_clock(lease_path: &Path, step_s: i64) {
+    if let Ok(mut bytes) = fs::read(lease_path) {
+        let boot_time = bytes[BOOT_TIME_OFFSET..].first_chunk_mut().unwrap();
+        *boot_time = (i64::from_le_bytes(*boot_time) - step_s).to_le_bytes();
+        fs::write(lease_path, bytes).unwrap();
+    }
+}
+
+/// Delivers a payment of the backup and the snapshot while the clock is stepped, and reverts the step.
+fn deliver_during_clock_step(cooperative: &mut Cooperative) -> Snapshot {
+    let snapshot = Snapshot::create(cooperative);
+    cooperative.advance_time(2 * DAY_S);
+    cooperative.restart_office();
+    cooperative.back_up_office();
+    step_clock(&snapshot.lease_path, 60);
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 2);
+    step_clock(&snapshot.lease_path, -60);
+    snapshot
+}
+
+#[test]
+fn restore_after_a_reverted_clock_step_awaits_the_lost_grants() {
+    let mut cooperative = Cooperative::new(2);
+    deliver_during_clock_step(&mut cooperative);
+    cooperative.restore_office("office", &["backup"]);
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 2);
+}
+
+#[test]
+fn reverted_clock_step_does_not_revive_the_lease_of_a_snapshot() {
+    let mut cooperative = Cooperative::new(2);
+    deliver_during_clock_step(&mut cooperative).roll_back_office(&mut cooperative, false);
+    assert_ne!(Epoch::from_record(collect_grant(&cooperative, 0)), Epoch::FOUNDING);
 }
