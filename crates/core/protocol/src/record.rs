@@ -254,6 +254,8 @@ pub enum PrivateRecord {
         payee_hash: [u8; 8],
         /// How many entries of the charger's log the office held.
         held_length: u32,
+        /// Whether the payee takes the earnings of the former one.
+        is_correction: bool,
     },
     /// Sets some fields of the [`ValidatorPolicy`]. Only the office reads it.
     ChangeValidatorPolicy(ValidatorPolicyChange),

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_treasury::banking::ListFile;
-use cowbridge_treasury::{CsvImporter, HostChange, ImportSummary, PaymentImporter};
+use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookkeeper, Command, Context};
@@ -70,11 +70,10 @@ impl Command for ImportChargers {
         context.books.refresh_chargers(context.time)?;
         let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &mut *context.books);
         let summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
-        // A correction takes effect from the start of the period, whenever it is entered.
-        let is_dated = |change: &&HostChange| change.earnings_payee != change.payee;
-        for change in summary.host_changes.iter().filter(is_dated).filter(|_| !context.is_dry_run) {
+        for change in summary.host_changes.iter().filter(|_| !context.is_dry_run) {
+            let is_correction = change.earnings_payee == change.payee;
             let charger = office.get_node().get_replica().get_directory().find_charger(&change.charger);
-            charger.map(|charger| office.sign_host_change(charger, &change.payee, time)).transpose()?;
+            charger.map(|charger| office.sign_host_change(charger, &change.payee, is_correction, time)).transpose()?;
         }
         Ok(summary)
     }

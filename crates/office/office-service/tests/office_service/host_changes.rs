@@ -1,6 +1,7 @@
 //! What a charger earned before its host changed stays with the former host, whenever it is booked.
 
 use std::collections::BTreeMap;
+use std::fs;
 
 use cowbridge_charger::BlockingContact;
 use cowbridge_office_service::bank::SetBankAccount;
@@ -19,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::cooperative::{Cooperative, build_file, build_price};
+use crate::cooperative::{Cooperative, build_file, build_price, copy_directory};
 
 fn execute_sql(cooperative: &Cooperative, sql: &str) {
     rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap().execute_batch(sql).unwrap();
@@ -467,4 +468,119 @@ fn later_host_change_takes_no_time_from_a_lost_one() {
     cooperative.spread_updates();
     cooperative.call(Resume::default());
     assert_eq!(close_period(&cooperative), [330, 1_500]);
+}
+
+/// Imports `payee`, with `takes_earnings` if `is_correction` is set.
+fn import_hosts(cooperative: &Cooperative, imports: &[(&str, bool)]) {
+    for &(payee, is_correction) in imports {
+        if is_correction {
+            assert_eq!(correct_host(cooperative, payee), 1);
+            cooperative.advance_time(600);
+        } else {
+            set_host(cooperative, payee);
+        }
+    }
+}
+
+#[test]
+fn corrected_host_change_keeps_its_time_after_a_restore() {
+    let (plain, corrected): (&[_], &[_]) = (&[("Inn", false)], &[("Imn", false), ("Inn", true)]);
+    let corrected_later: &[_] = &[("Imn", false), ("Inn", false), ("Inn", true)];
+    let corrected_twice: &[_] = &[("Imn", false), ("Im", true), ("Inn", true)];
+    let cases = [
+        (corrected, corrected),
+        (corrected, plain),
+        (plain, corrected),
+        (corrected_later, corrected_later),
+        (corrected_later, plain),
+        (corrected_twice, plain),
+    ];
+    cases.into_par_iter().for_each(|(lost_imports, repeated_imports)| {
+        let mut cooperative = create_cooperative();
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        cooperative.back_up_office();
+        import_hosts(&cooperative, &lost_imports[..1]);
+        cooperative.charge_car(0, 5, 50_000);
+        import_hosts(&cooperative, &lost_imports[1..]);
+        set_host(&cooperative, "Shop");
+        cooperative.charge_car(0, 5, 1_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        import_hosts(&cooperative, repeated_imports);
+        set_host(&cooperative, "Shop");
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        assert_eq!(close_period(&cooperative), [300, 1_500], "lost={lost_imports:?} repeated={repeated_imports:?}");
+        assert!(cooperative.reconcile_books().is_balanced);
+    });
+}
+
+#[test]
+fn repeated_host_change_keeps_its_time_after_a_second_restore() {
+    let mut cooperative = lose_host_change();
+    set_host(&cooperative, "Inn");
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(close_period(&cooperative), [300, 1_500]);
+}
+
+#[test]
+fn host_change_that_is_repeated_before_a_rollback_is_detected_keeps_its_time() {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    cooperative.service = None;
+    copy_directory(&cooperative.get_path("office"), &cooperative.get_path("snapshot"));
+    cooperative.restart_office();
+    set_host(&cooperative, "Inn");
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    cooperative.service = None;
+    cooperative.remove_founding_lease();
+    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+    fs::rename(cooperative.get_path("snapshot"), cooperative.get_path("office")).unwrap();
+    cooperative.restart_office();
+    set_host(&cooperative, "Inn");
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(close_period(&cooperative), [300, 1_500]);
+}
+
+#[test]
+fn second_restore_does_not_backdate_a_change_from_long_after_the_first() {
+    let mut cooperative = lose_host_change();
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    cooperative.advance_time(8 * DAY_S);
+    set_host(&cooperative, "Inn");
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(close_period(&cooperative), [1_800, 0]);
+}
+
+#[test]
+fn lost_host_change_that_was_reverted_is_repeated_only_with_its_reversal() {
+    for (payees, expected_minor) in [(&["Inn"][..], [1_800, 0]), (&["Inn", "Dairy"], [1_500, 300])] {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        set_host(&cooperative, "Inn");
+        cooperative.charge_car(0, 5, 10_000);
+        set_host(&cooperative, "Dairy");
+        cooperative.charge_car(0, 5, 50_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        for payee in payees {
+            set_host(&cooperative, payee);
+            cooperative.spread_updates();
+        }
+        cooperative.call(Resume::default());
+        assert_eq!(close_period(&cooperative), expected_minor, "payees={payees:?}");
+    }
 }

@@ -4,7 +4,7 @@ use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::sales::{Session, truncate_to_minute};
-use crate::{Periods, Result, Treasury};
+use crate::{LostHostChanges, Periods, Result, Treasury};
 
 /// A session's start time is rounded down to this.
 const START_TIME_RESOLUTION_S: i64 = 60;
@@ -63,7 +63,8 @@ impl<'a> Hosts<'a> {
             return Ok(None);
         };
         let period = Periods::new(treasury).resolve_period(None)?;
-        if former_payee != payee {
+        let is_new_host = former_payee != payee;
+        if is_new_host {
             treasury.execute(
                 "INSERT INTO former_hosts VALUES (?, ?, ?, ?, ?)",
                 (period, id, &former_payee, time, held_length),
@@ -82,6 +83,7 @@ impl<'a> Hosts<'a> {
                 _ => return Ok(None),
             }
         }
+        LostHostChanges::new(treasury).store_import(id, payee, is_new_host, time)?;
         let keys = (period, id, &former_payee);
         let sum_earnings_minor = || -> Result<i64> {
             let sql = "SELECT earned_minor + released_minor FROM former_host_shares WHERE period = ? AND charger = ? AND payee = ?";

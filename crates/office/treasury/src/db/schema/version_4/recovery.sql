@@ -24,3 +24,16 @@ CREATE TABLE selected_keys (charger INTEGER PRIMARY KEY, log_length INTEGER NOT 
 CREATE TABLE sealed_identities (machine_key BLOB PRIMARY KEY, bytes BLOB NOT NULL) STRICT;
 -- The desk top-up that is about to be signed, or was refused. At most one row.
 CREATE TABLE top_up_intent (id INTEGER PRIMARY KEY CHECK (id = 1), reference TEXT NOT NULL, time INTEGER NOT NULL) STRICT;
+
+-- Each change or correction of a host in this history, as it was imported. A record without a row is of a lost change.
+CREATE TABLE host_imports (
+    charger INTEGER NOT NULL, payee TEXT NOT NULL, time INTEGER NOT NULL,
+    -- The row of `former_hosts` that it has added, if any, and that row's first held_length.
+    former_host INTEGER, held_length INTEGER,
+    -- It repeats no change from before this time.
+    min_time INTEGER NOT NULL,
+    -- The time of the lost change that it repeats.
+    lost_time INTEGER
+) STRICT;
+CREATE INDEX host_imports_by_charger ON host_imports (charger);
+CREATE INDEX former_hosts_by_charger ON former_hosts (charger);
