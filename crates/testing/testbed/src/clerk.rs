@@ -9,8 +9,8 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{Disks, Replica};
 use cowbridge_office::{
-    AccountKeys, Balances, ChargerLifecycle, DutyKind, DutyOutcome, LedgerDuty, Office, OfficeContact,
-    OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties,
+    AccountKeys, Balances, ChargerLifecycle, Destinations, DutyKind, DutyOutcome, LedgerDuty, Office, OfficeContact,
+    OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties, split_amount,
 };
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_placement::{PastSession, Traffic};
@@ -137,10 +137,25 @@ impl OfficeClerk {
             self.driver_indexes.insert(number, driver);
             self.enrolments.push((number, driver));
         }
+        let request = &self.redirect_unknown_parts(request)?;
         let update = self.office.top_up(request, &topup_index.to_string(), time)?;
         let amount_wh = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
         self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Topup });
         Ok(update)
+    }
+
+    /// A restored office may lack an enrolment that the phone knows. Like the office's service, it then chooses other
+    /// chargers for that part of the request.
+    fn redirect_unknown_parts(&self, request: &TopUpRequest) -> anyhow::Result<TopUpRequest> {
+        let directory = self.office.get_node().get_replica().get_directory();
+        let driver = self.office.get_registry()?.find_driver(&request.key);
+        let redirect_part = |&(charger, amount_wh): &(ChargerId, u32)| match (driver, directory.get_charger(charger)) {
+            (Some(driver), None) => {
+                split_amount(amount_wh, &Destinations::new(&self.office).choose_destinations(driver, charger))
+            }
+            _ => vec![(charger, amount_wh)],
+        };
+        Ok(TopUpRequest { parts_wh: request.parts_wh.iter().flat_map(redirect_part).collect(), ..request.clone() })
     }
 
     pub fn replace_phone(&mut self, driver: u32, key: PublicKey, time: i64) -> anyhow::Result<Option<WalletUpdate>> {
