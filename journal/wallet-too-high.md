@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the whole system under load, by a model.
 
-**Symptom.** 150 kWh were shown for 130, and 200 for 180.
+**Symptom.** 150 kWh were shown for 130, and 200 for 180. Two later tests saw the first fault too: 100 kWh for 60, and 278 Wh too much after a cut payment of 2,524 Wh from 2,246 known ones.
 
 **Cause.** A payment beyond the known escrow was ignored, although it had spent a transfer that was still shown in transit. A payment was also forgotten after 60 days,
 and the row of a lagging charger then restored its credit.

@@ -156,6 +156,23 @@ test("with full storage the app follows and stops a session", async ({ cooperati
   expect(stations.sessions.filter((session) => !session.is_closed)).toEqual([]);
 });
 
+test("a payment that fails after a stop on a full phone shows its error", async ({ driver }) => {
+  await driver.joinWithCredit();
+  await driver.startSession(100);
+  await driver.expectText("Updates exchanged");
+  await driver.page.workers()[0].evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("", "QuotaExceededError");
+    };
+  });
+  await driver.stopSession();
+  await driver.openRoute("/");
+  await driver.preparePayment(10, 1);
+  await driver.tapControl("Pay and start");
+  await driver.expectText("storage is full");
+  await expect(driver.page.getByLabel("Charge up to")).toHaveValue("10");
+});
+
 test("the app says that it has no offline copy, until it has stored one", async ({ cooperative, driver }) => {
   const path = join(cooperative.directory, "app", "icon-512.png");
   await rename(path, `${path}.missing`);

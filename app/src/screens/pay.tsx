@@ -22,7 +22,8 @@ import { SessionRow } from "./session";
 
 const DEFAULT_AMOUNT_WH = 20_000;
 
-function PaymentForm({ charger, hasReport }: { charger: Charger; hasReport: boolean }): VNode {
+function PaymentForm(props: { charger: Charger; hasReport: boolean; onPay: () => void }): VNode {
+  const { charger, hasReport, onPay } = props;
   const availableWh = sumCredit(wallet.value?.available, charger.id);
   const inTransitWh = sumCredit(wallet.value?.inTransit, charger.id);
   const suggestedWh = Math.max(receipts.value[0]?.paidWh ?? 0, DEFAULT_AMOUNT_WH);
@@ -38,6 +39,7 @@ function PaymentForm({ charger, hasReport }: { charger: Charger; hasReport: bool
   const purchase = amountWh && connectorNumber !== undefined ? { amountWh, connector: connectorNumber } : undefined;
   const pay = useAction(async () => {
     if (!purchase) return;
+    onPay();
     const outcome = await visitCharger({ expectedCharger: charger.id, purchase });
     if (outcome.receiptSequence === null) refusedOutcome.value = outcome;
     else replaceRoute("/receipt", { id: formatReceiptKey({ charger: charger.id, sequence: outcome.receiptSequence }) });
@@ -133,13 +135,14 @@ export function PayScreen(): VNode {
   // However a payment was interrupted, its receipt replaces the form as soon as the wallet has it.
   const [unseenKey] = unseenReceipts.value.filter((receipt) => receipt.charger === chargerId).map(formatReceiptKey);
   useLayoutEffect(() => void (unseenKey && replaceRoute("/receipt", { id: unseenKey })), [unseenKey]);
-  const isSecondPayment = useSignal(false);
+  // Also set by a payment: if that fails on a full phone, a session whose stop was not stored counts as running again.
+  const isConfirmed = useSignal(false);
+  const confirmPayment = (): void => void (isConfirmed.value = true);
   const sessions = runningReceipts.value.filter((receipt) => receipt.charger === chargerId);
-  if (charger.value && sessions.length > 0 && !isSecondPayment.value) {
-    const confirmPayment = (): void => void (isSecondPayment.value = true);
+  if (charger.value && sessions.length > 0 && !isConfirmed.value) {
     return <SecondPaymentPrompt charger={charger.value} sessions={sessions} onConfirm={confirmPayment} />;
   }
-  if (charger.value) return <PaymentForm charger={charger.value} hasReport={hasReport.value} />;
+  if (charger.value) return <PaymentForm charger={charger.value} hasReport={hasReport.value} onPay={confirmPayment} />;
   return (
     <Screen title={name ?? "Charge"} backHref="#/">
       {connect.errorNotice ?? <Spinner>Connecting to the charger…</Spinner>}

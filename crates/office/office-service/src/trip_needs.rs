@@ -35,9 +35,11 @@ impl TripShare {
         let mut needs = Deliveries::new(&books.treasury).list_trip_needs(driver)?;
         let (mut parts_wh, mut rest_wh) = (Vec::new(), amount_wh.min(MAX_AMOUNT_WH.into()) as u32);
         needs.retain_mut(|(charger, need_wh, expiry_time)| {
-            let is_current = time < *expiry_time && Destinations::new(&books.office).can_hold_credit(*charger);
+            let destinations = Destinations::new(&books.office);
+            let destination = destinations.redirect_credit(*charger);
+            let is_current = time < *expiry_time && destinations.can_hold_credit(destination);
             let part_wh = if is_current { rest_wh.min(*need_wh) } else { 0 };
-            parts_wh.extend((part_wh > 0).then_some((*charger, part_wh)));
+            parts_wh.extend((part_wh > 0).then_some((destination, part_wh)));
             (*need_wh, rest_wh) = (*need_wh - part_wh, rest_wh - part_wh);
             is_current && *need_wh > 0
         });

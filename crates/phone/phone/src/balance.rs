@@ -78,7 +78,9 @@ impl Phone {
     /// wallet's own or confirmed, so that one charger cannot keep the driver from paying at another.
     pub(crate) fn compute_spendable_wh(&self, charger: ChargerId, offer: &Offer, time: i64) -> u32 {
         let compute_total_wh = |basis| {
-            let mut positions = self.compute_positions(basis, time);
+            // An unsigned answer counts here, because it can only raise what the driver may ask for.
+            let totals = self.wallet.grant_view.compute_claimed_totals(basis);
+            let mut positions = self.wallet.compute_positions_from(&totals, basis, time, |id| self.is_usable(id));
             let position = positions.entry(charger).or_default();
             if offer.escrow_wh > 0 || position.net_wh > 0 {
                 let in_transit_wh = (position.net_wh + position.sum_incoming_wh() - i64::from(offer.escrow_wh)).max(0);

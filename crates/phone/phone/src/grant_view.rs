@@ -37,6 +37,11 @@ fn raise_values<T: Copy + Ord>(values: &mut BTreeMap<ChargerId, T>, others: &BTr
     }
 }
 
+fn raise_totals(totals: &mut GrantTotals, others: &GrantTotals) {
+    raise_values(&mut totals.totals_wh, &others.totals_wh);
+    raise_values(&mut totals.cancelled_wh, &others.cancelled_wh);
+}
+
 impl GrantView {
     pub fn from_openings(member: &OpeningMember) -> Self {
         Self { totals: GrantTotals::from_openings(member), ..Self::default() }
@@ -58,12 +63,23 @@ impl GrantView {
         (self.office_totals, self.office_record_end) = Default::default();
     }
 
+    /// Keeps the `totals` of an unsigned answer, which are not shown.
+    pub fn apply_unsigned_totals(&mut self, totals: &GrantTotals) {
+        raise_totals(&mut self.office_totals, totals);
+    }
+
+    /// Like [`Self::compute_totals`], but also counts what only an unsigned answer claims.
+    pub fn compute_claimed_totals(&self, basis: Basis) -> GrantTotals {
+        let mut totals = self.compute_totals(basis);
+        raise_totals(&mut totals, &self.office_totals);
+        totals
+    }
+
     /// Takes the office's `totals` as of `record_end`, unless it has given newer ones. They replace what chargers have
     /// confirmed, and those report later grants again.
     pub fn apply_office_totals(&mut self, totals: &GrantTotals, record_end: RecordNumber) {
         if record_end > self.office_record_end {
-            raise_values(&mut self.office_totals.totals_wh, &totals.totals_wh);
-            raise_values(&mut self.office_totals.cancelled_wh, &totals.cancelled_wh);
+            raise_totals(&mut self.office_totals, totals);
             (self.totals, self.record_end, self.office_record_end) =
                 (self.office_totals.clone(), record_end, record_end);
             self.reported = self.reported.split_off(&record_end);

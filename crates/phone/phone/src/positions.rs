@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_balance::BalanceTerms;
 use cowbridge_placement::Holding;
-use cowbridge_protocol::{ChargerId, EntryId, MAX_AMOUNT_WH, RESERVE};
+use cowbridge_protocol::{ChargerId, EntryId, GrantTotals, MAX_AMOUNT_WH, RESERVE};
 
 use crate::Transit;
 use crate::account_view::{Basis, get_log_length};
@@ -63,8 +63,22 @@ impl Wallet {
     /// A transfer is shown as arrived only once a report has it final. [`Basis::Confirmed`] merely bounds what is
     /// shown, and assumes that one of the wallet's own arrives when it is due.
     pub fn compute_positions(&self, basis: Basis, time: i64, is_usable: impl Fn(ChargerId) -> bool) -> Positions {
-        let (rows, totals) = (self.accounts.get_rows(basis), self.grant_view.compute_totals(basis));
-        let is_usable = |charger| is_usable(charger) && rows.get(&charger).is_none_or(|row| !row.is_stopped);
+        self.compute_positions_from(&self.grant_view.compute_totals(basis), basis, time, is_usable)
+    }
+
+    /// Like [`Self::compute_positions`], with the given `totals` of grants.
+    pub fn compute_positions_from(
+        &self,
+        totals: &GrantTotals,
+        basis: Basis,
+        time: i64,
+        is_usable: impl Fn(ChargerId) -> bool,
+    ) -> Positions {
+        let rows = self.accounts.get_rows(basis);
+        // A convicted charger's own report replaces its shown row.
+        let views = [rows, self.accounts.get_rows(Basis::Confirmed)];
+        let is_stopped = |charger| views.iter().any(|rows| rows.get(&charger).is_some_and(|row| row.is_stopped));
+        let is_usable = |charger| is_usable(charger) && !is_stopped(charger);
         let is_reported = |entry: EntryId| entry.sequence < get_log_length(rows, entry.log);
         let mut positions = Positions::new();
         for &charger in rows.keys().chain(totals.totals_wh.keys()).chain(totals.cancelled_wh.keys()) {

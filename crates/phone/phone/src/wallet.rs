@@ -233,6 +233,11 @@ impl Wallet {
     /// Applies the parts of a verified update that are newer than the last one.
     pub fn apply_update(&mut self, update: &WalletUpdate) {
         self.driver = Some(update.driver);
+        // The office repeats a grant only to a request that precedes the wallet's receipt of that grant.
+        let is_replayed = update
+            .grants
+            .iter()
+            .any(|slip| !slip.parts_wh.is_empty() && Some(slip.record.value.number) <= self.last_record);
         if let Some(record) = update.key_record.as_ref().filter(|_| self.key_record.is_none()) {
             self.key_record = Some(record.clone());
             self.recovery = update.is_replacement.then(Recovery::default);
@@ -247,9 +252,7 @@ impl Wallet {
             for &(charger, amount_wh) in &slip.parts_wh {
                 let site = self.sites.entry(charger).or_default();
                 (site.latest_grant, site.has_seen_grant) = (Some(number), false);
-                if update.signature.is_some() {
-                    site.borrowed_wh = site.borrowed_wh.saturating_sub(amount_wh);
-                }
+                site.borrowed_wh = site.borrowed_wh.saturating_sub(amount_wh);
             }
         }
         // Only now, because a replacement phone also gets grants from before its key record.
@@ -261,14 +264,17 @@ impl Wallet {
         let Some(summary) = &update.summary else { return };
         self.allowances.clone_from(&summary.allowances);
         if update.signature.is_none() {
+            self.grant_view.apply_unsigned_totals(&summary.totals);
             return;
         }
         self.accounts.apply_trusted_rows(&update.rows);
         if self.answer_record_end.is_none() {
             self.grant_view.forget_office_totals();
         }
-        if Some(summary.record_end) >= self.answer_record_end {
-            (self.answer_record_end, self.unavailable) = (Some(summary.record_end), update.unavailable.clone());
+        // Starting or cancelling a retirement signs no record.
+        let record_end = Some(summary.record_end);
+        if record_end > self.answer_record_end || record_end == self.answer_record_end && !is_replayed {
+            (self.answer_record_end, self.unavailable) = (record_end, update.unavailable.clone());
         }
         self.grant_view.apply_office_totals(&summary.totals, summary.record_end);
         self.has_reserve = summary.has_reserve;

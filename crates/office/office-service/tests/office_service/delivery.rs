@@ -1,5 +1,6 @@
 //! Credit for a driver who never reaches the office.
 
+use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::imports::ImportPayments;
 use cowbridge_phone::{TripNeed, TripNeeds};
@@ -57,4 +58,23 @@ fn deliveries_serve_each_current_trip_need_once() {
         let get_credit_wh = |charger| available.iter().find(|it| it.charger.0 == charger).map_or(0, |it| it.amount_wh);
         assert_eq!([0, 3, 4].map(get_credit_wh), expected_wh);
     }
+}
+
+#[test]
+fn delivery_serves_the_trip_need_of_a_replaced_charger_at_its_successor() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let (time, key) = (cooperative.advance_time(0), cooperative.phones[0].get_public_key());
+    let needs = vec![TripNeed { charger: ChargerId(5), amount_wh: 30_000, expiry_time: time + DAY_S }];
+    let request = TripNeeds { challenge: Vec::new(), key, needs };
+    assert!(cooperative.service.as_ref().unwrap().store_trip_needs(request).unwrap());
+    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", "machine").request);
+    cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
+    cooperative.call(ImportPayments(build_file("transaction_id,reference,member_id,amount\nT0,TRIP,M0,8.00")));
+    cooperative.call(DeliverPayments);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let phone = &cooperative.phones[0];
+    let successor = phone.get_directory().list_successors(ChargerId(5)).next().unwrap();
+    let credits = phone.get_balance(time).available.into_iter().map(|credit| (credit.charger, credit.amount_wh));
+    assert_eq!(Vec::from_iter(credits), [(successor, 20_000)]);
 }

@@ -272,3 +272,17 @@ fn receipt_is_final_on_the_word_of_its_sole_validator() {
         assert_eq!(phone.list_receipts().unwrap()[0].status, expected_status, "witness={witness}");
     }
 }
+
+#[test]
+fn charger_cannot_deny_its_conviction_that_two_others_have_reported() {
+    let mut cooperative = Cooperative::default();
+    for witness in [0, 1, 3].map(ChargerId) {
+        let (escrow_wh, is_stopped) = (OPENING_WH, witness != ChargerId(3));
+        let row = AccountRow { escrow_wh, deposited_wh: escrow_wh, is_stopped, ..AccountRow::default() };
+        let report = AccountReport { rows: [(ChargerId(3), row)].into(), ..AccountReport::default() };
+        let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.phones[0]);
+        let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, witness, phone, plug_in).unwrap();
+        charger.exchange(phone, &[Message::Offer(build_offer()), Message::AccountReport(report.into())]).unwrap();
+        assert_eq!(phone.get_balance(plug_in.time).get_total_wh(), 150_000, "witness={witness}");
+    }
+}

@@ -1,7 +1,9 @@
 //! What a wallet takes from the office's answers. Each driver starts with 50 kWh at each of 4 chargers.
 
 use cowbridge_harness::{Cooperative, OPENING_WH};
-use cowbridge_office::{AccountKeys, AccountReader, ChargerLifecycle, Installation, Replacements, ValidatorPlanner};
+use cowbridge_office::{
+    AccountKeys, AccountReader, AllowanceIssuer, ChargerLifecycle, Installation, Replacements, ValidatorPlanner,
+};
 use cowbridge_phone::{PlanOutlook, PortableFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
@@ -161,9 +163,58 @@ fn answer_without_a_grant_names_the_successor_of_a_replaced_charger() {
     cooperative.phones[0].set_usual_chargers(&[AVOIDED]).unwrap();
     ChargerLifecycle::new(&mut cooperative.office).sign_succession(AVOIDED, successor, 0).unwrap();
     Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
-    let key = cooperative.phones[0].get_public_key();
-    let answer = AccountReader::new(&cooperative.office).build_update(key, None).unwrap();
+    let answer = refresh_answer(&cooperative);
     cooperative.phones[0].apply_update(&WalletUpdate::decode_file(&answer.encode_file()).unwrap()).unwrap();
     assert_eq!(cooperative.phones[0].get_usual_chargers(), [successor]);
     assert!(!is_in_next_top_up(&cooperative));
+}
+
+#[test]
+fn unsigned_top_up_backs_an_advance_and_repays_a_debt_once() {
+    let mut cooperative = Cooperative::default();
+    ChargerId::range(0..4).for_each(|charger| _ = cooperative.buy_energy(DRIVER, charger, OPENING_WH).unwrap());
+    AllowanceIssuer::new(&mut cooperative.office).sign_allowances(&[(AVOIDED, 500_000)].into(), 150_000, 0).unwrap();
+    let answer = strip_signature(&issue_answer(&mut cooperative));
+    cooperative.phones[0].apply_update(&answer).unwrap();
+    assert_eq!(cooperative.buy_energy(DRIVER, AVOIDED, 20_000).unwrap().terms.advanced_wh, 20_000);
+    let repayments_wh = ["first", "second"].map(|reference| {
+        let request = cooperative.phones[0].request_top_up(20_000, cooperative.time);
+        let answer = cooperative.office.top_up(&request, reference, cooperative.time).unwrap();
+        cooperative.phones[0].apply_update(&strip_signature(&answer)).unwrap();
+        request.parts_wh.iter().filter(|part| part.0 == AVOIDED).map(|part| part.1).sum::<u32>()
+    });
+    assert_eq!(repayments_wh, [20_000, 0]);
+    assert_eq!(cooperative.buy_energy(DRIVER, AVOIDED, 140_000).unwrap().terms.paid_wh, 120_000);
+}
+
+/// Returns whether the wallet still avoids a retiring charger once `first_answer`, which precedes that, is applied again.
+fn is_avoided_after_replay(mut cooperative: Cooperative, first_answer: &WalletUpdate) -> bool {
+    cooperative.phones[0].apply_update(first_answer).unwrap();
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+    let answer = refresh_answer(&cooperative);
+    cooperative.phones[0].apply_update(&answer).unwrap();
+    assert!(!is_in_next_top_up(&cooperative), "control");
+    cooperative.phones[0].apply_update(first_answer).unwrap();
+    !is_in_next_top_up(&cooperative)
+}
+
+fn refresh_answer(cooperative: &Cooperative) -> WalletUpdate {
+    let TopUpRequest { key, last_record, .. } = cooperative.phones[0].request_top_up(0, cooperative.time);
+    AccountReader::new(&cooperative.office).build_update(key, last_record).unwrap()
+}
+
+#[test]
+fn replayed_answer_to_a_top_up_does_not_cancel_a_retirement() {
+    let mut cooperative = Cooperative::default();
+    let answer = issue_answer(&mut cooperative);
+    assert!(is_avoided_after_replay(cooperative, &answer));
+}
+
+/// An open bug: nothing orders two answers without a new record, if the office has signed none in between.
+#[test]
+#[should_panic(expected = "the wallet avoids the charger")]
+fn replayed_answer_without_a_grant_does_not_cancel_a_retirement() {
+    let cooperative = Cooperative::default();
+    let answer = refresh_answer(&cooperative);
+    assert!(is_avoided_after_replay(cooperative, &answer), "the wallet avoids the charger");
 }
