@@ -6,11 +6,10 @@
 
 **Cause.** Entries count minutes from the founding, which was not at a whole minute.
 
-**Fix.** The founding time is rounded down. An existing cooperative's is signed, so `count_minutes` counts the clock's minutes
-instead, and the office ignores the seconds of a start when it selects rates and hosts. Rounding the founding down wherever
+**Fix.** The founding time is rounded down. An existing cooperative's is signed, so there `count_minutes` [rounds up](old-charger-minutes.md) after
+each quarter of an hour. Rounding the founding down wherever
 it is read was rejected, because the times of stored entries would change.
 
 **Test.** `ledger_minutes_start_at_whole_minutes`, and `test_session_at_midnight_has_the_new_vat_rate` on a cooperative of 0.3.0.
 
-**Cost.** In such a cooperative a new entry shows a time up to 59 s after its sale, and an upgraded charger's minute starts up to
-59 s before that of 0.3.0, like a slightly fast clock.
+**Cost.** In such a cooperative an entry can show a time up to 59 s after its sale, like a slightly fast clock.

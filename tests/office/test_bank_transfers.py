@@ -195,6 +195,21 @@ def test_clerk_links_a_return_that_matches_several_transfers(cooperative: Cooper
     assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Payee 21", "29.00"]]
 
 
+@pytest.mark.parametrize("correction", [["undo"], ["assign", "M1"]])
+def test_corrected_link_leaves_the_transfer_to_its_real_return(cooperative: Cooperative, correction: list[str]) -> None:
+    file_id = write_payouts(cooperative)
+    cooperative.run_office("bank", "confirm", file_id)
+    import_rows(cooperative, "8;Unknown payer;")
+    [credit] = list_unmatched(cooperative)
+    cooperative.run_office("bank", "link", credit["id"], f"{file_id}-1")
+    cooperative.run_office("bank", correction[0], credit["id"], *correction[1:])
+    assert list_states(cooperative, file_id) == ["executed", "executed"]
+    import_rows(cooperative, f"9;Return {file_id}-1;{HOST_IBAN}")
+    [return_id] = [row["id"] for row in list_unmatched(cooperative) if row["id"] != credit["id"]]
+    cooperative.run_office("bank", "return", return_id)
+    assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Dairy", "9.00"]]
+
+
 def test_cooperative_bears_the_charges_of_a_returned_transfer(cooperative: Cooperative) -> None:
     file_id = write_payouts(cooperative)
     cooperative.run_office("bank", "confirm", file_id)

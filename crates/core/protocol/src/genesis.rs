@@ -52,10 +52,12 @@ impl Roster {
         self.compute_digest(&[0; 32])
     }
 
-    /// Returns how many minutes of the clock have begun from `start_time` to `time`, or 0 for an earlier `time`. A count
-    /// then never spans midnight, even if `start_time` is no whole minute, as up to release 0.3.0.
+    /// Returns the whole minutes from `start_time` to `time`, or 0 for an earlier `time`. Up to release 0.3.0, `start_time`
+    /// is no whole minute. The count is then rounded up where it would precede a quarter of an hour that has begun, since
+    /// each of these is midnight in some time zone.
     pub fn count_minutes(&self, time: i64) -> u32 {
-        (time.div_euclid(60) - self.start_time.div_euclid(60)).clamp(0, i64::from(i32::MAX)) as u32
+        let min_minute_count = time.div_euclid(900) * 15 - self.start_time.div_euclid(60);
+        (time.saturating_sub(self.start_time) / 60).max(min_minute_count).clamp(0, i64::from(i32::MAX)) as u32
     }
 }
 

@@ -226,8 +226,9 @@ impl Mirror {
     pub fn stop_mirror(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
         let is_foreign = match MirrorOwner::read_from(&self.path) {
             Ok(Some(_)) => !self.is_owned(),
-            Ok(None) => !self.has_office_set_up(),
-            Err(_) => false,
+            // The files' times do not tell a copy from an office that has moved, and whose mirror nobody else updates.
+            Ok(None) if !self.has_office_set_up() => return unlink_mirror().map(|()| false),
+            _ => false,
         };
         if is_foreign {
             return unlink_mirror().map(|()| true);

@@ -18,7 +18,7 @@ impl Wallet {
         let (roster, time) = (self.phone.get_directory().get_roster(), time as i64);
         // The office selects a session's rates by its entry, which has whole minutes.
         for session in &mut sessions {
-            session.time = 60 * (roster.start_time.div_euclid(60) + i64::from(roster.count_minutes(session.time)));
+            session.time = roster.start_time + 60 * i64::from(roster.count_minutes(session.time));
         }
         convert_value(&json!(credit.project_sessions(&sessions, self.phone.get_balance(time).get_total_wh(), time)))
     }

@@ -201,8 +201,8 @@ pub fn describe_held_payments(count: usize) -> String {
 fn describe_mirror(mirror: Option<PathBuf>, unmarked_mirror: Option<PathBuf>, mut text: String) -> Output {
     if let Some(path) = &unmarked_mirror {
         text += &format!(
-            "\nThe previous mirror at {} is unreachable, so it is not marked as stopped, and a restore could take it for \
-             current. Take a backup now, and delete that mirror if it comes back.",
+            "\nThe previous mirror at {} is unreachable or may be another office's, so it is not marked as stopped, and a \
+             restore could take it for current. Take a backup now, and delete that mirror unless another office uses it.",
             path.display()
         );
     }

@@ -88,18 +88,26 @@ impl ActivityTable {
         }
     }
 
+    /// `counter` is that of the declaring statement. After a restart, a late phone can bring an older one.
+    pub fn store_plan_consent(&mut self, id: ChargerId, counter: u32, consent: PlanConsent) {
+        if Some(counter) < self.rows.get(&id).and_then(|activity| activity.statement_minute) {
+            return;
+        }
+        if consent == PlanConsent::default() {
+            self.details.plan_consents.remove(&id);
+        } else {
+            self.details.plan_consents.insert(id, consent);
+        }
+    }
+
     pub fn record_signatures(&mut self, replica: &Replica, statements: &StatementCache, time: i64) {
         let mut has_new_signature = false;
         self.add_missing_rows(replica, time);
         for (id, _) in replica.get_directory().list_chargers() {
             let statement = statements.get_statement(id, Scope::Primary);
             has_new_signature |= self.record_position(id, statement.map(|it| it.counter), replica, time);
-            // After a restart, a late phone can bring an older statement.
-            let newest_counter = self.rows.get(&id).and_then(|activity| activity.statement_minute);
-            match statement.filter(|it| Some(it.counter) >= newest_counter).map(|it| it.extensions.read_plan_consent())
-            {
-                Some(consent) if consent == PlanConsent::default() => _ = self.details.plan_consents.remove(&id),
-                consent => self.details.plan_consents.extend(consent.map(|consent| (id, consent))),
+            if let Some(statement) = statement {
+                self.store_plan_consent(id, statement.counter, statement.extensions.read_plan_consent());
             }
         }
         for activity in self.rows.values_mut() {

@@ -167,6 +167,10 @@ impl FinalityMonitor {
         &self.activities.details.plan_consents
     }
 
+    pub fn restore_plan_consent(&mut self, charger: ChargerId, minute: u32, consent: PlanConsent) {
+        self.activities.store_plan_consent(charger, minute, consent);
+    }
+
     pub fn find_absent_validators(&self, committee: &Committee, replica: &Replica) -> AbsentValidators {
         let is_overdue =
             |id: &ChargerId| self.activities.get_rows().get(id).is_some_and(|it| it.overdue_time.is_some());

@@ -121,6 +121,11 @@ impl Node {
         self.monitor.get_plan_consents()
     }
 
+    /// Takes the consent that the statement of `charger` with the counter `minute` has declared, unless a later one is known.
+    pub fn restore_plan_consent(&mut self, charger: ChargerId, minute: u32, consent: cowbridge_fba::PlanConsent) {
+        self.monitor.restore_plan_consent(charger, minute, consent);
+    }
+
     pub fn get_identity(&self) -> &Identity {
         &self.identity
     }

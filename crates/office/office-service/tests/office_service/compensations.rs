@@ -378,6 +378,46 @@ fn session_that_arrives_after_the_refund_lowers_it_until_it_is_paid() {
 }
 
 #[test]
+fn session_that_arrives_after_a_forfeit_lowers_it() {
+    let mut cooperative = create_cooperative();
+    let sequence = cooperative.start_session(0, 5, 30_000);
+    close_account(&cooperative);
+    cooperative.call(RefundAccount { is_forfeited: true, ..build_refund() });
+    cooperative.spread_updates();
+    assert_eq!(cooperative.get_balances_minor([Account::ForfeitedCredit, Account::Losses]), [-800, 0]);
+    assert_eq!(refund_account(&cooperative), 800);
+    cooperative.close_session(5, sequence, 10_000);
+    cooperative.spread_updates();
+    assert_eq!(refund_account(&cooperative), 1_600);
+}
+
+/// The session uses a gift, which is then the credit that was spent last.
+#[test]
+#[should_panic(expected = "the dispute refunds nothing")]
+fn session_that_arrives_after_the_refund_of_a_dispute_lowers_it() {
+    let [control, refund_minor] = [false, true].map(|is_late| {
+        let mut cooperative = create_cooperative();
+        cooperative.call(build_make_good(10_000, "G"));
+        cooperative.try_collect(0, ChargerId(5)).unwrap();
+        let sequence = cooperative.start_session(0, 5, 50_000);
+        cooperative.close_session(5, sequence, 50_000);
+        cooperative.spread_updates();
+        open_dispute(&cooperative, sequence);
+        cooperative.charge_car(0, 5, 10_000);
+        if !is_late {
+            cooperative.spread_updates();
+        }
+        close_account(&cooperative);
+        cooperative.call(build_decision(sequence, 10_000));
+        refund_account(&cooperative);
+        cooperative.spread_updates();
+        refund_account(&cooperative)
+    });
+    assert_eq!(control, 0, "control");
+    assert_eq!(refund_minor, 0, "the dispute refunds nothing");
+}
+
+#[test]
 fn close_refunds_no_advance_that_was_written_off() {
     let mut cooperative = create_lending_cooperative();
     let sequence = cooperative.start_session(0, 5, 40_000);

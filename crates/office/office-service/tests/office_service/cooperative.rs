@@ -188,7 +188,7 @@ impl Cooperative {
     }
 
     /// A second machine with the key of one charger forks its log.
-    fn install_charger(&mut self, index: usize) {
+    pub fn install_charger(&mut self, index: usize) {
         let path = self.get_path(&format!("C{index}"));
         let identity = load_identity(&FileDisk::open_read_only(&path.join("secure")).unwrap()).unwrap();
         let network = GenesisFile::read(&path.join("genesis")).unwrap().unseal_network(&identity).unwrap();

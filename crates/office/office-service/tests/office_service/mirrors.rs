@@ -273,6 +273,16 @@ fn copy_of_an_office_of_0_3_0_neither_writes_nor_stops_the_mirror() {
 }
 
 #[test]
+fn moved_office_of_0_3_0_reports_the_mirror_that_it_leaves_unmarked() {
+    let mut cooperative = create_cooperative();
+    remove_owner_files(&mut cooperative);
+    copy_directory(&cooperative.get_path("office"), &cooperative.get_path("moved"));
+    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+    cooperative.service = Some(cooperative.open_service("moved"));
+    assert_eq!(cooperative.call(SetMirror(None)), Some(cooperative.get_path("mirror")));
+}
+
+#[test]
 fn restored_office_keeps_a_mirror_of_0_3_0_before_and_after_its_upgrade() {
     let mut cooperative = create_cooperative();
     fs::remove_file(cooperative.get_path("mirror/mirror-owner")).unwrap();

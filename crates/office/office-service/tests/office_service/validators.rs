@@ -388,3 +388,23 @@ fn deliberate_retirement_leaves_no_permanent_alarm() {
     assert!(alarms.iter().all(|message| message.contains("tolerate")), "alarms={alarms:?}");
     assert!(alarms.is_empty(), "no alarm is active: alarms={alarms:?}");
 }
+
+#[test]
+fn office_restored_from_the_mirror_publishes_no_plan_that_its_validators_refuse() {
+    let mut cooperative = Cooperative::with_installed_chargers(1, CHARGER_COUNT - 1);
+    cooperative.issue_charger("C5", "C5");
+    let config_path = cooperative.get_path("C5/charger.toml");
+    fs::write(&config_path, format!("min_plan_tolerance = 1\n{}", fs::read_to_string(&config_path).unwrap())).unwrap();
+    cooperative.install_charger(5);
+    cooperative.start_mirror();
+    // A statement arrives, and no entry becomes final, so the restored ledger is not behind the books.
+    visit_chargers(&mut cooperative, 5..6);
+    cooperative.call(RunDuties);
+    let path = cooperative.get_path("plan.json");
+    fs::write(&path, r#"{"V": {"threshold": 3, "validators": ["C0", "C1", "C5"]}}"#).unwrap();
+    for _ in 0..2 {
+        let request = PublishPlan { slices: Some(path.clone()), ..PublishPlan::default() };
+        cooperative.assert_refusal(request, "C5 (refuses this plan)");
+        cooperative.restore_office("office", &["mirror"]);
+    }
+}

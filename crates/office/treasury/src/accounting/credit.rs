@@ -5,6 +5,7 @@ use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::compensations::sum_bought_minor;
+use crate::accounting::journal::EntryBuilder;
 use crate::accounting::money::scale_rounded;
 use crate::accounting::payouts::Repayment;
 use crate::{Account, Compensations, Journal, Members, Prices, Result, Tariff, Treasury};
@@ -149,8 +150,7 @@ impl<'a> Credits<'a> {
             post(&lost, Account::Losses, Account::Overdrafts)?;
             credit.written_off.append(added.0.into_iter().chain(uncovered.0));
             credit.lots.prepend(released);
-            let (cancelled_wh, cancelled_minor) = self.cancel_refund(driver, &credit, lost.sum_energy_wh())?;
-            entry.post(Account::RefundsOwed, Account::Losses, cancelled_minor)?;
+            let cancelled_wh = self.cancel_refund(driver, &credit, lost.sum_energy_wh(), &entry)?;
             credit.removed_wh -= lost.sum_energy_wh();
             credit.lost_wh += lost.sum_energy_wh() - cancelled_wh;
             credit.has_cancelled_refund |= cancelled_wh > 0;
@@ -159,20 +159,32 @@ impl<'a> Credits<'a> {
         Ok(())
     }
 
-    /// Takes up to `used_wh` of refunded credit out of the account's unpaid refund. Returns that energy and its value.
-    fn cancel_refund(self, driver: DriverId, credit: &DriverCredit, used_wh: i64) -> Result<(i64, i64)> {
+    /// Takes up to `used_wh` of refunded credit out of the account's unpaid refund, and out of its forfeit, which a later
+    /// refund would pay. Returns that energy.
+    fn cancel_refund(self, driver: DriverId, credit: &DriverCredit, used_wh: i64, entry: &EntryBuilder) -> Result<i64> {
         if used_wh == 0 {
-            return Ok((0, 0));
+            return Ok(0);
         }
-        let refund = Repayment::for_account(Members::new(self.treasury).get_owner(driver)?.format_key());
-        let unpaid_minor = refund.sum_amounts(self.treasury)?.1.max(0);
+        let owner = Members::new(self.treasury).get_owner(driver)?.format_key();
+        let (forfeited_minor, refund) = (self.sum_forfeited_minor(&owner)?, Repayment::for_account(owner));
+        let refund_minor = refund.sum_amounts(self.treasury)?.1.max(0);
+        let unpaid_minor = refund_minor + forfeited_minor;
         let used = Compensations::new(self.treasury).list_refunded_lots(driver, credit)?.take_oldest(used_wh);
         let bought_minor = sum_bought_minor(&used);
         let (energy_wh, value_minor) = match bought_minor > unpaid_minor {
             true => (scale_rounded(used.sum_energy_wh(), unpaid_minor, bought_minor), unpaid_minor),
             false => (used.sum_energy_wh(), bought_minor),
         };
-        refund.add_amount(self.treasury, -value_minor).map(|()| (energy_wh, value_minor))
+        let cancelled_minor = value_minor.min(refund_minor);
+        entry.post(Account::RefundsOwed, Account::Losses, cancelled_minor)?;
+        entry.post(Account::ForfeitedCredit, Account::Losses, value_minor - cancelled_minor)?;
+        refund.add_amount(self.treasury, -cancelled_minor).map(|()| energy_wh)
+    }
+
+    pub(crate) fn sum_forfeited_minor(self, member: &str) -> Result<i64> {
+        let sql =
+            "SELECT coalesce(sum(amount_minor * ((credit = ?2) - (debit = ?2))), 0) FROM journal WHERE party = ?1";
+        self.treasury.query_row(sql, (member, Account::ForfeitedCredit.get_name()))
     }
 
     /// Returns the driver's credit in Wh according to the final ledger, and what it was bought for, both less any debt.

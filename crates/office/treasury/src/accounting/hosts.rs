@@ -3,7 +3,7 @@
 use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
-use crate::accounting::sales::{Session, truncate_to_minute};
+use crate::accounting::sales::Session;
 use crate::{LostHostChanges, Periods, Result, Treasury};
 
 /// A session's start time is rounded down to this.
@@ -121,12 +121,11 @@ impl<'a> Hosts<'a> {
         for host in self.treasury.query_rows::<FormerHost>(&sql, [time - MAX_DIRECT_LATENCY_S])? {
             let is_ambiguous = |session: &&Session| {
                 (session.charger == host.charger && session.sequence >= host.held_length)
-                    && (0..START_TIME_RESOLUTION_S).contains(&(host.end_time - truncate_to_minute(session.start_time)))
+                    && (0..START_TIME_RESOLUTION_S).contains(&(host.end_time - session.start_time))
             };
             if let Some(session) = sessions.iter().find(is_ambiguous) {
                 let sql = "UPDATE former_hosts SET end_time = ? WHERE charger = ? AND end_time = ?";
-                self.treasury
-                    .execute(sql, (truncate_to_minute(session.start_time) - 1, host.charger, host.end_time))?;
+                self.treasury.execute(sql, (session.start_time - 1, host.charger, host.end_time))?;
             }
         }
         Ok(())
@@ -157,7 +156,7 @@ impl<'a> Hosts<'a> {
             return Ok(None);
         }
         // A reported clock offset comes from anonymous visitors, so it must not correct the start.
-        let start_time = truncate_to_minute(session.start_time);
+        let start_time = session.start_time;
         let host = hosts.iter().find(|host| session.sequence < host.held_length || start_time <= host.end_time);
         if is_late_close {
             // A charger that had no host at the close has the recipient of its late statement.

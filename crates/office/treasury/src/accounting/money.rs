@@ -6,7 +6,6 @@ pub(crate) use cowbridge_balance::{compute_included_vat_minor, scale_rounded};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
-use crate::accounting::sales::truncate_to_minute;
 use crate::{OpeningBalances, Result, Treasury, TreasuryError};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -87,7 +86,7 @@ impl Tariffs {
     /// Returns the tariff of a session that is booked at `time`. A clock that is ahead must not select one that is not in
     /// force yet.
     pub fn find_session_id(&self, start_time: i64, time: i64) -> u32 {
-        self.find_id_at(truncate_to_minute(start_time).min(time))
+        self.find_id_at(start_time.min(time))
     }
 
     /// Until the first tariff is set, everything is worth nothing.
@@ -220,5 +219,18 @@ impl<'a> Prices<'a> {
         Some(self.load_tariffs()?.get_at(time))
             .filter(|tariff| tariff.price_minor_per_kwh > 0)
             .ok_or(TreasuryError::NoTariff)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In a cooperative of release 0.3.0, an entry's time has the seconds of the founding.
+    #[test]
+    fn session_after_a_change_in_the_same_minute_has_the_new_tariff() {
+        let tariffs = [0, 3_785].map(|effective_time| Tariff { effective_time, ..Tariff::default() });
+        let tariffs = Tariffs { tariffs: tariffs.into(), schedule: vec![1, 2] };
+        assert_eq!([3_770, 3_830].map(|start_time| tariffs.find_session_id(start_time, 7_200)), [1, 2]);
     }
 }

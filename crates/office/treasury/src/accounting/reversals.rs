@@ -181,12 +181,10 @@ impl<'a> Reversals<'a> {
             false => ("refund", Account::RefundsOwed, Account::ForfeitedCredit),
         };
         let refund = Repayment::for_account(owner.format_key());
-        let forfeited_sql =
-            "SELECT coalesce(sum(amount_minor * ((credit = ?2) - (debit = ?2))), 0) FROM journal WHERE party = ?1";
         let undone_minor = match is_forfeited {
             _ if lots.sum_energy_wh() > 0 => 0,
             true => refund.sum_amounts(treasury)?.1.max(0),
-            false => treasury.query_row(forfeited_sql, (owner.format_key(), other_account.get_name()))?,
+            false => Credits::new(treasury).sum_forfeited_minor(&owner.format_key())?,
         };
         let offset_minor = undone_minor.min(debt_minor - repaid_minor);
         let entry = Journal::new(treasury).begin_entry(kind, time).with_driver(driver)?;

@@ -25,11 +25,6 @@ pub(crate) struct Session {
     pub duration_minutes: Option<u32>,
 }
 
-/// The seconds of an entry's time are those of the founding, so only its minute counts.
-pub(crate) fn truncate_to_minute(time: i64) -> i64 {
-    time - time.rem_euclid(60)
-}
-
 /// What a session has cost so far.
 #[derive(Clone, Default, Deserialize)]
 struct Valuation {

@@ -42,6 +42,8 @@ impl<'a> Decisions<'a> {
             Unmatched | Outgoing if row.amount_minor < 0 => {
                 return self.link_debit(id, &self.get_reversed_id(&row, member_id)?);
             }
+            // A clerk may have linked it to a transfer by mistake.
+            Unmatched if row.is_manual => self.transfers.unlink_transaction(&row.id, self.time).map(|()| None)?,
             Unmatched => None,
             Credited if row.member_id.as_ref() != Some(&member_id) => {
                 if self.bookings.get_payment(&row)?.record.is_some() {
@@ -174,6 +176,11 @@ impl<'a> Decisions<'a> {
             }
             (Duplicate, _) => duplicates.undo_merge(&mut row)?,
             (Unmatched, _) if row.is_split_part() => duplicates.undo_split(&mut row)?,
+            (Unmatched, _) if self.transfers.find_marked_transfer(&row)?.is_some() => {
+                self.transfers.unlink_transaction(&row.id, self.time)?;
+                row.is_manual = true;
+                self.bookings.set_state(&mut row, Unmatched, Some("Its link to a transfer was undone.".into()))?
+            }
             // An accepted difference is no movement of its own.
             (Dismissed, _) if row.source == CLERK_SOURCE && !row.is_split_part() => {
                 self.bookings.set_state(&mut row, Duplicate, None)?

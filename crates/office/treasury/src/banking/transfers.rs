@@ -260,7 +260,7 @@ impl<'a> Transfers<'a> {
             .map(drop)
     }
 
-    fn find_marked_transfer(self, credit: &BankTransactionRow) -> Result<Option<Transfer>> {
+    pub(super) fn find_marked_transfer(self, credit: &BankTransactionRow) -> Result<Option<Transfer>> {
         self.treasury.find_row(&format!("{TRANSFERS_SQL} WHERE return_id = ?"), [&credit.id])
     }
 

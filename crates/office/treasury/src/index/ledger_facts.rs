@@ -18,7 +18,7 @@ impl<'a> LedgerFacts<'a> {
         Self { treasury }
     }
 
-    /// Stores new convictions, and the ledger key that each log has selected.
+    /// Stores new convictions, the ledger key that each log has selected, and changed plan consents.
     pub fn store_facts(self, node: &Node) -> Result<()> {
         let stored: Vec<ChargerId> = self.treasury.query_rows("SELECT charger FROM convictions", [])?;
         for (charger, evidence) in node.get_evidence().iter().filter(|(charger, _)| !stored.contains(charger)) {
@@ -31,10 +31,30 @@ impl<'a> LedgerFacts<'a> {
                        ON CONFLICT DO UPDATE SET (log_length, key_id) = (?2, ?3) WHERE log_length < ?2 AND key_id != ?3";
             self.treasury.execute(sql, (charger, replica.get_held_length(charger), encode(&id)))?;
         }
+        self.store_plan_consents(node)
+    }
+
+    fn store_plan_consents(self, node: &Node) -> Result<()> {
+        let mut chargers: Vec<ChargerId> = self.treasury.query_rows("SELECT charger FROM plan_consents", [])?;
+        chargers.extend(node.get_plan_consents().keys());
+        for charger in chargers {
+            let Some(minute) = node.get_charger_activities().get(&charger).and_then(|it| it.statement_minute) else {
+                continue;
+            };
+            let consent = node.get_plan_consents().get(&charger).copied().unwrap_or_default();
+            let sql = "INSERT INTO plan_consents VALUES (?1, ?2, ?3)
+                       ON CONFLICT DO UPDATE SET (statement_minute, consent) = (?2, ?3) WHERE statement_minute <= ?2 AND consent != ?3";
+            self.treasury.execute(sql, (charger, minute, encode(&consent)))?;
+        }
         Ok(())
     }
 
     pub fn restore_facts(self, office: &mut Office) -> Result<()> {
+        for (charger, minute, consent) in
+            self.treasury.query_rows::<(ChargerId, u32, ByteBuf)>("SELECT * FROM plan_consents", [])?
+        {
+            office.get_node_mut().restore_plan_consent(charger, minute, decode(&consent)?);
+        }
         for (charger, bytes) in self.treasury.query_rows::<(ChargerId, ByteBuf)>("SELECT * FROM convictions", [])? {
             office.get_node_mut().restore_conviction(charger, decode(&bytes)?);
         }

@@ -37,3 +37,6 @@ CREATE TABLE host_imports (
 ) STRICT;
 CREATE INDEX host_imports_by_charger ON host_imports (charger);
 CREATE INDEX former_hosts_by_charger ON former_hosts (charger);
+
+-- The encoded plan consent of each charger that has had another than the default, as of its statement_minute.
+CREATE TABLE plan_consents (charger INTEGER PRIMARY KEY, statement_minute INTEGER NOT NULL, consent BLOB NOT NULL) STRICT;
