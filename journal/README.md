@@ -125,6 +125,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [An enrolled phone could not choose a backup](app-backup-on-enrolled-phone.md)
 - [A blocked account's backup showed no address of the office](app-blocked-backup-contact.md)
 - [After another cooperative's backup, no code worked](app-foreign-backup.md)
+- [After a stop on a full phone, a payment failed without a message](app-full-storage-payment.md)
 - [The app called a new charger "another charger"](app-new-charger.md)
 - [The app joined without its offline copy](app-offline-copy.md)
 - [A new key voided a transfer that was shown as on its way](app-orders-after-key-change.md)
@@ -152,7 +153,9 @@ One file each: who found it, its cause, the fix and its cost.
 - [A payment list could have any date](bank-implausible-dates.md)
 - [A column of classes blocked a CSV import](bank-letter-columns.md)
 - [A list that 0.3.0 had imported was refused](bank-list-dated-in-utc.md)
+- [Lists in two directories counted as one file](bank-list-directories.md)
 - [Pending, debit and foreign rows were credited](bank-marked-rows.md)
+- [A mistaken link blocked a transfer's real return](bank-mistaken-link.md)
 - [A moved payment was credited again](bank-moved-payments.md)
 - [A return was refused if a number followed its ID](bank-number-after-transfer-id.md)
 - [The true duplicate was not among the candidates](bank-omitted-candidates.md)
@@ -167,6 +170,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Standing orders in payment lists](bank-standing-orders.md)
 - [A row marked "To be paid" was credited](bank-status-phrases.md)
 - [One reason code decided a whole pain.002](bank-status-reports.md)
+- [One letter hid a column of credits and debits](bank-stray-letter.md)
 - [A truncated export credited a part of an amount](bank-truncated-exports.md)
 - [A two-digit year under `%Y`](bank-two-digit-years.md)
 - [One negative amount hid unsigned debits](bank-unsigned-debits.md)
@@ -180,6 +184,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A charger without a position blocked `export-cdrs` for good](charger-without-position.md)
 - [The checkpoint lacked a start reading that followed the start](checkpoint-late-start-reading.md)
 - [A cloned disk wrote to the original's mirror](cloned-disk.md)
+- [A late close left a forgiveness grant in place](close-after-forgiveness-grant.md)
 - [A member who left was refunded their own repaid advances](closure-refunds-repaid-advances.md)
 - [A usual charger could not have a comma in its name](comma-in-usual-charger.md)
 - [Credit in doubt was given back and refunded again](compensation-refunded-again.md)
@@ -188,13 +193,16 @@ One file each: who found it, its cause, the fix and its cost.
 - [`confirm-move` accepted a RAM disk](confirm-move-ram-disk.md)
 - [Held connections ended the office, and locked stations out](connection-floods.md)
 - [A restarted office published a plan that its validators refuse](consents-after-restart.md)
+- [A restore from the mirror lost the validators' consents](consents-after-restore.md)
 - [An allowance plan was invisible](console-allowance-plan.md)
 - [The preview of allowances accepted what the confirmation refused](console-allowance-preview.md)
 - [A charger that "cannot retire" was retired](console-cannot-retire.md)
 - [The preview for a lost phone promised a revocation](console-lost-phone-preview.md)
 - ["Change my password" did not limit wrong attempts](console-password-change-throttle.md)
 - [Transactions were missing on a member's page, and not filtered](console-transactions.md)
+- [A convicted charger's report undid its conviction in the wallet](convicted-charger-report.md)
 - [A rehearsal of the upgrade on a copy changed the real books](copy-of-an-old-office.md)
+- [A corrected host change lost its time in a restore](corrected-host-change.md)
 - [`rsync` restored a secure directory that started](counter-file-without-creation-times.md)
 - [A cut-off office reported all other validators as silent](cut-off-office-blames-validators.md)
 - [A damaged `stations` register stopped a charger](damaged-stations-register.md)
@@ -206,6 +214,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A disabled account's sessions came back](disabled-account-sessions.md)
 - [A dispute at a convicted charger was credited twice](dispute-close-after-conviction.md)
 - [A leaver lost a dispute that they had won](dispute-lost-by-leaver.md)
+- [A dispute returned a thief's session a second time](dispute-of-forgiven-session.md)
 - [A dispute moved to another member's session](dispute-other-branch.md)
 - [Refunds of disputes exceeded what the member had paid](dispute-refund-exceeds-payments.md)
 - [A dispute paid cash for a gift or a reversed payment](dispute-refunded-gift.md)
@@ -213,6 +222,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [An empty connection hid the alarm `no_updates`](empty-contacts.md)
 - [A broken station used up the write budget](empty-sessions-of-a-broken-station.md)
 - [Two equal purchases shared one receipt](equal-purchases-shared-a-receipt.md)
+- [A payer kept the last authorizations from a charger that held the entries](evicted-receipt-authorizations.md)
 - [A failed command took effect without saying so](failed-commands.md)
 - [A restart trusted the page cache after a failed fsync](failed-fsync.md)
 - [Two releases could leave a secure store that the package cannot open](fallback-across-releases.md)
@@ -236,10 +246,13 @@ One file each: who found it, its cause, the fix and its cost.
 - [A healthy car was stopped as frozen after a restart](healthy-car-stopped-after-restart.md)
 - [A wallet missed credit that another phone had moved](hidden-foreign-order.md)
 - [A period without traffic made healthy validators silent](holiday-drops-validators.md)
+- [A later hold hid a repeated host change](host-change-before-a-hold.md)
 - [The first price counted a former host's sessions twice](host-change-before-first-price.md)
 - [A session just before a host change was paid to the new host](host-change-minute.md)
+- [A close stayed a host's debt after its payment was withheld](host-close-after-rejection.md)
 - [A corrected host was debited for its predecessor's session](host-correction-late-close.md)
 - [`takes_earnings` was ignored on a second import](host-correction-second-import.md)
+- [A correction left out an earlier tenure](host-earlier-tenure.md)
 - [A former host's account could not be corrected](host-former-account.md)
 - [A late host with a VAT number unbalanced the books](host-late-vat.md)
 - [A charger with a slow clock earned for its former host](host-slow-clock.md)
@@ -262,6 +275,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A late network address uninstalled a release for good](late-address-fallback.md)
 - [A late close of an advance became the driver's own credit](late-advances-and-repayments.md)
 - [A late close of a final payment needed a dispute](late-close-without-sale.md)
+- [After a theft, no late deposit repaid an advance](late-deposit-after-theft.md)
 - [A late sale was booked without the close before it](late-sale-after-close.md)
 - [A late sale was paid from credit that a make-good had returned](late-sale-of-compensated-credit.md)
 - [A retirement lost the sales that arrived after it](late-sales.md)
@@ -284,6 +298,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A lost or older `stations` file gave energy away](lost-stations-file.md)
 - [A lost stop of two sessions was repeated for one](lost-stop-repeated-for-one-session.md)
 - [A make-good with a void reference recorded nothing](make-good-void-reference.md)
+- [A restored office published a plan that its validators refuse](manual-plan-after-restore.md)
 - [`validators publish --slices` signed a blocked set](manual-plan-names-unusable-validators.md)
 - [A report migrated the treasury under an old server](migration-under-a-server.md)
 - [An abandoned mirror replaced a newer treasury](mirror-history.md)
@@ -291,16 +306,19 @@ One file each: who found it, its cause, the fix and its cost.
 - [Stopping a mirror broke it, or left it looking current](mirror-stop-mark.md)
 - [Restarts under a wrong clock hid dead validators](misdated-signatures-after-restart.md)
 - [A mirror that was moved went stale](moved-mirror.md)
+- [A moved office left its mirror current without a warning](moved-office-old-mirror.md)
 - [A retirement waited for a needed validator without an alarm](needed-validator-alarm.md)
 - [A validator that had never signed counted as running](never-heard-validator.md)
 - [A charger that was never idle installed nothing](never-idle-charger.md)
 - [A new valley started under a destroyed set](new-log-under-destroyed-validators.md)
 - [The manual's upgrade command removed the office's package](office-package-upgrade.md)
 - [An office could not read the release keys](office-release-keys-access.md)
+- [A sale at a charger of 0.3.0 was rounded down twice](old-charger-minutes.md)
 - [Old records and idle logs never reached a charger](old-data.md)
 - [A restored phone got no receipts beyond 65,536 entries](old-receipts.md)
 - [A restored or upgraded office planned with dead chargers](old-signatures-revive-dead-chargers.md)
 - [One damaged frame held the only copy of a sale](only-journal-frame.md)
+- [A transfer moved twice across a change of key](order-executed-under-two-keys.md)
 - [Another connector's messages got a slow car stopped](other-connector-after-outage.md)
 - [Restarts kept authorizations from the validators](overdue-after-restarts.md)
 - [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)
@@ -325,6 +343,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A refund ignored a pending session](refund-pending-session.md)
 - [A refusal advised a top-up for credit that the phone was delivering](refusal-advised-needless-top-up.md)
 - [The office published a plan that its validators refuse](refused-plans.md)
+- [A rehearsal's treasury won against the mirror](rehearsal-wins-restore.md)
 - [A reinstalled charger could not open its data](reinstallation-owner.md)
 - [A reinstalled charger got the office's current quorum sets](reinstalled-quorum-set.md)
 - [A restart forgot a rejected register](rejected-register-after-restart.md)
@@ -335,6 +354,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Replaced credit went to a charger that was not installed](replacement-destination.md)
 - [A replacement's preview did not show its allowance](replacement-preview-allowance.md)
 - [A replay with an enrolment panicked at its end](replay-with-enrolment.md)
+- [An earlier answer made the wallet forget a retirement](replayed-answer.md)
 - [A restored office told the treasurer to wait for validators of 0.3.0](reservation-with-old-validators.md)
 - [A restart ended the pause of automatic plans](restart-ends-pause-of-plans.md)
 - [A restart made a day of energy plausible](restart-made-a-day-plausible.md)
@@ -342,6 +362,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [After a restore, a top-up repaid a forgiven advance](restore-collects-forgiven-debt.md)
 - [A restore showed pending receipts as final](restore-marked-receipts-final.md)
 - [A restore dropped newer files and kept damaged ones](restored-files.md)
+- [A restored payment gave its connector to another phone's session](restored-payment-connector.md)
 - [A restored phone that visited one charger got no receipts back](restored-phone-got-no-receipts.md)
 - [A restored office signed a retirement that was waiting for sales](retirement-after-restore.md)
 - [A retirement overtook a sale behind a closure of 96 days](retirement-behind-closure.md)
@@ -349,10 +370,14 @@ One file each: who found it, its cause, the fix and its cost.
 - [A returned grant changed closed statements](returned-grant-in-closed-period.md)
 - [A reused transaction ID with the same start reading was taken for a replay](reused-id-with-equal-reading.md)
 - [A reused transaction ID charged for free](reused-transaction-id.md)
+- [A reverted clock step revived the lease](reverted-clock-step.md)
+- [A new host change took the time of a reverted one](reverted-host-change.md)
 - [The guard dropped old revocations](revocation-pages.md)
 - [Revocations were lost around a restore](revocations-after-a-restore.md)
 - [A rolled-back office signed a second first plan](second-first-plan-after-rollback.md)
 - [A second release exceeded the wave](second-release-wave.md)
+- [A second restore on one machine awaited no grants](second-restore-on-one-machine.md)
+- [A refund paid a forfeit that a later session had used](session-after-forfeit.md)
 - [A session that arrived after the refund was a loss](session-after-refund.md)
 - [A late close kept the price of the whole payment](session-late-close-price.md)
 - [A purchase repeated only one of two lost stops](several-lost-stops.md)
@@ -360,8 +385,10 @@ One file each: who found it, its cause, the fix and its cost.
 - [Two violations escaped their own checks after a short drain](short-drain-escapes.md)
 - [`check` took a lagging ledger for reversed finality](short-drain-reversals.md)
 - [A wallet accepted an altered answer](signed-answers.md)
+- [A top-up at a charger with a lost enrolment aborted a simulation](simulated-top-up-at-lost-charger.md)
 - [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
 - [A snapshot with memory reused record numbers](snapshot-with-memory.md)
+- [A sole validator's final receipts stayed pending](sole-validator-receipts.md)
 - [A stale mirror paid a host twice](stale-mirror.md)
 - [An old payment started another driver's car](stale-remote-start.md)
 - [The write-off for an undelivered session made the member's own advance free](stale-write-off-covers-own-advance.md)
@@ -383,17 +410,21 @@ One file each: who found it, its cause, the fix and its cost.
 - [Commits behind a hole in the treasury's log](treasury-log-after-failed-fsync.md)
 - [A trial lengthened the watchdog's timeout to 15 minutes](trial-watchdog-timeout.md)
 - [A build that could not sell passed its trial](trial-without-sale.md)
+- [A delivery dropped the need of a stop at a replaced charger](trip-need-successor.md)
 - [Credit went to chargers that were destroyed or not installed](unavailable-chargers.md)
 - [A recall at a retired charger inflated the wallet's reserve](unfinal-recall-inflated-the-reserve.md)
 - [A sample without a transaction billed the previous driver](unnamed-samples.md)
 - [The withdrawal of another file ended a trial](unrelated-file-ended-trial.md)
+- [With an earlier office, a new top-up backed no advance](unsigned-top-up-advance.md)
 - [Files that a command reported and did not sync](unsynced-output-files.md)
 - [A needed validator lost the key after ten days without a visitor](unvisited-retired-validator.md)
 - [The upgrade returns advances of phones that were replaced before it](upgrade-returns-forgiven-advances.md)
 - [An upgrade cut a long grace period to 30 days](upgraded-grace-period.md)
 - [After a restore, one field of the validator policy reset the other](validator-policy-fields.md)
+- [The office's answers never cleared a failed request](void-request-in-answer.md)
 - [The wallet was too high after a cut purchase, and after 60 idle days](wallet-too-high.md)
 - [A restart of the office began the wait for new validators again](weakening-time-after-restart.md)
+- [A request after a withdrawal was not executed in time](withdrawn-nonce-reused.md)
 - [A withdrawn release passed its trial](withdrawn-release-passes.md)
 - [An abandoned request and its retry both moved credit](withdrawn-requests.md)
 - [Colluding accounts can use up a charger's write budget](write-budget-collusion.md)

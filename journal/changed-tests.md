@@ -185,3 +185,7 @@ No new test needs a fixed port, or a variable, file or tool that `.ci/run` lacks
 | `connectivity_checks_do_not_evict_a_handshake` | It must end within the handshake's 10 s. It took at most 0.13 s in 15 runs at a load of 80 |
 | `trial_that_starts_while_the_stations_are_offline_*`, "follows a session again after leaving its Wi-Fi" | Fixed waits of 1 s and 2 s. A delay can hide a bug, and should not fail them |
 | `copy_of_an_office_of_0_3_0_*`, `restored_office_keeps_a_mirror_of_0_3_0_*` | They need a temporary directory with creation times |
+
+## A race in a test
+
+`test_retired_charger_receives_later_entries_and_reads_none` read a report right after the office's last contact, and failed 1 of 120 runs under load. Reports follow the next round of duties: in that run, `run-duties` gave the expected value without a further contact. The test now runs them first, as `spread_updates` does. No second reader has checked this, or the two repairs in the table above.

@@ -64,6 +64,7 @@ def test_retired_charger_receives_later_entries_and_reads_none(cooperative: Coop
     status, expected_status = (run_charger(cooperative, name, "status") for name in ["retired", "C1"])
     assert (status["held_entry_count"], status["convicted"]) == (expected_status["held_entry_count"], [])
     assert (status["ledger_key_absence"], expected_status["ledger_key_absence"]) == ("excluded", None)
+    cooperative.run_office("run-duties")
     assert cooperative.get_terms_wh()[:2] == [50_000, 3_000]
 
     run_charger(cooperative, "C1", "export", "--bundle=history")
