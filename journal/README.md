@@ -283,10 +283,12 @@ One file each: who found it, its cause, the fix and its cost.
 - [A restore from the mirror forgot convictions, keys and issued identities](ledger-facts-in-the-mirror.md)
 - [Waiting times that never ended](ledger-time.md)
 - [A session just after midnight had the old rates](ledger-whole-minutes.md)
+- [Three failures of the lifecycle swarm](lifecycle-swarm-seeds.md)
 - [Two faults that no trial can exclude](limits-of-a-trial.md)
 - [One linked credit explained a whole lost payment file](linked-collective-debit.md)
 - [A linked data directory kept its old owner](linked-data-directory-owner.md)
 - [A member erased their own debts with "Lock out other phones"](lock-out-erases-own-debts.md)
+- [A directory stayed locked after it was closed](lock-shared-with-child.md)
 - [A destroyed validator that was alone in its valley was never retired](lone-destroyed-validator.md)
 - [A long backlog of a destroyed charger never became final](long-backlog-authorizations.md)
 - [The charges of a lost payment file blocked `resume`](lost-file-charges.md)
@@ -347,6 +349,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A reinstalled charger could not open its data](reinstallation-owner.md)
 - [A reinstalled charger got the office's current quorum sets](reinstalled-quorum-set.md)
 - [A restart forgot a rejected register](rejected-register-after-restart.md)
+- [A station that rejects absolute profiles stalled after a restart](relative-profile-after-restart.md)
 - [A recall for a repaid debt took later credit](repaid-debt-is-recalled-again.md)
 - [A repair deleted intact sales](repairs-keep-own-entries.md)
 - [A repeated desk top-up was credited twice, or at another price](repeated-desk-top-ups.md)
@@ -415,6 +418,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A recall at a retired charger inflated the wallet's reserve](unfinal-recall-inflated-the-reserve.md)
 - [A sample without a transaction billed the previous driver](unnamed-samples.md)
 - [The withdrawal of another file ended a trial](unrelated-file-ended-trial.md)
+- [An office that was killed after a contact forgot a refusal](unsaved-consents.md)
 - [With an earlier office, a new top-up backed no advance](unsigned-top-up-advance.md)
 - [Files that a command reported and did not sync](unsynced-output-files.md)
 - [A needed validator lost the key after ten days without a visitor](unvisited-retired-validator.md)

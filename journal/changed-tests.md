@@ -189,3 +189,5 @@ No new test needs a fixed port, or a variable, file or tool that `.ci/run` lacks
 ## A race in a test
 
 `test_retired_charger_receives_later_entries_and_reads_none` read a report right after the office's last contact, and failed 1 of 120 runs under load. Reports follow the next round of duties: in that run, `run-duties` gave the expected value without a further contact. The test now runs them first, as `spread_updates` does. No second reader has checked this, or the two repairs in the table above.
+
+Nor has one checked `test_column_of_classes_is_no_direction`, whose classes are now ACDB and CDCD because a column of A, C and D is refused on purpose.

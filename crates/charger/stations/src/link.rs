@@ -407,9 +407,9 @@ impl Link {
             // as UTC, and would misread an absolute profile.
             let tolerance_s = CLOCK_TOLERANCE_S.max(config.sample_interval_s.into());
             let is_charging = transaction.meter.is_charging();
-            let prefers_absolute =
-                self.clock.is_synchronized(is_charging, tolerance_s) && !self.has_rejected_absolute_profile;
-            let is_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp() || prefers_absolute;
+            let needs_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp();
+            let is_absolute = !self.has_rejected_absolute_profile
+                && (needs_absolute || self.clock.is_synchronized(is_charging, tolerance_s));
             let start_time = self.clock.convert_time(transaction.started_at, is_charging).filter(|_| is_absolute);
             let monitor = self.monitors.entry(transaction.id.clone()).or_default();
             // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause, and

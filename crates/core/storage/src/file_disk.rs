@@ -290,6 +290,13 @@ impl Disk for FileDisk {
     }
 }
 
+impl Drop for FileDisk {
+    /// Closing is not enough: a child that another thread is spawning shares the lock until it executes its program.
+    fn drop(&mut self) {
+        self.locked_directory.iter().for_each(|directory| _ = directory.unlock());
+    }
+}
+
 fn lock_directory(path: &Path) -> io::Result<File> {
     create_directory(path)?;
     let directory = File::open(path)?;

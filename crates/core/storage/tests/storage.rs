@@ -296,3 +296,15 @@ fn large_register_keeps_one_copy() {
     (0..2).for_each(|byte| disk.write_register("guard", &vec![byte; 2 << 20]).unwrap());
     assert_eq!(["guard.0", "guard.1"].map(|file| disk.get_size(file).unwrap()), [0, 2 << 20]);
 }
+
+/// A child holds copies of all descriptors until it executes its program.
+#[test]
+fn file_disk_can_be_reopened_while_another_thread_spawns_processes() {
+    let directory = tempfile::tempdir().unwrap();
+    std::thread::scope(|scope| {
+        let spawner = scope.spawn(|| (0..2_000).for_each(|_| _ = std::process::Command::new("true").status().unwrap()));
+        while !spawner.is_finished() {
+            FileDisk::open(directory.path()).unwrap();
+        }
+    });
+}

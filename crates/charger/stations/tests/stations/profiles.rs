@@ -36,6 +36,17 @@ fn renewed_profile_is_relative_if_the_clocks_differ_or_the_station_rejects_an_ab
     }
 }
 
+#[test]
+fn station_that_rejects_absolute_profiles_gets_relative_ones_after_a_restart() {
+    for version in VERSIONS {
+        let mut harness = create_charging_station(version, 0, true);
+        harness.restart();
+        harness.send_readings((1_550..=2_000).step_by(50));
+        let (start_time, cutoff_s) = harness.get_schedule();
+        assert!(start_time.is_none() && cutoff_s > 100 + 450 + 20, "start_time={start_time:?} cutoff_s={cutoff_s}");
+    }
+}
+
 /// Returns the time until the latest profile cuts the power of a transaction that began at `start_time`.
 fn get_remaining_s(harness: &Harness, start_time: i64) -> i64 {
     let (origin, cutoff_s) = harness.get_schedule();

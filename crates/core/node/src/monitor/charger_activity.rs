@@ -67,6 +67,8 @@ pub(super) struct ActivityTable {
     has_missed_signatures: bool,
     #[serde(skip)]
     pub details: ActivityDetails,
+    #[serde(skip)]
+    pub has_unsaved_consent: bool,
 }
 
 impl ActivityTable {
@@ -93,11 +95,12 @@ impl ActivityTable {
         if Some(counter) < self.rows.get(&id).and_then(|activity| activity.statement_minute) {
             return;
         }
-        if consent == PlanConsent::default() {
-            self.details.plan_consents.remove(&id);
+        let previous = if consent == PlanConsent::default() {
+            self.details.plan_consents.remove(&id)
         } else {
-            self.details.plan_consents.insert(id, consent);
-        }
+            self.details.plan_consents.insert(id, consent)
+        };
+        self.has_unsaved_consent |= previous.unwrap_or_default() != consent;
     }
 
     pub fn record_signatures(&mut self, replica: &Replica, statements: &StatementCache, time: i64) {

@@ -143,12 +143,13 @@ impl FinalityMonitor {
     }
 
     pub fn is_save_due(&self, time: i64) -> bool {
-        self.save_time.is_none_or(|save_time| time.abs_diff(save_time) >= SAVE_INTERVAL_S)
+        self.activities.has_unsaved_consent
+            || self.save_time.is_none_or(|save_time| time.abs_diff(save_time) >= SAVE_INTERVAL_S)
     }
 
     pub fn save_changes(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
         if std::mem::take(&mut self.has_unsaved_contact) {
-            self.save_time = Some(time);
+            (self.save_time, self.activities.has_unsaved_consent) = (Some(time), false);
             save_value(disk, DETAILS_FILE, DETAILS_VERSION, &self.activities.details)?;
             save_value(disk, MONITOR_FILE, MONITOR_VERSION, self)?;
         }

@@ -227,6 +227,19 @@ fn plan_that_its_own_validators_would_block_waits_for_their_consent() {
     cooperative.converge();
 }
 
+#[test]
+fn new_consent_survives_a_kill_of_the_office_right_after_its_contact() {
+    let mut cooperative = create_cooperative(&ONE_VALLEY, QuorumSet::new_flat(5, ChargerId::range(0..7)));
+    let data = MemoryDisk::new();
+    open_office(&mut cooperative, &data);
+    sell_daily(&mut cooperative, 1, 0..7);
+    set_min_tolerances(&mut cooperative, 2);
+    cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..7)));
+    cooperative.send_courier_to_office();
+    open_office(&mut cooperative, &data);
+    assert_eq!(cooperative.office.get_node().get_plan_consents().len(), 3);
+}
+
 fn is_review_due(cooperative: &mut Cooperative) -> bool {
     let task = ValidatorPlanner::new(&mut cooperative.office).prepare_planning(cooperative.time);
     task.is_some_and(|task| task.build_proposal(|_| Err(())).is_err())
