@@ -387,6 +387,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [`check` compared the office's books with another party's ledger](short-drain-credit.md)
 - [Two violations escaped their own checks after a short drain](short-drain-escapes.md)
 - [`check` took a lagging ledger for reversed finality](short-drain-reversals.md)
+- [The rules for old data did not help at 250 kB](short-windows-at-full-size.md)
 - [A wallet accepted an altered answer](signed-answers.md)
 - [A top-up at a charger with a lost enrolment aborted a simulation](simulated-top-up-at-lost-charger.md)
 - [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
