@@ -8,6 +8,6 @@
 
 **Fix.** The canonical path does.
 
-**Cost.** An upload has only its name, so two of one name still count as an overwritten file.
+**Cost.** None.
 
 **Tests.** `test_lists_with_one_name_in_two_directories_are_different_files`.

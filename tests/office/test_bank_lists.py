@@ -73,7 +73,8 @@ def test_clerk_decides_about_an_undated_row_that_another_list_repeats(cooperativ
         path, modification_time = cooperative.write_file("payments.csv", text), lists.index(text)
         os.utime(cooperative.directory / path, (modification_time, modification_time))
         doubtful_counts.append(cooperative.run_office("import-payments", path)["doubtful_count"])
-    assert doubtful_counts == [0, 0, 1, 0, 0]
+    assert doubtful_counts == [0, 2, 1, 0, 0]
+    cooperative.run_office("bank", "merge", "RENT#2", "A#2")
     cooperative.run_office("bank", "separate", *(row["id"] for row in list_unmatched(cooperative)))
     assert get_uncollected_minor(cooperative) == [10_000, 1_500]
 
@@ -194,13 +195,24 @@ def test_lists_with_one_name_in_two_directories_are_different_files(cooperative:
     assert (get_uncollected_minor(cooperative), len(list_unmatched(cooperative))) == ([5_000, 700], 1)
 
 
-def test_cumulative_list_raises_no_doubt(cooperative: Cooperative) -> None:
-    for rows in ["A,M1,50\n", "A,M1,50\nB,M2,7\n", "A,M1,50\nB,M2,7\n"]:
-        cooperative.import_payments(f"{HEADER}\n{rows}")
+def test_cumulative_list_with_transaction_ids_raises_no_doubt(cooperative: Cooperative) -> None:
+    for rows in ["A,M1,50,A\n", "A,M1,50,A\nB,M2,7,B\n", "A,M1,50,A\nB,M2,7,B\n"]:
+        cooperative.import_payments(f"{HEADER},transaction_id\n{rows}")
     assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([5_000, 700], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a list to which a row was added")
+@pytest.mark.parametrize(("decision", "expected_minor"), [("merge", 5_000), ("separate", 10_000)])
+def test_clerk_decides_about_the_repeated_rows_of_an_overwritten_list(
+    cooperative: Cooperative, decision: str, expected_minor: int
+) -> None:
+    for rows in ["RENT,M1,50\n", "RENT,M1,50\nNEW,M2,7\n"]:
+        cooperative.import_payments(f"{HEADER}\n{rows}")
+    assert get_uncollected_minor(cooperative) == [5_000, 700]
+    cooperative.run_office("bank", decision, "RENT#2")
+    cooperative.run_office("import-payments", "payments.csv")
+    assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([expected_minor, 700], [])
+
+
 def test_next_list_that_overwrites_the_last_one_and_has_a_further_row_counts(cooperative: Cooperative) -> None:
     for rows in ["RENT,M1,50\n", "RENT,M1,50\nNEW,M2,7\n"]:
         cooperative.import_payments(f"{HEADER}\n{rows}")

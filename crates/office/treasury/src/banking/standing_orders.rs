@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use cowbridge_bank::compute_digest;
-use serde::Deserialize;
 
 use super::BankTransactions;
 use super::TransactionState::Void;
@@ -34,20 +33,9 @@ pub struct ListFile<'a> {
     pub modification_time: Option<SystemTime>,
 }
 
-#[derive(Deserialize)]
-struct RecentList {
-    path: String,
-    file_version: String,
-    rows_digest: String,
-    /// Whether rows have been added to this file, so that it repeats earlier payments by design.
-    is_cumulative: bool,
-    /// One per line.
-    match_keys: String,
-}
-
 pub(super) struct StandingOrders<'a> {
     treasury: &'a Treasury,
-    /// For each reference of a recent list without transaction IDs, whether the new list repeats or edits such a list.
+    /// For each reference of a recent list without transaction IDs, whether the new list has its `file_version`.
     recent_references: HashMap<String, bool>,
     file_version: String,
 }
@@ -70,21 +58,16 @@ impl<'a> StandingOrders<'a> {
         let (path, rows_digest) = (file.canonical_path.to_string_lossy(), compute_digest(&serde_json::to_vec(&rows)?));
         let modification_time = file.modification_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         orders.file_version = compute_digest(&serde_json::to_vec(&(&path, modification_time, &rows_digest))?);
-        let lists = treasury.query_rows::<RecentList>("SELECT * FROM recent_payment_lists", [])?;
-        let is_same_version = lists.iter().any(|list| list.file_version == orders.file_version);
-        // Equal rows in a file that was written again are no edit.
-        let has_equal_rows = lists.iter().any(|list| list.path == path && list.rows_digest == rows_digest);
-        let mut is_cumulative = false;
-        for list in lists {
-            let keys = list.match_keys.lines();
-            let is_contained = list.path == path && keys.clone().all(|key| rows.contains_key(key));
-            let is_repeated = is_contained && (is_same_version || !has_equal_rows || list.is_cumulative);
-            is_cumulative |= is_contained && (list.is_cumulative || (1..rows.len()).contains(&keys.clone().count()));
-            keys.for_each(|key| *orders.recent_references.entry(key.to_owned()).or_default() |= is_repeated);
+        // An edited file cannot be told from the next list that has overwritten it.
+        let sql = "SELECT file_version = ?, match_keys FROM recent_payment_lists";
+        for (is_repeated, match_keys) in treasury.query_rows::<(bool, String)>(sql, [&orders.file_version])? {
+            for key in match_keys.lines() {
+                *orders.recent_references.entry(key.to_owned()).or_default() |= is_repeated;
+            }
         }
         let match_keys = Vec::from_iter(rows.into_keys()).join("\n");
-        let sql = "REPLACE INTO recent_payment_lists VALUES (?, ?, ?, ?, ?, ?)";
-        treasury.execute(sql, (&orders.file_version, &path, rows_digest, is_cumulative, time, match_keys))?;
+        let sql = "REPLACE INTO recent_payment_lists VALUES (?, ?, ?)";
+        treasury.execute(sql, (&orders.file_version, time, match_keys))?;
         Ok(orders)
     }
 
@@ -94,7 +77,7 @@ impl<'a> StandingOrders<'a> {
     }
 
     /// For a row with neither a transaction ID nor a date, before it is recorded. Returns whether its reference is
-    /// known, and the list does not merely repeat or edit one of the last days.
+    /// known, and the list is not an unmodified file of the last days.
     pub fn may_be_next_payment(&self, report: &Report) -> Result<bool> {
         if let Some(is_repeated) = self.recent_references.get(&report.bank_reference) {
             return Ok(!is_repeated);

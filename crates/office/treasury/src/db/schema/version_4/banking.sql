@@ -5,11 +5,9 @@ ALTER TABLE bank_reports ADD statement_id TEXT NOT NULL DEFAULT '';
 ALTER TABLE bank_reports ADD has_utc_date INTEGER NOT NULL DEFAULT 1;
 CREATE INDEX listed_bank_reports_by_text ON bank_reports (members, text_digest) WHERE source = 'list';
 
--- The lists of the last days that had no transaction IDs. `RecentList` describes the columns.
-CREATE TABLE recent_payment_lists (
-    file_version TEXT PRIMARY KEY, path TEXT NOT NULL, rows_digest TEXT NOT NULL, is_cumulative INTEGER NOT NULL,
-    time INTEGER NOT NULL, match_keys TEXT NOT NULL
-) STRICT;
+-- The lists of the last days that had no transaction IDs. `file_version` is a digest of the path, the modification time
+-- and the rows. `match_keys` has one reference per line.
+CREATE TABLE recent_payment_lists (file_version TEXT PRIMARY KEY, time INTEGER NOT NULL, match_keys TEXT NOT NULL) STRICT;
 
 -- The payee that a row of `former_hosts` had before the first correction in `period`.
 CREATE TABLE host_corrections (
