@@ -169,6 +169,16 @@ def test_one_other_letter_does_not_hide_unsigned_debits(cooperative: Cooperative
     assert 'column type: value "D"' in get_import_error(cooperative, export)
 
 
+@pytest.mark.parametrize("letters", ["ACD", "DCA"])
+def test_direction_column_with_the_values_a_c_and_d_is_refused(cooperative: Cooperative, letters: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = "".join(f"{BOOKING_DATE};{10 + index};{REFERENCE};{letter}\n" for index, letter in enumerate(letters))
+    # The signed fee leaves only the letters to show that `D` is a debit.
+    export = f"date;amount;text;class\n{rows}{BOOKING_DATE};-2;Fee;\n"
+    assert 'column class: value "D"' in get_import_error(cooperative, export)
+    assert cooperative.run_office("bank", "transactions")["rows"] == []
+
+
 def test_export_of_only_the_credits_cannot_hide_a_reversal(cooperative: Cooperative) -> None:
     save_mapping(cooperative, "date", "amount", "text")
     rows = [
