@@ -8,6 +8,6 @@
 
 **Fix.** Each unpaid debt is compared with the closes whose payments the host still has, and the rest is withheld.
 
-**Cost.** A debt that a transfer has already deducted stays deducted; a release then pays the whole payment.
+**Cost.** None. A debt that a transfer has already deducted is [reimbursed](host-deducted-close.md).
 
 **Tests.** `late_close_of_a_convicted_charger_is_withheld_once_its_payment_is_rejected`.

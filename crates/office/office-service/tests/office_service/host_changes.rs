@@ -198,6 +198,52 @@ fn late_close_of_a_convicted_charger_is_withheld_once_its_payment_is_rejected() 
     }
 }
 
+/// Like the previous test, but a second order has deducted the close from 9.00 that Dairy has earned at C4.
+#[test]
+fn deducted_close_of_a_convicted_charger_is_reimbursed_once_its_payment_is_rejected() {
+    (0..16).into_par_iter().for_each(|case| {
+        let [is_convicted_first, is_forfeited, is_deduction_rejected, is_reimbursed] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut cooperative = create_cooperative();
+        cooperative.call(ImportChargers(build_file("charger_id,payee\nC4,Dairy")));
+        cooperative.buy_credit(0, ChargerId(4), "B", "100.00");
+        let sequence = cooperative.start_session(0, 5, 20_000);
+        cooperative.spread_updates();
+        close_period(&cooperative);
+        cooperative.call(build_mark_paid(&cooperative, "PAYMENT"));
+        cooperative.close_session(5, sequence, 2_000);
+        cooperative.charge_car(0, 4, 30_000);
+        cooperative.spread_updates();
+        let convict_charger = |cooperative: &mut Cooperative| {
+            cooperative.fork_log(0, 5);
+            cooperative.spread_updates();
+        };
+        if is_convicted_first {
+            convict_charger(&mut cooperative);
+        }
+        assert_eq!(close_period(&cooperative), [360, 0], "case={case}");
+        cooperative.call(build_mark_paid(&cooperative, "DEDUCTION"));
+        if !is_convicted_first {
+            convict_charger(&mut cooperative);
+        }
+        cooperative.call(RejectOrder { order_id: "PAYMENT".into(), reason: "closed account".into() });
+        let mut expected_minor = 540;
+        assert_eq!(close_period(&cooperative), [expected_minor, 0], "case={case}");
+        if is_reimbursed {
+            cooperative.call(build_mark_paid(&cooperative, "REIMBURSEMENT"));
+            expected_minor -= 540;
+        }
+        if is_deduction_rejected {
+            cooperative.call(RejectOrder { order_id: "DEDUCTION".into(), reason: "closed account".into() });
+            expected_minor += 360;
+        }
+        assert_eq!(close_period(&cooperative), [expected_minor, 0], "case={case}");
+        assert_eq!(cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited }), 60, "case={case}");
+        assert_eq!(close_period(&cooperative), [expected_minor + if is_forfeited { 0 } else { 60 }, 0], "case={case}");
+        assert_eq!(cooperative.get_balances_minor([Account::WithheldPayouts]), [0], "case={case}");
+    });
+}
+
 #[test]
 fn correction_moves_a_pending_session_of_an_earlier_tenure() {
     let mut cooperative = create_cooperative();

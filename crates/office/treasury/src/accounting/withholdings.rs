@@ -1,11 +1,16 @@
 //! Withholds the payouts of convicted chargers. A late close is withheld exactly if its session's payment is.
 
+use std::collections::BTreeSet;
+
 use cowbridge_protocol::ChargerId;
 
 use crate::accounting::hosts::Hosts;
 use crate::accounting::payouts::PAYABLES_SQL;
 use crate::accounting::sales::Session;
 use crate::{Account, Journal, Payable, Prices, Result, Treasury};
+
+/// Marks a payable that returns a close which a transfer has deducted. It is never withheld.
+const REIMBURSEMENT_REFERENCE: &str = "deducted close";
 
 /// What one host has earned at one charger in a closed period.
 struct Share {
@@ -35,10 +40,11 @@ impl<'a> Withholdings<'a> {
     /// See [`crate::Payouts::withhold_unpaid_payouts`]. A host's debt stays payable.
     pub fn withhold_unpaid_payouts(self) -> Result<()> {
         let sql = format!(
-            "{PAYABLES_SQL} WHERE file_id IS NULL AND standing = 'convicted'
+            "{PAYABLES_SQL} WHERE file_id IS NULL AND reference IS NULL AND standing = 'convicted'
              AND (SELECT released_minor FROM payouts WHERE period = payables.period AND charger = payables.charger) = 0
              ORDER BY period, id"
         );
+        let mut changed_chargers = BTreeSet::new();
         for Payable { id, amount_minor, .. } in self.treasury.query_rows(&sql, [])? {
             // Any later payable of a share is a remainder from here, or a copy for a transfer that was paid twice.
             let sql = "SELECT period, charger, payee, (SELECT withheld_minor = 0 FROM payouts
@@ -52,8 +58,9 @@ impl<'a> Withholdings<'a> {
             if is_original {
                 let closes = self.sum_late_closes(&share)?;
                 let earned_minor = amount_minor - closes.paid_minor - closes.withheld_minor;
-                withheld_minor = earned_minor.max(0) + closes.withheld_minor;
-                if earned_minor <= 0 && closes.withheld_minor == 0 {
+                let unreimbursed_minor = (closes.withheld_minor + self.sum_reimbursed_minor(&share)?).min(0);
+                withheld_minor = earned_minor.max(0) + unreimbursed_minor;
+                if earned_minor <= 0 && unreimbursed_minor == 0 {
                     continue;
                 }
             } else if withheld_minor == 0 {
@@ -64,8 +71,27 @@ impl<'a> Withholdings<'a> {
             }
             self.withhold_payable(id, charger, amount_minor)?;
             self.add_debt(&share, amount_minor - withheld_minor)?;
+            changed_chargers.insert(charger);
+        }
+        changed_chargers.into_iter().try_for_each(|charger| self.reimburse_deducted_closes(charger))
+    }
+
+    /// Withholds the closes that transfers have deducted although their payments are now withheld, and makes as much
+    /// payable to their hosts.
+    fn reimburse_deducted_closes(self, charger: ChargerId) -> Result<()> {
+        let sql = "SELECT DISTINCT period, payables.payee FROM payables JOIN payouts USING (period, charger)
+                   WHERE charger = ? AND file_id != '' AND released_minor = 0 ORDER BY 1, 2";
+        for (period, payee) in self.treasury.query_rows(sql, [charger])? {
+            let share = Share { period, charger, payee };
+            self.add_debt(&share, -self.compute_excess_debt_minor(&share)?)?;
         }
         Ok(())
+    }
+
+    fn sum_reimbursed_minor(self, share: &Share) -> Result<i64> {
+        let sql = "SELECT coalesce(sum(amount_minor), 0) FROM payables
+                   WHERE (period, charger, payee, reference) IS (?, ?, ?, ?)";
+        self.treasury.query_row(sql, (share.period, share.charger, &share.payee, REIMBURSEMENT_REFERENCE))
     }
 
     /// Call it when `period` is closed. Its withheld payouts may contain closes of payments that the host has got.
@@ -78,19 +104,24 @@ impl<'a> Withholdings<'a> {
         Ok(())
     }
 
-    /// Returns the part of the debts of [`Self::add_debt`] whose payments have been withheld since, because their
-    /// transfer has failed. It is not positive.
+    /// Returns the closes that still count against the host although their payments have been withheld since, because
+    /// their transfer has failed. It is not positive.
     fn compute_excess_debt_minor(self, share: &Share) -> Result<i64> {
         let sql = "SELECT amount_minor, id IN (SELECT payable FROM late_withholdings) FROM payables
-                   WHERE (period, charger, payee) IS (?, ?, ?) ORDER BY id";
+                   WHERE (period, charger, payee) IS (?, ?, ?) AND reference IS NULL ORDER BY id";
         let payables: Vec<(i64, bool)> = self.treasury.query_rows(sql, (share.period, share.charger, &share.payee))?;
         let sql = "SELECT withheld_minor = 0 FROM payouts WHERE period = ? AND charger = ?";
         let has_original: bool = self.treasury.query_row(sql, (share.period, share.charger))?;
-        let (original, remainders) = payables.split_at(has_original.into());
-        let closes = self.sum_late_closes(share)?;
+        let (original, remainders) = payables.split_at(payables.len().min(has_original.into()));
+        let (closes, reimbursed_minor) = (self.sum_late_closes(share)?, self.sum_reimbursed_minor(share)?);
+        let unreimbursed_minor = (closes.withheld_minor + reimbursed_minor).min(0);
+        // An original that is not withheld contains all closes.
+        if original.first().is_some_and(|payable| !payable.1) {
+            return Ok(unreimbursed_minor);
+        }
         let earned_minor = original.first().map_or(0, |payable| payable.0 - closes.paid_minor - closes.withheld_minor);
         let debt_minor: i64 = remainders.iter().filter(|payable| !payable.1).map(|payable| payable.0.min(0)).sum();
-        Ok((debt_minor - closes.paid_minor - earned_minor.min(0)).clamp(closes.withheld_minor, 0))
+        Ok((debt_minor + reimbursed_minor - closes.paid_minor - earned_minor.min(0)).clamp(unreimbursed_minor, 0))
     }
 
     fn sum_late_closes(self, share: &Share) -> Result<LateCloses> {
@@ -117,16 +148,19 @@ impl<'a> Withholdings<'a> {
         Ok(LateCloses { paid_minor, withheld_minor })
     }
 
-    /// Makes `amount_minor`, which is not positive, payable, and raises what is withheld from `share` by as much.
+    /// Makes `amount_minor` payable, and subtracts it from what is withheld from `share`. A positive one is a
+    /// reimbursement.
     fn add_debt(self, share: &Share, amount_minor: i64) -> Result<()> {
         if amount_minor == 0 {
             return Ok(());
         }
-        let sql = "INSERT INTO payables (kind, period, charger, payee, amount_minor) VALUES ('payout', ?, ?, ?, ?) RETURNING id";
-        let add_payable =
-            |minor: i64| self.treasury.query_row::<i64>(sql, (share.period, share.charger, &share.payee, minor));
-        self.withhold_payable(add_payable(-amount_minor)?, share.charger, -amount_minor)?;
-        add_payable(amount_minor).map(drop)
+        let sql = "INSERT INTO payables (kind, period, charger, payee, amount_minor, reference)
+                   VALUES ('payout', ?, ?, ?, ?, ?) RETURNING id";
+        let add_payable = |minor: i64, reference: Option<&str>| {
+            self.treasury.query_row::<i64>(sql, (share.period, share.charger, &share.payee, minor, reference))
+        };
+        self.withhold_payable(add_payable(-amount_minor, None)?, share.charger, -amount_minor)?;
+        add_payable(amount_minor, (amount_minor > 0).then_some(REIMBURSEMENT_REFERENCE)).map(drop)
     }
 
     fn withhold_payable(self, id: i64, charger: ChargerId, amount_minor: i64) -> Result<()> {
