@@ -8,6 +8,6 @@
 
 **Fix.** The disputes of advances that a decision limits share the part that is not forgiven. An advance is that of the last sessions under its key.
 
-**Cost.** The opposite order is open: a decision forgives sessions that a clerk has already given back (`decision_forgives_no_session_that_a_dispute_has_returned`, expected to fail). Forgiveness is computed from records and entries, which hold no disputes.
+**Cost.** None. The [opposite order](forgiveness-after-dispute.md) needed a fix of its own.
 
 **Tests.** `disputes_of_a_thiefs_sessions_return_at_most_what_the_member_bears`.

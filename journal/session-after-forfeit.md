@@ -8,6 +8,6 @@
 
 **Fix.** The session lowers the forfeit too.
 
-**Cost.** Open: the unpaid refund of a dispute is not lowered (`session_that_arrives_after_the_refund_of_a_dispute_lowers_it`, expected to fail). Its range of the member's payments would have to move with each later session and close; that was not attempted.
+**Cost.** None. The refund of a dispute [follows such a session too](session-after-dispute-refund.md).
 
 **Tests.** `session_that_arrives_after_a_forfeit_lowers_it`.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
 use cowbridge_treasury::{
-    BalanceIndex, ChargerIndex, LateSaleIndex, LedgerClock, LostHostChanges, MissingCredit, Payouts, Result,
-    Retirements, SessionIndex, SurplusCredit, TreasuryError,
+    BalanceIndex, ChargerIndex, Disputes, LateSaleIndex, LedgerClock, LostHostChanges, MissingCredit, Payouts, Result,
+    Retirements, Reversals, SessionIndex, SurplusCredit, TreasuryError,
 };
 
 use super::Bookkeeper;
@@ -31,6 +31,8 @@ impl Bookkeeper {
             books.refresh_sessions(time)?;
             SessionIndex::new(&books.treasury)
                 .book_late_debts(LateSales::new(&mut books.office).list_late_debts_wh(), time)?;
+            books.book_disputed_forgiveness(time)?;
+            Reversals::new(&books.treasury, time).revise_dispute_refunds()?;
             LateSaleIndex::new(&books.treasury).delete_final_sales()?;
             BalanceIndex::new(&books.treasury).store_refresh_time(time)
         });
@@ -81,6 +83,21 @@ impl Bookkeeper {
         }
         MissingCredit::new(treasury).store_missing_credit(office, time)?;
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)
+    }
+
+    /// Follows the booking of sessions, because a debt is attributed to the driver's last ones.
+    fn book_disputed_forgiveness(&mut self, time: i64) -> Result<()> {
+        if self.require_all_records().is_err() {
+            return Ok(());
+        }
+        let Self { office, treasury, .. } = self;
+        let assess_forgiveness = |driver, charger| Ok(Balances::new(office).assess_forgiveness(driver, charger)?);
+        if Disputes::new(treasury).store_disputed_forgiveness(assess_forgiveness)? {
+            let (positions, surplus) = (CreditPositions::new(office), SurplusCredit::new(treasury));
+            surplus.book_surplus_credit(positions.list_surplus_credit(), positions.list_excess_forgiveness(), time)?;
+            surplus.book_changed_forgiveness(time)?;
+        }
+        Ok(())
     }
 
     fn refresh_sessions(&mut self, time: i64) -> Result<()> {

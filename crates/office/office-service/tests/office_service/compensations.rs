@@ -5,7 +5,7 @@ use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::disputes::{FindDispute, OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::lookup::{FindSession, GetCharger};
-use cowbridge_office_service::money::{ChargeBack, MakeGood, RefundAccount, RefundPayment, VoidPayment};
+use cowbridge_office_service::money::{ChargeBack, MakeGood, MarkPaid, RefundAccount, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::{ListMakeGoods, ListPayables};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Account, Correction, Disputes, SessionKey, Treasury, format_doubt_reference};
@@ -351,6 +351,35 @@ fn dispute_returns_no_advance_that_is_forgiven() {
 }
 
 #[test]
+fn retirement_forgives_no_advance_that_a_dispute_has_returned() {
+    for (index, step) in [0, 1].into_iter().flat_map(|index| ["collected", "closed", "void"].map(|step| (index, step)))
+    {
+        let mut cooperative = create_lending_cooperative();
+        cooperative.buy_credit(0, ChargerId(5), "B", "10.00");
+        cooperative.charge_car(0, 0, 50_000);
+        let sequence = dispute_two_sessions(&mut cooperative)[index];
+        if step == "closed" {
+            close_account(&cooperative);
+        }
+        cooperative.call(build_decision(sequence, 25_000));
+        schedule_retirement(&cooperative, "C5", 0);
+        (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+        match step {
+            "collected" => _ = cooperative.try_collect(0, ChargerId(0)).unwrap(),
+            "void" => _ = cooperative.call(VoidPayment { reference: format!("dispute C5, entry {sequence}") }),
+            _ => {}
+        }
+        if step != "closed" {
+            close_account(&cooperative);
+        }
+        // Only the first session was paid from the member's credit.
+        let expected_minor = if index == 0 && step != "void" { 1_000 } else { 0 };
+        assert_eq!(refund_account(&cooperative), expected_minor, "index={index} step={step}");
+        assert!(cooperative.reconcile_books().is_balanced);
+    }
+}
+
+#[test]
 fn dispute_of_an_unpaid_advance_is_not_refunded() {
     let mut cooperative = create_lending_cooperative();
     cooperative.charge_car(0, 0, 25_000);
@@ -393,7 +422,6 @@ fn session_that_arrives_after_a_forfeit_lowers_it() {
 
 /// The session uses a gift, which is then the credit that was spent last.
 #[test]
-#[should_panic(expected = "the dispute refunds nothing")]
 fn session_that_arrives_after_the_refund_of_a_dispute_lowers_it() {
     let [control, refund_minor] = [false, true].map(|is_late| {
         let mut cooperative = create_cooperative();
@@ -415,6 +443,68 @@ fn session_that_arrives_after_the_refund_of_a_dispute_lowers_it() {
     });
     assert_eq!(control, 0, "control");
     assert_eq!(refund_minor, 0, "the dispute refunds nothing");
+}
+
+/// M0 gets 50 kWh and then 10 kWh at C5, each for its price or as a gift, and disputes 10 kWh of a session of 50 kWh.
+/// Another session pays 10 kWh at C5, and a third borrows 5 kWh at C4. Returns the refund after each of their steps.
+fn list_refunds_minor(prices_minor: [Option<u32>; 2], is_late: bool, is_paid: bool) -> [i64; 2] {
+    let mut cooperative = Cooperative::new(1);
+    for (reference, amount_wh, price_minor) in [("A", 50_000, prices_minor[0]), ("B", 10_000, prices_minor[1])] {
+        if let Some(price_minor) = price_minor {
+            cooperative.call(build_price(price_minor, 20));
+            cooperative.buy_credit(0, ChargerId(5), reference, &(amount_wh * price_minor / 100_000).to_string());
+        } else {
+            cooperative.call(build_make_good(amount_wh, reference));
+            cooperative.try_collect(0, ChargerId(5)).unwrap();
+        }
+    }
+    let chargers = Vec::new();
+    cooperative.call(SignAllowances { cap_wh: 200_000, driver_limit_wh: None, reserve_percent: None, chargers });
+    cooperative.spread_updates();
+    let disputed = cooperative.start_session(0, 5, 50_000);
+    cooperative.close_session(5, disputed, 50_000);
+    cooperative.spread_updates();
+    open_dispute(&cooperative, disputed);
+    let sequences = [(5, 10_000), (4, 5_000)].map(|(charger, wh)| cooperative.start_session(0, charger, wh));
+    if !is_late {
+        cooperative.spread_updates();
+    }
+    close_account(&cooperative);
+    cooperative.call(build_decision(disputed, 10_000));
+    let refund_minor = refund_account(&cooperative);
+    let paid_minor = if is_paid { refund_minor } else { 0 };
+    if is_paid {
+        let ids = cooperative.call(ListPayables).iter().map(|row| row.id).collect();
+        cooperative.call(MarkPaid { ids, reference: "ORDER".into() });
+    }
+    cooperative.spread_updates();
+    let open_minor = refund_account(&cooperative);
+    cooperative.restart_office();
+    cooperative.close_session(5, sequences[0], 2_000);
+    cooperative.close_session(4, sequences[1], 0);
+    cooperative.spread_updates();
+    assert!(cooperative.reconcile_books().is_balanced);
+    [open_minor, refund_account(&cooperative)].map(|payable_minor| paid_minor + payable_minor)
+}
+
+#[test]
+fn unpaid_refund_of_a_dispute_follows_later_sessions_and_closes() {
+    for (prices_minor, expected_minor) in
+        [([Some(40), None], [0, 320]), ([None, Some(40)], [200, 400]), ([Some(40), Some(90)], [450, 1_220])]
+    {
+        for is_late in [false, true] {
+            let refunds_minor = list_refunds_minor(prices_minor, is_late, false);
+            assert_eq!(refunds_minor, expected_minor, "prices_minor={prices_minor:?} is_late={is_late}");
+        }
+    }
+}
+
+#[test]
+fn paid_refund_of_a_dispute_is_neither_reclaimed_nor_repeated() {
+    for (prices_minor, paid_minor) in [([Some(40), None], 400), ([None, Some(40)], 400), ([Some(40), Some(90)], 1_300)]
+    {
+        assert_eq!(list_refunds_minor(prices_minor, true, true), [paid_minor; 2], "prices_minor={prices_minor:?}");
+    }
 }
 
 #[test]

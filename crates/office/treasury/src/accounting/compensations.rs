@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::credit::DriverCredit;
 use crate::accounting::payments::Payment;
-use crate::{Credits, Prices, Result, Treasury, TreasuryError, compute_match_key};
+use crate::{Prices, Result, Treasury, TreasuryError, compute_match_key};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct MakeGoodOutcome {
@@ -136,18 +136,59 @@ impl<'a> Compensations<'a> {
 
     /// Returns what the refund of a dispute's make-good pays. Without the disputed session, the credit that was spent
     /// last would be left, so that is refunded, at its own price and only once. Gifts and overdrafts were never bought.
-    pub(crate) fn take_disputed_value_minor(self, driver: DriverId, make_good: &Payment, time: i64) -> Result<i64> {
-        let sql = "SELECT coalesce(sum(lapsed_wh), 0) FROM disputes WHERE driver = ?";
-        let earlier_lapsed_wh: i64 = self.treasury.query_row(sql, [driver])?;
-        let mut credit = Credits::new(self.treasury).load_credit(driver)?;
-        let lapsed_wh = (-credit.sum_undelivered_wh() - earlier_lapsed_wh).clamp(0, make_good.amount_wh);
-        self.treasury.execute("UPDATE disputes SET lapsed_wh = ? WHERE payment = ?", (lapsed_wh, make_good.id))?;
-        let (mut lots, opening_wh) = self.list_original_lots(driver, &credit)?;
-        lots.take_newest(credit.sum_undelivered_wh() - self.sum_compensated_wh(driver)?);
+    ///
+    /// Also returns the energy that lapses, which is at least `min_lapsed_wh`.
+    pub(crate) fn take_disputed_value_minor(
+        self,
+        driver: DriverId,
+        credit: &mut DriverCredit,
+        make_good: &Payment,
+        earlier_lapsed_wh: i64,
+        min_lapsed_wh: i64,
+    ) -> Result<(i64, i64)> {
+        // A session that has used credit whose refund was paid counts as an overdraft.
+        let overdrawn_wh = (-credit.sum_undelivered_wh()).max(credit.lost_wh);
+        let lapsed_wh = (overdrawn_wh - earlier_lapsed_wh).max(min_lapsed_wh).clamp(0, make_good.amount_wh);
+        let sql = "UPDATE disputes SET lapsed_wh = ?1 WHERE payment = ?2 AND lapsed_wh != ?1";
+        self.treasury.execute(sql, (lapsed_wh, make_good.id))?;
+        let (mut lots, opening_wh) = self.list_original_lots(driver, credit)?;
+        lots.take_newest(credit.sum_undelivered_wh() + overdrawn_wh - self.sum_compensated_wh(driver)?);
         let disputed = lots.take_newest(make_good.amount_wh - lapsed_wh);
         credit.disputed_ranges_wh.push((lots.sum_energy_wh() - opening_wh, disputed.sum_energy_wh()));
-        Credits::new(self.treasury).store_credit(driver, credit, time)?;
-        Ok(sum_bought_minor(&disputed))
+        Ok((sum_bought_minor(&disputed), lapsed_wh))
+    }
+
+    /// Returns what has lapsed of the driver's refunded make-goods.
+    pub(crate) fn sum_lapsed_wh(self, driver: DriverId) -> Result<i64> {
+        self.treasury.query_row("SELECT coalesce(sum(lapsed_wh), 0) FROM disputes WHERE driver = ?", [driver])
+    }
+
+    /// Repeats [`Self::take_disputed_value_minor`] for the driver's revisable refunds. Returns each make-good with its
+    /// present value.
+    pub(crate) fn retake_disputed_values_minor(
+        self,
+        driver: DriverId,
+        credit: &mut DriverCredit,
+    ) -> Result<Vec<(Payment, i64)>> {
+        let (mut make_goods, mut revisable_lapsed_wh) = (Vec::new(), 0);
+        for &(id, _) in &credit.revisable_refunds_minor {
+            make_goods.push(self.treasury.query_row::<Payment>("SELECT * FROM payments WHERE id = ?", [id])?);
+            revisable_lapsed_wh +=
+                self.treasury.query_row::<i64>("SELECT lapsed_wh FROM disputes WHERE payment = ?", [id])?;
+            credit.disputed_ranges_wh.pop();
+        }
+        let total_lapsed_wh = self.sum_lapsed_wh(driver)?;
+        // What has lapsed for an overdraft stays lapsed if the disputed advance is forgiven instead.
+        let sql = "SELECT energy_wh FROM disputed_forgiveness WHERE driver = ?";
+        let min_total_wh = self.treasury.find_row(sql, [driver])?.unwrap_or(0).min(total_lapsed_wh);
+        let (mut earlier_wh, mut values_minor) = (total_lapsed_wh - revisable_lapsed_wh, Vec::new());
+        for make_good in make_goods {
+            let (value_minor, lapsed_wh) =
+                self.take_disputed_value_minor(driver, credit, &make_good, earlier_wh, min_total_wh - earlier_wh)?;
+            earlier_wh += lapsed_wh;
+            values_minor.push((make_good, value_minor));
+        }
+        Ok(values_minor)
     }
 
     /// Returns the last `energy_wh` of [`Self::list_original_lots`]. What they lack counts at the opening price.

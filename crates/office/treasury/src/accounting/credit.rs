@@ -34,6 +34,10 @@ pub(crate) struct DriverCredit {
     /// order. A negative offset lies in the opening balance.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disputed_ranges_wh: Vec<(i64, i64)>,
+    /// The make-goods of the last of those ranges, which were refunded after the account was closed. Each has the value
+    /// that its refund has booked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revisable_refunds_minor: Vec<(i64, i64)>,
 }
 
 impl DriverCredit {

@@ -1,5 +1,7 @@
 //! Disputed sessions. A final session never changes, so a justified complaint ends in a make-good.
 
+use std::collections::BTreeMap;
+
 use cowbridge_office::LimitedAdvances;
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::{Deserialize, Serialize};
@@ -207,6 +209,44 @@ impl<'a> Disputes<'a> {
             returnable_wh -= (made_good_wh - (billed_wh - limited_wh)).max(0);
         }
         Ok(returnable_wh.max(0))
+    }
+
+    /// Stores what each driver's disputes have returned of advances that were forgiven afterwards: the part that
+    /// [`Self::make_good`] would now refuse. `assess_forgiveness` is that of [`Self::resolve_dispute`], for a charger.
+    /// Returns whether anything has changed.
+    pub fn store_disputed_forgiveness(
+        self,
+        mut assess_forgiveness: impl FnMut(DriverId, ChargerId) -> Result<(i64, LimitedAdvances)>,
+    ) -> Result<bool> {
+        let sql = "SELECT driver, charger, sequence, billed_wh, made_good_wh, standing != 'good'
+                   FROM granted_disputes JOIN chargers USING (charger) WHERE driver IN (SELECT driver FROM forgiven_debts)";
+        // Per driver: what was returned of debts at stopped chargers, and what is left of the part that the member bears.
+        let mut sums_wh = BTreeMap::<DriverId, (i64, i64)>::new();
+        for (driver, charger, sequence, billed_wh, made_good_wh, is_stopped) in
+            self.treasury.query_rows::<(_, _, _, i64, i64, bool)>(sql, [])?
+        {
+            let (forgiven_wh, advances) = assess_forgiveness(driver, charger)?;
+            let session = BilledSession { driver, charger, sequence, billed_wh };
+            // Which charger in good standing gets a write-off is arbitrary, so only the driver's total counts there.
+            let forgiven_wh = self.compute_advanced_wh(&session, u32::MAX, if is_stopped { forgiven_wh } else { 0 })?;
+            let overlap_wh = (made_good_wh - (billed_wh - forgiven_wh)).max(0);
+            let own_wh = billed_wh - self.sum_limited_wh(&session, &advances)?;
+            let (stopped_wh, returnable_wh) = sums_wh.entry(driver).or_insert((0, advances.unforgiven_wh));
+            *stopped_wh += overlap_wh;
+            *returnable_wh -= (made_good_wh - overlap_wh - own_wh).max(0);
+        }
+        let mut energies_wh = Vec::from_iter(
+            (sums_wh.into_iter())
+                .map(|(driver, (stopped_wh, returnable_wh))| (driver, stopped_wh - returnable_wh.min(0))),
+        );
+        energies_wh.retain(|&(_, energy_wh)| energy_wh > 0);
+        let sql = "SELECT * FROM disputed_forgiveness ORDER BY driver";
+        if energies_wh == self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {
+            return Ok(false);
+        }
+        self.treasury.execute("DELETE FROM disputed_forgiveness", [])?;
+        let sql = "INSERT INTO disputed_forgiveness VALUES (?, ?)";
+        energies_wh.into_iter().try_for_each(|row| self.treasury.execute(sql, row).map(drop)).map(|()| true)
     }
 
     /// Returns the make-good, and the energy that the session is billed with.

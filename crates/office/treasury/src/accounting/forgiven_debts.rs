@@ -45,7 +45,20 @@ impl<'a> ForgivenDebts<'a> {
         self.treasury.query_row(sql, (driver, last_period))
     }
 
-    /// Stores the part of each driver's grants that no longer counts as forgiven.
+    /// Adds to `excess_wh` what disputes have returned too, as far as it has not lapsed and its forgiveness is booked.
+    pub fn add_disputed_forgiveness(self, excess_wh: &mut BTreeMap<DriverId, i64>) -> Result<()> {
+        let sql = "SELECT driver, energy_wh - (SELECT coalesce(sum(lapsed_wh), 0) FROM disputes WHERE driver = balances.driver),
+                          forgiven_wh + (SELECT coalesce(sum(amount_wh), 0) FROM grants
+                                         WHERE driver = balances.driver AND kind = 'forgiveness')
+                   FROM disputed_forgiveness JOIN balances USING (driver)";
+        for (driver, disputed_wh, forgiven_wh) in self.treasury.query_rows::<(DriverId, i64, i64)>(sql, [])? {
+            let total_wh = excess_wh.entry(driver).or_default();
+            *total_wh += disputed_wh.min(forgiven_wh - *total_wh).max(0);
+        }
+        Ok(())
+    }
+
+    /// Stores the part of each driver's grants and write-offs that no longer counts as forgiven.
     pub fn store_excess_forgiveness(self, excess_wh: &BTreeMap<DriverId, i64>) -> Result<()> {
         let (sql, mut changes_wh) = ("SELECT driver, change_wh FROM excess_forgiveness", excess_wh.clone());
         for (driver, stored_wh) in self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {

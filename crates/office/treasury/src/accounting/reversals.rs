@@ -1,7 +1,10 @@
 //! Money that goes back: voids, chargebacks and refunds.
 
+use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::credit::DriverCredit;
+use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
 use crate::accounting::payouts::Repayment;
 use crate::{
@@ -69,27 +72,93 @@ impl<'a> Reversals<'a> {
             if overdraft_wh > 0 && Members::new(treasury).get_member(&owner)?.block_time.is_none() {
                 return Err(DisputeError::Overdrawn { member: owner, overdraft_wh }.into());
             }
-            let bought_minor = Compensations::new(treasury).take_disputed_value_minor(driver, payment, time)?;
-            let repaid_minor = Credits::new(treasury).change_credit(driver, time, |credit| {
-                let repaid_minor = credit.chargeback_minor.clamp(0, bought_minor);
-                credit.chargeback_minor -= repaid_minor;
-                repaid_minor
-            })?;
-            let sql = "SELECT coalesce(sum(iif(debit = ?2, amount_minor, -amount_minor)), 0) FROM journal
-                       WHERE party = ?1 AND (debit, credit) IN (VALUES (?2, ?3), (?3, ?2))";
-            let lost_minor: i64 =
-                treasury.query_row(sql, (&owner, Account::Losses.get_name(), Account::Chargebacks.get_name()))?;
-            let recovered_minor = lost_minor.clamp(0, bought_minor - repaid_minor);
-            let entry = Journal::new(treasury)
-                .begin_entry("refund", time)
-                .with_party(&owner)
-                .with_reference(&payment.reference);
-            entry.post(Account::RefundsOwed, Account::MakeGoods, payment.value_minor - bought_minor)?;
-            entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;
-            entry.post(Account::RefundsOwed, Account::Chargebacks, repaid_minor + recovered_minor)?;
-            refund.add_amount(treasury, bought_minor - repaid_minor - recovered_minor)?;
+            let (compensations, mut credit) =
+                (Compensations::new(treasury), Credits::new(treasury).load_credit(driver)?);
+            let earlier_lapsed_wh = compensations.sum_lapsed_wh(driver)?;
+            let (bought_minor, _) =
+                compensations.take_disputed_value_minor(driver, &mut credit, payment, earlier_lapsed_wh, 0)?;
+            if Members::new(treasury).get_member(&owner)?.is_closed {
+                credit.revisable_refunds_minor.push((payment.id, bought_minor));
+            }
+            self.begin_refund_entry(payment).post(
+                Account::RefundsOwed,
+                Account::MakeGoods,
+                payment.value_minor - bought_minor,
+            )?;
+            self.add_dispute_refund(payment, &mut credit, bought_minor)?;
+            Credits::new(treasury).store_credit(driver, credit, time)?;
+            self.revise_refunds_of(driver)?;
         }
         self.describe_reversal(&owner, refund.sum_amounts(treasury)?.0, payment.amount_wh)
+    }
+
+    fn begin_refund_entry<'b>(self, make_good: &'b Payment) -> EntryBuilder<'b>
+    where
+        'a: 'b,
+    {
+        let entry = Journal::new(self.treasury).begin_entry("refund", self.time);
+        entry.with_party(&make_good.format_owner()).with_reference(&make_good.reference)
+    }
+
+    /// Makes `amount_minor`, which is in `RefundsOwed`, payable as far as it repays no chargeback.
+    fn add_dispute_refund(self, make_good: &Payment, credit: &mut DriverCredit, amount_minor: i64) -> Result<()> {
+        let repaid_minor = credit.chargeback_minor.clamp(0, amount_minor);
+        credit.chargeback_minor -= repaid_minor;
+        let sql = "SELECT coalesce(sum(iif(debit = ?2, amount_minor, -amount_minor)), 0) FROM journal
+                   WHERE party = ?1 AND (debit, credit) IN (VALUES (?2, ?3), (?3, ?2))";
+        let parameters = (make_good.format_owner(), Account::Losses.get_name(), Account::Chargebacks.get_name());
+        let lost_minor: i64 = self.treasury.query_row(sql, parameters)?;
+        let recovered_minor = lost_minor.clamp(0, amount_minor - repaid_minor);
+        let entry = self.begin_refund_entry(make_good);
+        entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;
+        entry.post(Account::RefundsOwed, Account::Chargebacks, repaid_minor + recovered_minor)?;
+        Repayment::for_payment(make_good).add_amount(self.treasury, amount_minor - repaid_minor - recovered_minor)
+    }
+
+    /// Makes the refunds of closed accounts' disputes follow the sessions and closes that have arrived since.
+    pub fn revise_dispute_refunds(self) -> Result<()> {
+        let sql = "SELECT DISTINCT disputes.driver FROM disputes CROSS JOIN payments ON id = payment
+                   WHERE void_kind = 'refunded'";
+        self.treasury.query_rows(sql, [])?.into_iter().try_for_each(|driver| self.revise_refunds_of(driver))
+    }
+
+    /// Books the difference from what the refunds would be if they were decided now. Only unpaid refunds are lowered.
+    fn revise_refunds_of(self, driver: DriverId) -> Result<()> {
+        let (Self { treasury, time }, mut credit) = (self, Credits::new(self.treasury).load_credit(driver)?);
+        if credit.revisable_refunds_minor.is_empty() {
+            return Ok(());
+        }
+        let previous_state = (credit.disputed_ranges_wh.clone(), credit.revisable_refunds_minor.clone());
+        let values_minor = Compensations::new(treasury).retake_disputed_values_minor(driver, &mut credit)?;
+        let booked_minor: i64 = previous_state.1.iter().map(|refund| refund.1).sum();
+        let mut difference_minor = values_minor.iter().map(|value| value.1).sum::<i64>() - booked_minor;
+        for (index, (make_good, value_minor)) in values_minor.iter().enumerate() {
+            let mut change_minor = (value_minor - credit.revisable_refunds_minor[index].1).min(difference_minor).max(0);
+            self.begin_refund_entry(make_good).post(Account::MakeGoods, Account::RefundsOwed, change_minor)?;
+            if change_minor > 0 {
+                self.add_dispute_refund(make_good, &mut credit, change_minor)?;
+            }
+            let is_last = index + 1 == values_minor.len();
+            let account_refund = is_last.then(|| Repayment::for_account(make_good.format_owner()));
+            for refund in [Repayment::for_payment(make_good)].into_iter().chain(account_refund) {
+                let cancelled_minor = refund.sum_amounts(treasury)?.1.min(change_minor - difference_minor).max(0);
+                if cancelled_minor > 0 {
+                    self.begin_refund_entry(make_good).post(
+                        Account::RefundsOwed,
+                        Account::MakeGoods,
+                        cancelled_minor,
+                    )?;
+                    refund.add_amount(treasury, -cancelled_minor)?;
+                    change_minor -= cancelled_minor;
+                }
+            }
+            credit.revisable_refunds_minor[index].1 += change_minor;
+            difference_minor -= change_minor;
+        }
+        if (&credit.disputed_ranges_wh, &credit.revisable_refunds_minor) == (&previous_state.0, &previous_state.1) {
+            return Ok(());
+        }
+        Credits::new(treasury).store_credit(driver, credit, time)
     }
 
     /// Repeating a reversal of the same `kind` changes nothing.

@@ -22,13 +22,15 @@ impl<'a> SurplusCredit<'a> {
 
     /// Books the changes that make each driver's surplus equal `surplus_wh`. It falls if a close or a transfer arrives.
     ///
-    /// `excess_forgiveness_wh` adds to it. That energy stays with the driver, so its forgiveness is withdrawn instead.
+    /// `excess_forgiveness_wh` adds to it, and so do forgiven advances that disputes have returned too. That energy stays
+    /// with the driver, so its forgiveness is withdrawn instead.
     pub fn book_surplus_credit(
         self,
         mut surplus_wh: BTreeMap<DriverId, i64>,
-        excess_forgiveness_wh: BTreeMap<DriverId, i64>,
+        mut excess_forgiveness_wh: BTreeMap<DriverId, i64>,
         time: i64,
     ) -> Result<()> {
+        ForgivenDebts::new(self.treasury).add_disputed_forgiveness(&mut excess_forgiveness_wh)?;
         ForgivenDebts::new(self.treasury).store_excess_forgiveness(&excess_forgiveness_wh)?;
         for (driver, excess_wh) in excess_forgiveness_wh {
             *surplus_wh.entry(driver).or_default() += excess_wh;
@@ -50,6 +52,12 @@ impl<'a> SurplusCredit<'a> {
                 .execute("REPLACE INTO surplus_credit VALUES (?, ?)", (driver, serde_json::to_string(&lots)?))?;
         }
         Ok(())
+    }
+
+    /// Completes a call of [`Self::book_surplus_credit`] that no booking of sessions follows.
+    pub fn book_changed_forgiveness(self, time: i64) -> Result<()> {
+        ForgivenDebts::new(self.treasury).book_forgiven_debts(time)?;
+        Credits::new(self.treasury).book_write_offs(time)
     }
 
     fn charge_surplus(self, driver: DriverId, energy_wh: i64, time: i64) -> Result<Lot> {

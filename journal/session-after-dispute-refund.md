@@ -1,0 +1,13 @@
+# The refund of a dispute ignored later sessions
+
+**Who found it.** The fix for [forfeits](session-after-forfeit.md), as its limit.
+
+**How it showed.** A closed account's dispute was refunded as the credit that was spent last. Then another session arrived. Depending on the order of gifts and payments, the member got 4.00 too much or too little.
+
+**Cause.** The refund was valued once.
+
+**Fix.** Each refresh values such refunds again, and books the difference. It lowers only what is unpaid. A session that has used credit whose refund was paid counts as an overdraft, so no payment is refunded twice.
+
+**Cost.** A refund that `refund-payment` has booked before the account was closed keeps its value, as does one of an earlier release.
+
+**Tests.** `session_that_arrives_after_the_refund_of_a_dispute_lowers_it`, `unpaid_refund_of_a_dispute_follows_later_sessions_and_closes` and `paid_refund_of_a_dispute_is_neither_reclaimed_nor_repeated`.
