@@ -8,6 +8,6 @@
 
 **Fix.** They are ignored only at a charger that has such an advance, or whose final log lacks the valid key.
 
-**Cost.** Open: a log without an accepted sale repays nothing (`late_deposit_without_a_sale_repays_an_advance`, expected to fail). No clerk has vouched for it, and its key may be stolen. The cooperative bears the advance, as for any retired charger.
+**Cost.** Open: at such a charger a late deposit repays nothing, and the cooperative bears the member's share too (`late_deposit_repays_the_members_share_of_a_thiefs_advance`, expected to fail). What a decision forgives is computed from final entries, so a late repayment beyond that share would never be returned.
 
 **Tests.** `late_deposit_repays_an_own_advance_after_a_theft`.

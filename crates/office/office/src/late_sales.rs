@@ -44,7 +44,7 @@ pub struct AcceptedSale {
 }
 
 pub(crate) type AcceptedSales = BTreeMap<(DriverId, ChargerId), Vec<AcceptedSale>>;
-/// Of the logs with accepted sales, in the order of their postings.
+/// Of the overtaken entries, in the order of their postings.
 pub(crate) type LateDebtChanges = BTreeMap<(DriverId, ChargerId), Vec<DebtChange>>;
 
 pub struct LateSales<'a> {
@@ -56,7 +56,8 @@ impl<'a> LateSales<'a> {
         Self { office }
     }
 
-    /// `debt_changes` are all those of the logs with `sales`, in the order of their postings.
+    /// `debt_changes` are all those of overtaken entries, in the order of their postings. The repayments of deposits
+    /// and transfers need no accepted sale: they collect only a debt that is final or accepted.
     pub fn set_accepted_sales(&mut self, sales: Vec<AcceptedSale>, debt_changes: Vec<(ChargerId, DebtChange)>) {
         self.office.books.late_debt_changes.clear();
         for (charger, change) in debt_changes {

@@ -338,7 +338,6 @@ fn disputes_of_a_thiefs_sessions_return_at_most_what_the_member_bears() {
 }
 
 #[test]
-#[should_panic(expected = "the member gets each session back once")]
 fn decision_forgives_no_session_that_a_dispute_has_returned() {
     let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
     run_days(&mut cooperative, 1);
@@ -351,6 +350,30 @@ fn decision_forgives_no_session_that_a_dispute_has_returned() {
     run_days(&mut cooperative, 2);
     let net_minor: i64 = cooperative.get_balances_minor([PrepaidCredit, Chargebacks]).iter().sum();
     assert_eq!(net_minor, -4_000, "the member gets each session back once");
+}
+
+#[test]
+fn member_owes_only_what_a_dispute_and_a_decision_have_both_returned() {
+    for (made_good_wh, owed_wh) in [(0, 0), (10_000, 10_000), (30_000, 30_000)] {
+        let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 3]);
+        run_days(&mut cooperative, 1);
+        cooperative.call(open_dispute(&cooperative, "C3", 0, DRIVER_LIMIT_WH));
+        let decision = open_dispute(&cooperative, "C2", 0, made_good_wh);
+        cooperative.call(decision);
+        replace_phone(&mut cooperative, 1);
+        run_days(&mut cooperative, 1);
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        for _ in 0..2 {
+            run_days(&mut cooperative, 2);
+            assert_eq!(read_balance_wh(&mut cooperative), [100_000 + owed_wh, 60_000 - owed_wh]);
+            assert_eq!(cooperative.get_balances_minor([Chargebacks]), [owed_wh * 40 / 1_000]);
+            assert!(cooperative.reconcile_books().is_balanced);
+            cooperative.restart_office();
+        }
+        block_member(&mut cooperative);
+        cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+        assert_eq!(cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false }).amount_minor, 4_000);
+    }
 }
 
 /// Member 0 pays 80.00, and a thief's two sessions are still open when 30 kWh are granted for them.
@@ -426,11 +449,55 @@ fn late_deposit_repays_an_own_advance_after_a_theft() {
     assert_eq!(repay_advance_late(cooperative, 5_000), 0);
 }
 
-/// Without a late sale, the treasurer decides nothing about the log, whose key may be stolen.
 #[test]
-#[should_panic(expected = "the deposit repays the advance")]
 fn late_deposit_without_a_sale_repays_an_advance() {
     let [control, forgiven_wh] = [5_000, 0].map(|paid_wh| repay_advance_late(create_cooperative(&[]), paid_wh));
     assert_eq!(control, 0, "control");
     assert_eq!(forgiven_wh, 0, "the deposit repays the advance");
+}
+
+/// Member 0 owes 30 kWh at C5 and tops up 100 kWh there. The office gets the deposit before or after it has replaced that
+/// credit, and it is final only if `is_final`. Returns the member's credit less any debt, and what is forgiven.
+fn deposit_before_retirement(is_stolen: bool, is_final: bool, is_replaced_first: bool) -> [i64; 2] {
+    let mut cooperative = create_cooperative(&[]);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.charge_car(0, 5, DRIVER_LIMIT_WH);
+    cooperative.spread_updates();
+    if is_stolen {
+        replace_phone(&mut cooperative, 1);
+    }
+    cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "LATE").unwrap();
+    cooperative.plug_in(0, 5, 0);
+    if is_final {
+        cooperative.spread_updates();
+    }
+    schedule_retirement(&cooperative, "C5", 0);
+    if !is_replaced_first {
+        cooperative.spread_updates_among(0..5);
+        cooperative.visit_office(0);
+    }
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.plug_in(0, 0, 0);
+    cooperative.spread_updates_among(0..5);
+    cooperative.restart_office();
+    assert!(cooperative.reconcile_books().is_balanced);
+    let [_, forgiven_wh] = read_balance_wh(&mut cooperative);
+    [-cooperative.get_balances_minor([PrepaidCredit, Chargebacks]).iter().sum::<i64>() * 1_000 / 40, forgiven_wh]
+}
+
+#[test]
+fn late_deposit_leaves_the_member_as_much_as_a_final_one() {
+    for (is_final, is_replaced_first) in [(true, true), (false, true), (false, false)] {
+        let energies_wh = deposit_before_retirement(false, is_final, is_replaced_first);
+        assert_eq!(energies_wh, [170_000, 0], "is_final={is_final} is_replaced_first={is_replaced_first}");
+    }
+}
+
+/// Only a final repayment of a thief's advance is returned to the member, so a late one could exceed the driver limit.
+#[test]
+#[should_panic(expected = "the member bears one driver limit")]
+fn late_deposit_repays_the_members_share_of_a_thiefs_advance() {
+    let [control, energies_wh] = [true, false].map(|is_final| deposit_before_retirement(true, is_final, true));
+    assert_eq!(control, [170_000, 0], "control");
+    assert_eq!(energies_wh, control, "the member bears one driver limit");
 }

@@ -108,10 +108,10 @@ impl<'a> LateSaleIndex<'a> {
         )
     }
 
-    /// Returns those of the chargers with an accepted sale, in the order of their postings.
+    /// Returns them in the order of their postings.
     pub fn list_debt_changes(self) -> Result<Vec<(ChargerId, DebtChange)>> {
         let sql = "SELECT charger, sequence, driver, change_wh, payment_sequence FROM late_debt_changes
-                   WHERE charger IN (SELECT charger FROM accepted_sales) ORDER BY charger, sequence, position";
+                   ORDER BY charger, sequence, position";
         let build_change = |(charger, sequence, driver, change_wh, payment_sequence)| {
             (charger, DebtChange { sequence, driver, change_wh, payment_sequence })
         };
