@@ -6,8 +6,8 @@
 
 **Cause.** The rehearsal's own `resume` counted as a command, and outweighed all that the real server and the phones had done since.
 
-**Fix.** A restored treasury supersedes none that has changed since that restore. The office's own also needs a command other than `resume` and `confirm-payouts`.
+**Fix.** A restored treasury supersedes none that has changed since that restore. The office's own also needs a command other than `resume` and `confirm-payouts`. A rehearsal with further commands has the files of a real takeover, so a backup or mirror from after its restore must be named too.
 
-**Cost.** `restore` refuses in more cases, and says how to choose. A rehearsal with further commands, after the real office's last change, has the files of a real takeover (`rehearsal_with_an_import_does_not_supersede_an_idle_office`, expected to fail). `restore` names the source that it leaves out.
+**Cost.** `restore` refuses in more cases, and says how to choose. `restore` names the source that it leaves out.
 
-**Tests.** `rehearsal_does_not_supersede_an_office_whose_server_went_on` and `resumed_rehearsal_does_not_supersede_an_idle_office`.
+**Tests.** `rehearsal_does_not_supersede_an_office_whose_server_went_on`, `resumed_rehearsal_does_not_supersede_an_idle_office` and `rehearsal_with_an_import_does_not_supersede_an_idle_office`.

@@ -40,7 +40,7 @@ fn update_boot_time(file: &File, path: &Path) -> io::Result<()> {
 }
 
 /// One file per epoch, which holds a [`Token`], the confirmed end and the boot time, an empty one per claimed
-/// charger index, and one with the first number of the last epoch that has begun.
+/// charger index, one with the first number of the last epoch that has begun, and one with the time of the last activity.
 pub(crate) struct SharedMemoryLease {
     office_key: SecretKey,
     /// The next number of an epoch whose file could not be created, and which only this process can continue.
@@ -65,6 +65,11 @@ impl SharedMemoryLease {
     fn get_last_epoch_path(&self) -> PathBuf {
         let name = hex::encode(self.office_key.derive::<16>("last epoch name", &()));
         Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-last-epoch-{name}"))
+    }
+
+    fn get_activity_path(&self) -> PathBuf {
+        let name = hex::encode(self.office_key.derive::<16>("activity name", &()));
+        Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-activity-{name}"))
     }
 
     fn compute_token(&self, number: RecordNumber) -> Token {
@@ -148,6 +153,17 @@ impl EpochLease for SharedMemoryLease {
         let mut bytes = [0; _];
         self.lock_file(epoch).ok()?.read_exact_at(&mut bytes, CONFIRMED_END_OFFSET).ok()?;
         Some(RecordNumber::from_le_bytes(bytes)).filter(|&end| end > 0 && Epoch::from_record(end) == epoch)
+    }
+
+    fn store_activity_time(&mut self, time: i64) {
+        // Without the time, a restore holds more payments.
+        let file =
+            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(self.get_activity_path());
+        _ = file.and_then(|file| file.write_all_at(&time.to_le_bytes(), 0));
+    }
+
+    fn find_activity_time(&self) -> Option<i64> {
+        Some(i64::from_le_bytes(fs::read(self.get_activity_path()).ok()?.try_into().ok()?))
     }
 }
 

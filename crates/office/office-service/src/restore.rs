@@ -293,6 +293,7 @@ impl Command for MatchGrant {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Grant> {
-        Ok(ReturnedGrants::new(&context.books.treasury).assign_grant(self.record, &self.reference, context.time)?)
+        let grants = ReturnedGrants::new(&context.books.treasury);
+        Ok(grants.assign_grant(&context.books.office, self.record, &self.reference, context.time)?)
     }
 }

@@ -94,8 +94,13 @@ pub(crate) fn choose_database<'a>(
     let copies = || sources.iter().map(|source| &source.database).chain(own);
     let is_newest =
         |copy: &DatabaseCopy| copies().map(|other| copy.can_supersede(other)).fold_ok(true, |all, it| all && it);
-    let may_be_rehearsal =
-        |own: &DatabaseCopy| copies().map(|other| own.may_be_rehearsal(other)).fold_ok(false, |any, it| any || it);
+    let may_be_rehearsal = |own: &DatabaseCopy| {
+        let is_backed_up = sources
+            .iter()
+            .map(|source| source.database.shares_last_restore(own))
+            .fold_ok(false, |any, it| any || it)?;
+        copies().map(|other| own.may_be_rehearsal(other, is_backed_up)).fold_ok(false, |any, it| any || it)
+    };
     let mut newest = None;
     for source in sources.iter().sorted_by_key(|source| source.is_mirror) {
         newest = is_newest(&source.database)?.then_some(source).or(newest);

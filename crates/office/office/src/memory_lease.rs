@@ -44,4 +44,10 @@ impl EpochLease for MemoryLease {
     fn find_confirmed_end(&self, _: Epoch) -> Option<RecordNumber> {
         None
     }
+
+    fn store_activity_time(&mut self, _: i64) {}
+
+    fn find_activity_time(&self) -> Option<i64> {
+        None
+    }
 }

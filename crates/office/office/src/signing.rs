@@ -14,6 +14,9 @@ use crate::{ChargerLifecycle, Office, OfficeError, RecordRecovery};
 /// Drivers of the founding epoch count up from 0, and those of any other from a random number above this one.
 const FIRST_RANDOM_DRIVER: DriverId = DriverId(1 << 20);
 const DRIVERS_PER_RANDOM_STEP: u32 = 16;
+/// After a longer downtime on this machine, the office may have run on another one. A server notes its activity every
+/// 10 minutes.
+const MAX_DOWNTIME_S: u64 = 3_600;
 
 /// Proves that no copy of the office's directory has used a record number. Its state must be where no copy, backup or
 /// disk snapshot includes it. Losing that state is safe: the office then begins a new epoch.
@@ -38,6 +41,12 @@ pub trait EpochLease: Send {
 
     /// Returns the greatest `end` that any copy has confirmed in `epoch`.
     fn find_confirmed_end(&self, epoch: Epoch) -> Option<RecordNumber>;
+
+    /// Notes that a copy has run at `time`.
+    fn store_activity_time(&mut self, time: i64);
+
+    /// Returns the last `time` of [`Self::store_activity_time`] in any copy.
+    fn find_activity_time(&self) -> Option<i64>;
 }
 
 #[derive(Default)]
@@ -98,12 +107,20 @@ impl Office {
     }
 
     /// Returns whether the lease shows where the newest held epoch ends and that none follows it, so that no record can
-    /// be lost without a trace.
-    pub fn knows_last_record(&self) -> bool {
+    /// be lost without a trace. It knows only this machine, so the office must have run here until shortly before `time`.
+    pub fn knows_last_record(&self, time: i64) -> bool {
         let epoch = Epoch::from_record(self.guard.next_number);
         let held_end = self.node.get_replica().get_held_records().last().map_or(0, |run| run.end);
         let Some(lease) = &self.signing.lease else { return false };
-        Epoch::from_record(held_end) <= epoch && lease.find_confirmed_end(epoch).is_some() && lease.is_last_epoch(epoch)
+        Epoch::from_record(held_end) <= epoch
+            && lease.find_confirmed_end(epoch).is_some()
+            && lease.is_last_epoch(epoch)
+            && lease.find_activity_time().is_some_and(|last_time| last_time.abs_diff(time) <= MAX_DOWNTIME_S)
+    }
+
+    /// Call it before each transaction. After a restore, call [`Self::knows_last_record`] first.
+    pub fn note_activity(&mut self, time: i64) {
+        self.signing.lease.iter_mut().for_each(|lease| lease.store_activity_time(time));
     }
 
     /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant

@@ -39,7 +39,8 @@ pub enum TreasuryError {
     Held(String),
     #[error(
         "payment reference={reference} bought {granted_wh} Wh before the restore, but {expected_wh} Wh at the backup's \
-         price; enter the price of that day with `office set-price --effective`"
+         price; enter the price of that day with `office set-price --effective`, or repeat the chargeback that it has \
+         repaid"
     )]
     LostPrice { reference: String, granted_wh: i64, expected_wh: i64 },
     #[error(

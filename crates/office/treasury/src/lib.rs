@@ -61,6 +61,7 @@ pub use progress::{Progress, ProgressTracker};
 pub use recovery::held_payments::{HeldPayment, HeldPayments, HoldReason};
 pub use recovery::hold::{PaymentHold, RestoreHold, Resumption, RevokedAccess};
 pub use recovery::lost_host_changes::LostHostChanges;
+use recovery::lost_repayments::LostRepayments;
 pub use recovery::lost_transfers::LostTransfers;
 pub use recovery::missing_credit::MissingCredit;
 pub use recovery::returned_grants::ReturnedGrants;

@@ -22,10 +22,11 @@ use crate::units::format_time;
 const HOLD_ADVICE: &str = "Changes since then may be lost. Desk top-ups, and payments that the bank books from \
     tomorrow on, work at once. Earlier payments and all payment files wait for these steps:
   1. Enter again the prices, members, hosts, bank accounts, blocks and retirements since the backup.
-  2. Import the bank files again, and repeat the assignments, voids, make-goods and desk top-ups.
+     Repeat a charger's payout corrections and host changes in their original order.
+  2. Import the bank files again, and repeat the assignments, voids, chargebacks, make-goods and desk top-ups.
   3. Run `office lost-transfer` for each transfer that was ordered since the backup, executed or not.
   4. Let phones bring the records back, and run `office resume`.
-  5. Repeat the refunds, corrections and closes of periods, and run `office confirm-payouts`.";
+  5. Repeat the refunds, decisions on late sales and closes of periods, and run `office confirm-payouts`.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -15,7 +15,8 @@ use cowbridge_office::{Checkpoints, Office, Replacements};
 use cowbridge_protocol::RecordNumber;
 
 use cowbridge_treasury::{
-    BalanceIndex, LedgerFacts, ProgressTracker, Result, ReturnedGrants, SessionIndex, Treasury, TreasuryError,
+    BalanceIndex, LedgerFacts, ProgressTracker, RestoreHold, Result, ReturnedGrants, SessionIndex, Treasury,
+    TreasuryError,
 };
 
 pub use self::accounts::AccountChange;
@@ -89,6 +90,7 @@ impl Bookkeeper {
         // Only the outermost transaction syncs the records.
         if !self.treasury.is_in_transaction() {
             self.commit_records(time)?;
+            self.note_activity(time)?;
         } else {
             self.store_new_records(time)?;
         }
@@ -141,6 +143,14 @@ impl Bookkeeper {
     pub(crate) fn check_lease(&mut self) -> Result<()> {
         if self.mirror.is_none() {
             self.office.note_missing_mirror()?;
+        }
+        Ok(())
+    }
+
+    /// Call it outside a transaction. A hold may not have asked for the previous activity yet, so it notes none.
+    fn note_activity(&mut self, time: i64) -> Result<()> {
+        if !RestoreHold::new(&self.treasury).load_payment_hold()?.is_active() {
+            self.office.note_activity(time);
         }
         Ok(())
     }

@@ -630,3 +630,67 @@ fn lost_host_change_that_was_reverted_is_repeated_only_with_its_reversal() {
         assert_eq!(close_period(&cooperative), expected_minor, "payees={payees:?}");
     }
 }
+
+#[test]
+fn repeated_host_change_takes_no_time_from_one_that_was_undone() {
+    let imports = [("Inn", false), ("Dairy", true), ("Inn", false)];
+    for repeated_imports in [&imports[..], &imports[2..]] {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        import_hosts(&cooperative, &imports[..2]);
+        cooperative.charge_car(0, 5, 50_000);
+        cooperative.spread_updates();
+        import_hosts(&cooperative, &imports[2..]);
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        import_hosts(&cooperative, repeated_imports);
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        assert_eq!(close_period(&cooperative), [1_500, 300], "repeated={repeated_imports:?}");
+    }
+}
+
+/// The only copy of its time was on the lost disk.
+#[test]
+#[should_panic(expected = "the new host has the sale")]
+fn host_change_that_no_phone_has_carried_keeps_its_time() {
+    let [control, payouts_minor] = [true, false].map(|is_change_carried| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        set_host(&cooperative, "Inn");
+        is_change_carried.then(|| cooperative.spread_updates());
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        cooperative.spread_updates();
+        set_host(&cooperative, "Inn");
+        cooperative.call(Resume::default());
+        close_period(&cooperative)
+    });
+    assert_eq!(control, [0, 300], "control");
+    assert_eq!(payouts_minor, [0, 300], "the new host has the sale");
+}
+
+/// Its imports equal those of a treasurer who repeats the lost pair.
+#[test]
+#[should_panic(expected = "the new host has the last sale")]
+fn two_new_host_changes_do_not_pass_for_a_lost_pair() {
+    let [control, inn_minor] = [false, true].map(|has_lost_pair| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        has_lost_pair.then(|| import_hosts(&cooperative, &[("Inn", false), ("Dairy", false)]));
+        cooperative.spread_updates();
+        cooperative.restore_on_new_machine();
+        cooperative.spread_updates();
+        set_host(&cooperative, "Inn");
+        cooperative.charge_car(0, 5, 10_000);
+        set_host(&cooperative, "Dairy");
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        close_period(&cooperative)[1]
+    });
+    assert_eq!(control, 300, "control");
+    assert_eq!(inn_minor, 300, "the new host has the last sale");
+}

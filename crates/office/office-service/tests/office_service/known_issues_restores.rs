@@ -12,7 +12,6 @@ use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::Cooperative;
 use crate::lost_decisions::collect_by_phone;
-use crate::lost_grants::deliver_recent_payment_of_backup;
 
 /// Backs up, and delivers M0's payment A of 4.00. Its grant reaches the chargers, and not M0's phone.
 fn deliver_after_backup() -> Cooperative {
@@ -23,22 +22,6 @@ fn deliver_after_backup() -> Cooperative {
     assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
     cooperative.spread_updates();
     cooperative
-}
-
-#[test]
-#[should_panic(expected = "the payment is not credited again")]
-fn early_resume_credits_no_undated_payment_of_the_last_day_twice() {
-    let [control, collected_wh] = [false, true].map(|is_resume_early| {
-        let mut cooperative = deliver_recent_payment_of_backup();
-        cooperative.restore_on_new_machine();
-        if !is_resume_early {
-            cooperative.spread_updates();
-        }
-        cooperative.call(Resume::default());
-        collect_by_phone(&mut cooperative, 0).amount_wh
-    });
-    assert_eq!(control, 0, "control");
-    assert_eq!(collected_wh, 0, "the payment is not credited again");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::money::{ClosePeriod, MakeGood};
 use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
+use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
 use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_office_service::{Actor, Execute};
@@ -83,6 +84,25 @@ fn late_sale_waits_for_the_treasurer_and_is_booked_once() {
         cooperative.spread_updates_among(0..5);
     }
     cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn debt_of_a_late_sale_is_repaid_once_after_a_restore() {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 20_000);
+    cooperative.plug_in(0, 5, 0);
+    retire_charger(&mut cooperative);
+    deliver_entries(&mut cooperative);
+    cooperative.back_up_office();
+    cooperative.call(build_decision(None, true));
+    let row = cooperative.format_dated_payment("B,M0,20.00");
+    cooperative.import_dated_payments(&row);
+    assert_eq!(cooperative.try_collect(0, ChargerId(0)).unwrap().amount_wh, 30_000);
+    cooperative.restore_office("office/treasury", &["backup"]);
+    cooperative.import_dated_payments(&row);
+    cooperative.call(Resume::default());
+    cooperative.call(build_decision(None, true));
+    assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit, Losses]), [0, -5_200, 0]);
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! Payments that the lost office may have credited, and grants that come back late.
 
 use cowbridge_bank::{CsvMapping, format_creditor_reference};
+use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::bank::{ImportBankFile, SaveBankMapping};
 use cowbridge_office_service::delivery::DeliverPayments;
+use cowbridge_office_service::imports::ImportPayments;
 use cowbridge_office_service::money::{ChargeBack, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::{ListMakeGoods, ListUnmatchedGrants};
 use cowbridge_office_service::restore::{ListHeldPayments, MatchGrant, ReleasePayments, Resume};
@@ -26,7 +28,7 @@ fn deliver_after_backup() -> Cooperative {
 }
 
 /// Like [`deliver_after_backup`], for an undated payment that is recorded just before the backup.
-pub fn deliver_recent_payment_of_backup() -> Cooperative {
+fn deliver_recent_payment_of_backup() -> Cooperative {
     let mut cooperative = Cooperative::new(1);
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     cooperative.import_payments("A,M0,4.00");
@@ -98,11 +100,59 @@ fn record_that_never_left_the_office_holds_payments_for_seven_days() {
 
 #[test]
 fn manual_delivery_after_an_early_resume_skips_the_released_payments() {
-    let mut cooperative = deliver_recent_payment_of_backup();
-    cooperative.restore_on_new_machine();
-    cooperative.call(Resume::default());
+    let mut cooperative = Cooperative::new(1);
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.import_payments("A,M0,4.00");
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    assert_eq!(cooperative.call(Resume::default()).released_payment_count, 1);
     let delivery = cooperative.call(DeliverPayments);
     assert_eq!((delivery.payment_count, delivery.deferred_driver_count), (0, 1));
+}
+
+#[test]
+fn early_resume_credits_no_undated_payment_of_the_last_day_twice() {
+    let mut cooperative = deliver_recent_payment_of_backup();
+    cooperative.restore_on_new_machine();
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1);
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 0);
+    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
+}
+
+#[test]
+fn grant_of_a_corrected_payment_waits_for_the_correction() {
+    for is_in_backup in [false, true] {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        is_in_backup.then(|| cooperative.import_payments("A,M0,4.00"));
+        cooperative.back_up_office();
+        let correct_payment = |cooperative: &Cooperative| {
+            cooperative.call(VoidPayment { reference: "A".into() });
+            cooperative.import_payments("A,M0,40.00");
+        };
+        (!is_in_backup).then(|| cooperative.import_payments("A,M0,4.00"));
+        correct_payment(&cooperative);
+        collect_by_phone(&mut cooperative, 0);
+        cooperative.restore_office("office", &["backup"]);
+        (!is_in_backup).then(|| cooperative.import_payments("A,M0,4.00"));
+        collect_by_phone(&mut cooperative, 0);
+        is_in_backup.then(|| cooperative.assert_refusal(Resume::default(), "1 grants have no payment"));
+        correct_payment(&cooperative);
+        cooperative.call(Resume::default());
+        assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks, PrepaidCredit]), [4_000, 0, -4_000]);
+    }
+}
+
+#[test]
+fn closed_account_takes_only_the_payment_of_its_returned_grant() {
+    let mut cooperative = deliver_after_backup();
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.call(serde_json::from_str::<CloseAccount>(r#"{ "member": "M0", "waiting_days": 0 }"#).unwrap());
+    cooperative.restore_office("office/treasury", &["backup"]);
+    cooperative.import_payments("A,M0,4.00");
+    cooperative.assert_refusal(ImportPayments(build_file("reference,member_id,amount\nB,M0,4.00")), "closed account");
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, WrittenOffCredit]), [400, 0, -400]);
 }
 
 /// Nothing shows a new machine that a record is missing.

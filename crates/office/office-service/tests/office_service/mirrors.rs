@@ -390,9 +390,7 @@ fn rehearsal_does_not_supersede_an_office_whose_server_went_on() {
     }
 }
 
-/// Its files equal those of an office that has taken over.
 #[test]
-#[should_panic(expected = "the rehearsal is not kept")]
 fn rehearsal_with_an_import_does_not_supersede_an_idle_office() {
     assert!(
         !is_rehearsal_kept(|cooperative| _ = cooperative.import_payments("B,M0,2.00")),

@@ -4,10 +4,13 @@ use std::sync::atomic::Ordering;
 
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::money::{ClosePeriod, VoidPayment};
 use cowbridge_office_service::prices::SetPrice;
 use cowbridge_office_service::reports::ListUnmatchedGrants;
-use cowbridge_office_service::restore::{ConfirmPayouts, GetPayoutHold, ListHeldPayments, MatchGrant, Resume};
+use cowbridge_office_service::restore::{
+    ConfirmPayouts, GetPayoutHold, ListHeldPayments, MatchGrant, Restore, Resume, restore_office,
+};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::DAY_S;
@@ -221,4 +224,20 @@ fn second_restore_on_one_machine_awaits_the_grants_of_the_first() {
     cooperative.restore_office("office", &["backup"]);
     assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1, "the second restore");
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
+}
+
+/// The office may have run on another machine since, of which this machine's lease shows nothing.
+#[test]
+fn restore_on_a_former_machine_awaits_the_grants_of_the_other_machine() {
+    for (downtime_s, expected_count) in [(600, 0), (10 * DAY_S, 1)] {
+        let mut cooperative = create_cooperative();
+        let (passphrase, sources) = (Some(cooperative.call(GetPassphrase)), vec![cooperative.get_path("backup")]);
+        cooperative.service = None;
+        std::fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+        cooperative.advance_time(downtime_s);
+        restore_office(&cooperative.get_directory(), &Restore { sources, passphrase, ..Restore::default() }).unwrap();
+        cooperative.restart_office();
+        cooperative.import_payments("A,M0,4.00");
+        assert_eq!(cooperative.call(Resume::default()).held_payment_count, expected_count, "downtime_s={downtime_s}");
+    }
 }

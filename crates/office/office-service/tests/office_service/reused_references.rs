@@ -11,7 +11,7 @@ use crate::cooperative::{Cooperative, build_file};
 use crate::lost_decisions::collect_by_phone;
 
 /// Both members have a phone.
-fn create_cooperative() -> Cooperative {
+pub fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(2);
     let mapping = CsvMapping {
         date_column: "date".into(),
@@ -26,7 +26,7 @@ fn create_cooperative() -> Cooperative {
 }
 
 /// Each row is a day of December 2026, an ID, an amount, the paying member and a balance.
-fn import_rows(cooperative: &Cooperative, rows: &[(u32, &str, i32, usize, &str)]) {
+pub fn import_rows(cooperative: &Cooperative, rows: &[(u32, &str, i32, usize, &str)]) {
     let format_row = |(day, id, amount, member, balance): &(u32, &str, i32, usize, &str)| {
         let reference = format_creditor_reference(&format!("M{member}"));
         format!("2026-12-{day:02};{id};{amount};{reference} for {amount};{balance}\n")

@@ -7,7 +7,7 @@ use cowbridge_protocol::{DriverId, GrantKind, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::{Payment, PaymentKind, compute_match_key};
-use crate::{Account, Credits, Journal, Prices, Result, ReturnedGrants, Treasury};
+use crate::{Account, Credits, Journal, LostRepayments, Prices, Result, ReturnedGrants, Treasury};
 
 /// A top-up.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -53,10 +53,10 @@ impl<'a> Grants<'a> {
     pub fn choose_grant_reference(self, office: &Office, payment: &Payment) -> Result<String> {
         let reference = compute_match_key(&payment.reference);
         let Some((_, grant)) = office.find_top_up(&reference)? else { return Ok(reference) };
-        let sql = "SELECT EXISTS (SELECT 1 FROM payments WHERE record = ? AND (kind != 'make_good' OR ?))";
-        let is_taken = self
-            .treasury
-            .query_row(sql, (grant.record, ReturnedGrants::new(self.treasury).has_shared_reference(payment)?))?;
+        let sql = "SELECT EXISTS (SELECT 1 FROM payments WHERE record = ? AND (kind != 'make_good' OR ?))
+                       OR EXISTS (SELECT 1 FROM contested_payments WHERE id = ?)";
+        let is_shared = ReturnedGrants::new(self.treasury).has_shared_reference(payment)?;
+        let is_taken = self.treasury.query_row(sql, (grant.record, is_shared, payment.id))?;
         Ok(if is_taken { format_fallback_reference(payment) } else { reference })
     }
 
@@ -106,7 +106,11 @@ impl<'a> Grants<'a> {
             Some(payment)
                 if !ReturnedGrants::new(self.treasury).may_be_other_payment(&grant, payment, false, time)? =>
             {
-                self.match_grant(&grant, payment, time)
+                self.match_grant(&grant, payment, time)?;
+                match grant.amount_wh == payment.amount_wh {
+                    true => Ok(()),
+                    false => LostRepayments::new(self.treasury).correct_repayments(office, time),
+                }
             }
             _ => self.credit_unmatched_grant(grant, time).map(drop),
         }
@@ -143,14 +147,17 @@ impl<'a> Grants<'a> {
     pub(crate) fn charge_surplus_grant(self, grant: &Grant, time: i64) -> Result<()> {
         let value_minor = grant.unmatched_minor.expect("the grant is unmatched");
         self.treasury.execute("UPDATE grants SET unmatched_minor = NULL WHERE record = ?", [grant.record])?;
-        Credits::new(self.treasury)
-            .change_credit(grant.driver, time, |credit| credit.chargeback_minor += value_minor)?;
         let reference = format!("record {}", grant.record);
         let entry = Journal::new(self.treasury)
             .begin_entry("surplus grant", time)
             .with_driver(grant.driver)?
             .with_reference(&reference);
-        entry.post(Account::Chargebacks, Account::UnmatchedGrants, value_minor)
+        LostRepayments::new(self.treasury).change_debt(
+            grant.driver,
+            (&entry, Account::UnmatchedGrants),
+            value_minor,
+            time,
+        )
     }
 
     pub(crate) fn mark_collected(self, payment: &Payment, record: RecordNumber) -> Result<()> {
@@ -162,6 +169,9 @@ impl<'a> Grants<'a> {
     /// What is left of an unmatched grant's provisional lot gets the payment's price. Booked sessions keep their cost.
     pub(crate) fn match_grant(self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
         self.mark_collected(payment, grant.record)?;
+        if payment.kind == PaymentKind::Bank && payment.amount_wh != grant.amount_wh {
+            LostRepayments::new(self.treasury).add_mismatched_payment(payment)?;
+        }
         let Some(provisional_minor) = grant.unmatched_minor else { return self.credit_payment(grant, payment, time) };
         self.treasury.execute("UPDATE grants SET unmatched_minor = NULL WHERE record = ?", [grant.record])?;
         let provisional = Lot::new(grant.amount_wh, provisional_minor, false);

@@ -10,8 +10,8 @@ use strum::IntoStaticStr;
 use crate::accounting::journal::EntryBuilder;
 use crate::reports::cdr::format_time;
 use crate::{
-    Account, Compensations, Credits, DAY_S, Journal, MakeGoodOutcome, MemberRow, Members, Prices, Result, Treasury,
-    TreasuryError,
+    Account, Compensations, Credits, DAY_S, Grant, Grants, Journal, MakeGoodOutcome, MemberRow, Members, Prices,
+    Result, Treasury, TreasuryError,
 };
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, IntoStaticStr, PartialEq)]
@@ -178,6 +178,16 @@ impl<'a> Payments<'a> {
         if member.is_closed { Err(TreasuryError::AccountClosed(key.into())) } else { Ok(member) }
     }
 
+    /// Like [`Self::get_open_member`], but a closed account takes the payment of a grant that a restore has left unpaid.
+    fn get_paying_member(self, key: &str) -> Result<MemberRow> {
+        let member = Members::new(self.treasury).get_member(key)?;
+        let is_own_grant = |grant: &Grant| Some(grant.driver) == member.driver;
+        if member.is_closed && !Grants::new(self.treasury).list_unmatched_grants()?.iter().any(is_own_grant) {
+            return Err(TreasuryError::AccountClosed(key.into()));
+        }
+        Ok(member)
+    }
+
     /// Returns whether this payment has been recorded, even if it is void by now. Fails if another one has its ID.
     pub(crate) fn is_payment_recorded(self, new: &NewPayment) -> Result<bool> {
         let (owner, stored) = (Members::new(self.treasury).get_member(&new.member_id)?, self.list_payments(&new.id)?);
@@ -197,16 +207,20 @@ impl<'a> Payments<'a> {
             .into())
     }
 
+    pub(crate) fn get_payment_price(self, payment: &Payment, time: i64) -> Result<i64> {
+        match payment.is_dated {
+            true => self.get_booking_price(Some(payment.time), time),
+            false => self.get_booking_price(None, payment.time),
+        }
+    }
+
     /// Converts the uncollected bank payments that were imported during the hold again, because a lost price may have
     /// been entered after them.
     pub(crate) fn reprice_held_payments(self, time: i64) -> Result<()> {
         let sql =
             "SELECT * FROM uncollected_payments WHERE kind = 'bank' AND id > (SELECT held_payment_id FROM status)";
         for payment in self.treasury.query_rows::<Payment>(sql, [])? {
-            let price = match payment.is_dated {
-                true => self.get_booking_price(Some(payment.time), time)?,
-                false => self.get_booking_price(None, payment.time)?,
-            };
+            let price = self.get_payment_price(&payment, time)?;
             let amount_wh = (payment.value_minor * 1_000 / price).clamp(1, MAX_AMOUNT_WH.into());
             self.treasury.execute("UPDATE payments SET amount_wh = ? WHERE id = ?", (amount_wh, payment.id))?;
             let entry =
@@ -220,7 +234,7 @@ impl<'a> Payments<'a> {
     /// Converts a bank payment into energy, rounding down. Every refusal comes before the first write, so a caller may go
     /// on in the same transaction.
     pub(crate) fn book_bank_payment(self, source: Account, new: &NewPayment, time: i64) -> Result<Payment> {
-        let (&NewPayment { amount_minor, booking_time, .. }, owner) = (new, self.get_open_member(&new.member_id)?);
+        let (&NewPayment { amount_minor, booking_time, .. }, owner) = (new, self.get_paying_member(&new.member_id)?);
         let price = self.get_booking_price(booking_time, time)?;
         if !(1..=MAX_AMOUNT_WH.into()).contains(&(amount_minor.saturating_mul(1_000) / price)) {
             return Err(TreasuryError::AmountOutOfRange { amount_minor });

@@ -54,6 +54,7 @@ impl<'a> Decisions<'a> {
             }
             _ => return Err(row.reject_action("assigned")),
         };
+        row.is_manual = true;
         self.bookings.credit_member(&mut row, &member_id)?;
         if remembers_payer && !row.iban.is_empty() {
             self.treasury.execute("REPLACE INTO payer_accounts VALUES (?, ?)", (&row.iban, &member_id))?;

@@ -131,12 +131,17 @@ impl DatabaseCopy {
         Ok(compare_histories(&self.connection, &other.connection)?)
     }
 
-    /// Returns whether this copy has left the history of `other` by a restore, and has decided nothing since except to
-    /// end its holds.
-    pub fn may_be_rehearsal(&self, other: &Self) -> Result<bool> {
+    /// Returns whether this copy has left the history of `other` by a restore, and either has decided nothing since
+    /// except to end its holds, or has no backup among the sources, as `is_backed_up` says.
+    pub fn may_be_rehearsal(&self, other: &Self, is_backed_up: bool) -> Result<bool> {
         Ok(self.version.restore_time > other.version.restore_time
             && self.compare_history(other)?.is_none()
-            && are_decisions_included(&self.connection, &other.connection, true)?)
+            && (!is_backed_up || are_decisions_included(&self.connection, &other.connection, true)?))
+    }
+
+    /// Returns whether this copy is of the history of `other`, and from after its last restore.
+    pub fn shares_last_restore(&self, other: &Self) -> Result<bool> {
+        Ok(self.version.restore_time == other.version.restore_time && self.compare_history(other)?.is_some())
     }
 
     /// Returns whether this copy has every commit of `other`, or has taken over from its history. A server commits

@@ -22,6 +22,8 @@ pub enum HoldReason {
     LostRefund,
     #[error("the member has a grant without a payment")]
     UnmatchedGrant,
+    #[error("a grant of another member has its reference; assign it to that member, or release it")]
+    OtherMembersGrant,
     #[error("it may be the payment of written-off credit")]
     WrittenOffGrant,
     #[error("records of the lost office are still missing")]
@@ -120,8 +122,11 @@ impl<'a> HeldPayments<'a> {
 
     /// Returns whether the payment may be from before the restore, and the treasurer has not released it by itself.
     fn is_in_doubt(self, hold: &PaymentHold, payment: &Payment) -> Result<bool> {
-        let sql = "SELECT NOT EXISTS (SELECT 1 FROM released_payments WHERE id = ?)";
-        Ok(hold.may_predate_restore(payment) && self.treasury.query_row(sql, [payment.id])?)
+        Ok(hold.may_predate_restore(payment) && !self.is_released(payment)?)
+    }
+
+    pub(crate) fn is_released(self, payment: &Payment) -> Result<bool> {
+        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM released_payments WHERE id = ?)", [payment.id])
     }
 
     /// A grant needs an enrolled phone, so the lost office has signed none for a driver who is new since the restore.
@@ -141,6 +146,9 @@ impl<'a> HeldPayments<'a> {
         }
         if LostTransfers::new(self.treasury).has_unexplained_refund(payment.member_id.as_deref())? {
             return Ok(Some(HoldReason::LostRefund));
+        }
+        if ReturnedGrants::new(self.treasury).is_contested(payment)? {
+            return Ok(Some(HoldReason::OtherMembersGrant));
         }
         let is_new_driver = self.is_new_driver(driver)?;
         // Neither the backup nor a date shows that the lost office knew it, so it rests on the treasurer's entry alone.

@@ -12,7 +12,7 @@ use crate::accounting::payments::{Payment, PaymentKind};
 use crate::db::history::LAST_CHANGE_TIME_SQL;
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{
-    COLLECTION_TIMEOUT_S, DAY_S, Grants, HeldPayments, LostTransfers, MissingCredit, Payments, Result, ReturnedGrants,
+    DAY_S, Grants, HeldPayments, LostRepayments, LostTransfers, MissingCredit, Payments, Result, ReturnedGrants,
     StaffAccount, StaffAccounts, Treasury, TreasuryError,
 };
 
@@ -68,6 +68,8 @@ pub struct Resumption {
 pub struct PaymentHold {
     /// The last payment of the backup. `None` after the end of the hold.
     held_payment_id: Option<i64>,
+    /// Like `held_payment_id`, but it outlasts the hold, and only a restore sets it.
+    backup_payment_id: i64,
     /// The last payment at the end of the hold.
     resumed_payment_id: Option<i64>,
     /// Whether the office has ever been on hold, or has booked a lost transfer.
@@ -91,6 +93,10 @@ impl PaymentHold {
         Some(payment.id) <= self.held_payment_id
     }
 
+    pub(crate) fn is_recorded_since_backup(&self, payment: &Payment) -> bool {
+        payment.id > self.backup_payment_id
+    }
+
     /// Returns whether `payment`, which may predate the restore, counts as old. One that is recorded after the end of
     /// the hold does so only while a grant may be missing.
     pub fn is_old(&self, payment: &Payment) -> bool {
@@ -110,14 +116,10 @@ impl PaymentHold {
         self.is_in_backup(payment) || payment.kind != PaymentKind::Desk && !is_booked_later
     }
 
-    /// Returns whether the lost office has had the time to deliver the payment by itself. The member's phone may then
-    /// collect it without knowing of that grant. An undated payment that is entered after the restore can be of any age.
+    /// Returns whether the lost office may have delivered the payment, which `deliver-payments` does at any age. The
+    /// member's phone may then collect it without knowing of that grant.
     pub fn may_be_delivered(&self, payment: &Payment) -> bool {
-        match (self.count_days_after_restore(payment), self.restore_time) {
-            (Some(day_count), _) => day_count <= 0,
-            (None, Some(restore_time)) => !(1..COLLECTION_TIMEOUT_S).contains(&(restore_time - payment.time)),
-            (None, None) => false,
-        }
+        self.count_days_after_restore(payment) <= Some(0)
     }
 }
 
@@ -145,7 +147,8 @@ impl<'a> RestoreHold<'a> {
         self.treasury.write_uncounted(|connection| {
             connection.execute_batch(&build_hold_sql())?;
             connection.execute("UPDATE staff SET role = NULL", [])?;
-            connection.execute("UPDATE status SET is_stale_copy = 0, record_problem = ?", [problem]).map(drop)
+            let sql = "UPDATE status SET is_stale_copy = 0, backup_payment_id = held_payment_id, record_problem = ?";
+            connection.execute(sql, [problem]).map(drop)
         })?;
         Ok(revoked)
     }
@@ -159,7 +162,7 @@ impl<'a> RestoreHold<'a> {
 
     /// Does nothing unless a hold has begun since the last call.
     pub fn set_restore_time(self, office: &Office, time: i64) -> Result<()> {
-        if self.treasury.execute(SET_RESTORE_TIME_SQL, [time])? > 0 && !office.knows_last_record() {
+        if self.treasury.execute(SET_RESTORE_TIME_SQL, [time])? > 0 && !office.knows_last_record(time) {
             self.add_awaited_record(MISSING_RECORD)?;
         }
         Ok(())
@@ -187,7 +190,7 @@ impl<'a> RestoreHold<'a> {
 
     pub fn load_payment_hold(self) -> Result<PaymentHold> {
         self.treasury.query_row(
-            "SELECT held_payment_id, resumed_payment_id, restore_time, is_stale_copy,
+            "SELECT held_payment_id, backup_payment_id, resumed_payment_id, restore_time, is_stale_copy,
                     coalesce(restore_time < min_restore_time, 0) AS is_clock_behind,
                     coalesce(held_payment_id, restore_time) IS NOT NULL OR EXISTS (SELECT 1 FROM lost_transfers) AS has_begun,
                     EXISTS (SELECT 1 FROM awaited_records WHERE record < ?1) AS awaits_records,
@@ -219,13 +222,14 @@ impl<'a> RestoreHold<'a> {
     }
 
     /// Fails if a returned grant shows that the lost office had another price, and none has been entered since.
-    /// It skips members with a reversal or a repaid debt, whose payments may have bought less for that reason.
+    /// It skips members with a reversal, a repaid debt or an undecided late sale, whose payments may have bought less for that reason.
     fn require_lost_prices(self) -> Result<()> {
         let sql =
             "SELECT reference, grants.amount_wh, payments.amount_wh FROM status, payments JOIN grants USING (record)
                    WHERE payments.id > held_payment_id AND is_dated AND grants.amount_wh != payments.amount_wh
                    AND NOT EXISTS (SELECT 1 FROM payments AS other WHERE other.member_id = payments.member_id
                        AND (other.void_kind IS NOT NULL OR other.kind = 'bank' AND other.amount_minor != other.value_minor))
+                   AND grants.driver NOT IN (SELECT driver FROM open_late_sales)
                    AND held_tariff_id = (SELECT max(id) FROM tariffs) ORDER BY payments.time LIMIT 1";
         self.treasury.find_row(sql, [])?.map_or(Ok(()), |(reference, granted_wh, expected_wh)| {
             Err(TreasuryError::LostPrice { reference, granted_wh, expected_wh })
@@ -254,6 +258,13 @@ impl<'a> RestoreHold<'a> {
         }
         grants.iter().try_for_each(|grant| ReturnedGrants::new(self.treasury).write_off_grant(grant, time))?;
         let missing_minor = MissingCredit::new(self.treasury).make_good_missing_credit(time)?;
+        // A payment that may belong to written-off credit keeps the energy by which it is recognized.
+        let unpaid_grants = ReturnedGrants::new(self.treasury).list_unpaid_grants()?;
+        let has_written_off_credit = |driver| {
+            Ok(unpaid_grants.iter().any(|grant| grant.driver == driver)
+                || MissingCredit::new(self.treasury).sum_written_off_missing_wh(driver)? > 0)
+        };
+        LostRepayments::new(self.treasury).repay_debts(has_written_off_credit, time)?;
         let mut released: Vec<Payment> = self.treasury.query_rows("SELECT * FROM uncollected_payments", [])?;
         released.retain(|payment| hold.is_active() && hold.may_predate_restore(payment));
         let sql = "UPDATE status SET held_payment_id = NULL, restore_time = coalesce(restore_time, ?),

@@ -123,13 +123,15 @@ impl<'a> LostHostChanges<'a> {
             // A later restore with a wrong clock can lower `restore_time`.
             let max_time = change.lost_time.unwrap_or(0).max(restore_time).min(change.time);
             let times = change.min_time.max(previous_time + 1)..=max_time;
-            let mut candidates = lost_changes.iter().filter(|lost| times.contains(&lost.record.time));
+            let candidates = lost_changes.iter().filter(|lost| times.contains(&lost.record.time));
             // Lost changes that end with the former host need no repetition. They count once the last one is repeated.
             let former_hash = office.hash_payee(charger, &change.former_payee);
             let is_reverted = candidates.clone().next_back().is_some_and(|lost| lost.corrected_hash == former_hash)
                 && changes[index..].iter().all(|later| later.payee != change.former_payee);
             let hashes = [&change.imported_payee, &change.payee].map(|payee| office.hash_payee(charger, payee));
+            // A lost change that was corrected to the former host has had no effect.
             records[index] = candidates
+                .filter(|lost| lost.corrected_hash != former_hash)
                 .find(|lost| hashes.contains(&lost.record.payee_hash) || hashes.contains(&lost.corrected_hash))
                 .filter(|_| !is_reverted)
                 .map(|lost| lost.record);

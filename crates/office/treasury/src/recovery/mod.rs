@@ -3,6 +3,7 @@
 pub(crate) mod held_payments;
 pub(crate) mod hold;
 pub(crate) mod lost_host_changes;
+pub(crate) mod lost_repayments;
 pub(crate) mod lost_transfers;
 pub(crate) mod missing_credit;
 pub(crate) mod returned_grants;

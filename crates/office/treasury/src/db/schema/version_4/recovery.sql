@@ -13,6 +13,13 @@ ALTER TABLE status ADD COLUMN restore_count INTEGER NOT NULL DEFAULT 0;
 UPDATE status SET restore_count = coalesce(held_payment_id, restore_time) IS NOT NULL;
 -- The time of the last change before the hold. An earlier restore_time comes from a wrong clock.
 ALTER TABLE status ADD COLUMN min_restore_time INTEGER;
+-- The last payment of the backup that was last restored.
+ALTER TABLE status ADD COLUMN backup_payment_id INTEGER NOT NULL DEFAULT 0;
+UPDATE status SET backup_payment_id = coalesce(held_payment_id, 0);
+-- The bank payments whose returned grant may not be what their value_minor buys.
+CREATE TABLE mismatched_payments (id INTEGER PRIMARY KEY) STRICT;
+-- The payments whose reference is in the returned grant `record` of another member, and which that has not moved.
+CREATE TABLE contested_payments (id INTEGER PRIMARY KEY, record INTEGER NOT NULL) STRICT;
 -- The retirements that were scheduled when the last hold began. The lost office may have cancelled them.
 CREATE TABLE restored_retirements (charger INTEGER PRIMARY KEY, due_time INTEGER NOT NULL) STRICT;
 
