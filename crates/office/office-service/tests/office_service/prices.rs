@@ -2,10 +2,11 @@
 
 use cowbridge_office_service::OfficeDirectory;
 use cowbridge_office_service::founding::{Founding, found_office};
-use cowbridge_office_service::money::ClosePeriod;
+use cowbridge_office_service::money::{ChargeBack, ClosePeriod};
 use cowbridge_office_service::prices::SetPrice;
 use cowbridge_protocol::ChargerId;
 use cowbridge_runtime::{FileFormat, RosterFile};
+use cowbridge_treasury::Account::{Chargebacks, PrepaidCredit};
 
 use crate::cooperative::{Cooperative, build_price};
 
@@ -15,6 +16,26 @@ fn replaced_first_price_values_no_earlier_payment() {
     cooperative.call(SetPrice { effective_time: Some(cooperative.advance_time(0) - 3_600), ..build_price(50, 30) });
     cooperative.import_dated_payments("A,M0,100.00,2026-12-01");
     assert_eq!(cooperative.get_statement(0, None).payments[0].amount_wh, 200_000);
+}
+
+#[test]
+fn first_price_values_an_earlier_chargeback() {
+    for is_priced_first in [true, false] {
+        let mut cooperative = Cooperative::new(1);
+        let database = rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap();
+        database.execute_batch("DELETE FROM tariffs").unwrap();
+        cooperative.try_collect(0, ChargerId(5)).unwrap();
+        cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "A").unwrap();
+        if is_priced_first {
+            cooperative.call(build_price(40, 30));
+        }
+        cooperative.call(ChargeBack { reference: "A".into() });
+        cooperative.call(build_price(40, 30));
+        cooperative.spread_updates();
+        assert_eq!(cooperative.get_balances_minor([PrepaidCredit, Chargebacks]), [-4_000, 4_000]);
+        cooperative.call(ClosePeriod::default());
+        assert!(cooperative.reconcile_books().is_balanced, "is_priced_first={is_priced_first}");
+    }
 }
 
 #[test]

@@ -35,10 +35,15 @@ impl<'a> OpeningBalances<'a> {
             self.book_opening_balance(driver, energy_wh, time)?;
         }
         self.treasury.visit_rows(
-            "SELECT * FROM payments WHERE void_period IS NULL ORDER BY record",
+            "SELECT * FROM payments WHERE void_period IS NULL OR void_kind = 'charged back' AND record NOT NULL ORDER BY record",
             [],
             |payment: Payment| {
                 Payments::new(self.treasury).post_payment(&payment, payment.kind.get_source(), time)?;
+                if let Some(kind) = &payment.void_kind {
+                    let entry = Journal::new(self.treasury).begin_entry(kind, time).with_party(&payment.format_owner());
+                    let target = (&entry.with_reference(&payment.reference), payment.kind.get_source());
+                    Payments::new(self.treasury).add_chargeback_debt(&payment, target, payment.amount_minor, time)?;
+                }
                 let grant: Option<Grant> =
                     self.treasury.find_row("SELECT * FROM grants WHERE record = ?", [payment.record])?;
                 grant.map_or(Ok(()), |grant| Grants::new(self.treasury).credit_payment(&grant, &payment, time))
