@@ -195,6 +195,15 @@ def test_lists_with_one_name_in_two_directories_are_different_files(cooperative:
     assert (get_uncollected_minor(cooperative), len(list_unmatched(cooperative))) == ([5_000, 700], 1)
 
 
+def test_imports_a_list_whose_path_is_not_utf8(cooperative: Cooperative) -> None:
+    cooperative.start_office()
+    name = os.fsdecode("März".encode("latin-1"))
+    (cooperative.directory / name).mkdir()
+    path = cooperative.write_file(f"{name}/{name}.csv", f"{HEADER}\nRENT,M1,50\n")
+    assert [cooperative.run_office("import-payments", path)["doubtful_count"] for _ in range(2)] == [0, 0]
+    assert get_uncollected_minor(cooperative) == [5_000, 0]
+
+
 def test_cumulative_list_with_transaction_ids_raises_no_doubt(cooperative: Cooperative) -> None:
     for rows in ["A,M1,50,A\n", "A,M1,50,A\nB,M2,7,B\n", "A,M1,50,A\nB,M2,7,B\n"]:
         cooperative.import_payments(f"{HEADER},transaction_id\n{rows}")

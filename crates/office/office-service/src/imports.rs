@@ -37,9 +37,11 @@ impl InputFile {
             .and_then(|file| file.take(MAX_IMPORT_BYTES + 1).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(byte_count as u64 <= MAX_IMPORT_BYTES, "{} exceeds {MAX_IMPORT_BYTES} bytes", path.display());
+        // JSON cannot hold a path that is not UTF-8.
+        let convert_to_utf8 = |path: &Path| PathBuf::from(&*path.to_string_lossy());
         Ok(Self {
-            name: path.into(),
-            canonical_path: path.canonicalize().ok(),
+            name: convert_to_utf8(path),
+            canonical_path: path.canonicalize().ok().as_deref().map(convert_to_utf8),
             modification_time: Some(path.metadata()?.modified()?),
             bytes,
         })
