@@ -4,13 +4,14 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, HOST_IBAN, format_reference
-from bank_office import get_uncollected_minor, import_file, import_rows, save_mapping
+from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, HOST_IBAN, PAYER_IBAN, format_reference
+from bank_office import get_uncollected_minor, import_file, import_rows, list_unmatched, save_mapping
 from cooperative import Cooperative
 
 pytest_plugins = ["office_fixtures"]
 
 REFERENCE = format_reference("M1")
+QR_IBAN = "CH4431999123000889012"
 MARKERS = [
     ("Soll/Haben", "S"),
     ("Soll/Haben", "?"),
@@ -187,3 +188,76 @@ def test_export_of_only_the_credits_cannot_hide_a_reversal(cooperative: Cooperat
     import_file(cooperative, f"date;amount;text;Saldo\n{rows[0]}{rows[2]}")
     [difference] = cooperative.run_office("bank", "balance")["differences"]
     assert difference["amount_minor"] == -5_000
+
+
+@pytest.mark.parametrize(
+    ("title", "paid_text", "unpaid_text"),
+    [
+        ("status", "paid", ""),
+        ("D/C", "C", ""),
+        ("paid", "x", ""),
+        ("paid", "2020-01-05", ""),
+        ("paid", "1", "0"),
+        ("bezahlt", "ja", "offen"),
+        ("bezahlt", "ja", "gemahnt"),
+        ("cancelled", "0", "1"),
+    ],
+)
+def test_refuses_a_row_that_lacks_the_confirmation_of_the_others(
+    cooperative: Cooperative, title: str, paid_text: str, unpaid_text: str
+) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    list_header, export_header = f"reference;member_id;amount;{title}\n", f"date;amount;text;{title}\n"
+    error = get_list_error(cooperative, f"{list_header}A;M1;20;{unpaid_text}\nB;M2;7;{paid_text}\n")
+    assert f"row 2, column {title}" in error
+    rows = [f"{BOOKING_DATE};{amount};{REFERENCE};{text}\n" for amount, text in [(20, unpaid_text), (50, paid_text)]]
+    assert f"row 2, column {title}" in get_import_error(cooperative, export_header + "".join(rows))
+    cooperative.import_payments(f"{list_header}B;M2;7;{paid_text}\n")
+    import_file(cooperative, export_header + rows[1])
+    assert get_uncollected_minor(cooperative) == [5_000, 700]
+
+
+def test_status_of_only_the_debits_refuses_no_credit(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    export = f"date;amount;text;Status\n{BOOKING_DATE};-9;Power;Executed\n{BOOKING_DATE};50;{REFERENCE};\n"
+    assert import_file(cooperative, export) == {"credited": 5_000, "outgoing": -900}
+
+
+def test_refund_is_refused_in_a_list_but_not_in_an_export(cooperative: Cooperative) -> None:
+    for word in ["Refund", "Reversal", "Payout", "Rückerstattung", "Rückzahlung", "Remboursement", "Rimborso"]:
+        text = f"reference;member_id;amount;type\nA;M1;50;Payment\nB;M2;20;{word}\n"
+        assert f'column type: value "{word}"' in get_list_error(cooperative, text)
+    save_mapping(cooperative, "date", "amount", "text")
+    assert import_file(cooperative, f"date;amount;text;type\n{BOOKING_DATE};9;Power;Refund\n") == {"unmatched": 900}
+
+
+@pytest.mark.parametrize("template", ["IBAN:;{};\n", "Konto: {} / Verein, CHF\nQR-IBAN;" + QR_IBAN + "\n\n"])
+def test_refuses_an_export_whose_title_rows_name_another_account(cooperative: Cooperative, template: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
+    table = f"date;amount;text\n{BOOKING_DATE};50;{REFERENCE}\n"
+    other_export = template.format("CH56 0483 5012 3456 7800 9") + table
+    assert f"is about account={HOST_IBAN}" in get_import_error(cooperative, other_export)
+    assert import_file(cooperative, template.format(COOPERATIVE_IBAN) + table) == {"credited": 5_000}
+
+
+def test_qr_iban_alone_refuses_no_export(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    cooperative.run_office("bank", "set-account", QR_IBAN, "--qr")
+    export = f"IBAN:;{COOPERATIVE_IBAN}\ndate;amount;text\n{BOOKING_DATE};50;{REFERENCE}\n"
+    assert import_file(cooperative, export) == {"credited": 5_000}
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("is_saved_first", [False, True])
+def test_reference_that_a_spreadsheet_has_rounded_makes_no_second_payment(
+    cooperative: Cooperative, has_ids: bool, is_saved_first: bool
+) -> None:
+    save_mapping(cooperative, "date", "amount", "reference", "iban", *(["id"] if has_ids else []))
+    cooperative.run_office("bank", "set-account", PAYER_IBAN, "--member=M1")
+    template = f"date;amount;iban;id;reference\n{BOOKING_DATE};50;{PAYER_IBAN};ZV4711;{{}}\n"
+    references = ["000000513019482736451928374", "513019482736451000000"]
+    for reference in reversed(references) if is_saved_first else references:
+        import_file(cooperative, template.format(reference))
+    assert "scientific notation" in get_import_error(cooperative, template.format("5.13019E+20"))
+    assert (get_uncollected_minor(cooperative), len(list_unmatched(cooperative))) == ([5_000, 0], 0 if has_ids else 1)

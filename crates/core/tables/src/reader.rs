@@ -133,6 +133,12 @@ impl Table {
         !self.find_columns(name).is_empty()
     }
 
+    /// Returns the fields of the rows above the header.
+    pub fn list_title_fields(&self) -> Vec<String> {
+        let records = parse_records(&self.text, self.separator).into_records().flatten().take(self.header_index);
+        records.flat_map(|record| Vec::from_iter(record.iter().map(str::to_owned))).collect()
+    }
+
     /// Converts every row with `convert`. The error lists every invalid row.
     pub fn map_rows<T>(&self, mut convert: impl FnMut(&Row) -> Result<T, TableError>) -> Result<Vec<T>, TableError> {
         let mut values = Vec::new();

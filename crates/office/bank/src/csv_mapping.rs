@@ -22,6 +22,8 @@ use crate::{
 /// A row without a date is a balance or a sum if its label contains one of these.
 const SUMMARY_WORDS: [&str; 7] = ["BALANCE", "SALDO", "SOLDE", "KONTOSTAND", "TOTAL", "SUMME", "UMSATZ"];
 const MAX_LABEL_WORD_COUNT: usize = 4;
+/// An IBAN has up to 34 characters, in groups of four.
+const MAX_IBAN_GROUP_COUNT: usize = 9;
 /// The titles of a column with the account that the export is about.
 const ACCOUNT_TITLES: [&str; 4] = ["AUFTRAGSKONTO", "IBANAUFTRAGSKONTO", "OWNACCOUNT", "OWNIBAN"];
 
@@ -92,13 +94,16 @@ impl CsvMapping {
         let unread_columns = table.list_unread_columns();
         let mut markers =
             MarkerFinder::new(&unread_columns, currency.code, self.has_known_directions(&table, currency));
-        if self.direction_column.is_none() && self.debit_column.is_none() {
-            // The import itself reports invalid rows.
-            _ = table.visit_all_rows(|row| -> Result<(), TableError> {
+        // The import itself reports invalid rows.
+        _ = table.visit_all_rows(|row| -> Result<(), TableError> {
+            if self.direction_column.is_none() && self.debit_column.is_none() {
                 markers.record_credit_codes(row);
-                Ok(())
-            });
-        }
+            }
+            if self.parse_signed_amount(row, currency)? > 0 {
+                markers.record_confirmations(row);
+            }
+            Ok(())
+        });
         let (account_index, mut accounts) = (self.find_account_column(&unread_columns), BTreeSet::new());
         let mut balances = BalanceReader::default();
         let (mut ids, mut row_numbers, mut entries) = (IdAllocator::default(), HashMap::new(), Vec::new());
@@ -151,7 +156,8 @@ impl CsvMapping {
                 format!("has rows of the accounts {}; export one account", Vec::from_iter(accounts).join(", "));
             return Err(BankError::reject_file(file_name, reason));
         }
-        let account = accounts.pop_first().filter(|_| accounts.is_empty()).unwrap_or_default();
+        let account = accounts.pop_first().filter(|_| accounts.is_empty());
+        let account = account.or_else(|| find_title_account(&table)).unwrap_or_default();
         let identifying_columns = [&*self.date_column, self.id_column.as_deref().unwrap_or_default()].join("\0");
         let source = compute_digest(normalize_code(&identifying_columns).as_bytes());
         file.statements.push(BankStatement {
@@ -260,6 +266,8 @@ impl CsvMapping {
         let date_cell = row.get_cell(&self.date_column);
         let booking_date = self.parse_date(date_cell)?;
         let timestamp = date_cell.get_text()?.parse::<Timestamp>().ok().filter(|_| self.date_format.is_none());
+        let reference = find_cell(row, &self.reference_column)
+            .map_or(Ok(None), |cell| cell.parse_optional(Cell::require_identifier))?;
         Ok(BankTransaction {
             booking_date,
             utc_date: timestamp.map(|time| Offset::UTC.to_datetime(time).date()).filter(|&date| date != booking_date),
@@ -267,7 +275,7 @@ impl CsvMapping {
             amount_minor: self.parse_signed_amount(row, currency)?,
             counterparty_name: get_line(&self.name_column)?,
             counterparty_iban: normalize_code(get_text(row, &self.iban_column)?),
-            reference: normalize_code(get_text(row, &self.reference_column)?),
+            reference: normalize_code(reference.unwrap_or_default()),
             text: get_line(&self.text_column)?,
             ..BankTransaction::default()
         })
@@ -316,6 +324,21 @@ fn is_account_title(title: &str) -> bool {
 
 fn parse_account(cell: Cell) -> Option<String> {
     Some(cell.get_text().ok()?.parse::<Iban>().ok()?.as_str().into())
+}
+
+/// Returns the IBAN above the header, if there is exactly one. A QR-IBAN is only another name of an account.
+fn find_title_account(table: &Table) -> Option<String> {
+    let mut accounts = BTreeSet::new();
+    for field in table.list_title_fields() {
+        let words =
+            Vec::from_iter(field.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty()));
+        for start in 0..words.len() {
+            let ends = start + 1..=words.len().min(start + MAX_IBAN_GROUP_COUNT);
+            let ibans = ends.filter_map(|end| words[start..end].concat().parse::<Iban>().ok());
+            accounts.extend(ibans.filter(|iban| !iban.is_qr_iban()).map(|iban| iban.as_str().to_owned()));
+        }
+    }
+    accounts.pop_first().filter(|_| accounts.is_empty())
 }
 
 /// Returns the error for a credit that a column which the mapping omits contradicts.

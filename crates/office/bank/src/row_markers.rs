@@ -15,6 +15,9 @@ const DIRECTION_DEBIT_WORDS: &str = "DBIT DEBIT SOLL BELASTUNG";
 /// Kinds of debit. A credit that undoes one may have the same kind.
 const DEBIT_WORDS: &str = "DEBITED OUTGOING OUTBOUND WITHDRAWAL CHARGEBACK RETURNED REFUNDED LASTSCHRIFT RUCKLASTSCHRIFT \
     RUECKLASTSCHRIFT ABBUCHUNG AUSGANG ZAHLUNGSAUSGANG AUSZAHLUNG STORNO PRELEVEMENT ADDEBITO";
+/// In a list of members' payments, each is money that has gone out. In a bank's export it may be a supplier's credit.
+const REFUND_WORDS: &str = "REFUND REVERSAL RETURN PAYOUT ERSTATTUNG RUCKERSTATTUNG RUECKERSTATTUNG RUCKZAHLUNG \
+    RUECKZAHLUNG RUCKBUCHUNG RUECKBUCHUNG AUSGABE REMBOURSEMENT RIMBORSO";
 /// Each marks a debit only as a whole cell.
 const DEBIT_CODES: &str = "S D DR DB DBT OUT AF DARE";
 /// Beside both of these, `C` and `D` are classes. One other letter may be a kind of transaction, such as a fee.
@@ -31,8 +34,8 @@ const UNBOOKED_WORDS: &str = "PDNG PENDING UNBOOKED UNPAID SCHEDULED PROCESSING 
     CANCELLED CANCELED REVERSED REVERTED VOID VOIDED EXPIRED VORGEMERKT VORMERKUNG AUSSTEHEND PENDENT PROVISORISCH \
     RESERVIERT STORNIERT ABGELEHNT FEHLGESCHLAGEN ATTENTE ANNULE REJETE REFUSE SOSPESO ANNULLATO RIFIUTATO STORNATO";
 const NEGATIONS: &str = "NOT NO NON NICHT PAS PARTIALLY PARTLY TEILWEISE";
-const TRUE_VALUES: &str = "TRUE YES Y X JA J OUI SI WAHR";
-const FALSE_VALUES: &str = "FALSE NO N NEIN NON FALSCH";
+const TRUE_VALUES: &str = "TRUE YES Y X JA J OUI SI WAHR VRAI VERO 1";
+const FALSE_VALUES: &str = "FALSE NO N NEIN NON FALSCH FAUX FALSO 0 OPEN OFFEN UNBEZAHLT";
 
 const CURRENCY_TITLES: &str = "CURRENCY CURRENCYCODE CCY CUR CURR WAHRUNG WAEHRUNG WHRG WHG DEVISE MONNAIE DIVISA";
 /// Parts of the titles of the currency that the payer sent, before the bank converted it.
@@ -73,6 +76,10 @@ struct ColumnKind {
     has_credit_code: bool,
     /// Whether a row has each of `CLASS_LETTERS` here.
     has_class_letters: [bool; 2],
+    /// Whether a credit has a value here that confirms it, so that an empty cell does not.
+    has_confirmation: bool,
+    /// Whether that value is one of `TRUE_VALUES`, so that no other value confirms a credit.
+    has_true_value: bool,
 }
 
 impl ColumnKind {
@@ -89,7 +96,10 @@ impl ColumnKind {
         Self {
             marker: markers.into_iter().find_map(|(marker, applies)| applies.then_some(marker)),
             unbooked_values: match flag {
-                _ if [UNBOOKED_WORDS, DIRECTION_DEBIT_WORDS, DEBIT_WORDS].iter().any(|list| is_listed(list, flag)) => {
+                _ if [UNBOOKED_WORDS, DIRECTION_DEBIT_WORDS, DEBIT_WORDS, REFUND_WORDS]
+                    .iter()
+                    .any(|list| is_listed(list, flag)) =>
+                {
                     TRUE_VALUES
                 }
                 _ if is_listed(BOOKED_WORDS, flag) => FALSE_VALUES,
@@ -100,6 +110,8 @@ impl ColumnKind {
             may_be_region: name == "STATE",
             has_credit_code: false,
             has_class_letters: [false; 2],
+            has_confirmation: false,
+            has_true_value: false,
         }
     }
 }
@@ -114,6 +126,8 @@ pub struct MarkerFinder<'a> {
     currency_code: &'a str,
     /// Whether the file marks its debits in a column that is read, so that `Debit card refund` is a credit.
     has_known_directions: bool,
+    /// Whether `REFUND_WORDS` mark a debit.
+    is_payment_list: bool,
     /// The index of each unread column, with its kind.
     columns: Vec<(usize, ColumnKind)>,
 }
@@ -122,7 +136,30 @@ impl<'a> MarkerFinder<'a> {
     /// `unread_columns` has the index and the title of each column to check.
     pub fn new(unread_columns: &[(usize, &str)], currency_code: &'a str, has_known_directions: bool) -> Self {
         let columns = unread_columns.iter().map(|&(index, title)| (index, ColumnKind::new(title))).collect();
-        Self { currency_code, has_known_directions, columns }
+        Self { currency_code, has_known_directions, is_payment_list: false, columns }
+    }
+
+    /// Like [`Self::new`], for a list in which each row must be a member's payment.
+    pub fn for_payment_list(unread_columns: &[(usize, &str)], currency_code: &'a str) -> Self {
+        Self { is_payment_list: true, ..Self::new(unread_columns, currency_code, false) }
+    }
+
+    /// Notes the columns that confirm the credit `row`. Call it for all credits before [`Self::find_marker`].
+    pub fn record_confirmations(&mut self, row: &Row) {
+        for (index, kind) in &mut self.columns {
+            let is_booked_flag = kind.unbooked_values == FALSE_VALUES;
+            if kind.marker.is_none() && !is_booked_flag {
+                continue;
+            }
+            let words = split_words(row.get_cell_at(*index).get_text().unwrap_or_default());
+            kind.has_true_value |= is_booked_flag && is_listed(TRUE_VALUES, &words.concat());
+            kind.has_confirmation |= match kind.marker {
+                Some(RowMarker::Direction) => is_listed(CREDIT_WORDS, &words.concat()),
+                Some(RowMarker::Status) => words.iter().any(|word| is_listed(BOOKED_WORDS, word)),
+                Some(RowMarker::Currency) => false,
+                None => !row.get_cell_at(*index).get_text().is_ok_and(str::is_empty),
+            };
+        }
     }
 
     /// Notes the columns in which `row` is marked as a credit. Unless a column for the direction is read, call it for
@@ -141,7 +178,11 @@ impl<'a> MarkerFinder<'a> {
     pub fn find_marker<'row>(&self, row: &'row Row<'row>) -> Option<(Cell<'row>, RowMarker)> {
         self.columns.iter().find_map(|(index, kind)| {
             let cell = row.get_cell_at(*index);
-            Some((cell, self.classify_value(kind, cell.get_text().ok().filter(|text| !text.is_empty())?)?))
+            let marker = match cell.get_text().ok()? {
+                "" => kind.has_confirmation.then(|| kind.marker.unwrap_or(RowMarker::Status)),
+                text => self.classify_value(kind, text),
+            };
+            Some((cell, marker?))
         })
     }
 
@@ -161,13 +202,17 @@ impl<'a> MarkerFinder<'a> {
             };
             return (!is_confirmed).then_some(marker);
         }
+        if column.has_true_value && !is_listed(TRUE_VALUES, &code) && !is_listed(BOOKED_WORDS, &code) {
+            return Some(RowMarker::Status);
+        }
         if column.is_free_text || code.is_empty() && !is_known_currency(text) {
             return None;
         }
         let is_phrase = words.len() <= MAX_MARKER_WORD_COUNT;
         let is_unbooked = has_word(UNBOOKED_WORDS) || has_word(BOOKED_WORDS) && has_word(NEGATIONS);
-        let may_be_debit =
-            is_phrase && (has_word(DIRECTION_DEBIT_WORDS) || has_word(DEBIT_WORDS)) || is_listed(DEBIT_CODES, &code);
+        let is_refund = self.is_payment_list && has_word(REFUND_WORDS);
+        let may_be_debit = is_phrase && (has_word(DIRECTION_DEBIT_WORDS) || has_word(DEBIT_WORDS) || is_refund)
+            || is_listed(DEBIT_CODES, &code);
         if is_other_currency && is_known_currency(text) {
             (!column.is_foreign).then_some(RowMarker::Currency)
         } else if is_phrase && is_unbooked || is_listed(column.unbooked_values, &code) {

@@ -34,7 +34,11 @@ impl<'a> PaymentImporter<'a> {
         );
         let date_column = DATE_COLUMNS.into_iter().find(|column| table.has_column(column)).unwrap_or("date");
         let id_column = if table.has_column("transaction_id") { "transaction_id" } else { "reference" };
-        let markers = MarkerFinder::new(&table.list_unread_columns(), &currency.code, false);
+        let mut markers = MarkerFinder::for_payment_list(&table.list_unread_columns(), &currency.code);
+        _ = table.visit_all_rows(|row| {
+            markers.record_confirmations(row);
+            Ok::<_, TableError>(())
+        });
         let (mut ignored_columns, mut total_minor, mut new_minor) = (table.list_ignored_columns(), 0, 0);
         ignored_columns.retain(|title| !cowbridge_bank::is_marker_title(title));
         let time_zone = TimeZone::system();

@@ -13,6 +13,9 @@ use super::transfers::FILE_ID_PREFIX;
 /// How many candidates a clerk is shown. One more is stored if there are further ones.
 pub(super) const MAX_CANDIDATE_COUNT: usize = 50;
 
+/// How many digits of a number a spreadsheet keeps.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
+
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub(super) enum Identity {
     New,
@@ -54,13 +57,29 @@ fn have_same_source(new: &Report, stored: &Report) -> bool {
     extends_text(&new.source, &stored.source, '.')
 }
 
+/// Returns whether a spreadsheet may have made `text` of the number `original`, by rounding or scientific notation.
+fn is_rounded_number(text: &str, original: &str) -> bool {
+    let parse_number = |text: &str| text.replace(',', ".").parse::<f64>().ok();
+    let significant_digit_count = text.trim_end_matches('0').len();
+    let tolerance = match text.contains("E+") {
+        true => 1e-2,
+        false if text.len() > SPREADSHEET_DIGIT_COUNT && significant_digit_count <= SPREADSHEET_DIGIT_COUNT => 1e-13,
+        false => return false,
+    };
+    parse_number(text)
+        .zip(parse_number(original))
+        .is_some_and(|(left, right)| (left - right).abs() <= tolerance * right)
+}
+
 /// Compares what the payer has supplied. Returns `None` if no field is in both.
 pub(super) fn compare_payers(new: &Report, stored: &Report) -> Option<bool> {
     let shares_member = || new.members.lines().any(|member| stored.members.lines().any(|other| other == member));
     let members = compare_texts(&new.members, &stored.members).filter(|&is_equal| is_equal || !shares_member());
     // An export's reference column may hold anything, so only equality counts across sources.
-    let reference =
-        compare_texts(&new.reference, &stored.reference).filter(|&is_equal| is_equal || have_same_source(new, stored));
+    let is_rounded =
+        || is_rounded_number(&new.reference, &stored.reference) || is_rounded_number(&stored.reference, &new.reference);
+    let reference = compare_texts(&new.reference, &stored.reference)
+        .filter(|&is_equal| is_equal || have_same_source(new, stored) && !is_rounded());
     [members.or(reference), compare_texts(&new.iban, &stored.iban)].into_iter().flatten().min()
 }
 

@@ -154,8 +154,8 @@ impl<'a> BankImporter<'a> {
         if ibans.is_empty() {
             ibans = self.treasury.query_rows("SELECT account FROM bank_imports WHERE account NOT NULL LIMIT 1", [])?;
         }
-        if ibans.is_empty() {
-            // A column of a CSV file is too uncertain to decide which account is the cooperative's.
+        if ibans.iter().all(|iban| iban.parse::<Iban>().is_ok_and(|iban| iban.is_qr_iban())) {
+            // A CSV file is too uncertain to decide which account is the cooperative's, and it has no QR-IBAN.
             let exports = file.statements.iter_mut().filter(|statement| statement.source.starts_with("csv "));
             exports.for_each(|statement| statement.account.clear());
         }
