@@ -90,7 +90,9 @@ impl Phone {
                 // The upload gives it authorizations unasked.
                 false => position.claimed_length.min(position.end),
             };
-            if !position.is_closed && chain.find_authorized_end(peer_end) <= entry.sequence {
+            if (!position.is_closed || position.requests_authorizations)
+                && chain.find_authorized_end(peer_end) <= entry.sequence
+            {
                 // Each list was well-formed when it arrived.
                 lists.iter().for_each(|list| _ = self.receive_segments(list, time));
             }

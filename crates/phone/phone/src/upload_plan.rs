@@ -37,11 +37,26 @@ fn find_unrequested_start(log: ChargerId, chain: &Chain, recipient: Recipient, e
     starts.take_while(|&start| start <= sequence).find(|&start| chain.find_authorized_end(start) > sequence)
 }
 
+/// Plans the requested authorizations of a log of which the charger takes no more entries. Checking those that it holds
+/// opens the log again. It refuses a segment that goes beyond its tip, so the piece has only whole blocks.
+fn plan_closed_log(log: ChargerId, chain: &Chain, summary: &Summary) -> Option<Piece> {
+    let position = summary.get_log(log);
+    let start = position.authorized_end;
+    let end = chain.find_authorized_end(start).min(position.end / BLOCK_LENGTH * BLOCK_LENGTH);
+    let is_requested = position.requests_authorizations && !summary.convicted.contains(&log);
+    (is_requested && start < end).then_some(Piece {
+        log,
+        entries: start..end,
+        authorized_start: start,
+        has_start_hash: true,
+    })
+}
+
 /// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that.
 fn plan_pieces(log: ChargerId, chain: &Chain, recipient: Recipient, is_stripped: bool) -> [Option<Piece>; 2] {
     let position = recipient.summary.get_log(log);
     if position.is_closed {
-        return [None, None];
+        return [None, plan_closed_log(log, chain, recipient.summary).filter(|_| !is_stripped)];
     }
     let hash = chain.get_hash(position.end).filter(|_| position.end > 0);
     if hash.is_some_and(|hash| recipient.salt.compute_fingerprint(hash) != position.fingerprint) {

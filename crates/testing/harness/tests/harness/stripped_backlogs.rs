@@ -1,0 +1,77 @@
+//! A backlog of more entries than a node holds unchecked, which arrive without their authorizations.
+
+use std::sync::LazyLock;
+
+use cowbridge_harness::{Cooperative, Founding, run_seeds};
+use cowbridge_phone::CacheLimits;
+use cowbridge_protocol::{ChargerId, DriverId, Operation, SegmentWriter};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// It validates nothing.
+const ORIGIN: ChargerId = ChargerId(4);
+const ALL: [ChargerId; 6] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3), ORIGIN, ChargerId(5)];
+const ENTRY_COUNT: u32 = 6_000;
+static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(ALL.len() as u32));
+
+fn append_entries(cooperative: &mut Cooperative, entry_count: u32) {
+    let node = cooperative.machines[ORIGIN].charger.get_node_mut();
+    for _ in 0..entry_count {
+        let driver = DriverId(100 + node.get_replica().get_held_length(ORIGIN));
+        node.append_entry(vec![Operation::OpenAccount { driver }], &[], cooperative.time).unwrap();
+    }
+    node.persist_own_log().unwrap();
+}
+
+/// Gives `charger` the log of [`ORIGIN`] without authorizations.
+fn deliver_stripped_entries(cooperative: &mut Cooperative, charger: ChargerId) {
+    let segments = cooperative.machines[ORIGIN].get_node().get_replica().read_segments(ORIGIN, 0, u32::MAX);
+    let stripped = Vec::from_iter(segments.map(|segment| segment.narrow(0, u32::MAX)));
+    let node = cooperative.machines[charger].charger.get_node_mut();
+    node.receive_segments(&SegmentWriter::encode_all(&stripped)).unwrap();
+    node.commit(cooperative.time).unwrap();
+}
+
+#[test]
+fn validators_at_the_limit_of_unchecked_entries_get_their_authorizations() {
+    for entry_count in [4_095, 4_096, ENTRY_COUNT] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        append_entries(&mut cooperative, entry_count);
+        for charger in ChargerId::range(0..4) {
+            deliver_stripped_entries(&mut cooperative, charger);
+            let status = cooperative.machines[charger].get_node().get_log_status(ORIGIN).unwrap();
+            assert_eq!((status.held, status.voted), (entry_count.min(4_096), 0));
+        }
+        cooperative.machines[0].restart(0);
+        cooperative.converge();
+    }
+}
+
+#[test]
+fn backlog_becomes_final_with_short_windows_and_full_caches() {
+    run_seeds(8, |seed| {
+        let (mut random, mut cooperative) = (ChaCha8Rng::seed_from_u64(seed), Cooperative::new(&FOUNDING));
+        cooperative.window_bytes = *[6_000, 12_000, 50_000].choose(&mut random).unwrap();
+        cooperative.courier.set_cache_limits(CacheLimits::from_window(cooperative.window_bytes));
+        while cooperative.machines[ORIGIN].get_node().get_replica().get_held_length(ORIGIN) < ENTRY_COUNT {
+            append_entries(&mut cooperative, random.random_range(1..2_000));
+            for charger in ALL.into_iter().filter(|&charger| charger != ORIGIN) {
+                match random.random_range(0..8) {
+                    0..4 => deliver_stripped_entries(&mut cooperative, charger),
+                    4 => _ = [ORIGIN, charger].map(|stop| cooperative.send_courier(stop)),
+                    _ => {}
+                }
+            }
+        }
+        for _ in 0..600 {
+            cooperative.time += 3_600;
+            let charger = *ALL.choose(&mut random).unwrap();
+            if random.random_ratio(1, 50) {
+                cooperative.machines[charger].restart(seed);
+            }
+            assert!(cooperative.send_courier(charger).outcome.is_synced);
+        }
+        cooperative.converge();
+    });
+}
