@@ -19,7 +19,8 @@ pub enum KeyAbsence {
 }
 
 impl Node {
-    /// Lists the chargers that may have the key `id`, and are not known to hold it, valley by valley.
+    /// Lists the chargers that may have the key `id`, and are not known to hold it, valley by valley. A retired
+    /// charger follows the ledger, and may vote, until a key change excludes it.
     pub fn list_key_recipients(&self, id: KeyId) -> impl Iterator<Item = ChargerId> {
         let (replica, directory) = (&self.replica, self.replica.get_directory());
         let holds_key = move |charger| match Some(charger) == replica.get_own_log() {
@@ -30,17 +31,9 @@ impl Node {
         chargers.filter(move |&charger| {
             !holds_key(charger)
                 && !directory.get_key_changes().is_excluded(charger)
-                && (self.is_in_good_standing(charger) || self.is_retired_validator(charger))
+                && (self.is_in_good_standing(charger)
+                    || directory.is_retired(charger) && !self.evidence.is_convicted(charger))
         })
-    }
-
-    /// A retired charger goes on voting until a key change excludes it.
-    fn is_retired_validator(&self, charger: ChargerId) -> bool {
-        let committees = self.consensus.list_committees().iter();
-        let mut federations = committees.flat_map(|committee| committee.get_succession().list_federations());
-        self.replica.get_directory().is_retired(charger)
-            && !self.evidence.is_convicted(charger)
-            && federations.any(|federation| federation.is_member(charger))
     }
 
     /// Returns why this charger cannot read entries under the newest key that it has heard of.

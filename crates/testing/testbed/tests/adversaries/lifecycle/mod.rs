@@ -77,9 +77,8 @@ fn honest_logs_converge_after_rare_events_during_a_rollout() {
     check_swarm(0..96, true, &["sales", "forced_starts", "convictions"]);
 }
 
-/// An open bug. Charger 5 is retired before the previous key change has reached it.
+/// Charger 5 is retired before the previous key change has reached it.
 #[test]
-#[should_panic(expected = "ledger key")]
 fn retired_charger_gets_each_key_that_does_not_exclude_it() {
     run_script(&draw_script(91_200, false)).unwrap();
 }
