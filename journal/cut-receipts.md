@@ -14,5 +14,5 @@ behind entries of which every copy was gone.
 | Infer the cut from `round_trips`, or from the time of the `destroy` | A cut in the download has all 5 round trips, and a crash or a partition also cuts contacts |
 | Record the cut | Chosen. A complete contact still makes the receipt due, gap or not |
 
-Not covered: a cluster host that restarts loses its relay caches, which a real phone does not. If one held the only copy of a destroyed
-charger's entry, the check fails.
+A cluster host that restarts loses its relay caches. That loses no receipted entry, because a phone now stores the unreplicated entries with
+each receipt: `entry_survives_a_phone_that_never_saves_its_relay_cache`.

@@ -17,3 +17,4 @@ The second way covers logs that current statements no longer list. A receipt tha
 
 **What cannot be fixed.** A charger that acknowledges a payment and withholds the entry looks like an honest one behind a closed road, whose payment the wallet must count.
 Likewise a backdated entry looks like one that was written then and delivered late: chargers have no trusted clock, and phones sign no time.
+Both are expected failures in `known_issues_tampering.rs`.

@@ -1,0 +1,92 @@
+//! Open bugs with a tampered charger. Each test first runs a control without the trigger, and expects only its last
+//! assertion to fail. Remove `should_panic` together with the bug.
+
+use std::sync::LazyLock;
+
+use cowbridge_charger::BlockingContact;
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, complete_contact};
+use cowbridge_phone::PhoneContact;
+use cowbridge_protocol::{ChargerId, DriverId, Operation};
+
+const DAY_S: i64 = 86_400;
+const DRIVER: DriverId = DriverId(0);
+/// It validates nothing.
+const TAMPERED: ChargerId = ChargerId(4);
+static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(TAMPERED.0 + 1));
+
+#[test]
+#[should_panic(expected = "a final sale has the date of its payment")]
+fn misdated_sale_does_not_become_final() {
+    let [control, backdated] = [0, 30 * DAY_S].map(|clock_offset_s| {
+        let mut cooperative = Cooperative { time: 40 * DAY_S, ..Cooperative::new(&FOUNDING) };
+        let plug_in = cooperative.plan_plug_in(1_000);
+        let (phone, charger) = (&mut cooperative.phones[DRIVER], &mut cooperative.machines[TAMPERED].charger);
+        let charger_time = plug_in.time - clock_offset_s;
+        let mut charger_contact = BlockingContact::connect(charger, plug_in.window_bytes, charger_time).unwrap();
+        let (mut phone_contact, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
+        while !bytes.is_empty() {
+            let answer = charger_contact.receive(charger, &bytes, charger_time).unwrap();
+            bytes = phone_contact.receive(phone, &answer).unwrap();
+        }
+        charger_contact.disconnect(charger, charger_time).unwrap();
+        cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..TAMPERED.0 + 1)));
+        let validator = &cooperative.machines[0];
+        let minute = validator.get_node().get_replica().get_checked_state(TAMPERED).unwrap().get_minute();
+        let error_days = (plug_in.time - 60 * i64::from(minute)) / DAY_S;
+        (!validator.list_final_payments(TAMPERED).is_empty()).then_some(error_days)
+    });
+    assert_eq!(control, Some(0), "control");
+    assert_eq!(backdated.unwrap_or(0), 0, "a final sale has the date of its payment");
+}
+
+#[test]
+#[should_panic(expected = "the wallet counts only written payments")]
+fn wallet_does_not_count_a_payment_that_was_never_written() {
+    let [control, difference_wh] = [true, false].map(|is_written| {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        let mut twin = cooperative.machines[TAMPERED].duplicate().unwrap();
+        let seller = if is_written { &mut cooperative.machines[TAMPERED] } else { &mut twin };
+        // The seller signs a receipt, and sends no entry with it.
+        let (founding, phone) = (cooperative.founding, &mut cooperative.phones[DRIVER]);
+        complete_contact(phone, &mut seller.charger, 60, 1_000).sale.unwrap().unwrap();
+        let mut restored_phone = founding.create_phone(DRIVER, &cowbridge_storage::MemoryDisk::new());
+        restored_phone.restore_wallet(&phone.back_up_wallet()).unwrap();
+        *phone = restored_phone;
+        for _ in 0..9 {
+            cooperative.time += 10 * DAY_S;
+            cooperative.converge();
+            assert!(cooperative.plug_in(DRIVER, ChargerId(0), 0, usize::MAX).outcome.is_synced);
+        }
+        let payments = cooperative.machines[0].list_final_payments(TAMPERED);
+        let paid_wh: u32 = payments.iter().map(|&(.., amount_wh)| amount_wh).sum();
+        let balance_wh = cooperative.phones[DRIVER].get_balance(cooperative.time).get_total_wh();
+        balance_wh - i64::from((TAMPERED.0 + 1) * OPENING_WH - paid_wh)
+    });
+    assert_eq!(control, 0, "control");
+    assert_eq!(difference_wh, 0, "the wallet counts only written payments");
+}
+
+/// Only all entries before it show that an entry exceeds the write budget.
+#[test]
+#[should_panic(expected = "the flooder is convicted within two weeks")]
+fn flooder_is_convicted_with_very_short_contacts() {
+    let [control, day] = [6_000, 3_000].map(|window_bytes| {
+        let mut cooperative = Cooperative { window_bytes, ..Cooperative::new(&FOUNDING) };
+        let node = cooperative.machines[TAMPERED].charger.get_node_mut();
+        let mut entries = DriverId::range(100..u32::MAX).map(|driver| vec![Operation::OpenAccount { driver }]);
+        let excess_entry = entries.find(|operations| node.append_entry(operations.clone(), &[], 0).is_err()).unwrap();
+        node.sign_unchecked_entry(excess_entry, &[]).unwrap();
+        node.persist_own_log().unwrap();
+        node.collude_with([TAMPERED].into());
+        (0..100).find(|_| {
+            cooperative.replace_courier();
+            for charger in ChargerId::range(0..TAMPERED.0 + 1).rev().cycle().take(10) {
+                cooperative.time += DAY_S / 10;
+                cooperative.send_courier(charger);
+            }
+            cooperative.machines[0].get_node().get_evidence().contains_key(&TAMPERED)
+        })
+    });
+    assert!(control.is_some_and(|day| day < 14) && day.is_some(), "control={control:?} day={day:?}");
+    assert!(day.is_some_and(|day| day < 14), "the flooder is convicted within two weeks: day={day:?}");
+}
