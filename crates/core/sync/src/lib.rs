@@ -61,7 +61,7 @@ pub use statement_cache::{Insertion, StatementCache, StatementPosition};
 pub use statement_queue::StatementQueue;
 pub use summary::{
     BlockRun, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD, MAX_PRIORITY_LOG_COUNT, Need, RecordSet, Salt,
-    Summary, WireSummary,
+    Summary, WireSummary, limit_record_runs,
 };
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger, verify_statements};
 pub use traffic::{Item, Traffic};

@@ -13,7 +13,7 @@ use crate::{KeyPosition, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosit
 
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 
-/// A summary with more runs of records names only the first ones, and costs its sender some duplicates.
+/// Each epoch of the office is a run. See [`limit_record_runs`].
 const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
 /// A full window of entries without authorizations, and about 17 MB of memory.
@@ -126,6 +126,19 @@ pub struct WireSummary {
     pub needs: Vec<Need>,
     pub needed_records: Vec<(u64, u64)>,
     pub extensions: Extensions,
+}
+
+/// Returns the `held` records as a summary lists them. If they have too many runs, it fills all gaps but the newest ones
+/// and a range of older ones that `salt` selects, so that each missing record is requested at some contacts. Omitting runs
+/// instead would make peers send those again at every contact, ahead of all later records.
+pub fn limit_record_runs(mut held: RecordSet, salt: &Salt) -> RecordSet {
+    if let Some(excess_count @ 1..) = held.len().checked_sub(MAX_RECORD_RUN_COUNT) {
+        let gaps = held.iter().zip(held.iter().skip(1)).map(|(run, next)| run.end..next.start);
+        let mut old_gaps = Vec::from_iter(gaps.take(held.len() - MAX_RECORD_RUN_COUNT / 2));
+        salt.derive_salt("record gaps").rotate_items(&mut old_gaps);
+        held.extend(old_gaps.drain(..excess_count));
+    }
+    held
 }
 
 pub(crate) fn encode_runs(set: &RecordSet) -> Vec<(u64, u64)> {

@@ -67,7 +67,10 @@ pub enum OfficeError {
          other copy of this office has enrolled a charger that this one does not know"
     )]
     EnrolmentNotAccepted { charger: ChargerId, acknowledgement_count: usize, required_count: usize },
-    #[error("the roster is full")]
+    #[error(
+        "no charger index is free for this office; a cooperative has {} of them, and retired chargers keep theirs",
+        cowbridge_protocol::MAX_CHARGER_COUNT
+    )]
     RosterFull,
     #[error("cannot publish the plan for valley {valley:?}: {reason}")]
     InvalidPlan { valley: String, reason: String },

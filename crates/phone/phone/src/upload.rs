@@ -4,7 +4,7 @@ use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, Re
 use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
     ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordRequest, RecordSet,
-    RequestedHead, Salt, Sender, StatementQueue, Summary, trace_branch,
+    RequestedHead, Salt, Sender, StatementQueue, Summary, limit_record_runs, trace_branch,
 };
 
 use crate::history::request_public_records;
@@ -261,7 +261,7 @@ impl Relay {
         let needs = self.list_needs(&served, lagging, recipient, order, window_bytes);
         Summary {
             logs,
-            records: self.records.list_known_numbers(),
+            records: limit_record_runs(self.records.list_known_numbers(), salt),
             requested_heads: missing_heads
                 .into_iter()
                 .flatten()

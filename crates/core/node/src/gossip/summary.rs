@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use cowbridge_protocol::ChargerId;
-use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary, compute_public_digest};
+use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary, compute_public_digest, limit_record_runs};
 
 use super::Offer;
 use super::priority::{can_defer_records, list_priority_logs};
@@ -78,7 +78,7 @@ impl Offer<'_> {
                 .zip(self.list_authorization_floors())
                 .map(describe_log)
                 .collect(),
-            records: self.replica.get_held_records().clone(),
+            records: limit_record_runs(self.replica.get_held_records().clone(), salt),
             requested_heads: self.consensus.list_requested_heads(salt).take(MAX_REQUESTED_HEAD_COUNT).collect(),
             convicted: self.evidence.get_convictions().keys().copied().collect(),
             lag_entry_count,
