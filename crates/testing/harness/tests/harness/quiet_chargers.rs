@@ -6,7 +6,7 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedCharger, ScriptedPhone, run_contact};
 use cowbridge_node::Replica;
 use cowbridge_phone::PlugIn;
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, SegmentWriter};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Summary};
 
@@ -235,4 +235,23 @@ fn charger_names_the_valleys_that_its_own_valley_validates() {
     let logs = read_quiet_summary(&mut cooperative).priority_logs;
     let valleys = logs.into_iter().filter_map(|log| FOUNDING.get_directory().get_valleys().find_valley(log));
     assert_eq!(Vec::from_iter(valleys.map(usize::from)), [3, 1, 2]);
+}
+
+/// An open bug. The handshake, the summaries and the statements take most of each short window.
+#[test]
+#[should_panic(expected = "windows of twice the ledger suffice")]
+fn quiet_charger_catches_up_with_short_windows_that_add_up_to_twice_the_ledger() {
+    let [control, sellers] = [3_000, 2_000].map(|window_bytes| {
+        let mut cooperative = create_backlog(0);
+        let replica = cooperative.machines[0].get_node().get_replica();
+        let segments = SELLERS.into_iter().flat_map(|log| replica.read_segments(log, 0, u32::MAX));
+        let ledger_bytes: usize = segments.map(|segment| SegmentWriter::measure(&segment, 0, u32::MAX, false)).sum();
+        for _ in 0..(2 * ledger_bytes as u32).div_ceil(window_bytes) {
+            cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..QUIET.0)));
+            visit_quiet_charger(&mut cooperative, window_bytes);
+        }
+        list_final_sellers(&cooperative)
+    });
+    assert_eq!(control, SELLERS, "control");
+    assert_eq!(sellers, SELLERS, "windows of twice the ledger suffice");
 }
