@@ -103,7 +103,7 @@ impl Relay {
 
         let valleys = directory.get_valleys();
         let entry_bytes = sender.count_remaining_bytes().saturating_sub(statements.estimate_bytes() + deferred_bytes);
-        let UploadPlan { leading_pieces, valley_pieces } =
+        let UploadPlan { leading_pieces, valley_pieces, authorized_pieces } =
             plan_upload(&self.chains, valleys, recipient, &accused, entry_bytes);
         if valley_pieces.is_empty() {
             statements.send_budgeted(&mut sender);
@@ -142,6 +142,12 @@ impl Relay {
             }
             // Later statements replace these, and most heads are merely ahead. Records and blocks must come in any case.
             send_rest(&mut sender);
+            // The charger may be the only route to the validators of a backlog whose authorizations exceed every window.
+            sender.limit_bytes(sender.allot_bytes(Share::HALF), |sender| {
+                for piece in &authorized_pieces {
+                    sender.send_piece(self.get_chain(piece.log), piece, usize::MAX);
+                }
+            });
         }
         sender.finish();
         kept_chains.into_iter().for_each(|chains| self.chains = chains);

@@ -85,6 +85,8 @@ pub(crate) struct UploadPlan {
     pub leading_pieces: Vec<Piece>,
     /// The others, for every valley.
     pub valley_pieces: Vec<(ValleyIndex, Vec<Piece>)>,
+    /// The entries that a short upload to a low-traffic charger has stripped, again with their authorizations.
+    pub authorized_pieces: Vec<Piece>,
 }
 
 /// Plans the entries in `chains` that the recipient lacks. `accused` are the logs against which the upload brings an
@@ -103,10 +105,17 @@ pub(crate) fn plan_upload(
             prefetch_chains(logs.map(ChargerId), |log| (&chains[log], ChainAccess::Hash(summary.get_log(log).end)));
         Vec::from_iter(logs.flat_map(|log| plan_pieces(log, &chains[log], recipient, is_stripped)).flatten())
     };
-    let (mut pieces, mut valley_pieces) = (plan_all(false), Vec::new());
+    let (mut pieces, mut valley_pieces, mut authorized_pieces) = (plan_all(false), Vec::new(), Vec::new());
     if pieces.iter().map(Piece::estimate_bytes).sum::<usize>() > budget_bytes {
         if summary.is_low_traffic {
-            pieces = plan_all(true);
+            authorized_pieces = std::mem::replace(&mut pieces, plan_all(true));
+            authorized_pieces.retain_mut(|piece| {
+                let start = piece.authorized_start.max(piece.entries.start);
+                piece.entries = start..piece.entries.end.min(chains[piece.log].find_authorized_end(start));
+                piece.has_start_hash = true;
+                !piece.entries.is_empty()
+            });
+            recipient.salt.derive_salt("authorizations").rotate_items(&mut authorized_pieces);
         }
         let mut groups = vec![Vec::new(); valleys.list_valleys().len()];
         // A recovering charger sells again once it has its own log.
@@ -123,7 +132,7 @@ pub(crate) fn plan_upload(
         pieces
             .sort_by_cached_key(|piece| if accused.contains(&piece.log) { piece.estimate_bytes() } else { usize::MAX });
     }
-    UploadPlan { leading_pieces: pieces, valley_pieces }
+    UploadPlan { leading_pieces: pieces, valley_pieces, authorized_pieces }
 }
 
 /// Returns all valleys in the order in which a short upload takes them. Those that the charger names lead.

@@ -2,12 +2,16 @@
 
 use std::sync::LazyLock;
 
+use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Cooperative, Founding, run_seeds};
 use cowbridge_phone::CacheLimits;
 use cowbridge_protocol::{ChargerId, DriverId, Operation, SegmentWriter};
+use cowbridge_storage::MemoryDisk;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::regional::set_quorum_set;
 
 /// It validates nothing.
 const ORIGIN: ChargerId = ChargerId(4);
@@ -73,5 +77,65 @@ fn backlog_becomes_final_with_short_windows_and_full_caches() {
             assert!(cooperative.send_courier(charger).outcome.is_synced);
         }
         cooperative.converge();
+    });
+}
+
+/// A short upload gives a low-traffic charger entries without their authorizations.
+#[test]
+fn backlog_crosses_a_low_traffic_charger_that_is_the_only_route_to_its_validators() {
+    const BRIDGE: ChargerId = ChargerId(5);
+    for entry_count in [2_000, ENTRY_COUNT] {
+        let mut cooperative = Cooperative { window_bytes: 12_000, ..Cooperative::new(&FOUNDING) };
+        append_entries(&mut cooperative, entry_count);
+        let routes = [&[ORIGIN, BRIDGE][..], &[BRIDGE, ALL[0], ALL[1], ALL[2], ALL[3]]];
+        for _ in 0..40 {
+            for (driver, route) in DriverId::enumerate(&routes) {
+                cooperative.time += 43_200;
+                route
+                    .iter()
+                    .for_each(|&stop| assert!(cooperative.plug_in(driver, stop, 0, usize::MAX).outcome.is_synced));
+            }
+        }
+        for charger in ALL {
+            let status = cooperative.machines[charger].get_node().get_log_status(ORIGIN).unwrap();
+            assert_eq!(status.finalized, entry_count, "charger={charger}: {status:?}");
+        }
+    }
+}
+
+/// Each phone commutes between two neighbors in a line of chargers, so authorizations cross a valley that requests them only
+/// once they are overdue.
+#[test]
+fn backlog_crosses_a_line_of_chargers() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[4, 1, 2]));
+    run_seeds(4, |seed| {
+        let (mut random, mut cooperative) = (ChaCha8Rng::seed_from_u64(seed), Cooperative::new(&FOUNDING));
+        for (charger, valley) in (0..7).flat_map(|charger| (0..3).map(move |valley| (charger, valley))) {
+            set_quorum_set(&mut cooperative, charger, valley, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+        }
+        cooperative.window_bytes = *[8_000, 20_000, 100_000].choose(&mut random).unwrap();
+        let (line, interval_s) = ([4, 5, 6, 0, 1, 2, 3].map(ChargerId), *[300, 3_600].choose(&mut random).unwrap());
+        let limits = CacheLimits::from_window(cooperative.window_bytes);
+        let mut phones =
+            Vec::from_iter(line.windows(2).map(|_| FOUNDING.create_phone(DriverId(99), &MemoryDisk::new())));
+        phones.iter_mut().for_each(|phone| phone.set_cache_limits(limits));
+        append_entries(&mut cooperative, ENTRY_COUNT);
+        let is_final = |cooperative: &Cooperative| {
+            cooperative.machines.iter().all(|it| it.get_node().get_replica().get_final_length(ORIGIN) == ENTRY_COUNT)
+        };
+        while !is_final(&cooperative) && cooperative.time < 200 * 86_400 {
+            let index = random.random_range(0..phones.len());
+            std::mem::swap(&mut cooperative.courier, &mut phones[index]);
+            for &charger in &line[index..index + 2] {
+                cooperative.time += interval_s;
+                assert!(cooperative.send_courier(charger).outcome.is_synced);
+            }
+            std::mem::swap(&mut cooperative.courier, &mut phones[index]);
+            if random.random_ratio(1, 100) {
+                cooperative.machines[line[index]].restart(seed);
+            }
+        }
+        let statuses = line.map(|charger| cooperative.machines[charger].get_node().get_log_status(ORIGIN).unwrap());
+        assert!(is_final(&cooperative), "seed={seed}: {statuses:?}");
     });
 }
