@@ -6,8 +6,8 @@
 
 **Cause.** Only a dated payment of another energy waited for `resume`.
 
-**Fix.** An undated one waits too. A payment in the backup has a fixed energy, so a grant with another never takes it by itself.
+**Fix.** An undated one waits too, whoever has it. A payment in the backup has a fixed energy, so a grant with another never takes it by itself.
 
 **Cost.** After a lost price, an undated payment is matched only at `resume`.
 
-**Test.** `grant_of_a_corrected_payment_waits_for_the_correction`.
+**Tests.** `grant_of_a_corrected_payment_waits_for_the_correction` and `grant_of_another_member_and_amount_waits_for_the_correction`.

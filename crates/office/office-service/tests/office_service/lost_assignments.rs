@@ -1,11 +1,11 @@
 //! Bank credits that a clerk has given to another member, before or after a restore.
 
 use cowbridge_office_service::bank_decisions::{AssignTransaction, UndoDecision};
-use cowbridge_office_service::money::VoidPayment;
+use cowbridge_office_service::money::{MakeGood, VoidPayment};
 use cowbridge_office_service::reports::ListUnmatchedGrants;
 use cowbridge_office_service::restore::{ListHeldPayments, MatchGrant, ReleasePayments, Resume};
 use cowbridge_treasury::Account::*;
-use cowbridge_treasury::DAY_S;
+use cowbridge_treasury::{Correction, DAY_S};
 
 use crate::cooperative::Cooperative;
 use crate::lost_decisions::collect_by_phone;
@@ -141,4 +141,46 @@ fn late_grant_takes_no_other_members_payment_of_equal_amount_and_reference() {
     cooperative.call(ReleasePayments { references: vec![TRANSACTION_ID.into()] });
     assert_eq!(collect_by_phone(&mut cooperative, 1).amount_wh, 10_000);
     assert_eq!(cooperative.call(ListUnmatchedGrants).len(), 1);
+}
+
+#[test]
+fn reference_of_an_owed_grant_can_be_credited_to_another_member() {
+    for is_make_good in [false, true] {
+        let mut cooperative = create_cooperative();
+        let enter_payment = |cooperative: &Cooperative, member: &str| match is_make_good {
+            true => {
+                let correction = Correction { reference: "A".into(), reason: "outage".into() };
+                _ = cooperative.call(MakeGood { member: member.into(), amount_wh: 10_000, correction })
+            }
+            false => _ = cooperative.import_payments(&format!("A,{member},4.00")),
+        };
+        enter_payment(&cooperative, "M0");
+        cooperative.back_up_office();
+        collect_by_phone(&mut cooperative, 0);
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.call(VoidPayment { reference: "A".into() });
+        collect_by_phone(&mut cooperative, 0);
+        cooperative.call(Resume::default());
+        enter_payment(&cooperative, "M1");
+        assert_eq!(collect_by_phone(&mut cooperative, 1).amount_wh, 10_000, "is_make_good={is_make_good}");
+        assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit]), [400, -800]);
+    }
+}
+
+#[test]
+fn grant_of_another_member_and_amount_waits_for_the_correction() {
+    let mut cooperative = create_cooperative();
+    cooperative.import_payments("A,M0,4.00");
+    cooperative.back_up_office();
+    let correct_payment = |cooperative: &Cooperative| {
+        cooperative.call(VoidPayment { reference: "A".into() });
+        cooperative.import_payments("A,M1,40.00");
+    };
+    correct_payment(&cooperative);
+    collect_by_phone(&mut cooperative, 1);
+    cooperative.restore_office("office", &["backup"]);
+    collect_by_phone(&mut cooperative, 1);
+    correct_payment(&cooperative);
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks, PrepaidCredit]), [4_000, 0, -4_000]);
 }

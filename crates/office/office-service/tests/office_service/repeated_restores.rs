@@ -13,7 +13,7 @@ use cowbridge_office_service::restore::{
 };
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
-use cowbridge_treasury::DAY_S;
+use cowbridge_treasury::{DAY_S, Prices, Treasury};
 
 use crate::cooperative::{Cooperative, build_price, copy_directory};
 use crate::lost_decisions::collect_by_phone;
@@ -240,4 +240,19 @@ fn restore_on_a_former_machine_awaits_the_grants_of_the_other_machine() {
         cooperative.import_payments("A,M0,4.00");
         assert_eq!(cooperative.call(Resume::default()).held_payment_count, expected_count, "downtime_s={downtime_s}");
     }
+}
+
+#[test]
+fn lost_price_ends_at_a_later_one_that_the_backup_has_scheduled() {
+    let mut cooperative = create_cooperative();
+    let [lost_time, scheduled_time] = [2, 5].map(|day| Some(cooperative.advance_time(0) + day * DAY_S));
+    cooperative.call(SetPrice { effective_time: scheduled_time, vat_basis_points: None, ..build_price(60, 30) });
+    cooperative.back_up_office();
+    cooperative.advance_time(7 * DAY_S);
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(SetPrice { effective_time: lost_time, vat_basis_points: Some(900), ..build_price(50, 30) });
+    let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
+    let tariffs = [lost_time, scheduled_time].map(|time| Prices::new(&treasury).get_tariff_at(time.unwrap()).unwrap());
+    let rates = tariffs.map(|tariff| (tariff.price_minor_per_kwh, tariff.vat_basis_points));
+    assert_eq!(rates, [(50, Some(900)), (60, Some(900))]);
 }

@@ -49,12 +49,14 @@ impl<'a> Grants<'a> {
     }
 
     /// Returns the reference to sign for an uncollected payment. Its own may be taken by a grant that has turned out to
-    /// be for another payment, which had that reference before a restore.
+    /// be for another payment, which had that reference before a restore, or that its member owes.
     pub fn choose_grant_reference(self, office: &Office, payment: &Payment) -> Result<String> {
         let reference = compute_match_key(&payment.reference);
         let Some((_, grant)) = office.find_top_up(&reference)? else { return Ok(reference) };
-        let sql = "SELECT EXISTS (SELECT 1 FROM payments WHERE record = ? AND (kind != 'make_good' OR ?))
-                       OR EXISTS (SELECT 1 FROM contested_payments WHERE id = ?)";
+        let sql = "SELECT EXISTS (SELECT 1 FROM payments WHERE record = ?1 AND (kind != 'make_good' OR ?2))
+                       OR EXISTS (SELECT 1 FROM contested_payments WHERE id = ?3)
+                       OR EXISTS (SELECT 1 FROM grants WHERE record = ?1 AND unmatched_minor IS NULL)
+                       AND NOT EXISTS (SELECT 1 FROM payments WHERE record = ?1 AND reference = 'RECORD-' || record)";
         let is_shared = ReturnedGrants::new(self.treasury).has_shared_reference(payment)?;
         let is_taken = self.treasury.query_row(sql, (grant.record, is_shared, payment.id))?;
         Ok(if is_taken { format_fallback_reference(payment) } else { reference })

@@ -112,7 +112,8 @@ impl<'a> Prices<'a> {
     /// Adds a tariff, and returns it with the VAT rate that it inherits if it names none. It changes nothing that is
     /// booked, except that the first tariff values all earlier top-ups and sessions.
     ///
-    /// It replaces a tariff with the same `effective_time`, and those that have taken effect since then.
+    /// It replaces a tariff with the same `effective_time`, and those that have taken effect since then. During a hold
+    /// it may repeat a lost decision, so it ends at the next tariff that was still scheduled in the backup.
     pub fn set_tariff(self, currency: &Currency, mut tariff: Tariff, time: i64) -> Result<Tariff> {
         self.treasury.write_atomically(|| {
             let fixed_currency = self.find_currency()?;
@@ -120,9 +121,14 @@ impl<'a> Prices<'a> {
                 return Err(TreasuryError::CurrencyFixed { code, decimal_places });
             }
             let (tariffs, start_time) = (self.load_tariffs()?, tariff.effective_time);
+            let sql = "SELECT min(?2, coalesce(min(effective_time) - 1, ?2)) FROM status, tariffs
+                       WHERE held_payment_id IS NOT NULL AND tariffs.id <= held_tariff_id AND NOT is_cancelled
+                       AND effective_time > max(?1, min_restore_time)";
+            let end_time: i64 = self.treasury.query_row(sql, (start_time, time))?;
             let sql = "UPDATE tariffs SET is_cancelled = 1 WHERE NOT is_cancelled AND effective_time BETWEEN ? AND ?
                        RETURNING id, inherits_vat";
-            let mut replaced: Vec<(u32, bool)> = self.treasury.query_rows(sql, (start_time, start_time.max(time)))?;
+            let mut replaced: Vec<(u32, bool)> =
+                self.treasury.query_rows(sql, (start_time, start_time.max(end_time)))?;
             replaced.sort();
             // From each time on, a rate or `None` to inherit one. A price alone keeps the replaced changes of the rate.
             let mut vat_rates = BTreeMap::from([(start_time, tariff.vat_basis_points)]);
@@ -149,8 +155,8 @@ impl<'a> Prices<'a> {
                     ),
                 )?;
             }
-            self.update_inherited_vat_rates(time)?;
-            tariff.vat_basis_points = self.load_tariffs()?.get_at(start_time.max(time)).vat_basis_points;
+            self.update_inherited_vat_rates(end_time)?;
+            tariff.vat_basis_points = self.load_tariffs()?.get_at(start_time.max(end_time)).vat_basis_points;
             if fixed_currency.is_none() {
                 OpeningBalances::new(self.treasury).open_books(time)?;
             }

@@ -190,7 +190,8 @@ impl<'a> ReturnedGrants<'a> {
         let is_recent = hold.restore_time > Some(time - GRANT_RETURN_TIMEOUT_S);
         let is_doubtful = is_recent || !is_same_energy || hold.is_recorded_since_backup(payment);
         let awaits_files = hold.is_active() || !is_same_member && is_doubtful;
-        Ok(payment.is_dated && !is_resuming && awaits_files || self.has_shared_reference(payment)?)
+        Ok((payment.is_dated || !is_same_energy) && !is_resuming && awaits_files
+            || self.has_shared_reference(payment)?)
     }
 
     /// Records the treasurer's finding that the grant `record` has credited the payment that now has `reference`.
