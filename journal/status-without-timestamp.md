@@ -10,4 +10,4 @@
 
 **Cost.** A station with neither a timestamp, a correct clock nor a status before its start gives no evidence, and the start counts as queued.
 
-**Tests.** `lapsed_payment_refuses_a_later_car_without_a_timestamp_in_the_status` in `crates/charger/stations/tests/stations/delays.rs`.
+**Tests.** `lapsed_payment_refuses_a_later_car_without_a_timestamp_in_the_status` in `crates/charger/stations/tests/stations/delays.rs`. `lapsed_payment_refuses_a_later_car_at_a_station_with_a_wrong_clock_and_undated_statuses` is expected to fail.

@@ -20,6 +20,8 @@ pub(crate) enum Command {
     },
     TriggerSample {
         ocpp_id: u32,
+        /// True for the first request of a connection, which follows the station's queue.
+        is_first: bool,
     },
     /// A call without any effect. See [`QueueProbe`](crate::queue_probe::QueueProbe).
     ProbeQueue,
@@ -106,7 +108,7 @@ impl Command {
             Self::TriggerStatus { ocpp_id } => {
                 ("TriggerMessage", json!({"requestedMessage": "StatusNotification", "connectorId": ocpp_id}))
             }
-            Self::TriggerSample { ocpp_id } => {
+            Self::TriggerSample { ocpp_id, .. } => {
                 ("TriggerMessage", json!({"requestedMessage": "MeterValues", "connectorId": ocpp_id}))
             }
             Self::ProbeQueue => ("GetConfiguration", json!({"key": ["HeartbeatInterval"]})),
@@ -139,7 +141,7 @@ impl Command {
                 "TriggerMessage",
                 json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": 1}}),
             ),
-            Self::TriggerSample { ocpp_id } => {
+            Self::TriggerSample { ocpp_id, .. } => {
                 ("TriggerMessage", json!({"requestedMessage": "TransactionEvent", "evse": {"id": ocpp_id}}))
             }
             Self::ProbeQueue => ("GetTransactionStatus", json!({})),

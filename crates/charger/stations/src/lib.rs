@@ -15,6 +15,7 @@ mod link;
 mod message;
 mod meter;
 mod queue_probe;
+mod reading_gaps;
 mod readings;
 mod report_timer;
 mod server;

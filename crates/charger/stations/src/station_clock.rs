@@ -15,6 +15,8 @@ pub(crate) struct StationClock {
     pub is_current: bool,
     /// The highest offset since the last message that was not queued.
     present_offset_s: Option<i64>,
+    /// When the latest timestamp arrived, or else the connection began.
+    pub received_at: u64,
 }
 
 impl StationClock {
@@ -25,13 +27,14 @@ impl StationClock {
             reference: None,
             is_current: false,
             present_offset_s: None,
+            received_at: now.monotonic_s,
         }
     }
 
     /// Records a timestamp that may be old. Returns its offset.
     pub fn record_timestamp(&mut self, station_time: Option<i64>, now: Time) -> Option<i64> {
         let offset_s = station_time? - now.monotonic_s as i64;
-        self.wall_offset_s = now.unix_s - now.monotonic_s as i64;
+        (self.wall_offset_s, self.received_at) = (now.unix_s - now.monotonic_s as i64, now.monotonic_s);
         self.present_offset_s = self.present_offset_s.max(Some(offset_s));
         Some(offset_s)
     }
@@ -61,6 +64,11 @@ impl StationClock {
     /// Returns how long the latest transaction message was queued, as far as newer timestamps show.
     pub fn get_report_age_s(&self) -> u64 {
         self.present_offset_s.zip(self.latest_offset_s).map_or(0, |(present_s, latest_s)| present_s.abs_diff(latest_s))
+    }
+
+    /// Converts `station_time` to the monotonic clock. The result is late by as much as the newest message was queued.
+    pub fn convert_station_time(&self, station_time: i64) -> Option<u64> {
+        u64::try_from(station_time - self.present_offset_s?).ok()
     }
 
     pub fn has_timestamp(&self) -> bool {

@@ -4,6 +4,7 @@
 use cowbridge_stations::Version;
 
 use crate::harness::Harness;
+use crate::profiles::is_stopped_after_outage;
 
 /// The register is frozen, and the connector delivers the payment within 100 s.
 #[test]
@@ -45,4 +46,33 @@ fn offset_after_a_restart_is_not_billed_if_no_clock_runs() {
     harness.send_readings([15_000, 15_100, 15_200]);
     harness.send_stop(serde_json::json!(15_200));
     assert!(harness.list_billed_wh()[0] <= 500, "the offset is billed");
+}
+
+/// See `journal/unqueued-pause.md`.
+#[test]
+#[should_panic(expected = "the paused car is stopped")]
+fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_queued_samples() {
+    assert!(!is_stopped_after_outage(false, true, "SuspendedEV"), "control");
+    assert!(!is_stopped_after_outage(true, true, "SuspendedEV"), "the paused car is stopped");
+}
+
+/// See `journal/status-without-timestamp.md`. The same messages are those of a start that was queued in the outage.
+#[test]
+#[should_panic(expected = "the next car is billed")]
+fn lapsed_payment_refuses_a_later_car_at_a_station_with_a_wrong_clock_and_undated_statuses() {
+    let [control_wh, billed_wh] = [0, 7_200].map(|clock_error_s| {
+        let mut harness = Harness::new(Version::V16, 5_000);
+        harness.advance_time(1);
+        harness.system.handle_disconnect("north");
+        harness.advance_time(200);
+        harness.connect();
+        harness.send_status("Available");
+        harness.advance_time(3);
+        harness.station_epoch_s = Some(harness.epoch_s + clock_error_s);
+        harness.send_start(1_000);
+        harness.send_stop(serde_json::json!(1_030));
+        harness.list_billed_wh()
+    });
+    assert_eq!(control_wh, [0], "control");
+    assert_eq!(billed_wh, [0], "the next car is billed");
 }

@@ -120,3 +120,116 @@ fn cutoff_of_a_paused_car_follows_a_clock_that_is_set_back() {
     harness.send_readings([1_500]);
     assert_eq!(get_remaining_s(&harness, 0), 450 + 20);
 }
+
+fn send_undated_status(harness: &mut Harness, status: &str) {
+    harness.send_call("StatusNotification", json!({"connectorId": 1, "status": status, "timestamp": null}));
+}
+
+/// Advances the time at a station that sends a sample of 1,500 Wh only on request, and only if `answers_requests`.
+fn advance_silent_pause(harness: &mut Harness, duration_s: u64, answers_requests: bool) {
+    let count_requests =
+        |harness: &Harness| harness.list_calls("Trigger").iter().filter(|it| is_sample_request(it)).count();
+    for _ in 0..duration_s {
+        let request_count = count_requests(harness);
+        harness.advance_time(1);
+        if answers_requests && count_requests(harness) > request_count {
+            harness.send_reading(1_500);
+        }
+    }
+}
+
+#[test]
+fn power_returns_after_a_step_of_the_stations_clock_that_no_status_shows() {
+    // Whether the station answers requests for a sample, and how long the power was withheld before the step.
+    for (answers_requests, earlier_pause_s) in [(true, 0), (true, 300), (false, 0), (false, 300)] {
+        let mut harness = create_charging_station(Version::V16, 0, false);
+        send_undated_status(&mut harness, "SuspendedEVSE");
+        advance_silent_pause(&mut harness, earlier_pause_s, answers_requests);
+        harness.station_epoch_s = Some(harness.epoch_s + 3_600);
+        advance_silent_pause(&mut harness, 60, answers_requests);
+        let remaining_s = get_remaining_s(&harness, harness.epoch_s + 3_600 + 1);
+        assert!(
+            remaining_s.abs_diff(450 + 20) < 10,
+            "remaining_s={remaining_s}, answers_requests={answers_requests}, earlier_pause_s={earlier_pause_s}"
+        );
+    }
+}
+
+#[test]
+fn profile_stays_absolute_in_a_pause_that_no_step_of_the_clock_has_caused() {
+    for (status, answers_requests) in [("SuspendedEVSE", true), ("SuspendedEV", true), ("SuspendedEV", false)] {
+        let mut harness = create_charging_station(Version::V16, 0, false);
+        send_undated_status(&mut harness, status);
+        advance_silent_pause(&mut harness, 600, answers_requests);
+        let has_relative =
+            harness.list_calls("SetChargingProfile").iter().any(|it| it.to_string().contains("Relative"));
+        let remaining_s = get_remaining_s(&harness, 0);
+        assert!(!has_relative && remaining_s.abs_diff(450 + 20) < 10, "remaining_s={remaining_s}, status={status}");
+    }
+}
+
+/// Returns whether a car whose register stays at 1,500 Wh is stopped after an outage of 600 s.
+pub fn is_stopped_after_outage(has_queue: bool, is_status_first: bool, status: &str) -> bool {
+    let mut harness = create_charging_station(Version::V16, 0, false);
+    harness.system.handle_disconnect("north");
+    harness.advance_time(600);
+    harness.connect();
+    if is_status_first {
+        harness.send_status(status);
+    }
+    for age_s in (10..600).rev().step_by(10).filter(|_| has_queue) {
+        send_queued(&mut harness, age_s, |harness| harness.send_reading(1_500));
+    }
+    harness.send_reading(1_500);
+    harness.send_status(status);
+    harness.send_readings([1_500; 3]);
+    harness.send_status("SuspendedEV");
+    harness.send_readings([1_500; 10]);
+    harness.has_remote_stop()
+}
+
+#[test]
+fn outage_without_a_queued_sample_is_no_charging_time_of_a_paused_car() {
+    for is_status_first in [true, false] {
+        assert!(!is_stopped_after_outage(false, is_status_first, "SuspendedEV"), "is_status_first={is_status_first}");
+        assert!(is_stopped_after_outage(false, is_status_first, "Charging"), "is_status_first={is_status_first}");
+        assert!(is_stopped_after_outage(true, is_status_first, "SuspendedEVSE"), "is_status_first={is_status_first}");
+    }
+}
+
+#[test]
+fn repeated_sample_and_slow_probes_stop_no_car_that_has_paused_in_an_outage() {
+    for (has_repeated_sample, probe_delay_s) in [(true, 0), (false, 100)] {
+        let mut harness = create_charging_station(Version::V16, 0, false);
+        harness.system.handle_disconnect("north");
+        harness.advance_time(600);
+        harness.connect();
+        harness.ignores_call = |action, _| action == "GetConfiguration";
+        harness.send_status("SuspendedEVSE");
+        if has_repeated_sample {
+            send_queued(&mut harness, 600, |harness| harness.send_reading(1_500));
+        }
+        harness.send_readings(vec![1_500; probe_delay_s / 10]);
+        harness.ignores_call = |_, _| false;
+        harness.send_readings([1_500; 60]);
+        let (is_stopped, remaining_s) = (harness.has_remote_stop(), get_remaining_s(&harness, 0));
+        assert!(!is_stopped && remaining_s > 400, "remaining_s={remaining_s}, probe_delay_s={probe_delay_s}");
+    }
+}
+
+#[test]
+fn rejected_profile_of_one_transaction_leaves_those_of_the_next_absolute() {
+    for version in VERSIONS {
+        let mut harness = create_charging_station(version, 0, false);
+        harness.rejects_call = |action, _| action == "SetChargingProfile";
+        harness.send_readings([1_510, 1_520]);
+        harness.send_stop(json!(1_520));
+        harness.rejects_call = |_, _| false;
+        harness.transaction_id = json!("second");
+        harness.add_payment(6, 5_000);
+        let start_time = harness.get_station_time();
+        harness.send_start(1_520);
+        harness.send_readings((1_570..=2_020).step_by(50));
+        assert_eq!(harness.get_schedule(), (start_time, 100 + 450 + 20), "version={version:?}");
+    }
+}
