@@ -14,6 +14,6 @@ Each address therefore has a quota of new peers, and those beyond it share one r
 
 The TCP listeners' grace period does not carry over. It relies on the kernel's accept queue, in which a phone waits its turn. UDP has none, so a full table of protected handshakes would drop the phone's datagrams too.
 
-**Cost.** Up to 256 more peers, which take no descriptor. A visitor with over 256 addresses who sends DTLS records, or with over 64 who completes handshakes, can still turn a pool over. One with many addresses can also use up their quotas at once, and occupy the thread for about 2 s a minute. The gateway cannot tell those from phones.
+**Cost.** Up to 256 more peers, which take no descriptor. A visitor with many addresses can use up their quotas at once, and occupy the thread for about 2 s a minute. The gateway cannot tell those from phones.
 
-**Tests.** `connectivity_checks_do_not_evict_a_handshake`, `reconnecting_hosts_do_not_evict_the_only_peer_of_another_host`, `reconnecting_hosts_share_one_rate_and_delay_no_other_host`. `visitor_with_many_addresses_does_not_evict_a_contact` is expected to fail.
+**Tests.** `connectivity_checks_do_not_evict_a_handshake`, `reconnecting_hosts_do_not_evict_the_only_peer_of_another_host`, `reconnecting_hosts_share_one_rate_and_delay_no_other_host`.

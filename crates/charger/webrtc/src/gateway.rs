@@ -16,8 +16,9 @@ use crate::binding::{AnsweredRequests, BindingRequest};
 use crate::peer::{Datagram, Peer, PeerPhase};
 use crate::start_limit::StartLimit;
 
-/// Of the peers that have opened a channel. Each takes two descriptors during a contact.
-const MAX_PEER_COUNT: usize = 64;
+/// Of the peers that have opened a channel. Each takes two descriptors during a contact. Both pools have more slots than
+/// the charger's Wi-Fi has addresses, so a host's only peer is never evicted.
+const MAX_PEER_COUNT: usize = 256;
 /// Of the other peers. They have a pool of their own, and take no descriptor.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 /// Per IP address. A browser needs one peer, and a second one after a reload.
@@ -209,18 +210,19 @@ mod tests {
         }
     }
 
-    /// An open bug: the gateway cannot tell the addresses of one visitor from as many phones.
     #[test]
-    #[should_panic(expected = "the phone keeps its peer")]
     fn visitor_with_many_addresses_does_not_evict_a_contact() {
-        let [has_control_peer, has_peer] = [MAX_PEER_COUNT - 1, MAX_PEER_COUNT].map(|address_count| {
+        let network = include_str!("../../../../packaging/access-point/50-cowbridge.network");
+        assert!(network.contains("\nAddress=10.74.20.1/24\n"), "the test needs a source for each address of the Wi-Fi");
+        for phase in [PeerPhase::Handshake, PeerPhase::Idle, PeerPhase::Contact] {
             let mut routes = RouteTable::default();
-            let sources = (1..).take(1 + address_count).map(|host| build_source(host, 1));
-            let _receivers = Vec::from_iter(sources.map(|source| add_peer(&mut routes, source, PeerPhase::Contact)));
-            routes.find_route(build_source(1, 1)).is_some()
-        });
-        assert!(has_control_peer, "control");
-        assert!(has_peer, "the phone keeps its peer");
+            let mut receivers = vec![add_peer(&mut routes, build_source(1, 1), phase)];
+            for other_phase in [PeerPhase::Handshake, PeerPhase::Contact] {
+                let sources = (0..2).flat_map(|port| (2..=255).map(move |host| build_source(host, port)));
+                receivers.extend(sources.map(|source| add_peer(&mut routes, source, other_phase)));
+            }
+            assert!(routes.find_route(build_source(1, 1)).is_some(), "the phone keeps its peer");
+        }
     }
 
     #[tokio::test]
