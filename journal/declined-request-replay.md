@@ -6,9 +6,9 @@
 
 **Cause.** The notice was dropped only in memory. A declined order uses no nonce, and the replay of the journal created the notice again.
 
-**Fix.** The charger stores the entries of declined requests in `void-requests`. It names the entry, not the order, because a wallet's retry can be the same order.
+**Fix.** The charger stores the entries of declined requests in `declined-requests`. It names the entry, not the order, because a wallet's retry can be the same order.
 While it cannot write its log, it keeps the requests instead of declining them.
 
 **Test.** `declined_request_stays_declined_after_a_restart_and_its_repetition_is_executed`.
 
-**Cost.** One write per contact that declines a request. A charger that loses its data directory forgets them. Only a new ledger operation could use up the nonce.
+**Cost.** One write per contact that declines a request. The file is [in the secure directory](declined-request-after-data-loss.md).

@@ -116,7 +116,9 @@ impl Charger {
         });
         if !orders.is_empty() {
             self.void_requests.declined.extend(orders.iter().map(|(entry, _)| entry));
-            self.save_void_requests();
+            if let Err(error) = self.node.save_declined_requests(&mut self.void_requests.declined) {
+                tracing::error!(%error, "cannot save the declined requests");
+            }
         }
     }
 

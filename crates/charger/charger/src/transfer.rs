@@ -69,9 +69,9 @@ impl Charger {
     }
 
     /// After a failed write the node sends nothing more.
-    pub(crate) fn save_void_requests(&mut self) {
-        if let Err(error) = self.node.save_void_requests(&mut self.void_requests) {
-            tracing::error!(%error, "cannot save the void requests");
+    fn save_withdrawals(&mut self) {
+        if let Err(error) = self.node.save_withdrawals(&mut self.void_requests.withdrawals) {
+            tracing::error!(%error, "cannot save the withdrawals");
         }
     }
 
@@ -90,7 +90,7 @@ impl Charger {
         if source == self.id && order.value.is_withdrawal() {
             if !self.void_requests.withdrawals.contains(&order.value) {
                 self.void_requests.withdrawals.push_back(order.value);
-                self.save_void_requests();
+                self.save_withdrawals();
             }
             return None;
         }

@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 
 use cowbridge_protocol::{EntryId, TransferOrder};
-use cowbridge_storage::{StorageError, load_value, save_value};
-use serde::{Deserialize, Serialize};
+use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use serde::de::DeserializeOwned;
 
 use crate::{Node, NodeError};
 
-const VOID_REQUESTS_FILE: &str = "void-requests";
+/// In the secure directory, because a charger that loses its data directory receives the requests again.
+const DECLINED_REQUESTS_FILE: &str = "declined-requests";
+/// In the data directory, because a driver can cause any number of writes.
+const WITHDRAWALS_FILE: &str = "void-requests";
 const VOID_REQUESTS_VERSION: u16 = 1;
 /// Per list. The oldest are dropped.
 const MAX_VOID_REQUEST_COUNT: usize = 1_024;
 
-#[derive(Default, Deserialize, Serialize)]
 pub struct VoidRequests {
     /// The entries whose requests were declined. A replay of the journal creates their notices again.
     pub declined: VecDeque<EntryId>,
@@ -21,19 +23,32 @@ pub struct VoidRequests {
     pub withdrawals: VecDeque<TransferOrder>,
 }
 
+/// A damaged file counts as empty: every request in it is an order that its driver has signed.
+fn load_list<T: DeserializeOwned>(disk: &dyn Disk, file: &str) -> Result<VecDeque<T>, StorageError> {
+    match load_value(disk, file, VOID_REQUESTS_VERSION) {
+        Err(StorageError::Corrupt { .. }) => Ok(VecDeque::new()),
+        result => Ok(result?.unwrap_or_default()),
+    }
+}
+
 impl Node {
-    /// A damaged file counts as empty: every request in it is an order that its driver has signed.
     pub fn load_void_requests(&self) -> Result<VoidRequests, NodeError> {
-        match load_value(self.replica.get_data_disk(), VOID_REQUESTS_FILE, VOID_REQUESTS_VERSION) {
-            Err(StorageError::Corrupt { .. }) => Ok(VoidRequests::default()),
-            result => Ok(result?.unwrap_or_default()),
-        }
+        Ok(VoidRequests {
+            declined: load_list(&*self.store.secure_disk, DECLINED_REQUESTS_FILE)?,
+            withdrawals: load_list(self.replica.get_data_disk(), WITHDRAWALS_FILE)?,
+        })
     }
 
-    pub fn save_void_requests(&mut self, requests: &mut VoidRequests) -> Result<(), NodeError> {
-        requests.declined.drain(..requests.declined.len().saturating_sub(MAX_VOID_REQUEST_COUNT));
-        requests.withdrawals.drain(..requests.withdrawals.len().saturating_sub(MAX_VOID_REQUEST_COUNT));
+    pub fn save_declined_requests(&mut self, entries: &mut VecDeque<EntryId>) -> Result<(), NodeError> {
+        entries.drain(..entries.len().saturating_sub(MAX_VOID_REQUEST_COUNT));
+        self.store.write_durably(|store| {
+            Ok(save_value(&mut *store.secure_disk, DECLINED_REQUESTS_FILE, VOID_REQUESTS_VERSION, &*entries)?)
+        })
+    }
+
+    pub fn save_withdrawals(&mut self, withdrawals: &mut VecDeque<TransferOrder>) -> Result<(), NodeError> {
+        withdrawals.drain(..withdrawals.len().saturating_sub(MAX_VOID_REQUEST_COUNT));
         let disk = self.replica.get_data_disk_mut();
-        self.store.write_durably(|_| Ok(save_value(disk, VOID_REQUESTS_FILE, VOID_REQUESTS_VERSION, &*requests)?))
+        self.store.write_durably(|_| Ok(save_value(disk, WITHDRAWALS_FILE, VOID_REQUESTS_VERSION, &*withdrawals)?))
     }
 }

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone};
 use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Operation, TopUpRequest, TransferOrder};
+use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, OrderResult};
 
 /// Hands over `orders` as driver 0. Returns the (escrow, incoming) Wh that the charger offered first, and the results.
@@ -137,6 +138,32 @@ fn declined_request_stays_declined_after_a_restart_and_its_repetition_is_execute
     assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
     cooperative.converge();
     assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (10_000, 0));
+}
+
+#[test]
+fn declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory() {
+    for is_withdrawn in [false, true] {
+        let mut cooperative = Cooperative::default();
+        cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
+        if is_withdrawn {
+            hand_over(
+                &mut cooperative,
+                ChargerId(0),
+                &[TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER }],
+            );
+        }
+        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        cooperative.converge();
+        let request =
+            TopUpRequest { parts_wh: vec![(ChargerId(0), 30_000)], ..cooperative.phones[0].request_top_up(1, 0) };
+        cooperative.office.top_up(&request, "a", cooperative.time).unwrap();
+        cooperative.send_courier_to_office();
+        cooperative.converge();
+        cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+        cooperative.converge();
+        cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
+        assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (30_000, 0), "is_withdrawn={is_withdrawn}");
+    }
 }
 
 #[test]
