@@ -21,6 +21,8 @@ pub struct FileDisk {
     path: PathBuf,
     /// The open directory, which holds the exclusive lock. `None` if the disk is read-only.
     locked_directory: Option<File>,
+    /// A forked child shares the lock, and must not release it.
+    opener_process_id: u32,
     /// Files whose directory entry is known to be durable.
     linked_files: BTreeSet<String>,
     /// Files whose fsync has failed. Linux then marks the unwritten pages clean, and a second fsync would falsely report
@@ -61,6 +63,7 @@ impl FileDisk {
         Self {
             path: path.to_owned(),
             locked_directory,
+            opener_process_id: std::process::id(),
             linked_files: BTreeSet::new(),
             failed_files: BTreeSet::new(),
             has_directory_sync_failed: false,
@@ -293,7 +296,9 @@ impl Disk for FileDisk {
 impl Drop for FileDisk {
     /// Closing is not enough: a child that another thread is spawning shares the lock until it executes its program.
     fn drop(&mut self) {
-        self.locked_directory.iter().for_each(|directory| _ = directory.unlock());
+        if self.opener_process_id == std::process::id() {
+            self.locked_directory.iter().for_each(|directory| _ = directory.unlock());
+        }
     }
 }
 
@@ -321,4 +326,22 @@ fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) || is_unreadable_sector(error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forked_copy_does_not_unlock_the_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let parent = FileDisk::open(directory.path()).unwrap();
+        let mut child =
+            FileDisk::new(directory.path(), parent.locked_directory.as_ref().map(|it| it.try_clone().unwrap()));
+        child.opener_process_id += 1;
+        drop(child);
+        assert_eq!(lock_directory(directory.path()).unwrap_err().kind(), ErrorKind::ResourceBusy);
+        drop(parent);
+        lock_directory(directory.path()).unwrap();
+    }
 }
