@@ -54,6 +54,11 @@ export const receipts = computed((): BookedReceipt[] => {
     .reverse();
 });
 
+/** Those of `receipts` that survive the end of the app. */
+export const storedReceipts = computed(() =>
+  receipts.value.filter((receipt) => !snapshot.value?.deferredReceiptKeys?.includes(formatReceiptKey(receipt))),
+);
+
 export function getCharger(id: number): Charger {
   return chargersById.value.get(id) ?? { id, name: `Charger ${id}`, valley: "", position: null, isUsable: false };
 }

@@ -62,4 +62,6 @@ export interface Snapshot {
   isCacheVolatile: boolean;
   /** Storage ran out, so the latest reports are kept in memory only. */
   hasDeferredWrites?: boolean;
+  /** The receipts among those reports. Their sessions can be followed and stopped, but they are not shown. */
+  deferredReceiptKeys?: string[];
 }

@@ -173,6 +173,55 @@ test("a payment that fails after a stop on a full phone shows its error", async 
   await expect(driver.page.getByLabel("Charge up to")).toHaveValue("10");
 });
 
+/** Runs in the worker. Writes fail from the first one to `file` on. With `isOnlyFile`, only those to `file` fail. */
+function fillStorageAt({ file, isOnlyFile }: { file: string; isOnlyFile: boolean }) {
+  const { put } = IDBObjectStore.prototype;
+  let isFull = false;
+  IDBObjectStore.prototype.put = function (value, key) {
+    isFull = value.file === file || (isFull && !isOnlyFile);
+    if (isFull && !self.hasFreeSpace) throw new DOMException("", "QuotaExceededError");
+    return put.call(this, value, key);
+  };
+}
+
+test("a receipt is stored if only the entries that come with it do not fit", async ({ cooperative, driver }) => {
+  await driver.joinWithCredit();
+  await driver.page.workers()[0].evaluate(fillStorageAt, { file: "receipted-entries", isOnlyFile: true });
+  await driver.startSession(30);
+  await driver.restartApp();
+  await driver.expectBalance("170 kWh");
+  await driver.tapControl("Receipts");
+  await expect(driver.page.getByRole("listitem")).toHaveText([/30\skWh/]);
+  expect(await listPaidConnectors(cooperative)).toEqual([1]);
+});
+
+test("a session whose receipt does not fit can be stopped, and the receipt is shown once it is stored", async ({
+  cooperative,
+  driver,
+}) => {
+  await driver.joinWithCredit();
+  await driver.preparePayment(100);
+  await driver.page.workers()[0].evaluate(fillStorageAt, { file: "receipts", isOnlyFile: false });
+  await driver.tapControl("Pay and start");
+  await driver.expectText("was interrupted");
+  await driver.tapControl("Check payment");
+  await expect(driver.page.getByLabel("Charged so far")).toHaveText(/^(0\.[3-9]|[1-9])/);
+  await driver.expectText("no room for a receipt");
+  await driver.checkScreen("receipt-deferred");
+  await expect(driver.getReceiptField("Paid for")).toBeHidden();
+  await driver.tapControl("Stop charging");
+  await expect(driver.page.getByLabel("Charged so far")).toBeHidden();
+  const { stations } = await cooperative.readChargerStatus(HOME_CHARGER);
+  expect(stations.sessions.filter((session) => !session.is_closed)).toEqual([]);
+  await driver.page.workers()[0].evaluate(() => (self.hasFreeSpace = true));
+  // Any other write stores the receipt too, which removes the button.
+  await driver.page.getByRole("button", { name: "Get the receipt" }).evaluateAll((buttons) => buttons[0]?.click());
+  await driver.expectText("Returned to your credit");
+  await driver.restartApp();
+  await driver.tapControl("Receipts");
+  await expect(driver.page.getByRole("listitem")).toHaveCount(1);
+});
+
 test("the app says that it has no offline copy, until it has stored one", async ({ cooperative, driver }) => {
   const path = join(cooperative.directory, "app", "icon-512.png");
   await rename(path, `${path}.missing`);

@@ -1,6 +1,7 @@
 import { type Signal, useSignal } from "@preact/signals";
 import { Download, Printer, ReceiptText } from "lucide-preact";
 import type { VNode } from "preact";
+import { useAction } from "../components/action";
 import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { RecoveryHint } from "../components/recovery";
@@ -18,7 +19,7 @@ import {
 } from "../receipt-document";
 import { buildHref, route } from "../router";
 import { formatSessionState, formatSessionTitle, runningReceipts } from "../sessions";
-import { type BookedReceipt, formatReceiptKey, getCharger, receipts } from "../state";
+import { type BookedReceipt, formatReceiptKey, getCharger, receipts, storedReceipts, updateProfile } from "../state";
 import { SessionPanel } from "./session";
 
 const PAGE_RECEIPT_COUNT = 50;
@@ -68,9 +69,9 @@ function ReceiptList(): VNode {
   const shownCount = useSignal(PAGE_RECEIPT_COUNT);
   const firstDate = useSignal("");
   const lastDate = useSignal("");
-  const startTime = parseLocalTime(firstDate.value, "00:00:00") ?? receipts.value.at(-1)!.time;
-  const endTime = parseLocalTime(lastDate.value, "23:59:59") ?? receipts.value[0]!.time;
-  const selected = receipts.value.filter(({ time }) => startTime <= time && time <= endTime);
+  const startTime = parseLocalTime(firstDate.value, "00:00:00") ?? storedReceipts.value.at(-1)!.time;
+  const endTime = parseLocalTime(lastDate.value, "23:59:59") ?? storedReceipts.value[0]!.time;
+  const selected = storedReceipts.value.filter(({ time }) => startTime <= time && time <= endTime);
   const listSections = (): Section[] => [
     { title: `Charging from ${formatDate(startTime)} to ${formatDate(endTime)}`, fields: listTotalFields(selected) },
     ...selected.map(buildReceiptSection).reverse(),
@@ -95,7 +96,7 @@ function ReceiptList(): VNode {
           )}
           <FieldList fields={listTotalFields(selected)} />
           <DocumentButtons
-            saveLabel={selected.length < receipts.value.length ? "Save these receipts" : "Save all receipts"}
+            saveLabel={selected.length < storedReceipts.value.length ? "Save these receipts" : "Save all receipts"}
             fileName="cowbridge-receipts"
             listSections={listSections}
           />
@@ -105,11 +106,28 @@ function ReceiptList(): VNode {
   );
 }
 
+function DeferredReceiptNotice(): VNode {
+  // Every commit includes the deferred writes.
+  const store = useAction(() => updateProfile({}));
+  return (
+    <>
+      <Notice kind="warning" title="Your phone has no room for a receipt">
+        The payment went through, and the charger keeps its receipt. Free some space to get it.
+        <button onClick={store.start} disabled={store.isRunning}>
+          Get the receipt
+        </button>
+      </Notice>
+      {store.errorNotice}
+    </>
+  );
+}
+
 export function ReceiptsScreen(): VNode {
   return (
     <Screen title="Receipts">
       <RecoveryHint />
-      {receipts.value.length === 0 ? (
+      {storedReceipts.value.length < receipts.value.length && <DeferredReceiptNotice />}
+      {storedReceipts.value.length === 0 ? (
         <EmptyState Icon={ReceiptText} title="No receipts yet">
           You get one each time you charge.
         </EmptyState>
@@ -143,6 +161,14 @@ export function ReceiptScreen(): VNode {
   const receipt = receipts.value.find((candidate) => formatReceiptKey(candidate) === id);
   if (!receipt) return <ReceiptsScreen />;
   const isRunning = runningReceipts.value.includes(receipt);
+  if (!storedReceipts.value.includes(receipt)) {
+    return (
+      <Screen title={formatSessionTitle(receipt)} backHref="#/receipts">
+        {isRunning && <SessionPanel receipt={receipt} />}
+        <DeferredReceiptNotice />
+      </Screen>
+    );
+  }
   return (
     <Screen title={isRunning ? formatSessionTitle(receipt) : "Receipt"} backHref="#/receipts">
       {isRunning ? <SessionPanel receipt={receipt} /> : <CostPanel receipt={receipt} />}

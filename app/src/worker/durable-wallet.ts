@@ -6,10 +6,15 @@ import type { Bytes, Profile } from "../types";
 import { type Batch, type FileWrite, Storage } from "./storage";
 
 const moduleReady = initialize();
+const RECEIPTS_FILE = "receipts";
+/** A copy of the charger's entries, which can be far larger than the receipt that they come with. */
+const RECEIPTED_ENTRIES_FILE = "receipted-entries";
 
 export class DurableWallet {
   isCacheVolatile = false;
   deferredWrites: FileWrite[] = [];
+  /** True after a failed commit of the wallet's writes. Only a reopened wallet is then consistent with storage. */
+  hasLostWrites = false;
   private replacesFiles = false;
 
   private constructor(
@@ -37,6 +42,10 @@ export class DurableWallet {
     return this.wallet;
   }
 
+  hasDeferredReceipts(): boolean {
+    return this.deferredWrites.some(({ file }) => file === RECEIPTS_FILE);
+  }
+
   /** Loads one more partition of the relay cache. Returns false if there was none left. */
   async loadCachePartition(): Promise<boolean> {
     const file = this.wallet?.getNextCacheFile();
@@ -62,8 +71,8 @@ export class DurableWallet {
   }
 
   /**
-   * Stores what the wallet has written, and `profileChanges`. When storage is full, the relay cache makes room. If that
-   * is not enough and `mayDefer` is set, the writes wait for the next commit.
+   * Stores what the wallet has written, and `profileChanges`. When storage is full, the relay cache makes room, and then
+   * the receipted entries wait for the next commit. If that is not enough and `mayDefer` is set, all writes wait.
    */
   async commit(profileChanges?: Profile, mayDefer = false): Promise<void> {
     const profile = profileChanges && { ...this.profile, ...profileChanges };
@@ -72,16 +81,32 @@ export class DurableWallet {
     const isReplaced = ({ file }: FileWrite): boolean => writes.some((write) => write.file === file && !write.offset);
     const wallet = [...this.deferredWrites.filter((write) => !isReplaced(write)), ...writes];
     try {
-      await this.storeBatch({ wallet, cache, profile, replacesFiles: this.replacesFiles });
+      this.deferredWrites = await this.storeBatch({ wallet, cache, profile, replacesFiles: this.replacesFiles });
     } catch (error) {
-      if (!mayDefer || !isStorageFault(error)) throw error;
+      if (!mayDefer || !isStorageFault(error)) {
+        this.hasLostWrites = writes.length + cache.length > 0 || !isStorageFault(error);
+        throw error;
+      }
       this.deferredWrites = wallet;
       return;
     }
-    [this.profile, this.deferredWrites, this.replacesFiles] = [profile ?? this.profile, [], false];
+    [this.profile, this.replacesFiles] = [profile ?? this.profile, false];
   }
 
-  private async storeBatch(batch: Batch): Promise<void> {
+  /** Returns the writes of receipted entries that did not fit. */
+  private async storeBatch(batch: Batch): Promise<FileWrite[]> {
+    try {
+      await this.storeBatchBeforeCache(batch);
+      return [];
+    } catch (error) {
+      const entries = batch.wallet.filter(({ file }) => file === RECEIPTED_ENTRIES_FILE);
+      if (!isStorageFault(error) || entries.length === 0) throw error;
+      await this.storage.commit({ ...batch, wallet: batch.wallet.filter((it) => !entries.includes(it)), cache: [] });
+      return entries;
+    }
+  }
+
+  private async storeBatchBeforeCache(batch: Batch): Promise<void> {
     try {
       await this.storage.commit(this.isCacheVolatile ? { ...batch, cache: [] } : batch);
     } catch (error) {

@@ -2,6 +2,7 @@
 
 import { expose } from "comlink";
 import { Files, Wallet } from "../../generated/cowbridge_phone_web";
+import { formatReceiptKey } from "../books";
 import type { Reply } from "../member-api";
 import type { Bytes, Charger, ContactRequest, Outcome, Profile, Snapshot, WalletSummary } from "../types";
 import { adoptKey, restoreWallet } from "./account-change";
@@ -18,6 +19,8 @@ let isSaleDone = false;
 let isContactVolatile = false;
 /** Until the page has shown the result of the sale, and continues or ends the contact. */
 let isSaleRunning = false;
+/** The keys of the receipts from before the first deferred one. */
+let storedReceiptKeys = new Set<string>();
 
 function getTime(): number {
   return Math.floor(Date.now() / 1000);
@@ -36,8 +39,10 @@ function runTransaction<T>(
       // Also after an error: a receipt stands although the message after it is invalid.
       await state.commit(profileChanges, mayDefer).catch((error: unknown) => {
         // Memory is ahead of storage, so the next call starts from storage.
-        current = undefined;
-        state.close();
+        if (state.hasLostWrites) {
+          current = undefined;
+          state.close();
+        }
         throw error;
       });
     }
@@ -58,7 +63,8 @@ function changeAccount(change: (state: DurableWallet) => Profile): Promise<void>
 
 const api = {
   getSnapshot: (): Promise<Snapshot> =>
-    runTransaction(({ wallet, profile, isCacheVolatile, deferredWrites }) => {
+    runTransaction((state) => {
+      const { wallet, profile, isCacheVolatile, deferredWrites } = state;
       if (!wallet) return { wallet: null, profile, isCacheVolatile };
       const summary = wallet.getSummary(getTime()) as WalletSummary;
       const projection = profile.account && projectBooks(profile.account, wallet, summary.receipts, getTime());
@@ -69,6 +75,9 @@ const api = {
         projection,
         isCacheVolatile,
         hasDeferredWrites: deferredWrites.length > 0,
+        deferredReceiptKeys: state.hasDeferredReceipts()
+          ? summary.receipts.map(formatReceiptKey).filter((key) => !storedReceiptKeys.has(key))
+          : [],
       };
     }),
 
@@ -132,7 +141,13 @@ const api = {
   /** Returns the first bytes to send. */
   beginContact(request: ContactRequest): Promise<Bytes> {
     [isSaleRunning, isSaleDone, isContactVolatile] = [true, false, request.isVolatile === true];
-    return callWallet((wallet) => wallet.beginContact(request, getTime()) as Bytes);
+    return runTransaction((state) => {
+      const wallet = state.getWallet();
+      if (request.isVolatile && !state.hasDeferredReceipts()) {
+        storedReceiptKeys = new Set((wallet.getSummary(getTime()) as WalletSummary).receipts.map(formatReceiptKey));
+      }
+      return wallet.beginContact(request, getTime()) as Bytes;
+    });
   },
 
   /** Returns the bytes to send. Input that follows the end of the sale stays buffered until the next call. */
