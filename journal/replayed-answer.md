@@ -6,10 +6,10 @@
 
 **Cause.** Answers are ordered by the office's last record, and starting or cancelling a retirement signs none.
 
-**Fix.** At the same last record, an answer that repeats a grant which the wallet has changes no unavailable charger.
+**Fix.** The signed answer has the treasury's commit count at which the office read the notices, and that orders answers with the same last record. If both are equal, an answer that repeats a grant which the wallet has changes no unavailable charger.
 
-**What remains.** A replayed answer without a grant still does. Ordering it needs a signed counter in the answer, which was not attempted. Merging the two lists would block a charger after a cancelled retirement.
+Merging the two lists, or ignoring an answer that was applied before, would block a charger after a cancelled retirement.
 
-**Cost.** None.
+**Cost.** A few bytes in each answer and wallet. After a restore without a mirror, a wallet with a later answer keeps its list until the office has signed a record or passed that count.
 
-**Tests.** `replayed_answer_to_a_top_up_does_not_cancel_a_retirement`. `replayed_answer_without_a_grant_does_not_cancel_a_retirement` is expected to fail.
+**Tests.** `replayed_answer_to_a_top_up_does_not_cancel_a_retirement`. `replayed_answer_without_a_grant_does_not_cancel_a_retirement`. `newest_answer_names_the_retiring_chargers_in_any_order_of_arrival` in the office service.

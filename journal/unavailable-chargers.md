@@ -12,4 +12,4 @@ A first request precedes any answer, so the office also leaves out parts at char
 **Test.** `office_answers.rs` in the harness, and `tests/office/test_usual_chargers.py`.
 
 **Cost.** Up to 2 bytes per such charger in each answer and wallet. A stop at a retiring charger is shown as blocked even while that still runs. A wallet that has had no
-answer since the notice does not know of it; only a public record would reach that one.
+answer since the notice does not know of it; only a public record would reach that one. `wallet_learns_of_a_retirement_from_a_charger` is expected to fail.

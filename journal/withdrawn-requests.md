@@ -13,6 +13,6 @@ handles it before any request. A request that is over 3 days old waits for a pur
 the stop in the second case therefore moves the credit twice in the first. The surplus stays the driver's. Never retrying elsewhere would strand a driver for a dead source.
 Letting requests expire has the same gap, and fails valleys where every request takes weeks.
 
-**Test.** `daily_contacts_during_an_overdue_transfer_send_the_credit_once`, which used to expect 60 kWh on one route, and `withdrawal_that_overtakes_its_request_voids_only_that_one_also_across_a_restart`.
+**Test.** `daily_contacts_during_an_overdue_transfer_send_the_credit_once`, which used to expect 60 kWh on one route, and `withdrawal_that_overtakes_its_request_voids_only_that_one_also_across_a_restart`. `source_that_executes_a_request_and_is_cut_off_causes_no_second_transfer` is expected to fail.
 
 **Cost.** One more entry per such retry, and one more file at the charger.

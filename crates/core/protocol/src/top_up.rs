@@ -68,6 +68,8 @@ pub struct UnavailableChargers {
     pub retiring: BTreeSet<ChargerId>,
     /// Their keys have not left the office.
     pub uninstalled: BTreeSet<ChargerId>,
+    /// Orders the answers that have the same `record_end`, because these sets change without a record.
+    pub revision: u64,
 }
 
 /// The office's answer to an enrolment or a top-up. Applying one twice changes nothing.
@@ -89,7 +91,8 @@ pub struct WalletUpdate {
     pub unavailable: UnavailableChargers,
     /// The office's signature of [`Self::get_signed_fields`]. `None` from an office of release 0.3.0 or earlier.
     pub signature: Option<Signature>,
-    /// The public records that enrol and name the successors of retiring chargers. Each has its own signature.
+    /// The public records that enrol and name the successors of retiring chargers, or withdraw a successor. Each has its
+    /// own signature.
     pub successor_records: Vec<Arc<Record>>,
 }
 

@@ -138,11 +138,14 @@ impl<'a> AccountReader<'a> {
         Ok(self.sign_update(update))
     }
 
-    /// Returns the records that name and enrol the successors of `chargers`, in ascending order.
+    /// Returns the records that name and enrol the successors of `chargers`, and the withdrawals of successors that an
+    /// earlier answer may have named, in ascending order.
     fn list_successor_records(self, chargers: &BTreeSet<ChargerId>) -> Vec<Arc<Record>> {
         let directory = self.office.node.get_replica().get_directory();
         let chargers = chargers.iter().flat_map(|&id| [id].into_iter().chain(directory.list_successors(id)));
         let records = chargers.flat_map(|id| [directory.find_succession(id), directory.get_enrolment(id)]).flatten();
+        let unreplaced = directory.list_chargers().map(|(id, _)| id).filter(|&id| !directory.is_replaced(id));
+        let records = records.chain(unreplaced.filter_map(|id| directory.find_succession(id)));
         BTreeMap::from_iter(records.map(|record| (record.value.number, record.clone()))).into_values().collect()
     }
 

@@ -116,6 +116,7 @@ pub(crate) struct Books {
     pub compensations_wh: HashMap<(DriverId, ChargerId), i64>,
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
+    pub retirement_revision: u64,
     pub accepted_sales: AcceptedSales,
     pub late_debt_changes: LateDebtChanges,
     pub flows: FlowTable,

@@ -69,6 +69,7 @@ impl<'a> Destinations<'a> {
         UnavailableChargers {
             retiring: chargers.iter().copied().filter(|&charger| !self.can_hold_credit(charger)).collect(),
             uninstalled: chargers.into_iter().filter(|&charger| !self.is_installed(charger)).collect(),
+            revision: self.office.books.retirement_revision,
         }
     }
 
@@ -129,6 +130,11 @@ impl<'a> Replacements<'a> {
 
     pub fn set_retiring_chargers(&mut self, chargers: Vec<ChargerId>) {
         self.office.books.retiring_chargers = chargers;
+    }
+
+    /// `revision` must grow with each change of the retiring chargers, also across restarts.
+    pub fn set_retirement_revision(&mut self, revision: u64) {
+        self.office.books.retirement_revision = revision;
     }
 
     /// Signs a replacement grant for all stranded credit that no branch can spend any more. Call it regularly: grants

@@ -196,8 +196,9 @@ impl Phone {
         };
         let site = wallet.sites.entry(source).or_default();
         let mut tracked_orders = wallet.transfers.iter().map(|transfer| transfer.order.value);
-        let is_abandoned = site.order_nonce > executed_nonce
-            && !tracked_orders.any(|order| (order.source, order.nonce) == (source, site.order_nonce));
+        let is_executed = wallet.executed_sources.remove(&source) || site.order_nonce <= executed_nonce;
+        let is_abandoned =
+            !is_executed && !tracked_orders.any(|order| (order.source, order.nonce) == (source, site.order_nonce));
         if !is_abandoned || !must_reuse_nonce {
             site.order_nonce = minute.max(site.order_nonce.max(executed_nonce).checked_add(1)?);
         }

@@ -31,8 +31,8 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
     match version {
         1 => decode_stored::<v1::Wallet>(file, bytes).map(Wallet::from),
         2 => decode_stored::<v2::Wallet>(file, bytes).map(Wallet::from),
-        // Version 4 appends two maps, two sets, an option and a map, which start empty.
-        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], None::<()>, 0_usize))].concat()),
+        // Version 4 appends two maps, two sets, a revision, an option, a map and a set, which start empty.
+        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], 0_u64, None::<()>, [0_usize; 2]))].concat()),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }
@@ -147,7 +147,7 @@ impl Phone {
     /// it, so one charger could accuse all others and receive every top-up.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
         let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
-        let UnavailableChargers { retiring, uninstalled } = &self.wallet.unavailable;
+        let UnavailableChargers { retiring, uninstalled, .. } = &self.wallet.unavailable;
         // Before the first installation, all credit is bought in advance.
         let is_uninstalled = uninstalled.contains(&charger)
             && self.get_directory().list_chargers().any(|(id, _)| !uninstalled.contains(&id) && self.is_usable(id));

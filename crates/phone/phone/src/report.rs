@@ -125,6 +125,7 @@ impl Phone {
         grants.grants.retain(|_, grant| grant.driver == driver && grant.totals_wh.len() <= MAX_GRANT_PART_COUNT);
         let stopped_logs = Vec::from_iter(rows.keys().copied().filter(|&log| !self.is_usable(log)));
         let wallet = &mut self.wallet;
+        wallet.record_executed_orders();
         wallet.sites.entry(witness).or_default().receipt_end = reissued.sequence_end;
         let is_complete = grants.is_exhaustive && Some(grants.record_end) > wallet.last_record;
         wallet.estimates_wh.retain(|&charger, _| !is_complete && charger != witness);

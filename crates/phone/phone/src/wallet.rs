@@ -5,7 +5,7 @@
 pub(crate) mod v1;
 pub(crate) mod v2;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cowbridge_placement::Forecast;
@@ -17,7 +17,7 @@ use cowbridge_protocol::{
 use cowbridge_sync::{Message, Offer, Payment};
 use serde::{Deserialize, Serialize};
 
-use crate::account_view::{AccountView, get_log_length};
+use crate::account_view::{AccountView, Basis, get_log_length};
 use crate::conflicts::Conflicts;
 use crate::grant_view::GrantView;
 use crate::plans::TripPlan;
@@ -190,6 +190,8 @@ pub(crate) struct Wallet {
     pub answer_record_end: Option<RecordNumber>,
     /// The first charger that has called a pending receipt final, without corroboration.
     pub finality_witnesses: BTreeMap<EntryId, ChargerId>,
+    /// The sources that have executed the wallet's last order to them. After a change of key, their rows do not show it.
+    pub executed_sources: BTreeSet<ChargerId>,
 }
 
 impl Wallet {
@@ -223,6 +225,7 @@ impl Wallet {
             unavailable: UnavailableChargers::default(),
             answer_record_end: None,
             finality_witnesses: BTreeMap::new(),
+            executed_sources: BTreeSet::new(),
         }
     }
 
@@ -230,9 +233,21 @@ impl Wallet {
         self.watched_receipts.iter().any(|watched| watched.receipt == *receipt)
     }
 
+    /// Updates `executed_sources`. Call it before the rows change.
+    pub fn record_executed_orders(&mut self) {
+        let rows = self.accounts.get_rows(Basis::Confirmed).iter().map(|(&source, row)| (source, row.order_nonce));
+        let executed = self.transfers.iter().filter(|it| it.get_entry().is_some()).map(|it| it.order.value);
+        for (source, nonce) in rows.chain(executed.map(|order| (order.source, order.nonce))) {
+            if self.sites.get(&source).is_some_and(|site| (1..=nonce).contains(&site.order_nonce)) {
+                self.executed_sources.insert(source);
+            }
+        }
+    }
+
     /// Applies the parts of a verified update that are newer than the last one.
     pub fn apply_update(&mut self, update: &WalletUpdate) {
         self.driver = Some(update.driver);
+        self.record_executed_orders();
         // The office repeats a grant only to a request that precedes the wallet's receipt of that grant.
         let is_replayed = update
             .grants
@@ -273,7 +288,9 @@ impl Wallet {
         }
         // Starting or cancelling a retirement signs no record.
         let record_end = Some(summary.record_end);
-        if record_end > self.answer_record_end || record_end == self.answer_record_end && !is_replayed {
+        let (version, known_version) =
+            ((record_end, update.unavailable.revision), (self.answer_record_end, self.unavailable.revision));
+        if version > known_version || version == known_version && !is_replayed {
             (self.answer_record_end, self.unavailable) = (record_end, update.unavailable.clone());
         }
         self.grant_view.apply_office_totals(&summary.totals, summary.record_end);

@@ -134,8 +134,9 @@ impl Bookkeeper {
 
     /// Tells the office which chargers must get no more credit, and which late sales count.
     pub(crate) fn load_retirements(&mut self) -> Result<()> {
-        Replacements::new(&mut self.office)
-            .set_retiring_chargers(Retirements::new(&self.treasury).list_retiring_chargers()?);
+        let (notices, mut replacements) = (Retirements::new(&self.treasury), Replacements::new(&mut self.office));
+        replacements.set_retiring_chargers(notices.list_retiring_chargers()?);
+        replacements.set_retirement_revision(notices.get_revision()?);
         let index = LateSaleIndex::new(&self.treasury);
         LateSales::new(&mut self.office).set_accepted_sales(index.list_accepted_sales()?, index.list_debt_changes()?);
         Ok(())

@@ -33,3 +33,4 @@ mod simulated_bank;
 mod snapshots;
 mod validators;
 mod waiting_times;
+mod wallet_answers;

@@ -72,6 +72,11 @@ impl<'a> Retirements<'a> {
         self.treasury.query_rows("SELECT charger FROM retirements", [])
     }
 
+    /// Returns a number that grows with each committed change of the notices.
+    pub fn get_revision(self) -> Result<u64> {
+        self.treasury.query_row("SELECT total_commit_count FROM status", [])
+    }
+
     /// Returns the notices without a grace period, and those whose grace period has ended by `time`.
     pub fn list_due_notices(self, time: i64) -> Result<Vec<DueRetirement>> {
         self.treasury.query_rows(

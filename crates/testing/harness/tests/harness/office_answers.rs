@@ -188,9 +188,10 @@ fn unsigned_top_up_backs_an_advance_and_repays_a_debt_once() {
 }
 
 /// Returns whether the wallet still avoids a retiring charger once `first_answer`, which precedes that, is applied again.
-fn is_avoided_after_replay(mut cooperative: Cooperative, first_answer: &WalletUpdate) -> bool {
+fn is_avoided_after_replay(mut cooperative: Cooperative, first_answer: &WalletUpdate, revision: u64) -> bool {
     cooperative.phones[0].apply_update(first_answer).unwrap();
     Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+    Replacements::new(&mut cooperative.office).set_retirement_revision(revision);
     let answer = refresh_answer(&cooperative);
     cooperative.phones[0].apply_update(&answer).unwrap();
     assert!(!is_in_next_top_up(&cooperative), "control");
@@ -207,14 +208,45 @@ fn refresh_answer(cooperative: &Cooperative) -> WalletUpdate {
 fn replayed_answer_to_a_top_up_does_not_cancel_a_retirement() {
     let mut cooperative = Cooperative::default();
     let answer = issue_answer(&mut cooperative);
-    assert!(is_avoided_after_replay(cooperative, &answer));
+    assert!(is_avoided_after_replay(cooperative, &answer, 0));
 }
 
-/// An open bug: nothing orders two answers without a new record, if the office has signed none in between.
 #[test]
-#[should_panic(expected = "the wallet avoids the charger")]
 fn replayed_answer_without_a_grant_does_not_cancel_a_retirement() {
     let cooperative = Cooperative::default();
     let answer = refresh_answer(&cooperative);
-    assert!(is_avoided_after_replay(cooperative, &answer), "the wallet avoids the charger");
+    assert!(is_avoided_after_replay(cooperative, &answer, 1), "the wallet avoids the charger");
+}
+
+#[test]
+fn answer_withdraws_a_replacement_that_an_earlier_one_has_named() {
+    let mut cooperative = Cooperative::default();
+    for (successor, retiring_chargers) in [(ChargerId(2), vec![AVOIDED]), (AVOIDED, Vec::new())] {
+        ChargerLifecycle::new(&mut cooperative.office).sign_succession(AVOIDED, successor, 0).unwrap();
+        Replacements::new(&mut cooperative.office).set_retiring_chargers(retiring_chargers);
+        let answer = refresh_answer(&cooperative);
+        cooperative.phones[0].apply_update(&WalletUpdate::decode_file(&answer.encode_file()).unwrap()).unwrap();
+        assert_eq!(cooperative.phones[0].get_directory().is_replaced(AVOIDED), successor != AVOIDED);
+    }
+    assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 4 * i64::from(OPENING_WH));
+}
+
+/// An open bug: a notice of retirement is no record, so chargers cannot pass it on. See `journal/unavailable-chargers.md`.
+#[test]
+#[should_panic(expected = "the wallet avoids the charger")]
+fn wallet_learns_of_a_retirement_from_a_charger() {
+    let [is_control_avoided, is_avoided] = [true, false].map(|has_answer| {
+        let mut cooperative = Cooperative::default();
+        Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+        cooperative.send_courier_to_office();
+        cooperative.converge();
+        cooperative.buy_energy(DRIVER, ChargerId(0), 1_000).unwrap();
+        if has_answer {
+            let answer = refresh_answer(&cooperative);
+            cooperative.phones[0].apply_update(&answer).unwrap();
+        }
+        !is_in_next_top_up(&cooperative)
+    });
+    assert!(is_control_avoided, "control");
+    assert!(is_avoided, "the wallet avoids the charger");
 }

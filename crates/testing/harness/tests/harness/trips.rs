@@ -375,6 +375,29 @@ fn daily_contacts_during_an_overdue_transfer_send_the_credit_once() {
     }
 }
 
+/// An open bug: to the wallet, this source looks like one that never got the request. See `journal/withdrawn-requests.md`.
+#[test]
+#[should_panic(expected = "the credit moves once")]
+fn source_that_executes_a_request_and_is_cut_off_causes_no_second_transfer() {
+    let [control_wh, moved_wh] = [false, true].map(|is_executed| {
+        let mut cooperative = create_commuter();
+        plan_stop(&mut cooperative, ChargerId(2), 30_000, 13);
+        visit_charger(&mut cooperative, ChargerId(3));
+        if is_executed {
+            [3, 1].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+            cooperative.replace_courier();
+        }
+        for day in 1..11 {
+            cooperative.time += DAY_S;
+            visit_charger(&mut cooperative, ChargerId([3, 0][day % 2]));
+        }
+        deliver_late_requests(&mut cooperative);
+        buy_energy_wh(&mut cooperative, ChargerId(2), 99_000)
+    });
+    assert_eq!(control_wh, 30_000, "control");
+    assert_eq!(moved_wh, 30_000, "the credit moves once");
+}
+
 #[test]
 fn stop_stays_funded_while_the_driver_commutes_and_changes_usual_chargers() {
     for seed in 0..24 {
@@ -472,6 +495,28 @@ fn request_that_is_open_during_a_change_of_key_moves_the_credit_once() {
             assert_eq!(sum_in_transit_wh(&cooperative, ChargerId(2)), 0, "{context}");
             assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 99_000), 20_000, "{context}");
         }
+    }
+}
+
+#[test]
+fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_order() {
+    // The first order is a request, or is handed to its source.
+    for first_charger in [3, 0].map(ChargerId) {
+        let mut cooperative = create_commuter();
+        buy_energy_wh(&mut cooperative, ChargerId(1), OPENING_WH);
+        plan_stop(&mut cooperative, ChargerId(2), 15_000, 13);
+        visit_charger(&mut cooperative, first_charger);
+        deliver_transfers(&mut cooperative);
+        [3, 2].into_iter().for_each(|charger| visit_charger(&mut cooperative, ChargerId(charger)));
+        rotate_key(&mut cooperative);
+        cooperative.send_courier_to_office();
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(0), 1_000), 1_000);
+        cooperative.converge();
+        [3, 2].into_iter().for_each(|charger| visit_charger(&mut cooperative, ChargerId(charger)));
+        plan_stop(&mut cooperative, ChargerId(2), 15_000, 14);
+        visit_charger(&mut cooperative, ChargerId(3));
+        deliver_transfers(&mut cooperative);
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 99_000), 30_000, "first_charger={first_charger}");
     }
 }
 
