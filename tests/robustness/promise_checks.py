@@ -233,7 +233,7 @@ def check_service_recovers(history: History) -> Iterator[str]:
     for purchase in history.purchases:
         causes = {None, "NoEscrow", "CreditInTransit"}
         # Open sessions are limited in number, and earn no write budget.
-        causes |= {"OutOfService", "RateLimited"} if purchase.charger == OPEN_SESSION_CHARGER else set()
+        causes |= {"RateLimited"} if purchase.charger == OPEN_SESSION_CHARGER else set()
         causes |= {"Recovering"} if purchase.charger != UNDAMAGED_CHARGER else set()
         causes |= {"InvalidPayment"} if purchase.driver in history.copied_drivers else set()
         if purchase.charger not in STOPPED_CHARGERS and purchase.refusal not in causes:

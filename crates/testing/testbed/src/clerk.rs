@@ -15,7 +15,7 @@ use cowbridge_office::{
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_placement::{PastSession, Traffic};
 use cowbridge_protocol::{ChargerId, DriverId, PublicKey, TopUpRequest, WalletUpdate};
-use cowbridge_scenario::Scenario;
+use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::MemoryDisk;
 
 use crate::observer::read_ledger;
@@ -31,6 +31,8 @@ pub struct OfficeClerk {
     /// The office settles no advances, fits no caps and publishes no plans after this, so that the ledger stops growing
     /// before the replay ends.
     last_sale_time: i64,
+    /// Whether the scenario restores the office.
+    has_restore: bool,
     pub(crate) past_traffic: Traffic,
     pub(crate) have_caps_changed: bool,
     /// See [`ReceiptWait::cut_off_time`].
@@ -99,6 +101,7 @@ impl OfficeClerk {
                 Box::new(MemoryDisk::new()),
             )?,
             last_sale_time: scenario.get_last_sale_time(),
+            has_restore: scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::RestoreOffice { .. })),
             past_traffic: Traffic::new(scenario.history.iter().map(|visit| PastSession {
                 time: visit.time,
                 driver: visit.driver,
@@ -150,7 +153,7 @@ impl OfficeClerk {
         let directory = self.office.get_node().get_replica().get_directory();
         let driver = self.office.get_registry()?.find_driver(&request.key);
         let redirect_part = |&(charger, amount_wh): &(ChargerId, u32)| match (driver, directory.get_charger(charger)) {
-            (Some(driver), None) => {
+            (Some(driver), None) if self.has_restore => {
                 split_amount(amount_wh, &Destinations::new(&self.office).choose_destinations(driver, charger))
             }
             _ => vec![(charger, amount_wh)],

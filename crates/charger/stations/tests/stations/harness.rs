@@ -285,8 +285,8 @@ impl Harness {
     }
 }
 
-pub fn is_sample_request(payload: &Value) -> bool {
-    matches!(payload["requestedMessage"].as_str(), Some("MeterValues" | "TransactionEvent"))
+pub fn is_sample_request(version: Version, payload: &Value) -> bool {
+    payload["requestedMessage"] == if version == Version::V16 { "MeterValues" } else { "TransactionEvent" }
 }
 
 pub fn format_time(unix_s: i64) -> String {

@@ -81,7 +81,8 @@ fn cutoff_of_a_car_that_pauses_without_samples_moves_on_after_an_outage() {
                     send_queued(&mut harness, 3_000, |harness| harness.send_reading(1_500));
                 }
                 harness.advance_time(30);
-                let is_sample_requested = harness.list_calls("Trigger").iter().any(is_sample_request);
+                let is_sample_requested =
+                    harness.list_calls("Trigger").iter().any(|payload| is_sample_request(harness.version, payload));
                 if is_sample_requested && !has_status_time {
                     harness.send_reading(1_500);
                 }

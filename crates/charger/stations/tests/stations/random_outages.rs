@@ -171,7 +171,7 @@ impl Station {
                     self.remote_start = Some((payload, self.now));
                 } else if action.ends_with("StopTransaction") {
                     self.stop_transaction();
-                } else if is_sample_request(&payload) && self.variant == Variant::SilentPause {
+                } else if is_sample_request(self.version, &payload) && self.variant == Variant::SilentPause {
                     self.queue_message("MeterValues", "Updated", json!({"connectorId": 1}));
                 } else if action == "SetChargingProfile" {
                     self.apply_profile(&payload);
