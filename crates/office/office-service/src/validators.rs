@@ -110,6 +110,9 @@ impl PublishedPlan {
     }
 }
 
+const LEDGER_BEHIND_MESSAGE: &str = "the office's ledger is behind its books, so it cannot judge a plan; wait for a phone, \
+                                     sync with a charger, or pass --slices with validators whose recent signatures it has";
+
 impl Command for PublishPlan {
     type Output = PublishedPlan;
     const SUPPORTS_DRY_RUN: bool = true;
@@ -122,12 +125,10 @@ impl Command for PublishPlan {
             "valley_tolerance={valley_tolerance} must be between 1 and {MAX_VALLEY_TOLERANCE}"
         );
         context.books.require_all_records()?;
-        // The statements that bring the ledger back also say which plans the validators refuse.
-        ensure!(
-            !cowbridge_treasury::SessionIndex::new(&context.books.treasury)
-                .is_ahead_of(context.books.office.get_node().get_replica())?,
-            "the office's ledger is behind its books, so it cannot judge a plan; wait for a phone, or sync with a charger"
-        );
+        // After a restore, the office learns with the ledger which chargers run. Some entries may never return.
+        let is_behind = cowbridge_treasury::SessionIndex::new(&context.books.treasury)
+            .is_ahead_of(context.books.office.get_node().get_replica())?;
+        ensure!(!is_behind || self.slices.is_some(), LEDGER_BEHIND_MESSAGE);
         let roster = ValidatorPlanner::new(&mut context.books.office).build_planner_roster();
         let (plan, traffic) = self.choose_plan(context, &roster, valley_tolerance)?;
         let is_shared =
@@ -135,6 +136,8 @@ impl Command for PublishPlan {
         ensure!(is_shared, "a published plan must give every charger the same quorum sets");
         let summary = PlanSummary::new(&plan, &traffic).context("cannot prove quorum intersection")?;
         let (sets, office) = (roster.extract_sets(&plan), &mut context.books.office);
+        let has_running_quorums = sets.values().all(|set| set.is_satisfied_by(&|id| roster.is_candidate(id)));
+        ensure!(!is_behind || has_running_quorums, LEDGER_BEHIND_MESSAGE);
         let node = office.get_node();
         if let Some(&id) = sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_in_good_standing(id)) {
             bail!("validator {:?} is convicted or retired", node.get_replica().get_directory().format_charger(id));

@@ -43,6 +43,10 @@ impl PlannerRoster {
         !self.candidates.is_empty()
     }
 
+    pub fn is_candidate(&self, charger: ChargerId) -> bool {
+        self.candidates.contains(&charger)
+    }
+
     /// Returns the times of the sessions that [`Self::convert_sessions`] needs.
     pub fn get_session_times(time: i64) -> Range<i64> {
         time - FINALITY_DELAY_S - MAX_HISTORY_S..time
