@@ -81,6 +81,8 @@ impl Command for ReplaceCharger {
         if context.is_dry_run {
             return Ok(replacement);
         }
+        // The successor's first plan must not rely on `charger`.
+        context.books.load_retirements()?;
         let successor = match earlier_successor {
             Some(successor) => successor,
             None => {

@@ -12,7 +12,7 @@ use cowbridge_protocol::{
 };
 
 use crate::planning::has_signed;
-use crate::{IndexReservations, LogStarter, Office, OfficeError, RecordRecovery, RecordStatus};
+use crate::{IndexReservations, LogStarter, Office, OfficeError, PendingLogs, RecordRecovery, RecordStatus};
 
 /// Any epoch but the founding one leaves this many free indexes to that one, which takes them in ascending order.
 const SKIPPED_INDEX_COUNT: usize = 16;
@@ -78,7 +78,9 @@ impl<'a> ChargerLifecycle<'a> {
             Some(charger) => charger,
             None => self.allocate_charger(&info.key, false, time).ok_or(OfficeError::RosterFull)?,
         };
-        let record = match LogStarter::new(self.office).choose_first_plan(&info.valley, time)? {
+        let first_plan = LogStarter::new(self.office).choose_first_plan(&info.valley, time)?;
+        PendingLogs::new(self.office).require_available_validators(&info.valley, first_plan)?;
+        let record = match first_plan {
             Some(PlanId::Published(plan)) => PublicRecord::EnrolChargerUnderPlan { charger, info, plan },
             _ => PublicRecord::EnrolCharger { charger, info },
         };

@@ -68,6 +68,11 @@ pub enum OfficeError {
     )]
     EnrolmentNotAccepted { charger: ChargerId, acknowledgement_count: usize, required_count: usize },
     #[error(
+        "the validators of valley {0:?} are lost or retiring, so the sales of a new charger would never become final; \
+         first report each lost charger with `office retire`, and choose other validators with `office validators publish`"
+    )]
+    ValidatorsLost(String),
+    #[error(
         "no charger index is free for this office; a cooperative has {} of them, and retired chargers keep theirs",
         cowbridge_protocol::MAX_CHARGER_COUNT
     )]

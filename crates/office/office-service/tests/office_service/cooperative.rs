@@ -144,10 +144,14 @@ impl Cooperative {
 
     fn install_enrolment(&self, enrolment: EnrollCharger, machine: &str) -> IssuedCharger {
         let issued = self.call(enrolment);
+        self.install_issued_key(&issued, machine);
+        issued
+    }
+
+    pub fn install_issued_key(&self, issued: &IssuedCharger, machine: &str) {
         let file = InstallationFile::decode_file(&issued.file_bytes).unwrap();
         let site = Site { listen: "127.0.0.1:0".parse().unwrap(), stations: None };
         Installer::for_directory(&self.get_path(machine)).unwrap().install_charger(&file, &site).unwrap();
-        issued
     }
 
     /// Imports all members and sites, with `label` in every name, payee and address.

@@ -22,6 +22,7 @@ mod lost_decisions;
 mod lost_grants;
 mod lost_repayments;
 mod mirrors;
+mod new_logs;
 mod prices;
 mod random_histories;
 mod recovery;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_fba::PlanId;
+use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{ChargerId, PublicRecord};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::liveness::has_signed;
 use crate::guard::DirectoryId;
 use crate::{
-    ChargerLifecycle, Fleet, Office, OfficeError, Partitions, PlanPublisher, RecordStatus, ValidatorPlanner,
-    ValidatorSets, Voters,
+    ChargerLifecycle, Destinations, Fleet, Office, OfficeError, Partitions, PlanPublisher, RecordStatus,
+    ValidatorPlanner, ValidatorSets, Voters,
 };
 
 /// What [`crate::LogStarter::force_start`] has done.
@@ -78,20 +78,46 @@ impl<'a> PendingLogs<'a> {
             .any(|log| !self.is_pending(log) && self.office.node.is_in_good_standing(log))
     }
 
-    /// Returns whether the newest plan has no quorum among the validators that may vote again. A retiring one that
-    /// `is_silent` does not.
-    fn is_set_lost(self, status: &PlanStatus, is_silent: impl Fn(ChargerId) -> bool) -> bool {
-        let voters = Voters::new(self.office);
-        !status.quorum_set.is_satisfied_by(&|id| {
-            self.office.node.is_in_good_standing(id)
-                && (self.is_unissued(id) || voters.is_eligible(id) || voters.can_vote(id) && !is_silent(id))
-        })
+    /// Returns whether a new log may rely on `validator`, as far as records and notices show. One with a retirement
+    /// notice may be destroyed, although it is silent only after a week of entries.
+    fn is_available(self, validator: ChargerId) -> bool {
+        Voters::new(self.office).is_eligible(validator)
+            || self.is_unissued(validator) && Destinations::new(self.office).can_hold_credit(validator)
+    }
+
+    fn is_set_lost(self, set: &QuorumSet) -> bool {
+        !set.is_satisfied_by(&|id| self.is_available(id))
+    }
+
+    /// Returns whether a log of `valley` has no plan until a record starts it. Otherwise it has the founding set.
+    fn can_wait(self, valley: &str) -> bool {
+        let plans = self.office.node.get_replica().get_directory().get_plans();
+        plans.are_first_plans_deferred() || plans.is_annulled(valley)
+    }
+
+    /// Fails if a new log of `valley` would have to start under lost validators, and a charger is left to replace them.
+    pub fn require_available_validators(self, valley: &str, plan: Option<PlanId>) -> Result<(), OfficeError> {
+        let plans = self.office.node.get_replica().get_directory().get_plans();
+        let set = match plan.and_then(|plan| plans.find_plan(plan)) {
+            Some(plan) => plan.build_quorum_set(),
+            None => QuorumSet::clone(&self.office.node.get_policy().get_rule(valley).quorum_set),
+        };
+        let is_refused = !self.can_wait(valley)
+            && self.is_set_lost(&set)
+            && self.office.list_chargers_in_good_standing().any(|id| Voters::new(self.office).is_eligible(id));
+        if is_refused { Err(OfficeError::ValidatorsLost(valley.into())) } else { Ok(()) }
     }
 
     /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost.
     pub fn needs_other_plan(self, status: &PlanStatus) -> bool {
         self.list_pending_logs().any(|(log, valley)| valley == status.valley && self.may_start_log(log))
-            && self.is_set_lost(status, |id| status.silent_validators.contains(&id))
+            && self.is_set_lost(&status.quorum_set)
+    }
+
+    /// Returns the earliest time at which the key of a log of `valley` that waits for a plan was issued.
+    pub fn find_first_issue_time(self, valley: &str) -> Option<i64> {
+        let logs = self.list_pending_logs().filter(|&(_, name)| name == valley);
+        logs.filter_map(|(log, _)| self.office.registry.key_issue_times.get(&log).copied()).min()
     }
 
     /// Returns whether the founding set of the valley is annulled or cannot be running, and it has no other.
@@ -156,19 +182,17 @@ impl<'a> LogStarter<'a> {
             status.plan == PlanId::Founding && !is_annulled && !self.office.planning.installation.has_planned_sets
         };
         let own_status = statuses.iter().find(|status| status.valley == valley);
-        if own_status.is_some_and(is_owners_set) {
-            return Ok(Some(PlanId::Founding));
-        }
-        let own_status = own_status.filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status));
+        let has_owners_set = own_status.is_some_and(is_owners_set);
+        let own_status =
+            own_status.filter(|status| has_owners_set || !PendingLogs::new(self.office).is_awaiting_first_plan(status));
         let liveness = ValidatorPlanner::new(self.office).assess_chargers(&statuses);
         let candidates = ValidatorPlanner::new(self.office).collect_candidates(&liveness);
         let count_blockers =
             |status: &PlanStatus| status.quorum_set.count_blocking_nodes(&|id| !candidates.contains(&id));
         let pending_logs = PendingLogs::new(self.office);
         let is_blocked = |status: &PlanStatus| {
-            let has_failed = |id| !self.office.node.is_in_good_standing(id) || liveness.is_lost(id, status);
-            pending_logs.is_set_lost(status, |_| false)
-                || !status.quorum_set.is_satisfied_by(&|id| !has_failed(id) || pending_logs.is_unissued(id))
+            let is_silent = |id| liveness.is_lost(id, status) && !pending_logs.is_unissued(id);
+            !status.quorum_set.is_satisfied_by(&|id| pending_logs.is_available(id) && !is_silent(id))
         };
         let is_usable = |status: &PlanStatus| {
             let can_decide = |id| Voters::new(self.office).is_eligible(id) && !liveness.is_lost(id, status);
@@ -183,8 +207,8 @@ impl<'a> LogStarter<'a> {
                 is_blocked(own) || may_be_outdated && count_blockers(source) >= (2 * count_blockers(own)).max(1)
             })
         });
-        let Some(source) = source else {
-            let can_wait = self.office.node.get_replica().get_directory().get_plans().are_first_plans_deferred();
+        let Some(source) = source.filter(|_| !has_owners_set) else {
+            let can_wait = pending_logs.can_wait(valley);
             return Ok(own_status.filter(|own| !(can_wait && is_blocked(own))).map(|status| status.plan));
         };
         let plan = ValidatorSets::new(self.office).draft_plan(valley, &source.quorum_set, false)?;

@@ -223,7 +223,8 @@ impl<'a> ValidatorPlanner<'a> {
             let chargers = directory.list_chargers().filter(|(_, info)| valley.is_none_or(|name| info.valley == name));
             let issued = chargers
                 .map(|(id, _)| id)
-                .filter(|&id| !PendingLogs::new(self.office).is_unissued(id) && !liveness.failed.contains(&id));
+                .filter(|&id| !PendingLogs::new(self.office).is_unissued(id) && !liveness.failed.contains(&id))
+                .filter(|&id| Destinations::new(self.office).can_hold_credit(id));
             (issued.clone().filter(|&id| is_running(id)).count(), issued.count())
         };
         let is_mostly_running = |valley| {
@@ -232,7 +233,10 @@ impl<'a> ValidatorPlanner<'a> {
         };
         let pending_logs = PendingLogs::new(self.office);
         let urgent_reason = if pending_logs.is_awaiting_first_plan(&status) || pending_logs.needs_other_plan(&status) {
-            let waiting_time_s = time - self.estimate_request_time(plans.find_announcement_request()?);
+            // The request can be that of the rollout, long before a log of this valley has begun to wait.
+            let request_time = self.estimate_request_time(plans.find_announcement_request()?);
+            let issue_time = pending_logs.find_first_issue_time(&status.valley).filter(|&it| it <= time);
+            let waiting_time_s = time - issue_time.map_or(request_time, |it| it.max(request_time));
             let (running_count, issued_count) = count_running_and_issued(None);
             let is_minority = 3 * running_count < issued_count && !plans.is_annulled(&status.valley);
             let timeout_s = if is_minority { MINORITY_PLAN_TIMEOUT_S } else { FIRST_PLAN_TIMEOUT_S };

@@ -318,3 +318,22 @@ fn destroyed_validator_that_is_alone_in_its_valley_delays_its_retirement_for_a_w
         assert_eq!(planner.must_delay_destroyed_charger(ChargerId(6)), is_delayed);
     }
 }
+
+/// As in a cooperative of release 0.2.0, no log can wait for its first plan.
+#[test]
+fn enrolment_that_cannot_wait_is_refused_until_a_plan_replaces_destroyed_validators() {
+    let (mut cooperative, _) = create_small_set();
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+    set_retiring_chargers(&mut cooperative, 2..4);
+    let enroll_charger = |cooperative: &mut Cooperative| {
+        let info = Founding::describe_charger(ChargerId(7));
+        ChargerLifecycle::new(&mut cooperative.office).enroll_charger(info, cooperative.time).map(|(log, _)| log)
+    };
+    let error = enroll_charger(&mut cooperative).unwrap_err();
+    assert!(error.to_string().contains("office validators publish"), "{error}");
+    publish_plan(&mut cooperative, "valley", 3, &[0, 1, 4, 5]);
+    let log = enroll_charger(&mut cooperative).unwrap();
+    let directory = cooperative.office.get_node().get_replica().get_directory();
+    let plan = directory.get_plans().find_plan(directory.get_first_plan(log)).unwrap();
+    assert_eq!(plan.validators, [0, 1, 4, 5].map(ChargerId));
+}
