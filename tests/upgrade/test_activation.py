@@ -1,8 +1,10 @@
 """`office activate-format` waits for the phones that carry the votes."""
 
+import json
 import os
 from pathlib import Path
 
+import pytest
 from cooperative import CHARGERS, Cooperative
 from tooling import report_missing_tool
 
@@ -31,6 +33,40 @@ def test_activation_waits_while_most_phones_would_carry_no_votes(cowbridge_execu
         for _ in range(3):
             cooperative.plug_in("courier", "office")
         assert cooperative.run_office("activate-format")["active_format"] >= 3
+    finally:
+        for name in list(cooperative.processes):
+            cooperative.stop_process(name)
+
+
+class NotFinalError(Exception):
+    """The only exception that counts as the expected failure."""
+
+
+@pytest.mark.xfail(strict=True, raises=NotFinalError, reason="release 0.2.0 cannot decode the statements of format 3")
+def test_old_phones_carry_votes_after_a_forced_activation(cowbridge_executable: str, tmp_path: Path) -> None:
+    if "COWBRIDGE_0_2_0" not in os.environ:
+        report_missing_tool("an executable of release 0.2.0 in COWBRIDGE_0_2_0")
+    old_executable = os.environ["COWBRIDGE_0_2_0"]
+    cooperative = Cooperative(old_executable, tmp_path)
+
+    def finalize_sale() -> bool:
+        cooperative.executable = old_executable
+        assert cooperative.plug_in("phone", "C0", "--kwh=1")["receipt"]
+        cooperative.carry_updates()
+        cooperative.executable = cowbridge_executable
+        status = json.loads(cooperative.run_command("charger", "status", "--config=C0/charger.toml", "--json"))
+        return bool(status["final_entry_count"] == status["held_entry_count"])
+
+    try:
+        cooperative.fund_phone()
+        cooperative.executable = cowbridge_executable
+        cooperative.start_all()
+        assert finalize_sale(), "control"
+        assert cooperative.run_office("activate-format", "--force")["active_format"] >= 3
+        cooperative.executable = old_executable
+        cooperative.carry_updates()
+        if not finalize_sale():
+            raise NotFinalError
     finally:
         for name in list(cooperative.processes):
             cooperative.stop_process(name)

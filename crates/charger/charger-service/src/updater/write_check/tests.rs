@@ -4,7 +4,7 @@ use std::thread::{self, JoinHandle};
 
 use cowbridge_harness::Cooperative;
 use cowbridge_node::{JOURNAL_FILE, SNAPSHOT_FILE};
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, Operation};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{FaultKind, FaultTiming, save_value};
 
@@ -160,4 +160,21 @@ fn approves_every_write_of_a_validator_whose_echoes_become_final() {
     }
     drop(cooperative);
     supervisor.join().unwrap().unwrap();
+}
+
+/// An open bug. The check decodes the journal's frames, and does not validate their entries.
+#[test]
+#[should_panic(expected = "the trial refuses an invalid entry")]
+fn refuses_an_invalid_entry_of_a_candidate() {
+    let operations = [Operation::OpenAccount { driver: DriverId(1) }, Operation::Payment { account: 99, amount_wh: 1 }];
+    let [is_valid_entry_refused, is_refused] = operations.map(|operation| {
+        let (mut cooperative, _) = create_used_cooperative();
+        let supervisor = start_candidate(&mut cooperative);
+        let node = cooperative.machines[CHARGER].charger.get_node_mut();
+        _ = node.append_unchecked_entry(vec![operation], &[]);
+        drop(cooperative);
+        supervisor.join().unwrap().is_err()
+    });
+    assert!(!is_valid_entry_refused, "control");
+    assert!(is_refused, "the trial refuses an invalid entry");
 }

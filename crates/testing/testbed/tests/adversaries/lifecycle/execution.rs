@@ -317,12 +317,15 @@ impl Execution {
     /// plan has no quorum in good standing.
     fn publish_awaited_first_plan(&mut self, valley: usize) -> anyhow::Result<()> {
         let node = self.cooperative.office.get_node();
-        let is_pending = |&log| node.get_replica().get_directory().get_first_plan(log) == PlanId::PENDING;
+        let directory = node.get_replica().get_directory();
+        let has_pending_log = directory.list_chargers().any(|(log, info)| {
+            info.valley == format_valley(valley) && directory.get_first_plan(log) == PlanId::PENDING
+        });
         let is_blocked = node.list_plan_statuses().any(|status| {
             status.valley == format_valley(valley)
                 && !status.quorum_set.is_satisfied_by(&|id| node.is_in_good_standing(id))
         });
-        if !is_blocked || !VALLEYS[valley].iter().any(is_pending) {
+        if !is_blocked || !has_pending_log {
             return Ok(());
         }
         self.metrics.add("awaited_first_plans", 1);

@@ -4,6 +4,7 @@
 
 mod actions;
 mod execution;
+mod known_issues;
 
 use std::panic::catch_unwind;
 
