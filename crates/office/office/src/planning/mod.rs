@@ -368,7 +368,10 @@ impl<'a> ValidatorPlanner<'a> {
     /// Returns whether a log needs `charger`, unless that is silent: its retirement would then wait for those that wait
     /// for the seal of its log.
     pub fn must_delay_retirement(&self, charger: ChargerId) -> bool {
-        !self.select_valleys(charger, |needs| needs.is_voting(charger) && needs.needs_validator(charger)).is_empty()
+        let must_delay = |needs: &NeededSets| {
+            needs.is_voting(charger) && needs.needs_validator(charger) && !needs.can_retire_first(charger)
+        };
+        !self.select_valleys(charger, must_delay).is_empty()
     }
 
     /// Like [`Self::must_delay_retirement`], for a charger that somebody has seen destroyed. No closed road need

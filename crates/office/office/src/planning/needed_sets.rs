@@ -10,6 +10,7 @@ use cowbridge_node::{MAX_SIGNATURE_GAP_S, PlanStatus};
 use cowbridge_protocol::{ChargerId, Scope};
 use cowbridge_scenario::DAY_S;
 
+use super::is_refusing;
 use crate::{CreditPositions, Destinations, Fleet, Office, Partitions, PendingLogs};
 
 /// A signature is overdue after four days, so a charger that is overdue for this long has been unheard for a week.
@@ -78,6 +79,15 @@ impl<'a> Voters<'a> {
     }
 }
 
+/// Returns `set`, a quorum set or stop set of `plan`, without the validators whose owners refuse that plan.
+fn remove_refusing_validators(office: &Office, plan: PlanId, mut set: QuorumSet) -> QuorumSet {
+    if let Some(plan) = office.node.get_replica().get_directory().get_plans().find_plan(plan) {
+        let planned_set = plan.build_quorum_set();
+        set.validators.retain(|&id| !is_refusing(office.node.get_plan_consents(), id, &planned_set));
+    }
+    set
+}
+
 /// Lists the sets that [`Succession::find_sealed_value`] asks about a log that is sealed under `plan`.
 fn list_seal_sets(succession: &Succession, plan: PlanId) -> Vec<QuorumSet> {
     let later_plans = succession.list_plans().iter().filter(|later| later.plan > plan);
@@ -94,7 +104,7 @@ fn list_seal_sets(succession: &Succession, plan: PlanId) -> Vec<QuorumSet> {
 pub(crate) struct NeededSets<'a> {
     office: &'a Office,
     status: &'a PlanStatus,
-    /// Only those that can still be satisfied, if the silent validators return.
+    /// Only those that can still be satisfied, if the silent validators return and the refusing ones consent.
     sets: BTreeSet<QuorumSet>,
     /// The quorum sets that only the return of a retired, silent validator can satisfy.
     blocked_sets: BTreeSet<QuorumSet>,
@@ -137,6 +147,13 @@ impl<'a> NeededSets<'a> {
             if is_sealed || !visited_terms.insert((plan, is_stopped, is_current)) {
                 continue;
             }
+            // The newest validators learn that a switch is final only from the statements of the earlier ones.
+            let earlier_plans = succession.list_plans().iter().filter(|it| it.is_open && it.plan < plan);
+            for earlier in earlier_plans.filter(|_| !status.is_handed_over) {
+                if earlier.federation.get_own_set().is_satisfied_by(&|id| needs.may_vote(id)) {
+                    needs.insert_set(earlier.plan, earlier.federation.get_own_set().clone());
+                }
+            }
             for later in succession.list_plans().iter().filter(|later| later.plan >= plan) {
                 let quorum_set = (!is_stopped).then(|| later.federation.get_own_set().clone());
                 let sets = quorum_set.iter().cloned().chain([later.federation.build_stop_set()]);
@@ -148,10 +165,15 @@ impl<'a> NeededSets<'a> {
                         break;
                     }
                 }
-                needs.sets.extend(sets);
+                sets.into_iter().for_each(|set| needs.insert_set(later.plan, set));
             }
         }
         needs
+    }
+
+    /// Inserts `set` with and without the validators that refuse `plan`. They are no slack, but may consent later.
+    fn insert_set(&mut self, plan: PlanId, set: QuorumSet) {
+        self.sets.extend([remove_refusing_validators(self.office, plan, set.clone()), set]);
     }
 
     /// Returns whether an open account has credit at the stopped `log` that is neither replaced nor in doubt.
@@ -188,9 +210,23 @@ impl<'a> NeededSets<'a> {
 
     /// Only such a validator justifies the removal of another.
     fn is_confirmed(&self, id: ChargerId) -> bool {
-        self.is_remaining(id)
-            && !self.status.absent_validators.unconfirmed.contains(&id)
+        self.is_remaining(id) && self.is_heard(id)
+    }
+
+    fn is_heard(&self, id: ChargerId) -> bool {
+        !self.status.absent_validators.unconfirmed.contains(&id)
             && Voters::new(self.office).find_overdue_time(id).is_none()
+    }
+
+    /// Returns whether `charger` is unheard, and its sets can do without it while the other retiring validators stay.
+    /// Those may wait for the seal of its log, so it must not wait for them.
+    pub fn can_retire_first(&self, charger: ChargerId) -> bool {
+        let voters = Voters::new(self.office);
+        let can_stay = |id| {
+            self.office.node.is_in_good_standing(id) && voters.can_vote(id) && !self.is_silent(id) && self.is_heard(id)
+        };
+        let mut sets = self.sets.iter().filter(|set| set.collect_nodes().contains(&charger));
+        voters.is_unheard(charger) && sets.all(|set| set.is_satisfied_by(&can_stay))
     }
 
     /// Returns whether a set cannot do without `charger` and the other retiring validators.

@@ -3,16 +3,17 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::{PlanConsent, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding};
 use cowbridge_office::{
     AlarmMonitor, ChargerLifecycle, DutyKind, Installation, LedgerKeyChanger, LedgerKeyStatus, PlanPublisher,
     Replacements, ValidatorPlanner, ValidatorSets, ValleyValidators, list_duties,
 };
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, Operation, TransferOrder};
+use cowbridge_storage::MemoryDisk;
 
 use crate::automatic_plans::{DAY_S, create_cooperative, plan_validators};
-use crate::liveness::{create_small_set, restart_office};
+use crate::liveness::{create_small_set, open_office, restart_office};
 
 /// Each day sells at the first of `reachable`, lets them gossip, and runs the office's duties except planning.
 fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: &[u32]) {
@@ -336,4 +337,103 @@ fn enrolment_that_cannot_wait_is_refused_until_a_plan_replaces_destroyed_validat
     let directory = cooperative.office.get_node().get_replica().get_directory();
     let plan = directory.get_plans().find_plan(directory.get_first_plan(log)).unwrap();
     assert_eq!(plan.validators, [0, 1, 4, 5].map(ChargerId));
+}
+
+/// No node stores statements, so the new validators can learn the old ones' decisions only while those run.
+#[test]
+fn retirement_waits_until_the_new_validators_have_accepted_the_switches() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
+    let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    set_retiring_chargers(&mut cooperative, 0..4);
+    publish_plan(&mut cooperative, "valley", 3, &[4, 5, 6, 7]);
+    cooperative.send_courier_to_office();
+    for charger in ChargerId::range(4..8).chain(ChargerId::range(4..8)) {
+        cooperative.send_courier(charger);
+    }
+    run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+    assert_eq!(get_validators(&cooperative).unswitched, [""; 0]);
+    assert!(ValidatorPlanner::new(&mut cooperative.office).must_delay_retirement(ChargerId(0)));
+    run_days(&mut cooperative, 1, &[4, 5, 6, 7]);
+    assert!(!is_needed(&mut cooperative, 0));
+}
+
+#[test]
+fn validator_that_refuses_a_plan_is_no_slack_in_it() {
+    for (is_pinned, min_fault_tolerance, expected_slack) in [(false, 1, 1), (false, 2, 0), (true, 0, 0)] {
+        let (mut cooperative, _) = create_small_set();
+        cooperative.machines[2].policy.plan_consent = PlanConsent { is_pinned, min_fault_tolerance };
+        cooperative.machines[2].restart(0);
+        run_days(&mut cooperative, 1, &[0, 1, 2, 3, 4, 5, 6]);
+        assert_eq!(get_validators(&cooperative).remaining_slack, Some(1), "nobody refuses the founding set");
+        publish_plan(&mut cooperative, "valley", 3, &[0, 1, 2, 4]);
+        run_days(&mut cooperative, 2, &[0, 1, 2, 3, 4, 5, 6]);
+        assert_eq!(get_validators(&cooperative).remaining_slack, Some(expected_slack));
+        assert_eq!(is_needed(&mut cooperative, 1), expected_slack == 0);
+    }
+}
+
+/// Charger 6 is alone in its valley, and is switched off after a notice without a warning.
+#[test]
+fn unheard_validator_is_retired_before_a_running_one_that_can_take_its_part() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 1]));
+    let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, [0, 1, 2, 6].map(ChargerId)));
+    let running = [0, 1, 2, 3, 4, 5];
+    run_days(&mut cooperative, 1, &[6, 0, 1, 2, 3, 4, 5]);
+    assert!(!is_needed(&mut cooperative, 6));
+    Replacements::new(&mut cooperative.office).set_retiring_chargers([2, 6].map(ChargerId).into());
+    for valley in ["valley-0", "valley-1"] {
+        publish_plan(&mut cooperative, valley, 3, &[0, 3, 4, 5]);
+    }
+    for is_delayed in [true, false] {
+        run_days(&mut cooperative, 5, &running);
+        let planner = ValidatorPlanner::new(&mut cooperative.office);
+        assert_eq!([2, 6].map(|charger| planner.must_delay_retirement(ChargerId(charger))), [true, is_delayed]);
+    }
+    retire_charger(&mut cooperative, 6);
+    assert!(is_needed(&mut cooperative, 2));
+    run_days(&mut cooperative, 4, &running);
+    assert!(!is_needed(&mut cooperative, 2));
+    assert_eq!(Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap(), []);
+}
+
+/// An open bug. Charger 9 transfers credit to charger 8, and is cut off until two plans after the seal of that log.
+#[test]
+#[should_panic(expected = "the late credit is replaced")]
+fn credit_that_reaches_a_sealed_log_is_replaced_after_its_ratifiers_are_retired() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[9, 1]));
+    let [control, is_replaced] = [&[0, 1, 2, 3, 4, 5, 6, 7][..], &[0, 1, 2, 3, 6, 7]].map(|remaining| {
+        let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+        let data = MemoryDisk::new();
+        open_office(&mut cooperative, &data);
+        let (driver, source, destination, limit_wh) = (DriverId(0), ChargerId(9), ChargerId(8), 1_000);
+        run_days(&mut cooperative, 1, &[9, 0, 1, 2, 3, 4, 5, 6, 7, 8]);
+        let node = cooperative.machines[source].charger.get_node_mut();
+        let state = node.get_own_state().unwrap();
+        let account = state.find_account(driver).unwrap();
+        let nonce = state.get_resident_account(account).unwrap().order_nonce + 1;
+        let order = FOUNDING.sign_order(TransferOrder { driver, source, destination, limit_wh, nonce });
+        let transfer = Operation::TransferOut { account, destination, amount_wh: limit_wh, limit_wh, nonce };
+        node.append_entry(vec![transfer], order.signature.as_bytes(), cooperative.time).unwrap();
+        node.persist_own_log().unwrap();
+        retire_charger(&mut cooperative, 8);
+        for validators in [[4, 5, 6, 7], [0, 1, 2, 3]] {
+            publish_plan(&mut cooperative, "valley-0", 3, &validators);
+            run_days(&mut cooperative, 4, &[0, 1, 2, 3, 4, 5, 6, 7]);
+        }
+        for charger in (4..8).filter(|charger| !remaining.contains(charger)) {
+            assert!(!is_needed(&mut cooperative, charger));
+            retire_charger(&mut cooperative, charger);
+        }
+        cooperative.machines.iter_mut().for_each(|machine| machine.restart(0));
+        cooperative.replace_courier();
+        let mut phone = FOUNDING.create_phone(driver, &MemoryDisk::new());
+        phone.restore_wallet(&cooperative.phones[driver].back_up_wallet()).unwrap();
+        cooperative.phones[driver] = phone;
+        restart_office(&mut cooperative, &data);
+        run_days(&mut cooperative, 4, &[remaining, &[9]].concat());
+        Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap().is_empty()
+    });
+    assert!(control, "control");
+    assert!(is_replaced, "the late credit is replaced");
 }
