@@ -1,6 +1,5 @@
 """`office activate-format` waits for the phones that carry the votes."""
 
-import json
 import os
 from pathlib import Path
 
@@ -49,23 +48,23 @@ def test_old_phones_carry_votes_after_a_forced_activation(cowbridge_executable: 
     old_executable = os.environ["COWBRIDGE_0_2_0"]
     cooperative = Cooperative(old_executable, tmp_path)
 
-    def finalize_sale() -> bool:
+    def sell_and_count_final_payments() -> int:
         cooperative.executable = old_executable
         assert cooperative.plug_in("phone", "C0", "--kwh=1")["receipt"]
         cooperative.carry_updates()
         cooperative.executable = cowbridge_executable
-        status = json.loads(cooperative.run_command("charger", "status", "--config=C0/charger.toml", "--json"))
-        return bool(status["final_entry_count"] == status["held_entry_count"])
+        cooperative.run_command("charger", "--config=C0/charger.toml", "export", "--ledger=ledger.csv")
+        return (tmp_path / "ledger.csv").read_text().count(",payment,")
 
     try:
         cooperative.fund_phone()
         cooperative.executable = cowbridge_executable
         cooperative.start_all()
-        assert finalize_sale(), "control"
+        assert sell_and_count_final_payments() == 1, "control"
         assert cooperative.run_office("activate-format", "--force")["active_format"] >= 3
         cooperative.executable = old_executable
         cooperative.carry_updates()
-        if not finalize_sale():
+        if sell_and_count_final_payments() != 2:
             raise NotFinalError
     finally:
         for name in list(cooperative.processes):
