@@ -104,6 +104,10 @@ impl Bookkeeper {
             ReturnedGrants::new(&books.treasury).match_returned_grants(&books.office, false, time)?;
             Ok(value)
         });
+        if !self.treasury.is_in_transaction() {
+            // Reads start no transaction. An error must not hide `result`, and the next transaction reports it.
+            _ = self.load_retirements();
+        }
         self.confirm_stored_records();
         self.progress.clear();
         if let Some(problem) = self.refresh_problem.take() {

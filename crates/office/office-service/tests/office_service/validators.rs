@@ -408,3 +408,10 @@ fn office_restored_from_the_mirror_publishes_no_plan_that_its_validators_refuse(
         cooperative.restore_office("office", &["mirror"]);
     }
 }
+
+#[test]
+fn status_shows_a_retirement_notice_at_once() {
+    let cooperative = create_cooperative(CHARGER_COUNT);
+    cooperative.call(ScheduleRetirement { charger: "C5".into(), cause: RetirementCause::Destroyed, grace_days: 30 });
+    assert_eq!(get_validators(&cooperative).retiring, ["C5"]);
+}

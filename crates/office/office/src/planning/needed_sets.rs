@@ -63,13 +63,15 @@ impl<'a> Voters<'a> {
         })
     }
 
-    /// Returns whether `charger` is unheard although its valley is heard, so that no closed road explains it.
+    /// Returns whether `charger` is unheard although its valley is heard, so that no closed road explains it. A valley
+    /// without a charger in good standing may never be heard again, so it counts as heard.
     fn is_unheard_in_reachable_valley(self, charger: ChargerId) -> bool {
         let (node, directory) = (&self.office.node, self.office.node.get_replica().get_directory());
         let is_heard = |id| node.get_charger_activities().get(&id).is_some_and(|it| it.overdue_time.is_none());
         self.is_unheard(charger)
             && directory.get_charger(charger).is_some_and(|own| {
-                directory.list_chargers().any(|(id, info)| info.valley == own.valley && is_heard(id))
+                let chargers = Partitions::new(self.office).list_valley_chargers(&own.valley);
+                chargers.iter().any(|&id| is_heard(id)) || !chargers.iter().any(|&id| node.is_in_good_standing(id))
             })
     }
 

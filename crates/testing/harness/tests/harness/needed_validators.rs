@@ -437,3 +437,15 @@ fn credit_that_reaches_a_sealed_log_is_replaced_after_its_ratifiers_are_retired(
     assert!(control, "control");
     assert!(is_replaced, "the late credit is replaced");
 }
+
+#[test]
+fn key_change_excludes_an_unheard_retired_validator_that_was_alone_in_its_valley() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 1]));
+    for (running, expected_names) in [(&[0, 1, 2, 3][..], &["charger-6"][..]), (&[0, 1, 3], &[])] {
+        let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, [0, 1, 2, 6].map(ChargerId)));
+        run_days(&mut cooperative, 1, &[0, 1, 2, 3, 4, 5, 6]);
+        retire_charger(&mut cooperative, 6);
+        run_days(&mut cooperative, 12, running);
+        assert_eq!(list_excluded_chargers(&cooperative), expected_names, "running={running:?}");
+    }
+}
