@@ -10,4 +10,4 @@
 
 **Cost.** A lost `bank assign` whose grant returns after `resume` has to be repeated.
 
-**Tests.** `lost_assignments.rs`.
+**Tests.** `lost_assignments.rs`. `lost_histories.rs` repeats random imports, chargebacks and moves after a restore, and found that a void payment needs the `~` numbers too.

@@ -20,6 +20,7 @@ mod late_sales;
 mod lost_assignments;
 mod lost_decisions;
 mod lost_grants;
+mod lost_histories;
 mod lost_repayments;
 mod mirrors;
 mod new_logs;

@@ -130,8 +130,13 @@ impl<'a> ReturnedGrants<'a> {
                 Some(payment) => hold.is_recorded_since_backup(payment) && self.is_assigned_by_clerk(payment)?,
                 None => false,
             };
-            let mut own_payments = self.list_own_payments(&grant)?.into_iter();
-            let void_payment = own_payments.find(|own| own.void_kind.is_some() && has_reference(office, &grant, own));
+            let mut void_payments = self.list_own_payments(&grant)?;
+            void_payments.retain(|own| own.void_kind.is_some());
+            let is_renumbered =
+                |own| hold.is_recorded_since_backup(own) && has_renumbered_reference(office, &grant, own);
+            let index = (void_payments.iter().position(|own| has_reference(office, &grant, own)))
+                .or_else(|| void_payments.iter().position(is_renumbered));
+            let void_payment = index.map(|index| void_payments.swap_remove(index));
             let contested_id = payment.as_ref().map(|payment| payment.id);
             match payment.filter(|payment| !is_assigned && hold.may_predate_restore(payment)).or(void_payment) {
                 Some(payment) if !self.may_be_other_payment(&grant, &payment, is_resuming, time)? => {
