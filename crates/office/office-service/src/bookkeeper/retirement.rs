@@ -234,9 +234,16 @@ impl Bookkeeper {
         let earliest_time = *NetworkReports::new(&self.treasury).bound_time(time)?.start();
         let notices = Retirements::new(&self.treasury).list_due_notices(earliest_time)?;
         let replica = self.office.get_node().get_replica();
-        for notice in notices.iter().filter(|notice| notice.last_sequence.is_some()) {
-            if self.has_open_session(notice.charger) {
-                let name = replica.get_directory().format_charger(notice.charger);
+        for notice in &notices {
+            let Some(last_sequence) = notice.last_sequence else { continue };
+            let name = replica.get_directory().format_charger(notice.charger);
+            if self.has_later_activity(notice.charger, last_sequence, u32::MAX) {
+                let message = format!(
+                    "The retirement of {name} waits because its log has sales or transfers after entry {last_sequence}. Retire \
+                     it again with its new `--last-entry`, or with `--destroyed`"
+                );
+                alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
+            } else if self.has_open_session(notice.charger) {
                 let message = format!(
                     "The retirement of {name} waits because a session there has no close. Switch it on, and visit it with a \
                      phone. If it is gone, retire it with `--destroyed`, which bills that session in full"

@@ -193,3 +193,23 @@ fn member_owes_a_settlement_that_two_copies_of_the_office_have_granted() {
     cooperative.call(Resume::default());
     assert_eq!(cooperative.get_balances_minor([Account::Chargebacks, Account::PrepaidCredit]), [2_000, -6_000]);
 }
+
+#[test]
+fn sale_after_the_last_entry_raises_an_alarm_until_a_new_notice() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    cooperative.buy_credit(0, ChargerId(5), "B", "10.00");
+    let schedule_last_entry = |cooperative: &Cooperative| {
+        let length = cooperative.chargers[5].get_node().get_replica().get_held_length(ChargerId(5));
+        let cause = RetirementCause::LastEntry(length - 1);
+        cooperative.call(ScheduleRetirement { charger: "C5".into(), cause, grace_days: 30 });
+    };
+    cooperative.charge_car(0, 5, 1_000);
+    schedule_last_entry(&cooperative);
+    cooperative.charge_car(0, 5, 1_000);
+    assert_eq!(run_days(&mut cooperative, 40, 4, 0..CHARGER_COUNT), [""; 0]);
+    assert_eq!(list_alarm_kinds(&cooperative), ["retirement_delayed"]);
+    schedule_last_entry(&cooperative);
+    assert_eq!(run_days(&mut cooperative, 40, 4, 0..CHARGER_COUNT), ["C5"]);
+    assert_eq!(list_alarm_kinds(&cooperative), [""; 0]);
+}
