@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 from bank_files import format_details, format_entry
-from bank_office import get_balances, get_uncollected_minor, import_file
+from bank_office import get_balances, get_uncollected_minor, import_file, save_mapping
 from cooperative import Cooperative
 from record_old_bank_books import FIXTURE_PATH, OLD_DATE, STATEMENT, format_old_statement
 
@@ -57,3 +57,11 @@ def test_knows_old_transactions_and_corrects_old_bookings(cooperative: Cooperati
         cooperative.run_office("bank", "reject", transfer["end_to_end_id"], "--reason=no town")
         assert get_balances(cooperative)["bank"] == expected_minor
     assert sorted(row["amount_minor"] for row in cooperative.run_office("bank", "transfers")) == [700, 1_200, 2_000]
+
+
+def test_knows_an_old_row_that_is_dated_in_utc(cooperative: Cooperative) -> None:
+    with closing(sqlite3.connect(install_old_database(cooperative))) as database, database:
+        database.execute("UPDATE bank_transactions SET source = 'csv local' WHERE id = ?", [f"{OLD_DATE}/C/B22"])
+    cooperative.wrap_executable("export TZ=Europe/Zurich")
+    save_mapping(cooperative, "date", "amount", "id")
+    assert import_file(cooperative, f"date;amount;id\n{OLD_DATE}T23:30:00Z;22;B22\n") == {"already_imported": 2_200}

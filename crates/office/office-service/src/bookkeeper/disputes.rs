@@ -23,7 +23,10 @@ impl Bookkeeper {
     /// See [`Disputes::resolve_dispute`].
     pub fn resolve_dispute(&mut self, key: &SessionKey, made_good_wh: u32, resolution: &str, time: i64) -> Result<i64> {
         let (charger, key) = (self.get_charger(&key.charger)?, &key.resolve_name(&self.treasury)?);
-        self.load_retirements()?;
+        // It fails while a restored ledger lacks final entries, whose advances may be forgiven.
+        if made_good_wh > 0 {
+            self.refresh(time)?;
+        }
         let assess_forgiveness = |driver| Ok(Balances::new(&mut self.office).assess_forgiveness(driver, charger)?);
         Disputes::new(&self.treasury).resolve_dispute(key, made_good_wh, resolution, assess_forgiveness, time)
     }

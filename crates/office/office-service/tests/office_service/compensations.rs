@@ -380,6 +380,20 @@ fn retirement_forgives_no_advance_that_a_dispute_has_returned() {
 }
 
 #[test]
+fn restored_office_with_an_old_ledger_returns_no_forgiven_advance() {
+    let mut cooperative = create_lending_cooperative();
+    cooperative.start_mirror();
+    let [sequence, _] = dispute_two_sessions(&mut cooperative);
+    schedule_retirement(&cooperative, "C5", 0);
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.assert_refusal(build_decision(sequence, 25_000), "spent_wh=0");
+    cooperative.restore_office("office", &["mirror"]);
+    assert!(cooperative.try_call(build_decision(sequence, 25_000)).is_err());
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.assert_refusal(build_decision(sequence, 25_000), "spent_wh=0");
+}
+
+#[test]
 fn dispute_of_an_unpaid_advance_is_not_refunded() {
     let mut cooperative = create_lending_cooperative();
     cooperative.charge_car(0, 0, 25_000);

@@ -16,7 +16,8 @@ pub(crate) fn convert_version_2(treasury: &Treasury) -> Result<()> {
     let file_ids: Vec<String> = treasury.query_rows("SELECT file_id FROM payment_files", [])?;
     file_ids.iter().try_for_each(|file_id| convert_payment_file(treasury, file_id))?;
     treasury.execute_batch(
-        "UPDATE bank_transfers SET debit_id = id FROM bank_transactions
+        "UPDATE bank_reports SET has_utc_date = 1;
+         UPDATE bank_transfers SET debit_id = id FROM bank_transactions
          WHERE order_id != '' AND order_id IN (bank_transfers.end_to_end_id, file_id) AND bank_transactions.amount_minor < 0;
          UPDATE bank_transfers SET state = 'returned', return_id = id FROM bank_transactions
          WHERE bank_transactions.end_to_end_id = bank_transfers.end_to_end_id AND bank_transactions.amount_minor > 0",
