@@ -120,6 +120,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Abandoned logins hashed 64 passwords at once](abandoned-logins.md)
 - [An acknowledged stop was lost in a restart](acknowledged-stop-was-lost.md)
 - [An activation stopped finality where phones of 0.2.0 were the carriers](activation-old-phones.md)
+- [The office's answer omitted a cancelled replacement](answer-omitted-withdrawn-successor.md)
 - [More credit moved than the app announced](app-announced-relocation.md)
 - [A backup of a revoked key counted as saved](app-backup-of-revoked-key.md)
 - [An enrolled phone could not choose a backup](app-backup-on-enrolled-phone.md)
@@ -132,6 +133,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A confirmed receipt had another cost than the books](app-overlapping-costs.md)
 - [Polls out of range used up the browser's connections](app-polls-out-of-range.md)
 - [A wrong phone clock dated a receipt for good](app-receipt-date.md)
+- [With full storage the app lost a receipt, and could not stop its session](app-receipt-with-full-storage.md)
 - [A refused phone was told that its credit is ready](app-refused-phone-ready.md)
 - [A restored, unpaid payment dated a later receipt](app-restored-payment-date.md)
 - [A silent station's last reading looked current](app-silent-station.md)
@@ -141,6 +143,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The upgrade command removed the office package](apt-removes-office.md)
 - [A delivered sale lost its authorization](authorizations-of-pending-receipts.md)
 - [A backup that was copied back in place started](backup-copied-in-place.md)
+- [The export of another account was credited if a title row named it](bank-account-in-title-rows.md)
 - [A bare total failed the bank's balance](bank-bare-totals.md)
 - [A corrected member of a doubtful row was ignored](bank-corrected-doubtful-rows.md)
 - [`--csv` saved only 50 rows](bank-csv-pages.md)
@@ -159,11 +162,13 @@ One file each: who found it, its cause, the fix and its cost.
 - [A moved payment was credited again](bank-moved-payments.md)
 - [A return was refused if a number followed its ID](bank-number-after-transfer-id.md)
 - [The true duplicate was not among the candidates](bank-omitted-candidates.md)
+- [A list that overwrote the last one lost its repeated rows](bank-overwritten-list.md)
 - [Statements in pages were not checked](bank-paginated-statements.md)
 - [A payment by hand after a rejection](bank-payment-by-hand.md)
 - [Payments had the price or the date of another day](bank-payment-dates.md)
 - [A repeated `bank confirm` executed a rejected transfer](bank-repeated-confirmation.md)
 - [A returned payout was paid again without the bank's charges](bank-return-charges.md)
+- [An export that a spreadsheet had saved again was credited twice](bank-rounded-references.md)
 - [Payments skipped as sums, and footers refused](bank-rows-without-dates.md)
 - [Payments with several references](bank-several-references.md)
 - [A split batch was credited again](bank-split-batches.md)
@@ -173,16 +178,21 @@ One file each: who found it, its cause, the fix and its cost.
 - [One letter hid a column of credits and debits](bank-stray-letter.md)
 - [A truncated export credited a part of an amount](bank-truncated-exports.md)
 - [A two-digit year under `%Y`](bank-two-digit-years.md)
+- [Unpaid rows and refunds in a list were credited](bank-unconfirmed-rows.md)
 - [One negative amount hid unsigned debits](bank-unsigned-debits.md)
+- [A row that 0.2.0 had dated in UTC was credited again](bank-utc-dates-of-0-2-0.md)
 - [A returned transfer went to another host](bank-wrapped-transfer-ids.md)
 - [A restored backup started on a file system without creation times](binding-without-creation-times.md)
 - [A blocked member's lost desk top-up could not be entered again](blocked-members-desk-top-up.md)
 - [Bugs of the core that have no safe fix](bugs-without-a-fix.md)
 - [Existing tests that the fixes have changed](changed-tests.md)
+- [A chargeback before the first price unbalanced the books](chargeback-before-first-price.md)
+- [The next payment does not repay the chargeback of a paid refund](chargeback-of-paid-refund.md)
 - [A charger's name with decomposed accents was not found](charger-name-accents.md)
 - [`import-chargers` ignored a corrected position](charger-position-ignored.md)
 - [A charger without a position blocked `export-cdrs` for good](charger-without-position.md)
 - [The checkpoint lacked a start reading that followed the start](checkpoint-late-start-reading.md)
+- [A step of the station's clock ended the power](clock-step-expired-profile.md)
 - [A cloned disk wrote to the original's mirror](cloned-disk.md)
 - [A late close left a forgiveness grant in place](close-after-forgiveness-grant.md)
 - [A member who left was refunded their own repaid advances](closure-refunds-repaid-advances.md)
@@ -207,6 +217,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A cut-off office reported all other validators as silent](cut-off-office-blames-validators.md)
 - [A damaged `stations` register stopped a charger](damaged-stations-register.md)
 - [A stopped mirror with a flipped bit was restored](damaged-stopped-mirror.md)
+- [A declined request was executed after the loss of the data directory](declined-request-after-data-loss.md)
 - [A declined request was executed after a restart](declined-request-replay.md)
 - [A delayed payment was taken after the wallet had checked it](delayed-payment-followed-its-check.md)
 - [A delayed start message gave energy away](delayed-start-message.md)
@@ -218,6 +229,8 @@ One file each: who found it, its cause, the fix and its cost.
 - [A dispute moved to another member's session](dispute-other-branch.md)
 - [Refunds of disputes exceeded what the member had paid](dispute-refund-exceeds-payments.md)
 - [A dispute paid cash for a gift or a reversed payment](dispute-refunded-gift.md)
+- [A restored office returned a forgiven advance in a dispute](dispute-with-old-ledger.md)
+- [Proving a double vote](double-votes.md)
 - [Payments after an early `resume`](early-resume.md)
 - [An empty connection hid the alarm `no_updates`](empty-contacts.md)
 - [A broken station used up the write budget](empty-sessions-of-a-broken-station.md)
@@ -234,14 +247,18 @@ One file each: who found it, its cause, the fix and its cost.
 - [`office fleet` demanded upgrades for an active format](fleet-needless-upgrade.md)
 - [A forgiven advance kept the member from its charger for good](forgiven-debt-locks-member-out.md)
 - [A forgiven advance was collected later](forgiven-debt-returns.md)
+- [An advance was forgiven after a dispute had returned it](forgiveness-after-dispute.md)
 - [Withdrawn forgiveness turned a gift into cash](forgiveness-withdrawn-lots.md)
+- [A forked child unlocked its parent's wallet](forked-child-unlocked-directory.md)
 - [A rolled-back office issued one founding key twice](founding-key-after-rollback.md)
 - [A public founding record put the office on hold for good](founding-records.md)
 - [A nearly full phone paid and got no receipt](full-phone-receipt.md)
 - [Evicted WebRTC peers kept their sockets](gateway-eviction.md)
 - [One datagram wrote hundreds of warnings](gateway-log-flood.md)
+- [A visitor with 64 addresses evicted an app's connection](gateway-pool-below-address-count.md)
 - [Reconnecting visitors evicted a paying phone from the gateway](gateway-reconnections.md)
 - [One WebRTC connection stalled the gateway](gateway-streams.md)
+- [A returned grant took a payment that the lost office had corrected](grant-of-corrected-payment.md)
 - [Damage unblocked a phone](guarded-revocations.md)
 - [A healthy car was stopped as frozen after a restart](healthy-car-stopped-after-restart.md)
 - [A wallet missed credit that another phone had moved](hidden-foreign-order.md)
@@ -252,6 +269,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A close stayed a host's debt after its payment was withheld](host-close-after-rejection.md)
 - [A corrected host was debited for its predecessor's session](host-correction-late-close.md)
 - [`takes_earnings` was ignored on a second import](host-correction-second-import.md)
+- [A deducted close was not given back when its payment was withheld](host-deducted-close.md)
 - [A correction left out an earlier tenure](host-earlier-tenure.md)
 - [A former host's account could not be corrected](host-former-account.md)
 - [A late host with a VAT number unbalanced the books](host-late-vat.md)
@@ -262,6 +280,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A conviction separated a payment from its close](host-withheld-close.md)
 - [Idle days made a feasible plan late](idle-days-made-plans-late.md)
 - [`charger import` as root left files that the service could not open](import-as-root.md)
+- [No import worked from a directory whose name is not UTF-8](import-path-encoding.md)
 - [Two restores gave two chargers one index](index-reservations.md)
 - [An interrupted change of the mirror left an unused one that passed as current](interrupted-mirror-change.md)
 - [An interrupted plug-in paid twice](interrupted-plug-in-paid-twice.md)
@@ -275,7 +294,9 @@ One file each: who found it, its cause, the fix and its cost.
 - [A late network address uninstalled a release for good](late-address-fallback.md)
 - [A late close of an advance became the driver's own credit](late-advances-and-repayments.md)
 - [A late close of a final payment needed a dispute](late-close-without-sale.md)
+- [Late credit at a sealed log waits for retired ratifiers](late-credit-at-sealed-log.md)
 - [After a theft, no late deposit repaid an advance](late-deposit-after-theft.md)
+- [A late deposit repaid no advance without a late sale](late-deposit-without-sale.md)
 - [A late sale was booked without the close before it](late-sale-after-close.md)
 - [A late sale was paid from credit that a make-good had returned](late-sale-of-compensated-credit.md)
 - [A retirement lost the sales that arrived after it](late-sales.md)
@@ -290,10 +311,12 @@ One file each: who found it, its cause, the fix and its cost.
 - [A member erased their own debts with "Lock out other phones"](lock-out-erases-own-debts.md)
 - [A directory stayed locked after it was closed](lock-shared-with-child.md)
 - [A destroyed validator that was alone in its valley was never retired](lone-destroyed-validator.md)
+- [A retired validator that was alone in its valley delayed every key change](lone-retired-validator.md)
 - [A long backlog of a destroyed charger never became final](long-backlog-authorizations.md)
 - [The charges of a lost payment file blocked `resume`](lost-file-charges.md)
 - [A repeated change of host paid the former host](lost-host-change.md)
 - [A restore turned a wallet's lock-out into a clerk's decision](lost-lock-out-record.md)
+- [A repeated price cancelled a later one of the backup](lost-price-cancels-scheduled-price.md)
 - [A lost refund was paid twice](lost-refund.md)
 - [A lost relay cache showed good credit as stranded](lost-relay-cache-stranded-credit.md)
 - [A lost return of a payment kept the office on hold](lost-return.md)
@@ -302,6 +325,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A make-good with a void reference recorded nothing](make-good-void-reference.md)
 - [A restored office published a plan that its validators refuse](manual-plan-after-restore.md)
 - [`validators publish --slices` signed a blocked set](manual-plan-names-unusable-validators.md)
+- [A restored office refused every manual plan for good](manual-plan-without-ledger.md)
 - [A report migrated the treasury under an old server](migration-under-a-server.md)
 - [An abandoned mirror replaced a newer treasury](mirror-history.md)
 - [A copy of the office changed the books of the original](mirror-owner.md)
@@ -313,6 +337,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A validator that had never signed counted as running](never-heard-validator.md)
 - [A charger that was never idle installed nothing](never-idle-charger.md)
 - [A new valley started under a destroyed set](new-log-under-destroyed-validators.md)
+- [After a lock-out, a planned stop got no credit](nonce-reused-after-lock-out.md)
 - [The manual's upgrade command removed the office's package](office-package-upgrade.md)
 - [An office could not read the release keys](office-release-keys-access.md)
 - [A sale at a charger of 0.3.0 was rounded down twice](old-charger-minutes.md)
@@ -325,6 +350,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Restarts kept authorizations from the validators](overdue-after-restarts.md)
 - [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)
 - [A poll that overlapped a purchase made its retry pay twice](overlapping-poll-paid-twice.md)
+- [A payment with the reference of an owed grant was never credited](owed-grant-blocks-reference.md)
 - [A car that paused across an outage got no more power](paused-car-after-outage.md)
 - [A bank payment was never delivered](payment-was-never-delivered.md)
 - [Rejecting a reused reference reopened earlier payouts](payout-reused-reference.md)
@@ -337,23 +363,28 @@ One file each: who found it, its cause, the fix and its cost.
 - [The profile cut the power early if the transaction began at plug-in](profile-origin.md)
 - [A charger held entries that it never finalized](public-records.md)
 - [Queued OCPP 2.0.1 events ended their own session](queued-events.md)
+- [A backlog's authorizations never crossed a quiet charger](quiet-bridge.md)
 - [A valley without new entries hid dead validators](quiet-valley-hides-dead-validators.md)
 - [A phone had the receipt, but could not deliver its entry](receipted-entries.md)
+- [Records stopped arriving after 4,096 epochs](record-run-limit.md)
 - [A charger left on 0.2.0 missed records under a later key](records-under-later-key.md)
 - [A session was refunded while its car charged](refund-on-dead-link.md)
 - [A refund went to a third party's account](refund-payer-of-spent-credit.md)
 - [A refund ignored a pending session](refund-pending-session.md)
 - [A refusal advised a top-up for credit that the phone was delivering](refusal-advised-needless-top-up.md)
 - [The office published a plan that its validators refuse](refused-plans.md)
+- [A validator that refuses a plan counted as its slack](refusing-validator-as-slack.md)
 - [A rehearsal's treasury won against the mirror](rehearsal-wins-restore.md)
 - [A reinstalled charger could not open its data](reinstallation-owner.md)
 - [A reinstalled charger got the office's current quorum sets](reinstalled-quorum-set.md)
+- [One rejected profile made all later ones relative](rejected-profile-of-ended-transaction.md)
 - [A restart forgot a rejected register](rejected-register-after-restart.md)
 - [A station that rejects absolute profiles stalled after a restart](relative-profile-after-restart.md)
 - [A recall for a repaid debt took later credit](repaid-debt-is-recalled-again.md)
 - [A repair deleted intact sales](repairs-keep-own-entries.md)
 - [A repeated desk top-up was credited twice, or at another price](repeated-desk-top-ups.md)
 - [A charger that became `NAME#INDEX` had no host](repeated-enrolment-host.md)
+- [A repeated payout correction went to the new host](repeated-payout-correction.md)
 - [Replaced credit went to a charger that was not installed](replacement-destination.md)
 - [A replacement's preview did not show its allowance](replacement-preview-allowance.md)
 - [A replay with an enrolment panicked at its end](replay-with-enrolment.md)
@@ -364,12 +395,19 @@ One file each: who found it, its cause, the fix and its cost.
 - [A wrong clock at a restore credited payments twice, or held them for a year](restore-clock.md)
 - [After a restore, a top-up repaid a forgiven advance](restore-collects-forgiven-debt.md)
 - [A restore showed pending receipts as final](restore-marked-receipts-final.md)
+- [A restored office refused the payment of a member who had left](restore-of-closed-account.md)
+- [A restore on a former machine awaited no grants](restore-on-former-machine.md)
+- [A debt was repaid twice after a restore](restore-repeats-repayment.md)
+- [A returned grant reverted a clerk's assignment](restore-reverts-assignment.md)
 - [A restore dropped newer files and kept damaged ones](restored-files.md)
 - [A restored payment gave its connector to another phone's session](restored-payment-connector.md)
 - [A restored phone that visited one charger got no receipts back](restored-phone-got-no-receipts.md)
+- [A retired charger missed a ledger key](retired-charger-key.md)
 - [A restored office signed a retirement that was waiting for sales](retirement-after-restore.md)
+- [Old validators were retired before the new ones had learned their last decisions](retirement-before-handover.md)
 - [A retirement overtook a sale behind a closure of 96 days](retirement-behind-closure.md)
 - [Retirements removed validators that a log still needed](retirement-removes-needed-validator.md)
+- [Two orderly retirements waited for each other](retirements-wait-for-each-other.md)
 - [A returned grant changed closed statements](returned-grant-in-closed-period.md)
 - [A reused transaction ID with the same start reading was taken for a replay](reused-id-with-equal-reading.md)
 - [A reused transaction ID charged for free](reused-transaction-id.md)
@@ -380,10 +418,12 @@ One file each: who found it, its cause, the fix and its cost.
 - [A rolled-back office signed a second first plan](second-first-plan-after-rollback.md)
 - [A second release exceeded the wave](second-release-wave.md)
 - [A second restore on one machine awaited no grants](second-restore-on-one-machine.md)
+- [The refund of a dispute ignored later sessions](session-after-dispute-refund.md)
 - [A refund paid a forfeit that a later session had used](session-after-forfeit.md)
 - [A session that arrived after the refund was a loss](session-after-refund.md)
 - [A late close kept the price of the whole payment](session-late-close-price.md)
 - [A purchase repeated only one of two lost stops](several-lost-stops.md)
+- [Two phones that move the same credit](shared-key-conflicts.md)
 - [`check` compared the office's books with another party's ledger](short-drain-credit.md)
 - [Two violations escaped their own checks after a short drain](short-drain-escapes.md)
 - [`check` took a lagging ledger for reversed finality](short-drain-reversals.md)
@@ -402,11 +442,14 @@ One file each: who found it, its cause, the fix and its cost.
 - [A start of the server made an old treasury the newest](started-server-wins-restore.md)
 - [Statements listed a session's energy twice](statement-energy-across-close.md)
 - [A clock step across a restart gave energy away, or lifted the cutoff](station-downtime.md)
+- [The status showed the old slack right after a retirement notice](status-after-notice.md)
 - [`charger status` lacked the number for `retire --last-entry`](status-last-entry.md)
 - [A status without a timestamp let a lapsed payment start the next car](status-without-timestamp.md)
+- [4,096 stripped entries stalled an honest log](stripped-backlog.md)
 - [Three wrong states of a connector](stuck-connector-states.md)
 - [A replacement charger had no rescue allowance](successor-allowance.md)
 - [A top-up avoided a replaced charger's successor](successor-top-up.md)
+- [A successor started under validators that were reported destroyed](successor-under-reported-validators.md)
 - [A replacement that two copies of the office signed doubled the credit](surplus-credit.md)
 - [`tolerance_reduced` stayed on after a retirement](tolerance-alarm-after-retirement.md)
 - [A top-up repaid all of a thief's advances](top-up-repays-thiefs-advances.md)
@@ -416,8 +459,10 @@ One file each: who found it, its cause, the fix and its cost.
 - [A build that could not sell passed its trial](trial-without-sale.md)
 - [A delivery dropped the need of a stop at a replaced charger](trip-need-successor.md)
 - [Credit went to chargers that were destroyed or not installed](unavailable-chargers.md)
+- [A repeated host change took the time of one that was undone](undone-host-change.md)
 - [A recall at a retired charger inflated the wallet's reserve](unfinal-recall-inflated-the-reserve.md)
 - [A sample without a transaction billed the previous driver](unnamed-samples.md)
+- [A car that paused in an outage was stopped as frozen](unqueued-pause.md)
 - [The withdrawal of another file ended a trial](unrelated-file-ended-trial.md)
 - [An office that was killed after a contact forgot a refusal](unsaved-consents.md)
 - [With an earlier office, a new top-up backed no advance](unsigned-top-up-advance.md)
@@ -426,6 +471,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The upgrade returns advances of phones that were replaced before it](upgrade-returns-forgiven-advances.md)
 - [An upgrade cut a long grace period to 30 days](upgraded-grace-period.md)
 - [After a restore, one field of the validator policy reset the other](validator-policy-fields.md)
+- [A retirement that a later sale had voided raised no alarm](void-notice-alarm.md)
 - [The office's answers never cleared a failed request](void-request-in-answer.md)
 - [The wallet was too high after a cut purchase, and after 60 idle days](wallet-too-high.md)
 - [A restart of the office began the wait for new validators again](weakening-time-after-restart.md)
