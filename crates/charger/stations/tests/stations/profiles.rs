@@ -128,8 +128,9 @@ fn send_undated_status(harness: &mut Harness, status: &str) {
 
 /// Advances the time at a station that sends a sample of 1,500 Wh only on request, and only if `answers_requests`.
 fn advance_silent_pause(harness: &mut Harness, duration_s: u64, answers_requests: bool) {
-    let count_requests =
-        |harness: &Harness| harness.list_calls("Trigger").iter().filter(|it| is_sample_request(it)).count();
+    let count_requests = |harness: &Harness| {
+        harness.list_calls("Trigger").iter().filter(|it| is_sample_request(harness.version, it)).count()
+    };
     for _ in 0..duration_s {
         let request_count = count_requests(harness);
         harness.advance_time(1);
