@@ -191,3 +191,65 @@ No new test needs a fixed port, or a variable, file or tool that `.ci/run` lacks
 `test_retired_charger_receives_later_entries_and_reads_none` read a report right after the office's last contact, and failed 1 of 120 runs under load. Reports follow the next round of duties: in that run, `run-duties` gave the expected value without a further contact. The test now runs them first, as `spread_updates` does. No second reader has checked this, or the two repairs in the table above.
 
 Nor has one checked `test_column_of_classes_is_no_direction`, whose classes are now ACDB and CDCD because a column of A, C and D is refused on purpose.
+
+## Third reading, of the changes after d4a583e0
+
+Every test, fixture and checker with a removed or changed line up to c6992a1f, and every new test, was read by a model that had not written the change. It built and ran nothing. No test was bent to pass. One is weaker, because a rule has changed.
+
+### Replaced, because a rule has changed
+
+| Test | Verdict |
+| --- | --- |
+| `test_cumulative_list_raises_no_doubt` | **Weaker.** Its list now has `transaction_id`, so it no longer shows that a list without IDs can grow without a clerk. Justified: an expected failure had the same input and the opposite expectation. A new test asserts both decisions of the clerk |
+| `test_clerk_decides_about_an_undated_row_*` | The same rule, checked as exactly: 2 doubtful rows instead of 0, and the same final amounts after a merge |
+| `manual_delivery_after_an_early_resume_*` | As strict: the same assertion, and the release is now asserted. Its payment was never delivered; the old set-up is now held, and has its own test |
+
+### Expected failures that now pass
+
+| Test | Verdict |
+| --- | --- |
+| `visitor_with_many_addresses_does_not_evict_a_contact` | Stricter: 254 addresses instead of 64, in every phase. The count no longer follows the pool's size, so it shows nothing beyond the packaged /24 |
+| `replayed_answer_without_a_grant_*` | The same assertion, but the test sets the revision itself. `wallet_answers.rs` shows that the service does |
+| `early_resume_credits_no_undated_payment_*` | Stricter: it also asserts the hold, and that nothing is delivered. The control with a late `resume` is gone |
+| The scripts of a clock step, an unqueued pause and an undone host change | The same cases with exact values, but in one process. No test has them on real processes now |
+| The script of a restore on a former machine | Narrower. Its successor has no second machine and no grant: it asserts only that a payment is held after 10 days of downtime, and not after 10 minutes |
+| `session_that_arrives_after_the_refund_*`, `decision_forgives_no_session_*`, `late_deposit_without_a_sale_*`, `rehearsal_with_an_import_*`, `retired_charger_gets_each_key_*`, `test_next_list_that_overwrites_*` | The same bodies |
+
+### Another set-up, or another check
+
+| Test | Verdict |
+| --- | --- |
+| `is_sample_request` of the stations | Stricter: only the request of the station's OCPP version counts |
+| `check_service_recovers` | Stricter: `OutOfService` is no longer allowed |
+| Testbed's `clerk.rs` | Stricter: it redirects a top-up only if the scenario has a restore |
+| The swarm's `publish_awaited_first_plan` | No assertion changed, but the drain also publishes a plan for an enrolled charger, since seed 98303 stalled. Acceptable: the swarm runs no planner, and `new_logs.rs` shows that the real one starts such a log |
+| All others | Helpers, imports and visibility |
+
+### New tests
+
+None has a sleep, a fixed port, or a variable or file that `.ci/run` lacks. The Rust tests use simulated clocks and seeded generators. The office service's keys and epochs are random, as before, so its files in `/dev/shm` do not collide.
+
+| Test | Verdict |
+| --- | --- |
+| `advance_silent_pause` in the stations' `profiles.rs` | **It does not compile at c6992a1f.** It calls `is_sample_request` without the version. Repaired |
+| `test_next_payment_repays_the_chargeback_of_a_paid_refund` | It has no control, and any failed command raises the expected `AssertionError`. A broken set-up would pass. Repaired: only the known wrong amount counts |
+| `test_old_phones_carry_votes_after_a_forced_activation` | Real processes, with five tours for each step. Low risk. Any count but 2 is the expected failure, also 0 or 3. Repaired |
+| "a receipt is stored if only the entries that come with it do not fit" | It does not assert that a write was refused, so it would pass if the file had another name |
+| `restored_office_with_an_old_ledger_*` | Any error passes its middle assertion. The last one names the cause |
+
+### Promises that the manual now states more weakly
+
+`docs/promises.md` is unchanged.
+
+| Promise | Change |
+| --- | --- |
+| A phone stores a receipt's entries before the receipt | With full storage the app now stores the receipt without them. `docs/app.md` says so, and promise 1 has since got that condition |
+| A payment list can be corrected or extended | Without `transaction_id` or `date`, its earlier rows wait for a clerk |
+| A CSV file that was accepted stays so | Not with an empty status beside confirmed rows, a refund in a list, scientific notation, or another account's IBAN in the title rows |
+| `resume` releases undated payments of the last day | They wait up to 7 days after a reboot or on a new machine. So do all old payments if the office has not run on that machine for an hour |
+| `restore` keeps a restored treasury that has commands | Only if a backup or mirror from after its restore is named |
+| A payout correction can be repeated after a restore | Only in its original order with the host changes |
+| A new charger starts at once | It waits under retiring validators, and a cooperative from before 0.3.0 refuses its enrolment. Dead chargers must be reported before any is replaced |
+| A validator can be retired once the switches are final | Only once the new validators have accepted them |
+| 8,192 chargers can be enrolled | Half of the indexes beyond the founding roster are for reservations |
+| Surplus credit has three causes | Also an advance that is forgiven after its dispute |

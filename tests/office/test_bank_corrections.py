@@ -51,8 +51,12 @@ def test_reversal_cancels_a_repayment(cooperative: Cooperative, command: str, is
     assert (list_owed_amounts(cooperative), get_balances(cooperative)) == ([], {})
 
 
+class UnrepaidChargebackError(Exception):
+    """The only exception that counts as the expected failure."""
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the debt is a negative payable, which only transfers repay"
+    strict=True, raises=UnrepaidChargebackError, reason="the debt is a negative payable, which only transfers repay"
 )
 def test_next_payment_repays_the_chargeback_of_a_paid_refund(cooperative: Cooperative) -> None:
     import_entries(cooperative, format_entry("B1", "40", format_details("M1", iban=PAYER_IBAN)))
@@ -60,7 +64,10 @@ def test_next_payment_repays_the_chargeback_of_a_paid_refund(cooperative: Cooper
     cooperative.run_office("mark-paid", "1", "--reference=ORDER")
     cooperative.run_office("charge-back", format_id("B1"))
     import_entries(cooperative, format_entry("B2", "50", format_details("M1")))
-    assert get_uncollected_minor(cooperative) == [1_000, 0]
+    uncollected_minor = get_uncollected_minor(cooperative)
+    if uncollected_minor == [5_000, 0]:
+        raise UnrepaidChargebackError
+    assert uncollected_minor == [1_000, 0]
 
 
 def test_possible_reversal_holds_a_refund(cooperative: Cooperative) -> None:

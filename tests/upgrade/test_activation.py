@@ -64,8 +64,10 @@ def test_old_phones_carry_votes_after_a_forced_activation(cowbridge_executable: 
         assert cooperative.run_office("activate-format", "--force")["active_format"] >= 3
         cooperative.executable = old_executable
         cooperative.carry_updates()
-        if sell_and_count_final_payments() != 2:
+        final_count = sell_and_count_final_payments()
+        if final_count == 1:
             raise NotFinalError
+        assert final_count == 2
     finally:
         for name in list(cooperative.processes):
             cooperative.stop_process(name)
