@@ -6,8 +6,8 @@
 
 **Cause.** An outage without samples [does not count as charging time](paused-car-after-outage.md), but the silence was measured from the latest reading, which was already one of the new connection.
 
-**Fix.** The timestamps of the new connection's readings show the longest part of the outage without one. A paused car is not stopped as frozen before that part is deducted, for at most twice `report_timeout_s`.
+**Fix.** None. An attempt deducted the longest part of the outage without a reading, by the timestamps of the new connection's readings. An independent test of it, by a model, showed that a car on a frozen register then got its payment again after each outage: 3,941 Wh for 2,000. That car sends the same messages as one that has paused, whichever status follows, so the attempt was undone.
 
-**Cost.** A register that freezes in an outage, at a station that queues nothing, gains that outage, as it already did without samples in a pause. If the station does queue samples of the unchanged register, the car is still stopped: a frozen register that has used up the payment sends the same messages.
+**Cost.** The paused car is stopped early, and the rest of its payment returns. At a station that sends samples neither in an outage nor in a pause, the outage is still deducted, also for a frozen register.
 
-**Tests.** `outage_without_a_queued_sample_is_no_charging_time_of_a_paused_car` and `repeated_sample_and_slow_probes_stop_no_car_that_has_paused_in_an_outage` in `crates/charger/stations/tests/stations/profiles.rs`. `car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_queued_samples` is expected to fail.
+**Tests.** `frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_samples_in_a_pause` in `crates/charger/stations/tests/stations/profiles.rs`. In `known_issues.rs`, the two tests `car_that_pauses_before_the_next_step_of_its_register_*` and `frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_no_samples_in_a_pause` are expected to fail.

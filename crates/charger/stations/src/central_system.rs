@@ -230,7 +230,6 @@ impl CentralSystem {
             station.connectors.iter().for_each(|connector| self.suspensions.record_boot(connector.number, now.unix_s));
         }
         link.record_call(now.monotonic_s);
-        let mut station_time = None;
         if let Message::Start(report) | Message::Sample(report) | Message::Stop(report) | Message::Event(report) =
             &message
         {
@@ -240,8 +239,7 @@ impl CentralSystem {
                 link.is_queue_quiet |=
                     now.monotonic_s - link.transaction_reported_at > self.config.get_sample_timeout_s();
             }
-            station_time = parse_time(&report.timestamp);
-            link.clock.record_report(station_time, report.is_offline, now);
+            link.clock.record_report(parse_time(&report.timestamp), report.is_offline, now);
         }
         let Link { connected_at, is_queue_quiet, available_time, .. } = *link;
         let restarted_at = self.state.restarted_at;
@@ -258,7 +256,7 @@ impl CentralSystem {
         };
         let mut record_outcome = |outcome: Outcome| {
             if outcome.has_reading {
-                link.record_reading(&outcome.transaction_id, outcome.unchanged_since.zip(station_time));
+                link.record_reading(&outcome.transaction_id);
             }
             if outcome.is_sample_discarded {
                 link.record_discarded_sample(&outcome.transaction_id, now.monotonic_s);
@@ -392,9 +390,7 @@ impl CentralSystem {
             let (connected_s, since) = (now - link.connected_at, now.saturating_sub(rating.sample_timeout_s));
             let is_sample_awaited = connected_s <= sample_timeout_s
                 || connected_s <= 2 * u64::from(self.config.report_timeout_s)
-                    && (link.has_discarded_sample(&transaction.id, since)
-                        || transaction.assumed_at >= Some(since)
-                        || link.is_outage_unassessed(transaction));
+                    && (link.has_discarded_sample(&transaction.id, since) || transaction.assumed_at >= Some(since));
             let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s) && !is_sample_awaited;
             let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
             self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_frozen;

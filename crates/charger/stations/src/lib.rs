@@ -15,7 +15,6 @@ mod link;
 mod message;
 mod meter;
 mod queue_probe;
-mod reading_gaps;
 mod readings;
 mod report_timer;
 mod server;

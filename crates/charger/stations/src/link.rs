@@ -15,7 +15,6 @@ use crate::frame::{Version, encode_call};
 use crate::message::{Activity, Report, StatusReport, parse_time};
 use crate::meter::CLOCK_TOLERANCE_S;
 use crate::queue_probe::QueueProbe;
-use crate::reading_gaps::ReadingGaps;
 use crate::state::{Flag, Phase, State, Transaction};
 use crate::station_clock::StationClock;
 
@@ -50,6 +49,10 @@ pub(crate) struct Link {
     pub has_booted: bool,
     pub queue_probe: QueueProbe,
     pub clock: StationClock,
+    /// When a sample was last requested for its timestamp.
+    clock_requested_at: u64,
+    /// True once a request for a sample has timed out. Each one delays all renewals by `CALL_TIMEOUT_S`.
+    ignores_sample_requests: bool,
     /// By OCPP connector ID, for the connectors whose status this connection has reported.
     statuses: BTreeMap<u32, StatusRecord>,
     has_unanswered_call: bool,
@@ -71,8 +74,6 @@ struct StatusRecord {
     first_idle: Option<IdleStatus>,
     /// True if a car has arrived after a status `Available`.
     has_new_car: bool,
-    /// When the station began to withhold the power, if that status had no timestamp.
-    undated_cutoff_at: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,8 +110,6 @@ struct Monitor {
     /// True once this connection has sent a reading since `connected_at`, or has shown that none is queued.
     is_reported: bool,
     sample_requested_at: Option<u64>,
-    /// `None` unless this connection has sent readings, and none of them has shown new energy.
-    reading_gaps: Option<ReadingGaps>,
     /// When a sample was last discarded, unless a reading has followed.
     sample_discarded_at: Option<u64>,
     /// The last cutoff that was sent, plus the start time of an absolute profile.
@@ -131,6 +130,8 @@ impl Link {
             transaction_reported_at: now.monotonic_s,
             is_queue_quiet: false,
             clock: StationClock::new(now),
+            clock_requested_at: 0,
+            ignores_sample_requests: false,
             statuses: BTreeMap::new(),
             available_time: None,
             last_call_at: None,
@@ -159,8 +160,6 @@ impl Link {
     pub fn record_status(&mut self, connector: &ConnectorConfig, report: &StatusReport, now: Time) {
         let record = self.statuses.entry(connector.ocpp_id).or_default();
         record.is_preparing = report.is_preparing;
-        record.undated_cutoff_at = (report.is_power_withheld && report.time.is_none())
-            .then(|| record.undated_cutoff_at.unwrap_or(now.monotonic_s));
         record.has_new_car |=
             record.is_available && matches!(report.state, ConnectorState::Plugged | ConnectorState::Busy);
         record.is_available = report.state == ConnectorState::Available;
@@ -197,13 +196,8 @@ impl Link {
             .map_or(record.has_new_car, |time| time > idle.received_at)
     }
 
-    /// `times` are the arrival of the preceding reading and the station's time of this one, unless it shows new energy.
-    pub fn record_reading(&mut self, transaction_id: &str, times: Option<(u64, i64)>) {
+    pub fn record_reading(&mut self, transaction_id: &str) {
         let monitor = self.monitors.entry(transaction_id.to_owned()).or_default();
-        monitor.reading_gaps = times.and_then(|(previous_at, station_time)| match monitor.is_reported {
-            true => monitor.reading_gaps.map(|gaps| gaps.add_reading(station_time)),
-            false => Some(ReadingGaps::new(previous_at, station_time)),
-        });
         (monitor.has_new_reading, monitor.is_reported, monitor.sample_discarded_at) = (true, true, None);
     }
 
@@ -214,14 +208,6 @@ impl Link {
     /// Returns true if the transaction's latest sample was discarded, at `since` or later.
     pub fn has_discarded_sample(&self, transaction_id: &str, since: u64) -> bool {
         self.monitors.get(transaction_id).is_some_and(|monitor| monitor.sample_discarded_at >= Some(since))
-    }
-
-    /// Returns true if `transaction` is paused, and it is still unknown whether it charged in the last outage.
-    pub fn is_outage_unassessed(&self, transaction: &Transaction) -> bool {
-        let requested_at = self.monitors.get(&transaction.id).and_then(|monitor| monitor.sample_requested_at);
-        !transaction.meter.is_charging()
-            && self.connected_at > transaction.started_at
-            && requested_at < Some(self.connected_at)
     }
 
     /// A station that rejected a start may accept it now, for example because the cable is in.
@@ -276,12 +262,7 @@ impl Link {
                 .iter_mut()
                 .filter(|other| other.is_running_on(&station.id, Some(ocpp_id)) && !other.meter.is_charging())
             {
-                let gaps = self.monitors.get_mut(&transaction.id).and_then(|monitor| monitor.reading_gaps.take());
-                let since = gaps.map_or(transaction.meter.get_received_at(), |gaps| gaps.previous_at);
-                let outage = since.max(state.restarted_at)..self.connected_at;
-                let outage_s = outage.end.saturating_sub(outage.start);
-                let silence_s = gaps.map_or(outage_s, |gaps| gaps.compute_longest_s(outage, &self.clock));
-                transaction.meter.remove_silent_time(silence_s, now);
+                transaction.meter.remove_silent_time(state.restarted_at, self.connected_at, now);
             }
         }
         let (action, payload) = command.encode(self.version);
@@ -308,6 +289,7 @@ impl Link {
             Command::Configure { name, .. } if !is_accepted => {
                 self.rejected_settings.insert(name);
             }
+            Command::TriggerSample { .. } => self.ignores_sample_requests |= result == CallResult::TimedOut,
             Command::ProbeQueue if is_accepted => self.queue_probe.record_success(),
             Command::ProbeQueue => self.queue_probe.record_failure(now + RETRY_INTERVAL_S),
             // A rejection does not close the session: an earlier copy of the start may have succeeded.
@@ -422,7 +404,8 @@ impl Link {
 
     /// Moves the cutoff after a reading, so that a car that draws less than the maximum power still gets its energy.
     fn poll_profile(&mut self, config: &Config, station: &StationConfig, state: &State, now: u64) -> Option<Command> {
-        list_running(state, station).find_map(|transaction| {
+        let mut paused_ocpp_id = None;
+        let command = list_running(state, station).find_map(|transaction| {
             let session = state.find_paying_session(transaction)?;
             let (_, connector) = config.find_connector(session.connector)?;
             let predates_payment =
@@ -433,15 +416,9 @@ impl Link {
             let tolerance_s = CLOCK_TOLERANCE_S.max(config.sample_interval_s.into());
             let is_charging = transaction.meter.is_charging();
             let needs_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp();
-            // A step of the station's clock may have expired the profile, and a request for a sample is optional.
-            let sample_timeout_s = config.get_sample_timeout_s();
-            let cutoff_at = self.statuses.get(&connector.ocpp_id).and_then(|status| status.undated_cutoff_at);
-            let is_clock_unknown = cutoff_at.is_some_and(|time| {
-                self.clock.received_at <= time + CLOCK_TOLERANCE_S && now - time > 2 * sample_timeout_s
-            });
             let monitor = self.monitors.entry(transaction.id.clone()).or_default();
             let is_absolute = !monitor.has_rejected_absolute_profile
-                && (needs_absolute || !is_clock_unknown && self.clock.is_synchronized(is_charging, tolerance_s));
+                && (needs_absolute || self.clock.is_synchronized(is_charging, tolerance_s));
             let start_time = self.clock.convert_time(transaction.started_at, is_charging).filter(|_| is_absolute);
             // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause, and
             // only a requested sample is sure to show their present time.
@@ -450,19 +427,15 @@ impl Link {
                 self.connected_at > transaction.started_at && monitor.sample_requested_at < Some(self.connected_at);
             let is_outdated =
                 if is_charging { is_unasked && !monitor.is_reported } else { is_unasked || !monitor.is_reported };
-            let is_settled = now - self.connected_at > sample_timeout_s;
-            // A car that is charging after the outage may have charged throughout.
-            monitor.reading_gaps.take_if(|_| is_charging && is_settled);
-            if is_outdated && is_settled && self.queue_probe.poll_drained(self.connected_at, now) {
+            if is_outdated
+                && now - self.connected_at > config.get_sample_timeout_s()
+                && self.queue_probe.poll_drained(self.connected_at, now)
+            {
                 (monitor.is_reported, monitor.sample_requested_at) = (true, Some(now));
                 return Some(Command::TriggerSample { ocpp_id: connector.ocpp_id, is_first: true });
             }
-            // Only a timestamp shows a step of the clock, which moves an absolute cutoff.
-            let clock_checked_at = self.clock.received_at.max(monitor.sample_requested_at.unwrap_or(0));
-            let is_paused = !(is_charging || transaction.is_stop_due || transaction.is_in_doubt);
-            if is_absolute && is_paused && !is_outdated && now - clock_checked_at > sample_timeout_s {
-                monitor.sample_requested_at = Some(now);
-                return Some(Command::TriggerSample { ocpp_id: connector.ocpp_id, is_first: false });
+            if is_absolute && !(is_charging || is_outdated || transaction.is_stop_due || transaction.is_in_doubt) {
+                paused_ocpp_id = Some(connector.ocpp_id);
             }
             let is_current = std::mem::take(&mut monitor.has_new_reading) || !is_charging && monitor.is_reported;
             if !is_current || transaction.is_stop_due || now < monitor.next_profile_at {
@@ -486,7 +459,18 @@ impl Link {
                 transaction_id: transaction.id.clone(),
                 profile: Profile { connector: connector.clone(), cutoff_s, start_time },
             })
-        })
+        });
+        command.or_else(|| self.poll_clock_request(config, paused_ocpp_id?, now))
+    }
+
+    /// Only a timestamp shows a step of the station's clock, which moves an absolute cutoff.
+    fn poll_clock_request(&mut self, config: &Config, ocpp_id: u32, now: u64) -> Option<Command> {
+        let checked_at = self.clock.received_at.max(self.clock_requested_at);
+        if self.ignores_sample_requests || now - checked_at <= config.get_sample_timeout_s() {
+            return None;
+        }
+        self.clock_requested_at = now;
+        Some(Command::TriggerSample { ocpp_id, is_first: false })
     }
 }
 

@@ -40,8 +40,6 @@ pub(crate) struct StatusReport {
     pub activity: Option<Activity>,
     /// True for OCPP 1.6 `Preparing`, which shows a cable or a remote start that waits for one.
     pub is_preparing: bool,
-    /// True for OCPP 1.6 `SuspendedEVSE`, which a profile's cutoff causes.
-    pub is_power_withheld: bool,
     /// Unix seconds on the station's clock.
     pub time: Option<i64>,
 }
@@ -217,7 +215,6 @@ fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value, payload: &Value)
         state,
         activity,
         is_preparing: status == "Preparing",
-        is_power_withheld: status == "SuspendedEVSE",
         time,
     }
 }

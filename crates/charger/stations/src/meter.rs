@@ -233,15 +233,11 @@ impl Meter {
         }
     }
 
-    /// Returns when the latest reading arrived.
-    pub fn get_received_at(&self) -> u64 {
-        self.received_at
-    }
-
-    /// Excludes a silence of `silence_s` from the charging time, except for one sample timeout. It does nothing
-    /// for a station that sends no samples while it charges either.
-    pub fn remove_silent_time(&mut self, silence_s: u64, now: u64) {
+    /// Excludes a silence that began at `since` or later and lasted until `until` from the charging time, except for one
+    /// sample timeout. It does nothing for a station that sends no samples while it charges either.
+    pub fn remove_silent_time(&mut self, since: u64, until: u64, now: u64) {
         if self.has_outlet_sample {
+            let silence_s = until.saturating_sub(self.received_at.max(since));
             self.remove_unverified_time(silence_s.saturating_sub(self.rating.sample_timeout_s), now);
         }
     }

@@ -66,11 +66,6 @@ impl StationClock {
         self.present_offset_s.zip(self.latest_offset_s).map_or(0, |(present_s, latest_s)| present_s.abs_diff(latest_s))
     }
 
-    /// Converts `station_time` to the monotonic clock. The result is late by as much as the newest message was queued.
-    pub fn convert_station_time(&self, station_time: i64) -> Option<u64> {
-        u64::try_from(station_time - self.present_offset_s?).ok()
-    }
-
     pub fn has_timestamp(&self) -> bool {
         self.present_offset_s.is_some()
     }

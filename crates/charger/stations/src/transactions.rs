@@ -34,8 +34,6 @@ pub(crate) struct Outcome {
     /// True if the transaction is bound to a session.
     pub is_authorized: bool,
     pub has_reading: bool,
-    /// When the preceding reading arrived, unless this message shows new energy.
-    pub unchanged_since: Option<u64>,
     /// True if a sample was discarded only because the station may still be sending its queue.
     pub is_sample_discarded: bool,
     /// True if the message restarts the transaction's timeout.
@@ -278,7 +276,6 @@ impl State {
             connector.is_some_and(|connector| self.get_reported_state(connector.number) == ConnectorState::Plugged);
         let transaction = &mut self.transactions[index];
         let previous_wh = transaction.meter.get_bound(now).energy_wh;
-        let previous_reading_at = transaction.meter.get_received_at();
         let begin = Readings { samples_wh: Vec::new(), ..report.readings };
         let mut flags = transaction.meter.apply_readings(if is_replay { &begin } else { &report.readings }, now);
         let has_new_energy = transaction.meter.get_bound(now).energy_wh > previous_wh;
@@ -320,8 +317,7 @@ impl State {
             self.apply_activity(index, context, activity);
         }
         self.update_connector(index, context.config, context.now);
-        let unchanged_since = (!has_new_energy).then_some(previous_reading_at);
-        Outcome { has_reading: !report.readings.is_empty(), unchanged_since, is_alive, ..self.create_outcome(index) }
+        Outcome { has_reading: !report.readings.is_empty(), is_alive, ..self.create_outcome(index) }
     }
 
     /// Binds the transaction to the session that `report` names, unless that session has had a transaction. An OCPP 2.0.1
@@ -375,7 +371,6 @@ impl State {
             transaction_id: transaction.id.clone(),
             is_authorized: transaction.sequence.is_some(),
             has_reading: false,
-            unchanged_since: None,
             is_sample_discarded: false,
             is_alive: false,
         }

@@ -4,7 +4,7 @@
 use cowbridge_stations::Version;
 
 use crate::harness::Harness;
-use crate::profiles::is_stopped_after_outage;
+use crate::profiles::{is_clock_step_followed, is_stopped_after_outage, is_stopped_after_silent_outage};
 
 /// The register is frozen, and the connector delivers the payment within 100 s.
 #[test]
@@ -52,8 +52,40 @@ fn offset_after_a_restart_is_not_billed_if_no_clock_runs() {
 #[test]
 #[should_panic(expected = "the paused car is stopped")]
 fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_queued_samples() {
-    assert!(!is_stopped_after_outage(false, true, "SuspendedEV"), "control");
+    assert!(!is_stopped_after_silent_outage("SuspendedEV"), "control");
     assert!(!is_stopped_after_outage(true, true, "SuspendedEV"), "the paused car is stopped");
+}
+
+/// See `journal/unqueued-pause.md`.
+#[test]
+#[should_panic(expected = "the paused car is stopped")]
+fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_samples_in_the_pause() {
+    assert!(!is_stopped_after_silent_outage("SuspendedEV"), "control");
+    assert!(!is_stopped_after_outage(false, true, "SuspendedEV"), "the paused car is stopped");
+}
+
+/// See `journal/unqueued-pause.md`. The car has charged up to the cutoff.
+#[test]
+#[should_panic(expected = "the frozen register gains the outage")]
+fn frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_no_samples_in_a_pause() {
+    assert!(is_stopped_after_outage(false, true, "SuspendedEVSE"), "control");
+    assert!(is_stopped_after_silent_outage("SuspendedEVSE"), "the frozen register gains the outage");
+}
+
+/// See `journal/clock-step-expired-profile.md`. Load management sends the same messages.
+#[test]
+#[should_panic(expected = "the profile stays expired")]
+fn power_returns_after_a_clock_step_at_a_station_that_sends_no_timestamp_in_a_pause() {
+    assert!(is_clock_step_followed(false, true, 0), "control");
+    assert!(is_clock_step_followed(false, false, 0), "the profile stays expired");
+}
+
+/// See `journal/clock-step-expired-profile.md`.
+#[test]
+#[should_panic(expected = "the profile stays expired")]
+fn power_returns_after_a_restart_and_a_clock_step_at_a_station_that_sends_no_timestamp_in_a_pause() {
+    assert!(is_clock_step_followed(true, true, 0), "control");
+    assert!(is_clock_step_followed(true, false, 0), "the profile stays expired");
 }
 
 /// See `journal/status-without-timestamp.md`. The same messages are those of a start that was queued in the outage.

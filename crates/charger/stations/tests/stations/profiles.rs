@@ -140,26 +140,67 @@ fn advance_silent_pause(harness: &mut Harness, duration_s: u64, answers_requests
     }
 }
 
+/// Returns whether the cutoff follows a step of the station's clock, after `earlier_pause_s` without power.
+pub fn is_clock_step_followed(has_restart: bool, answers_requests: bool, earlier_pause_s: u64) -> bool {
+    let mut harness = create_charging_station(Version::V16, 0, false);
+    if has_restart {
+        harness.restart();
+        harness.send_reading(1_500);
+    }
+    send_undated_status(&mut harness, "SuspendedEVSE");
+    advance_silent_pause(&mut harness, earlier_pause_s, answers_requests);
+    harness.station_epoch_s = Some(harness.epoch_s + 3_600);
+    advance_silent_pause(&mut harness, 60, answers_requests);
+    get_remaining_s(&harness, harness.epoch_s + 3_600 + 1).abs_diff(450 + 20) < 10
+}
+
 #[test]
 fn power_returns_after_a_step_of_the_stations_clock_that_no_status_shows() {
-    // Whether the station answers requests for a sample, and how long the power was withheld before the step.
-    for (answers_requests, earlier_pause_s) in [(true, 0), (true, 300), (false, 0), (false, 300)] {
-        let mut harness = create_charging_station(Version::V16, 0, false);
-        send_undated_status(&mut harness, "SuspendedEVSE");
-        advance_silent_pause(&mut harness, earlier_pause_s, answers_requests);
-        harness.station_epoch_s = Some(harness.epoch_s + 3_600);
-        advance_silent_pause(&mut harness, 60, answers_requests);
-        let remaining_s = get_remaining_s(&harness, harness.epoch_s + 3_600 + 1);
+    for (has_restart, earlier_pause_s) in [(false, 0), (false, 300), (true, 0), (true, 300)] {
         assert!(
-            remaining_s.abs_diff(450 + 20) < 10,
-            "remaining_s={remaining_s}, answers_requests={answers_requests}, earlier_pause_s={earlier_pause_s}"
+            is_clock_step_followed(has_restart, true, earlier_pause_s),
+            "has_restart={has_restart}, earlier_pause_s={earlier_pause_s}"
         );
     }
 }
 
 #[test]
+fn request_for_a_timestamp_is_not_repeated_after_a_timeout() {
+    for version in VERSIONS {
+        let mut harness = create_charging_station(version, 0, false);
+        harness.ignores_call = |action, _| action == "TriggerMessage";
+        harness.send_charging_state("SuspendedEV");
+        harness.advance_time(100);
+        let request_count = harness.list_calls("Trigger").iter().filter(|it| is_sample_request(version, it)).count();
+        assert_eq!(request_count, 1, "version={version:?}");
+    }
+}
+
+#[test]
+fn renewal_precedes_a_request_for_a_timestamp() {
+    // Both calls are due in the same second for one value of `delay_s`.
+    let mut coincidence_count = 0;
+    for delay_s in 0..10 {
+        let mut harness = create_charging_station(Version::V16, 0, false);
+        harness.send_status("SuspendedEV");
+        harness.advance_time(delay_s);
+        harness.send_reading(1_500);
+        harness.advance_time(20);
+        harness.defers_responses = true;
+        harness.advance_time(1);
+        let actions: Vec<_> =
+            (0..2).flat_map(|_| harness.send_deferred_responses()).map(|(action, _)| action).collect();
+        assert_eq!(actions.last().unwrap(), "TriggerMessage", "delay_s={delay_s}");
+        coincidence_count += actions.len() - 1;
+    }
+    assert_eq!(coincidence_count, 1);
+}
+
+#[test]
 fn profile_stays_absolute_in_a_pause_that_no_step_of_the_clock_has_caused() {
-    for (status, answers_requests) in [("SuspendedEVSE", true), ("SuspendedEV", true), ("SuspendedEV", false)] {
+    for (status, answers_requests) in
+        [("SuspendedEVSE", true), ("SuspendedEVSE", false), ("SuspendedEV", true), ("SuspendedEV", false)]
+    {
         let mut harness = create_charging_station(Version::V16, 0, false);
         send_undated_status(&mut harness, status);
         advance_silent_pause(&mut harness, 600, answers_requests);
@@ -190,33 +231,28 @@ pub fn is_stopped_after_outage(has_queue: bool, is_status_first: bool, status: &
     harness.has_remote_stop()
 }
 
+/// The car may have charged up to the cutoff, whichever status follows.
 #[test]
-fn outage_without_a_queued_sample_is_no_charging_time_of_a_paused_car() {
-    for is_status_first in [true, false] {
-        assert!(!is_stopped_after_outage(false, is_status_first, "SuspendedEV"), "is_status_first={is_status_first}");
-        assert!(is_stopped_after_outage(false, is_status_first, "Charging"), "is_status_first={is_status_first}");
-        assert!(is_stopped_after_outage(true, is_status_first, "SuspendedEVSE"), "is_status_first={is_status_first}");
+fn frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_samples_in_a_pause() {
+    for (has_queue, is_status_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        for status in ["Charging", "SuspendedEVSE", "SuspendedEV"] {
+            assert!(
+                is_stopped_after_outage(has_queue, is_status_first, status),
+                "has_queue={has_queue}, is_status_first={is_status_first}, status={status}"
+            );
+        }
     }
 }
 
-#[test]
-fn repeated_sample_and_slow_probes_stop_no_car_that_has_paused_in_an_outage() {
-    for (has_repeated_sample, probe_delay_s) in [(true, 0), (false, 100)] {
-        let mut harness = create_charging_station(Version::V16, 0, false);
-        harness.system.handle_disconnect("north");
-        harness.advance_time(600);
-        harness.connect();
-        harness.ignores_call = |action, _| action == "GetConfiguration";
-        harness.send_status("SuspendedEVSE");
-        if has_repeated_sample {
-            send_queued(&mut harness, 600, |harness| harness.send_reading(1_500));
-        }
-        harness.send_readings(vec![1_500; probe_delay_s / 10]);
-        harness.ignores_call = |_, _| false;
-        harness.send_readings([1_500; 60]);
-        let (is_stopped, remaining_s) = (harness.has_remote_stop(), get_remaining_s(&harness, 0));
-        assert!(!is_stopped && remaining_s > 400, "remaining_s={remaining_s}, probe_delay_s={probe_delay_s}");
-    }
+/// Returns whether a car is stopped after an outage of 600 s, at a station that sends no samples in an outage or a pause.
+pub fn is_stopped_after_silent_outage(status: &str) -> bool {
+    let mut harness = create_charging_station(Version::V16, 0, false);
+    harness.system.handle_disconnect("north");
+    harness.advance_time(600);
+    harness.connect();
+    harness.send_status(status);
+    advance_silent_pause(&mut harness, 100, true);
+    harness.has_remote_stop()
 }
 
 #[test]
