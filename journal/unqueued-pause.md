@@ -8,6 +8,6 @@
 
 **Fix.** None. An attempt deducted the longest part of the outage without a reading, by the timestamps of the new connection's readings. An independent test of it, by a model, showed that a car on a frozen register then got its payment again after each outage: 3,941 Wh for 2,000. That car sends the same messages as one that has paused, whichever status follows, so the attempt was undone.
 
-**Cost.** The paused car is stopped early, and the rest of its payment returns. At a station that sends samples neither in an outage nor in a pause, the outage is still deducted, also for a frozen register.
+**Cost.** The paused car is stopped early, and the rest of its payment returns. One sample that is repeated after the outage has the same effect. At a station that sends samples neither in an outage nor in a pause, the outage is still deducted, also for a frozen register.
 
-**Tests.** `frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_samples_in_a_pause` in `crates/charger/stations/tests/stations/profiles.rs`. In `known_issues.rs`, the two tests `car_that_pauses_before_the_next_step_of_its_register_*` and `frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_no_samples_in_a_pause` are expected to fail.
+**Tests.** `frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_samples_in_a_pause` in `crates/charger/stations/tests/stations/profiles.rs`. In `known_issues.rs`, the three tests `car_that_pauses_before_the_next_step_of_its_register_*` and `frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_no_samples_in_a_pause` are expected to fail.

@@ -52,7 +52,7 @@ fn offset_after_a_restart_is_not_billed_if_no_clock_runs() {
 #[test]
 #[should_panic(expected = "the paused car is stopped")]
 fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_queued_samples() {
-    assert!(!is_stopped_after_silent_outage("SuspendedEV"), "control");
+    assert!(!is_stopped_after_silent_outage("SuspendedEV", false), "control");
     assert!(!is_stopped_after_outage(true, true, "SuspendedEV"), "the paused car is stopped");
 }
 
@@ -60,8 +60,16 @@ fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_que
 #[test]
 #[should_panic(expected = "the paused car is stopped")]
 fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_samples_in_the_pause() {
-    assert!(!is_stopped_after_silent_outage("SuspendedEV"), "control");
+    assert!(!is_stopped_after_silent_outage("SuspendedEV", false), "control");
     assert!(!is_stopped_after_outage(false, true, "SuspendedEV"), "the paused car is stopped");
+}
+
+/// See `journal/unqueued-pause.md`. The station repeats a sample whose acknowledgement was lost.
+#[test]
+#[should_panic(expected = "the paused car is stopped")]
+fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_a_repeated_sample() {
+    assert!(!is_stopped_after_silent_outage("SuspendedEV", false), "control");
+    assert!(!is_stopped_after_silent_outage("SuspendedEV", true), "the paused car is stopped");
 }
 
 /// See `journal/unqueued-pause.md`. The car has charged up to the cutoff.
@@ -69,7 +77,7 @@ fn car_that_pauses_before_the_next_step_of_its_register_is_not_stopped_after_sam
 #[should_panic(expected = "the frozen register gains the outage")]
 fn frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_no_samples_in_a_pause() {
     assert!(is_stopped_after_outage(false, true, "SuspendedEVSE"), "control");
-    assert!(is_stopped_after_silent_outage("SuspendedEVSE"), "the frozen register gains the outage");
+    assert!(is_stopped_after_silent_outage("SuspendedEVSE", false), "the frozen register gains the outage");
 }
 
 /// See `journal/clock-step-expired-profile.md`. Load management sends the same messages.

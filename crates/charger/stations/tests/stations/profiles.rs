@@ -245,12 +245,15 @@ fn frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_samples_
 }
 
 /// Returns whether a car is stopped after an outage of 600 s, at a station that sends no samples in an outage or a pause.
-pub fn is_stopped_after_silent_outage(status: &str) -> bool {
+pub fn is_stopped_after_silent_outage(status: &str, has_repeated_sample: bool) -> bool {
     let mut harness = create_charging_station(Version::V16, 0, false);
     harness.system.handle_disconnect("north");
     harness.advance_time(600);
     harness.connect();
     harness.send_status(status);
+    if has_repeated_sample {
+        send_queued(&mut harness, 600, |harness| harness.send_reading(1_500));
+    }
     advance_silent_pause(&mut harness, 100, true);
     harness.has_remote_stop()
 }
