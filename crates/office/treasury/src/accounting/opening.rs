@@ -6,7 +6,7 @@ use cowbridge_protocol::DriverId;
 use crate::accounting::grants::Grant;
 use crate::accounting::payments::Payment;
 use crate::accounting::sales::Session;
-use crate::{Account, Credits, Grants, Journal, Payments, Periods, Prices, Result, Sales, Treasury};
+use crate::{Account, Credits, Grants, Journal, NetworkReports, Payments, Periods, Prices, Result, Sales, Treasury};
 
 #[derive(Clone, Copy)]
 pub(crate) struct OpeningBalances<'a> {
@@ -37,17 +37,7 @@ impl<'a> OpeningBalances<'a> {
         self.treasury.visit_rows(
             "SELECT * FROM payments WHERE void_period IS NULL OR void_kind = 'charged back' AND record NOT NULL ORDER BY record",
             [],
-            |payment: Payment| {
-                Payments::new(self.treasury).post_payment(&payment, payment.kind.get_source(), time)?;
-                if let Some(kind) = &payment.void_kind {
-                    let entry = Journal::new(self.treasury).begin_entry(kind, time).with_party(&payment.format_owner());
-                    let target = (&entry.with_reference(&payment.reference), payment.kind.get_source());
-                    Payments::new(self.treasury).add_chargeback_debt(&payment, target, payment.amount_minor, time)?;
-                }
-                let grant: Option<Grant> =
-                    self.treasury.find_row("SELECT * FROM grants WHERE record = ?", [payment.record])?;
-                grant.map_or(Ok(()), |grant| Grants::new(self.treasury).credit_payment(&grant, &payment, time))
-            },
+            |payment: Payment| self.book_payment(&payment, time),
         )?;
         for grant in Grants::new(self.treasury).list_unmatched_grants()? {
             Grants::new(self.treasury).credit_unmatched_grant(grant, time)?;
@@ -75,6 +65,30 @@ impl<'a> OpeningBalances<'a> {
             &list_sessions("close_period = ? AND close_period > period")?,
             time,
         )
+    }
+
+    /// Books a payment from before the first tariff, with its grant and its chargeback.
+    fn book_payment(self, payment: &Payment, time: i64) -> Result<()> {
+        Payments::new(self.treasury).post_payment(payment, payment.kind.get_source(), time)?;
+        if let Some(kind) = &payment.void_kind {
+            let entry = Journal::new(self.treasury).begin_entry(kind, time).with_party(&payment.format_owner());
+            let target = (&entry.with_reference(&payment.reference), payment.kind.get_source());
+            Payments::new(self.treasury).add_chargeback_debt(payment, target, payment.amount_minor, time)?;
+        }
+        let grant: Option<Grant> = self.treasury.find_row("SELECT * FROM grants WHERE record = ?", [payment.record])?;
+        grant.map_or(Ok(()), |grant| Grants::new(self.treasury).credit_payment(&grant, payment, time))
+    }
+
+    /// Books the desk payments that were charged back before the first tariff, which releases up to 0.3.0 skipped in
+    /// [`Self::open_books`]. Such a payment has a value, but no journal entry has given one to its grant.
+    pub fn book_skipped_chargebacks(self) -> Result<()> {
+        let sql = "SELECT * FROM payments
+                   WHERE kind = 'desk' AND void_kind = 'charged back' AND record NOT NULL AND value_minor > 0
+                   AND 'record ' || record NOT IN
+                       (SELECT reference FROM journal WHERE kind = 'top-up' AND amount_minor > 0 AND reference NOT NULL)
+                   ORDER BY record";
+        let time = NetworkReports::new(self.treasury).get_status()?.refresh_time.unwrap_or(0);
+        self.treasury.query_rows::<Payment>(sql, [])?.iter().try_for_each(|payment| self.book_payment(payment, time))
     }
 
     /// Books credit that the genesis file gives a founding member.

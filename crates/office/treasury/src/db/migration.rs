@@ -13,6 +13,7 @@ const CONVERSIONS: &[(u32, Conversion)] = &[
     (3, crate::banking::convert_version_2),
     (4, |treasury| Hosts::new(treasury).reattribute_all_sales()),
     (4, |treasury| Disputes::new(treasury).link_make_goods()),
+    (4, |treasury| OpeningBalances::new(treasury).book_skipped_chargebacks()),
 ];
 
 #[derive(Clone, Copy)]
@@ -108,5 +109,48 @@ impl<'a> Migration<'a> {
         self.treasury.execute_batch("PRAGMA defer_foreign_keys = ON")?;
         let mut tables = objects.iter().filter(|(kind, _)| kind == "table").rev();
         tables.try_for_each(|(_, name)| self.treasury.execute_batch(&format!("DROP TABLE v1_{name}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_protocol::DriverId;
+
+    use super::*;
+    use crate::Credits;
+
+    /// Both desk payments of 100 kWh are charged back: D1 before the first price of 0.40, and D2 after it.
+    const CHARGEBACK_ROWS_SQL: &str = r#"
+        INSERT INTO members (member_id, name, driver) VALUES ('M0', 'Name', 0);
+        INSERT INTO tariffs VALUES (1, 'CHF', 2, 40, 30, NULL, 0);
+        INSERT INTO grants VALUES (1, 0, 100000, NULL, 'top-up', 1, 1, NULL), (2, 0, 100000, NULL, 'top-up', 1, 2, NULL);
+        INSERT INTO payments
+        SELECT record, 'desk', 'D' || record, 'D' || record, NULL, 'M0', NULL, 0, 0, 4000, 4000, amount_wh, NULL, 1,
+               record, 1, 'charged back', 1, 0 FROM grants;
+        INSERT INTO journal VALUES
+            (NULL, 1, 0, 'top-up', 'uncollected_credit', 'prepaid_credit', 0, 100000, 'M0', 'record 1'),
+            (NULL, 1, 0, 'payment', 'cash', 'uncollected_credit', 4000, 100000, 'M0', 'D2'),
+            (NULL, 1, 0, 'top-up', 'uncollected_credit', 'prepaid_credit', 4000, 100000, 'M0', 'record 2'),
+            (NULL, 1, 0, 'charged back', 'chargebacks', 'cash', 4000, 0, 'M0', 'D2');"#;
+
+    #[test]
+    fn migration_books_only_the_chargeback_that_preceded_the_first_price() {
+        for (version, later_files) in [(2, &[][..]), (3, VERSION_3_FILES)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("treasury");
+            let statements = [&VERSION_2_FILES.concat(), CHARGEBACK_ROWS_SQL, &later_files.concat()].join("\n");
+            let sql = format!("BEGIN; {statements} PRAGMA user_version = {version}; COMMIT");
+            rusqlite::Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
+            for _ in 0..2 {
+                let treasury = Treasury::open(&path).unwrap();
+                let balances = Journal::new(&treasury).list_account_balances(1).unwrap();
+                let accounts =
+                    [Account::Cash, Account::UncollectedCredit, Account::PrepaidCredit, Account::Chargebacks];
+                assert_eq!(accounts.map(|account| balances[account as usize].closing_minor), [0, 0, -8_000, 8_000]);
+                // The fixture has no row in `credit`, so this is what the migration has added.
+                let credit = Credits::new(&treasury).load_credit(DriverId(0)).unwrap();
+                assert_eq!((credit.lots.sum_energy_wh(), credit.chargeback_minor), (100_000, 4_000));
+            }
+        }
     }
 }
