@@ -8,6 +8,6 @@
 
 **Fix.** The returned grant decides: what has not bought its energy has repaid a debt (`recovery/lost_repayments.rs`). The price is that of the booking, and never of a time after the grant or now. A lost price also makes a grant smaller, so the rest is booked only once the member has a debt, and is computed again during the hold. If a new payment has repaid the debt by then, the rest is refunded. A payment that repaid in full has no grant, so at `resume` the uncollected payments of the hold repay debts first. The grant of a reversed payment is owed at that payment's price.
 
-**Cost.** One table and one query per transaction. A payment of the hold that preceded the chargeback in the lost office now repays it. If a lost price is never entered, its difference can offset a later debt.
+**Cost.** One table and one query per transaction. A payment of the hold that preceded the chargeback in the lost office now repays it. A difference in price can [offset a later debt](price-difference-repays-debt.md).
 
 **Tests.** `lost_repayments.rs`, which tries all orders, and `debt_of_a_late_sale_is_repaid_once_after_a_restore`.

@@ -130,3 +130,36 @@ fn grant_that_is_smaller_because_of_a_lost_price_repays_nothing() {
         assert_eq!(cooperative.get_balances_minor(ACCOUNTS), [4_000, 4_000, -8_000, 0, 0, 0, 0]);
     }
 }
+
+/// The lost office converts B at 0.40, and then cuts the price to 0.30 from the start of that day. Returns what M0 owes
+/// for a new chargeback of 40.00, `delay_days` after the restore.
+fn charge_back_after_backdated_price(delay_days: i64) -> i64 {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+    cooperative.back_up_office();
+    let effective_time = Some(cooperative.advance_time(2 * DAY_S) - DAY_S - 3_600);
+    cooperative.import_dated_payment("B,M0,60.00");
+    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 150_000);
+    cooperative.spread_updates();
+    cooperative.restore_office("office", &["backup"]);
+    cooperative.call(SetPrice { effective_time, ..build_price(30, 20) });
+    cooperative.import_dated_payment("B,M0,60.00");
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    cooperative.advance_time(delay_days * DAY_S);
+    charge_back(&cooperative);
+    cooperative.spread_updates();
+    cooperative.reconcile_books().accounts[Chargebacks as usize].closing_minor
+}
+
+#[test]
+fn price_difference_repays_no_chargeback_long_after_the_restore() {
+    assert_eq!(charge_back_after_backdated_price(8), 4_000);
+}
+
+/// The office cannot tell that chargeback from a lost one that the smaller grant has repaid.
+#[test]
+#[should_panic(expected = "the member owes the whole chargeback")]
+fn price_difference_repays_no_chargeback_soon_after_the_restore() {
+    assert_eq!(charge_back_after_backdated_price(1), 4_000, "the member owes the whole chargeback");
+}

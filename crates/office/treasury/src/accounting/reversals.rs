@@ -8,8 +8,8 @@ use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
 use crate::accounting::payouts::Repayment;
 use crate::{
-    Account, Compensations, Credits, DisputeError, Disputes, Journal, Members, Payments, Result, Treasury,
-    TreasuryError,
+    Account, Compensations, Credits, DisputeError, Disputes, Journal, LostRepayments, Members, Payments, Result,
+    Treasury, TreasuryError,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -182,6 +182,9 @@ impl<'a> Reversals<'a> {
             .with_party(&payment.format_owner())
             .with_reference(reference);
         let debt_minor = payment.compute_repaid_minor() + payment.value_minor - value_minor;
+        if debt_minor > 0 {
+            LostRepayments::new(treasury).expire_mismatched_payments(payment, time)?;
+        }
         let offset_minor = self.cancel_refunds(payment, debt_minor)?;
         entry.post(Account::RefundsOwed, account, offset_minor)?;
         Payments::new(treasury).add_chargeback_debt(payment, (&entry, account), debt_minor - offset_minor, time)?;

@@ -9,6 +9,7 @@ use crate::accounting::grants::build_lot;
 use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
 use crate::accounting::payouts::Repayment;
+use crate::recovery::hold::GRANT_RETURN_TIMEOUT_S;
 use crate::{Account, Credits, Grant, Journal, Members, Payments, Prices, RestoreHold, Result, Treasury};
 
 const ENTRY_KIND: &str = "repayment corrected";
@@ -43,6 +44,15 @@ impl<'a> LostRepayments<'a> {
     /// Notes a bank payment whose grant may not be what its `value_minor` buys.
     pub fn add_mismatched_payment(self, payment: &Payment) -> Result<()> {
         self.treasury.execute("INSERT OR IGNORE INTO mismatched_payments VALUES (?)", [payment.id]).map(drop)
+    }
+
+    /// Call it before the reversal of `payment` books a debt. After the hold, and [`GRANT_RETURN_TIMEOUT_S`] after the
+    /// restore, a reversal repeats none of the lost office, so no mismatched payment of that member has repaid it.
+    pub fn expire_mismatched_payments(self, payment: &Payment, time: i64) -> Result<()> {
+        let sql = "DELETE FROM mismatched_payments
+                   WHERE (SELECT member_id FROM payments WHERE payments.id = mismatched_payments.id) = ?
+                   AND (SELECT held_payment_id IS NULL AND restore_time < ? FROM status)";
+        self.treasury.execute(sql, (&payment.member_id, time - GRANT_RETURN_TIMEOUT_S)).map(drop)
     }
 
     /// Returns the part of the bank payment that has bought the grant's energy, at the price of the lost office.
