@@ -17,7 +17,7 @@ pub struct PriceChange {
     pub tariff: Tariff,
     /// The tariff that would apply without it.
     pub previous: Option<Tariff>,
-    /// The scheduled tariff that ends it.
+    /// The tariff that ends it: a scheduled one, or during a hold one of the backup that may have taken effect.
     pub next: Option<Tariff>,
 }
 
@@ -82,7 +82,14 @@ impl Command for SetPrice {
             .transpose()?;
         let tariff = Prices::new(treasury).set_tariff(&self.currency, tariff, context.time)?;
         let mut rows = Prices::new(treasury).list_tariffs(context.time)?.into_iter();
-        let next = rows.find(|row| row.state == TariffState::Scheduled && row.tariff.effective_time > start_time);
+        let next = rows.find(|row| match row.state {
+            TariffState::Scheduled => row.tariff.effective_time > start_time,
+            TariffState::Cancelled => false,
+            TariffState::InForce | TariffState::Ended => {
+                let rates = (row.tariff.price_minor_per_kwh, row.tariff.payout_minor_per_kwh);
+                row.tariff.effective_time > effective_time && rates != (price_minor_per_kwh, payout_minor_per_kwh)
+            }
+        });
         Ok(PriceChange { tariff, previous, next: next.map(|row| row.tariff) })
     }
 }

@@ -51,6 +51,8 @@ pub trait EpochLease: Send {
 
 #[derive(Default)]
 pub(crate) struct SigningState {
+    /// Whether this process has had a contact with a phone.
+    has_contact: bool,
     lease: Option<Box<dyn EpochLease>>,
     /// The last record number that this process has claimed.
     claimed_number: Option<RecordNumber>,
@@ -119,8 +121,19 @@ impl Office {
     }
 
     /// Call it before each transaction. After a restore, call [`Self::knows_last_record`] first.
+    ///
+    /// A downtime ends only after [`Self::note_contact`], because a command alone may run in an abandoned directory.
     pub fn note_activity(&mut self, time: i64) {
-        self.signing.lease.iter_mut().for_each(|lease| lease.store_activity_time(time));
+        let Some(lease) = &mut self.signing.lease else { return };
+        let is_recent = |last_time: i64| last_time.abs_diff(time) <= MAX_DOWNTIME_S;
+        if self.signing.has_contact || lease.find_activity_time().is_none_or(is_recent) {
+            lease.store_activity_time(time);
+        }
+    }
+
+    /// Call it when a phone begins a contact, which can bring the records of another machine.
+    pub fn note_contact(&mut self) {
+        self.signing.has_contact = true;
     }
 
     /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant

@@ -100,7 +100,8 @@ fn set_price(client: &Client, arguments: PriceArguments) -> anyhow::Result<Outpu
     let (time, vat) = (format_time(change.tariff.effective_time), format_vat_percent(&change.tariff));
     let mut text = format!("A kWh costs {price}, and a charger's payee gets {payout}, from {time} on. VAT: {vat}%");
     if let Some(next) = change.next {
-        text += &format!("\nAnother price is scheduled for {}", format_time(next.effective_time));
+        let (time, price) = (format_time(next.effective_time), currency.format_amount(next.price_minor_per_kwh.into()));
+        text += &format!("\nAnother price is scheduled for {time}: a kWh costs {price} from then on");
     }
     text.extend(change.list_warnings(&currency).iter().map(|warning| format!("\nWarning: {warning}")));
     Ok(Output::new(&change.tariff, text))

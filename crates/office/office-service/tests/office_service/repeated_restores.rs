@@ -109,6 +109,7 @@ fn held_payment_gets_the_price_that_is_entered_after_its_import() {
     let effective_time = Some(cooperative.advance_time(DAY_S));
     cooperative.call(build_price(50, 30));
     cooperative.advance_time(3 * DAY_S);
+    cooperative.visit_office(0);
     cooperative.restore_office("office", &["backup"]);
     cooperative.import_dated_payment("A,M0,20.00");
     cooperative.call(SetPrice { effective_time, ..build_price(50, 30) });
@@ -215,6 +216,7 @@ fn second_restore_on_one_machine_awaits_the_grants_of_the_first() {
     let mut cooperative = create_cooperative();
     cooperative.import_payments("A,M0,4.00");
     cooperative.advance_time(2 * DAY_S);
+    cooperative.visit_office(0);
     cooperative.back_up_office();
     cooperative.restore_office("office", &["backup"]);
     assert_eq!(cooperative.call(Resume::default()).held_payment_count, 0);
@@ -243,6 +245,23 @@ fn restore_on_a_former_machine_awaits_the_grants_of_the_other_machine() {
 }
 
 #[test]
+fn command_in_an_abandoned_directory_does_not_end_the_downtime() {
+    for (has_contact, expected_count) in [(true, 0), (false, 1)] {
+        let mut cooperative = create_cooperative();
+        cooperative.service = None;
+        cooperative.advance_time(10 * DAY_S);
+        cooperative.restart_office();
+        if has_contact {
+            cooperative.visit_office(0);
+        }
+        cooperative.call(cowbridge_office_service::duties::RunDuties);
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.import_payments("A,M0,4.00");
+        assert_eq!(cooperative.call(Resume::default()).held_payment_count, expected_count, "has_contact={has_contact}");
+    }
+}
+
+#[test]
 fn lost_price_ends_at_a_later_one_that_the_backup_has_scheduled() {
     let mut cooperative = create_cooperative();
     let [lost_time, scheduled_time] = [2, 5].map(|day| Some(cooperative.advance_time(0) + day * DAY_S));
@@ -250,7 +269,9 @@ fn lost_price_ends_at_a_later_one_that_the_backup_has_scheduled() {
     cooperative.back_up_office();
     cooperative.advance_time(7 * DAY_S);
     cooperative.restore_office("office", &["backup"]);
-    cooperative.call(SetPrice { effective_time: lost_time, vat_basis_points: Some(900), ..build_price(50, 30) });
+    let change =
+        cooperative.call(SetPrice { effective_time: lost_time, vat_basis_points: Some(900), ..build_price(50, 30) });
+    assert_eq!(change.next.map(|tariff| tariff.price_minor_per_kwh), Some(60));
     let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
     let tariffs = [lost_time, scheduled_time].map(|time| Prices::new(&treasury).get_tariff_at(time.unwrap()).unwrap());
     let rates = tariffs.map(|tariff| (tariff.price_minor_per_kwh, tariff.vat_basis_points));
