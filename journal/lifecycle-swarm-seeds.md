@@ -20,3 +20,8 @@ A later run had the seeds 98000 to 98899, and three that had failed on other cod
 
 The first two rows have no fix: a key change cannot be undone, and the office cannot know a lost record.
 They and the last row have expected failures in `lifecycle/known_issues.rs`.
+
+Rollout seed 120177 stalls too. A plan names one issued validator, two unissued ones and a silent one; `validators publish` accepts it, because
+the valley has no installed charger yet. The issued one is retired, and `NeededSets` counts a set that only unissued chargers can complete as
+blocked for good, so a key change excludes it. Counting them would let a retired charger read the ledger until they are installed, which may
+be never. `key_change_excludes_no_validator_that_a_plan_of_unissued_chargers_needs` is expected to fail.

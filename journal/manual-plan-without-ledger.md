@@ -10,6 +10,6 @@ consents by now.
 
 **Fix.** While the ledger is behind, the command accepts `--slices` if each set has a quorum of running chargers.
 
-**Cost.** None. The other duties still wait for those entries.
+**Cost.** None. The other duties [still wait](lost-booked-entries.md) for those entries.
 
 **Tests.** `manual_plan_starts_a_new_log_although_booked_entries_never_return`.

@@ -8,6 +8,6 @@
 
 **Fix.** The first step, in the manual and in the output of `restore`, has both in their original order.
 
-**Cost.** The office cannot check that order.
+**Cost.** The office cannot check that order: a correction has no date.
 
-**Test.** None for the wording; the tester's case passes in that order.
+**Test.** `correction_that_is_repeated_after_a_later_host_change_goes_to_the_former_host` passes its control in that order, and is expected to fail in the other.

@@ -8,6 +8,6 @@
 
 **Fix.** The lease also stores when the office last ran there, and counts only for an hour after that.
 
-**Cost.** One write to shared memory per transaction. A later restore holds old payments as one on a new machine does. An office that is restored elsewhere, credits a payment, is lost and comes back within that hour is not noticed.
+**Cost.** One write to shared memory per transaction. A later restore holds old payments as one on a new machine does. An office that is restored elsewhere, credits a payment, is lost and comes back within that hour is not noticed (`restore_on_a_former_machine_within_an_hour_credits_no_payment_twice`, expected to fail). Nothing on the first machine differs from a plain restore, so only a hold of 7 days after every restore would prevent it.
 
 **Test.** `restore_on_a_former_machine_awaits_the_grants_of_the_other_machine`.

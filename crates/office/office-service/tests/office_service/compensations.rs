@@ -459,6 +459,32 @@ fn session_that_arrives_after_the_refund_of_a_dispute_lowers_it() {
     assert_eq!(refund_minor, 0, "the dispute refunds nothing");
 }
 
+/// As [`session_that_arrives_after_the_refund_of_a_dispute_lowers_it`]. An open account goes on charging, and the books
+/// do not know which of its later entries preceded the refund.
+#[test]
+#[should_panic(expected = "the dispute refunds nothing")]
+fn session_that_arrives_after_the_refund_of_an_open_accounts_dispute_lowers_it() {
+    let [control, refund_minor] = [false, true].map(|is_late| {
+        let mut cooperative = create_cooperative();
+        cooperative.call(build_make_good(10_000, "G"));
+        cooperative.try_collect(0, ChargerId(5)).unwrap();
+        let sequence = cooperative.start_session(0, 5, 50_000);
+        cooperative.close_session(5, sequence, 50_000);
+        cooperative.spread_updates();
+        open_dispute(&cooperative, sequence);
+        cooperative.charge_car(0, 5, 10_000);
+        if !is_late {
+            cooperative.spread_updates();
+        }
+        cooperative.call(build_decision(sequence, 10_000));
+        cooperative.call(RefundPayment { reference: format!("dispute C5, entry {sequence}") });
+        cooperative.spread_updates();
+        -cooperative.get_balances_minor([Account::RefundsOwed])[0]
+    });
+    assert_eq!(control, 0, "control");
+    assert_eq!(refund_minor, 0, "the dispute refunds nothing");
+}
+
 /// M0 gets 50 kWh and then 10 kWh at C5, each for its price or as a gift, and disputes 10 kWh of a session of 50 kWh.
 /// Another session pays 10 kWh at C5, and a third borrows 5 kWh at C4. Returns the refund after each of their steps.
 fn list_refunds_minor(prices_minor: [Option<u32>; 2], is_late: bool, is_paid: bool) -> [i64; 2] {

@@ -338,6 +338,21 @@ fn disputes_of_a_thiefs_sessions_return_at_most_what_the_member_bears() {
 }
 
 #[test]
+fn dispute_returns_an_own_session_after_a_thiefs_written_off_advance() {
+    let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
+    replace_phone(&mut cooperative, 1);
+    run_days(&mut cooperative, 1);
+    cooperative.try_top_up(0, &[(ChargerId(0), 50_000)], "B").unwrap();
+    run_days(&mut cooperative, 2);
+    cooperative.charge_car(0, 2, 5_000);
+    cooperative.spread_updates();
+    cooperative.call(open_dispute(&cooperative, "C2", 1, 5_000));
+    assert_eq!(read_balance_wh(&mut cooperative), [120_000, 30_000]);
+    run_days(&mut cooperative, 2);
+    assert_eq!(cooperative.get_balances_minor([Chargebacks]), [0]);
+}
+
+#[test]
 fn decision_forgives_no_session_that_a_dispute_has_returned() {
     let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
     run_days(&mut cooperative, 1);

@@ -8,14 +8,14 @@ use cowbridge_office_service::bank::SetBankAccount;
 use cowbridge_office_service::bank_decisions::RejectOrder;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
-use cowbridge_office_service::money::{ClosePeriod, MarkPaid, ReleasePayout};
+use cowbridge_office_service::money::{ClosePeriod, CorrectPayout, MarkPaid, ReleasePayout};
 use cowbridge_office_service::reports::ListPayables;
 use cowbridge_office_service::restore::Resume;
 use cowbridge_phone::{PhoneContact, PlugIn};
 use cowbridge_protocol::ChargerId;
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use cowbridge_treasury::banking::{AccountHolder, BankAccount};
-use cowbridge_treasury::{Account, DAY_S};
+use cowbridge_treasury::{Account, Correction, DAY_S};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -693,4 +693,30 @@ fn two_new_host_changes_do_not_pass_for_a_lost_pair() {
     });
     assert_eq!(control, 300, "control");
     assert_eq!(inn_minor, 300, "the new host has the last sale");
+}
+
+/// A correction has no date and no signed record, so only the order of the repeated commands selects its host.
+#[test]
+#[should_panic(expected = "the former host gets the correction")]
+fn correction_that_is_repeated_after_a_later_host_change_goes_to_the_former_host() {
+    let correct_payout = |cooperative: &Cooperative| {
+        let correction = Correction { reference: "R".into(), reason: "rent".into() };
+        cooperative.call(CorrectPayout { charger: "C5".into(), amount_minor: 50_000, correction });
+    };
+    let [control, payouts_minor] = [true, false].map(|is_in_order| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        correct_payout(&cooperative);
+        set_host(&cooperative, "Inn");
+        cooperative.spread_updates();
+        cooperative.restore_office("office", &["backup"]);
+        is_in_order.then(|| correct_payout(&cooperative));
+        set_host(&cooperative, "Inn");
+        correct_payout(&cooperative);
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        close_period(&cooperative)
+    });
+    assert_eq!(control, [50_000, 0], "control");
+    assert_eq!(payouts_minor, control, "the former host gets the correction");
 }

@@ -231,3 +231,33 @@ fn reported_chargers_do_not_delay_the_plan_of_the_only_successor() {
     let successor = replace_charger(&mut cooperative, "C3");
     assert!(finalize_sales(&mut cooperative, &[successor]));
 }
+
+/// The only validator is destroyed before or after a phone has confirmed its entries to the restored office, which
+/// cannot tell entries that are lost from ones that have not come back yet.
+#[test]
+#[should_panic(expected = "the books have the successor's sales")]
+fn books_go_on_although_booked_entries_never_return() {
+    let [control, has_new_sale] = [true, false].map(|are_entries_returned| {
+        let mut cooperative = create_pilot(1);
+        cooperative.start_mirror();
+        cooperative.restore_office("office", &["mirror"]);
+        (0..2).for_each(|phone| _ = cooperative.clear_relay_cache(phone));
+        if are_entries_returned {
+            cooperative.spread_updates_among(0..1);
+        }
+        let successor = replace_charger(&mut cooperative, "C0");
+        let log = cooperative.chargers[successor].get_id();
+        cooperative.try_top_up(0, &[(log, 10_000)], "desk").unwrap();
+        for day in 0..40 {
+            cooperative.advance_time(DAY_S);
+            cooperative.charge_car(0, successor, 100);
+            cooperative.spread_updates_among([successor].into_iter());
+            if day == 0 {
+                cooperative.call(build_manual_plan(&cooperative, 1, &["C0-2"]));
+            }
+        }
+        cooperative.get_statement(0, None).sessions.iter().any(|session| session.charger == "C0-2")
+    });
+    assert!(control, "control");
+    assert!(has_new_sale, "the books have the successor's sales");
+}

@@ -89,3 +89,28 @@ fn validators_that_lose_their_data_fetch_the_final_branch_of_a_forked_log() {
     control.expect("control");
     result.expect("every log converges");
 }
+
+/// Seed 120177. A set that only unissued chargers can complete counts as blocked for good, so it keeps no validator.
+#[test]
+#[should_panic(expected = "every log converges: log=4 stalls")]
+fn key_change_excludes_no_validator_that_a_plan_of_unissued_chargers_needs() {
+    let list_parties = |indexes: &[u32]| Vec::from_iter(indexes.iter().map(|&index| Party::Charger(ChargerId(index))));
+    let validators = vec![TAMPERED, ChargerId(5), ChargerId(4), ChargerId(7)];
+    let [control, result] = [true, false].map(|is_issued_first| {
+        let mut actions = vec![
+            Action::IssueKey(ChargerId(5)),
+            Action::RestoreOffice,
+            Action::PublishPlan { valley: BUSY_VALLEY, validators: validators.clone() },
+        ];
+        actions.extend([4, 7].map(ChargerId).map(Action::IssueKey).into_iter().filter(|_| is_issued_first));
+        actions.extend([
+            Action::Gossip { route: [vec![Party::Office], list_parties(&[7, 5, 3, 4])].concat(), tour_count: 4 },
+            Action::Retire(ChargerId(5)),
+            build_trip_from_office(ChargerId(0)),
+            build_trip_from_office(ChargerId(6)),
+        ]);
+        run_script(&Script { is_regional: true, is_rollout: true, actions, drain_route: list_honest_parties() })
+    });
+    control.expect("control");
+    result.expect("every log converges");
+}
