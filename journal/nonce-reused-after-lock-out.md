@@ -6,8 +6,8 @@
 
 **Cause.** A new key resets the account's nonce. The wallet therefore took its last executed order for an abandoned one, and reused the nonce. The source [declined the order as executed](order-executed-under-two-keys.md).
 
-**Fix.** The wallet stores which sources have executed its last order, and gives their next one a new nonce.
+**Fix.** The wallet stores which sources have executed its last order, and gives their next one a new nonce. The [source reports an execution](unreported-order-before-lock-out.md) that the wallet has missed.
 
-**Cost.** A few bytes per source in the wallet. An order that was open at the change of key, and whose execution no report confirms, still counts as abandoned.
+**Cost.** A few bytes per source in the wallet.
 
 **Tests.** `request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_order` in the harness's `trips.rs`.

@@ -6,7 +6,7 @@
 
 **Cause.** The wallet signs its open orders again under the new key, and that key resets the source's nonce.
 
-**Fix.** The source declines an order that its log shows as executed, with the same driver, destination, limit and nonce. Keeping the old nonce instead would let a thief use up all nonces.
+**Fix.** The source does not execute an order that its log shows as executed, with the same driver, destination, limit and nonce. Keeping the old nonce instead would let a thief use up all nonces.
 
 **Cost.** Each execution reads the own log back to a day before the order's nonce, at most 2,048 entries; not measured. A source of release 0.3.0 still executes both.
 

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use cowbridge_fba::PlanId;
 use cowbridge_node::NoticeKind;
 use cowbridge_protocol::{ChargerId, EntryId, Operation};
-use cowbridge_sync::OrderResult;
 
 use crate::Charger;
 
@@ -110,9 +109,9 @@ impl Charger {
         });
         orders.sort_by_key(|(_, order)| (!order.value.is_withdrawal(), order.value.nonce));
         orders.retain(|(_, order)| {
-            self.take_order(order, time) == OrderResult::Declined
-                && !order.value.is_withdrawal()
-                && !self.is_order_void(&order.value)
+            // Only a new execution uses up the nonce. One under an earlier key does not, so its request is stored too.
+            self.take_order(order, time);
+            !order.value.is_withdrawal() && !self.is_order_void(&order.value)
         });
         if !orders.is_empty() {
             self.void_requests.declined.extend(orders.iter().map(|(entry, _)| entry));

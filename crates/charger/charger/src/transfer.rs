@@ -22,6 +22,7 @@ const MAX_SEARCHED_ENTRY_COUNT: usize = 2_048;
 
 impl Charger {
     /// Executes an order whose source is this charger, or puts it into the log, where its source will find it.
+    /// An order that was executed under the driver's earlier key gets the result of that execution.
     pub(crate) fn take_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> OrderResult {
         self.try_order(order, time).unwrap_or(OrderResult::Declined)
     }
@@ -46,26 +47,27 @@ impl Charger {
         })
     }
 
-    /// Returns whether the own log has recently executed `order`. A wallet signs its open orders again after a change of
-    /// key, which resets the account's nonce.
-    fn has_executed_order(&self, order: &TransferOrder) -> bool {
-        let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return false };
+    /// Returns the result of `order`, if the own log has recently executed it. A wallet signs its open orders again after
+    /// a change of key, which resets the account's nonce.
+    fn find_execution(&self, order: &TransferOrder) -> Option<OrderResult> {
+        let (replica, state) = (self.node.get_replica(), self.node.get_own_state().ok()?);
         let (sequences, mut minute) = ((0..state.get_length()).rev(), state.get_minute());
-        for entry in sequences.take(MAX_SEARCHED_ENTRY_COUNT).filter_map(|it| replica.read_entry(self.id, it)) {
+        let read_entry = |sequence| Some((sequence, replica.read_entry(self.id, sequence)?));
+        for (sequence, entry) in sequences.take(MAX_SEARCHED_ENTRY_COUNT).filter_map(read_entry) {
             if minute.saturating_add(MAX_NONCE_LEAD_MINUTES) < order.nonce {
                 break;
             }
-            let is_execution = |(index, operation): (usize, &Operation)| {
-                matches!(*operation, Operation::TransferOut { account, destination, limit_wh, nonce, .. }
-                    if (destination, limit_wh, nonce) == (order.destination, order.limit_wh, order.nonce)
-                        && state.find_driver(&entry, index, account) == Some(order.driver))
-            };
-            if entry.operations.iter().enumerate().any(is_execution) {
-                return true;
+            for (index, operation) in entry.operations.iter().enumerate() {
+                if let Operation::TransferOut { account, destination, amount_wh, limit_wh, nonce } = *operation
+                    && (destination, limit_wh, nonce) == (order.destination, order.limit_wh, order.nonce)
+                    && state.find_driver(&entry, index, account) == Some(order.driver)
+                {
+                    return Some(OrderResult::Executed { sequence, amount_wh });
+                }
             }
             minute = minute.wrapping_sub(entry.elapsed_minutes as u32);
         }
-        false
+        None
     }
 
     /// After a failed write the node sends nothing more.
@@ -108,7 +110,9 @@ impl Charger {
             return Some(OrderResult::Forwarded);
         }
         let draft = self.draft_account(driver).ok().filter(|draft| nonce > draft.account.order_nonce)?;
-        (!self.has_executed_order(&order.value)).then_some(())?;
+        if let Some(result) = self.find_execution(&order.value) {
+            return Some(result);
+        }
         let amount_wh = Some(limit_wh.min(draft.account.escrow_wh)).filter(|&amount_wh| amount_wh > 0)?;
         let transfer = Operation::TransferOut { account: draft.account_index, destination, amount_wh, limit_wh, nonce };
         let claim = self.append_draft(draft, vec![transfer], order.signature.as_bytes(), time).ok()?;

@@ -520,6 +520,37 @@ fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_order()
     }
 }
 
+/// Returns the credit at charger 2 after two stops of 15 kWh from charger 0. The key changes after the execution of the
+/// first request, before the wallet or the office has learned of that. The driver then buys at `next_charger`, or visits it.
+fn fund_stops_around_a_change_of_key(changes_key: bool, next_charger: ChargerId) -> u32 {
+    let mut cooperative = create_commuter();
+    buy_energy_wh(&mut cooperative, ChargerId(1), OPENING_WH);
+    plan_stop(&mut cooperative, ChargerId(2), 15_000, 20);
+    visit_charger(&mut cooperative, ChargerId(3));
+    [3, 0].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+    if changes_key {
+        rotate_key(&mut cooperative);
+    }
+    buy_energy_wh(&mut cooperative, next_charger, 1_000);
+    cooperative.send_courier_to_office();
+    deliver_late_requests(&mut cooperative);
+    cooperative.time += 7 * DAY_S;
+    [3, 2].into_iter().for_each(|charger| visit_charger(&mut cooperative, ChargerId(charger)));
+    let day = (cooperative.time / DAY_S + 13).max(21);
+    plan_stop(&mut cooperative, ChargerId(2), 15_000, day);
+    visit_charger(&mut cooperative, ChargerId(3));
+    deliver_late_requests(&mut cooperative);
+    buy_energy_wh(&mut cooperative, ChargerId(2), 99_000)
+}
+
+#[test]
+fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_unreported_order() {
+    for (changes_key, next_charger) in [(false, 0), (true, 0), (true, 3)] {
+        let moved_wh = fund_stops_around_a_change_of_key(changes_key, ChargerId(next_charger));
+        assert_eq!(moved_wh, 30_000, "changes_key={changes_key}, next_charger={next_charger}");
+    }
+}
+
 #[test]
 fn later_request_does_not_reuse_the_nonce_of_a_withdrawn_or_executed_one() {
     for (is_executed, destination) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
