@@ -10,4 +10,4 @@
 
 **Cost.** One register of at most about 6 kB in the secure directory. A withdrawal that was handed to the source itself is still lost with the data directory, if its request has not arrived yet.
 
-**Tests.** `declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory` in the harness's `credit.rs`.
+**Tests.** `declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory` in the harness's `credit.rs`. `withdrawal_that_overtakes_its_request_survives_the_loss_of_the_data_directory` is expected to fail.

@@ -166,6 +166,27 @@ fn declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory
     }
 }
 
+/// An open bug: no log has a withdrawal that was handed to its source. See `journal/declined-request-after-data-loss.md`.
+#[test]
+#[should_panic(expected = "the withdrawn request stays void")]
+fn withdrawal_that_overtakes_its_request_survives_the_loss_of_the_data_directory() {
+    let [control_wh, escrow_wh] = [false, true].map(|loses_data| {
+        let mut cooperative = Cooperative::default();
+        hand_over(&mut cooperative, ChargerId(0), &[TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER }]);
+        cooperative.converge();
+        if loses_data {
+            cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+            cooperative.converge();
+        }
+        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        cooperative.converge();
+        cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
+        request_offer(&mut cooperative, ChargerId(0)).0
+    });
+    assert_eq!(control_wh, OPENING_WH, "control");
+    assert_eq!(escrow_wh, OPENING_WH, "the withdrawn request stays void");
+}
+
 #[test]
 fn withdrawal_that_overtakes_its_request_voids_only_that_one_also_across_a_restart() {
     let withdrawal = TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER };
