@@ -10,6 +10,6 @@
 
 Merging the two lists, or ignoring an answer that was applied before, would block a charger after a cancelled retirement.
 
-**Cost.** A few bytes in each answer and wallet. After a restore without a mirror, a wallet with a later answer keeps its list until the office has signed a record or passed that count.
+**Cost.** A few bytes in each answer and wallet. The count alone [failed after a restore](restore-hid-retirement.md).
 
 **Tests.** `replayed_answer_to_a_top_up_does_not_cancel_a_retirement`. `replayed_answer_without_a_grant_does_not_cancel_a_retirement`. `newest_answer_names_the_retiring_chargers_in_any_order_of_arrival` in the office service.

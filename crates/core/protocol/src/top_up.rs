@@ -66,10 +66,12 @@ pub struct RecordSummary {
 pub struct UnavailableChargers {
     /// In the grace period of a retirement, or stolen.
     pub retiring: BTreeSet<ChargerId>,
-    /// Their keys have not left the office.
+    /// Their keys have not left the office, or they are successors of cancelled replacements and have signed nothing.
     pub uninstalled: BTreeSet<ChargerId>,
     /// Orders the answers that have the same `record_end`, because these sets change without a record.
     pub revision: u64,
+    /// The office's clock at `revision`. It grows even if a rollback of the office has lowered that.
+    pub revision_time: i64,
 }
 
 /// The office's answer to an enrolment or a top-up. Applying one twice changes nothing.

@@ -117,6 +117,7 @@ pub(crate) struct Books {
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
     pub retirement_revision: u64,
+    pub retirement_revision_time: i64,
     pub accepted_sales: AcceptedSales,
     pub late_debt_changes: LateDebtChanges,
     pub flows: FlowTable,

@@ -9,6 +9,7 @@ use cowbridge_protocol::{ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRe
 use serde::{Deserialize, Serialize};
 
 use crate::late_sales::sum_unclosed_wh;
+use crate::planning::has_signed;
 use crate::stopped_log::StoppedLog;
 use crate::{CreditPositions, Fleet, Office, OfficeError, PendingLogs};
 
@@ -57,9 +58,21 @@ impl<'a> Destinations<'a> {
             && !self.office.registry.is_stolen(charger)
     }
 
-    /// Returns whether the key of `charger` has left the office.
+    /// Returns whether the key of `charger` has left the office, and not for a replacement that has been abandoned.
     pub fn is_installed(self, charger: ChargerId) -> bool {
-        !PendingLogs::new(self.office).is_unissued(charger)
+        !PendingLogs::new(self.office).is_unissued(charger) && !self.is_abandoned_successor(charger)
+    }
+
+    /// Returns whether `id` was enrolled for a replacement that no longer holds, and has signed nothing.
+    fn is_abandoned_successor(self, id: ChargerId) -> bool {
+        let directory = self.office.node.get_replica().get_directory();
+        let is_withdrawn_succession = |record| {
+            matches!(record, PublicRecord::ReplaceCharger { charger, successor }
+                if successor == id && charger != id && directory.list_successors(charger).next() != Some(id))
+        };
+        directory.get_enrolment(id).is_some()
+            && !has_signed(&self.office.node, id)
+            && directory.list_public_records().filter_map(|it| it.value.read_public()).any(is_withdrawn_succession)
     }
 
     /// Returns the chargers in good standing that a wallet should send no credit to.
@@ -70,6 +83,7 @@ impl<'a> Destinations<'a> {
             retiring: chargers.iter().copied().filter(|&charger| !self.can_hold_credit(charger)).collect(),
             uninstalled: chargers.into_iter().filter(|&charger| !self.is_installed(charger)).collect(),
             revision: self.office.books.retirement_revision,
+            revision_time: self.office.books.retirement_revision_time,
         }
     }
 
@@ -132,9 +146,10 @@ impl<'a> Replacements<'a> {
         self.office.books.retiring_chargers = chargers;
     }
 
-    /// `revision` must grow with each change of the retiring chargers, also across restarts.
-    pub fn set_retirement_revision(&mut self, revision: u64) {
+    /// `revision` must grow with each change of the retiring chargers, also across restarts. `time` is that of its commit.
+    pub fn set_retirement_revision(&mut self, revision: u64, time: i64) {
         self.office.books.retirement_revision = revision;
+        self.office.books.retirement_revision_time = time;
     }
 
     /// Signs a replacement grant for all stranded credit that no branch can spend any more. Call it regularly: grants

@@ -31,8 +31,8 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
     match version {
         1 => decode_stored::<v1::Wallet>(file, bytes).map(Wallet::from),
         2 => decode_stored::<v2::Wallet>(file, bytes).map(Wallet::from),
-        // Version 4 appends two maps, two sets, a revision, an option, a map and a set, which start empty.
-        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], 0_u64, None::<()>, [0_usize; 2]))].concat()),
+        // Version 4 appends two maps, two sets, a revision, its time, an option, a map and a set, which start empty.
+        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], 0_u64, 0_i64, None::<()>, [0_usize; 2]))].concat()),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }

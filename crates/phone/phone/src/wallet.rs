@@ -288,9 +288,19 @@ impl Wallet {
         }
         // Starting or cancelling a retirement signs no record.
         let record_end = Some(summary.record_end);
-        let (version, known_version) =
-            ((record_end, update.unavailable.revision), (self.answer_record_end, self.unavailable.revision));
-        if version > known_version || version == known_version && !is_replayed {
+        // A rollback of the office lowers the revision, and a step of its clock the time, so neither decides alone.
+        let is_ahead = |left: &UnavailableChargers, right: &UnavailableChargers| {
+            left.revision > right.revision || left.revision_time > right.revision_time
+        };
+        let is_newer = match (
+            is_ahead(&update.unavailable, &self.unavailable),
+            is_ahead(&self.unavailable, &update.unavailable),
+        ) {
+            (true, false) => true,
+            (false, true) => false,
+            _ => !is_replayed,
+        };
+        if record_end > self.answer_record_end || record_end == self.answer_record_end && is_newer {
             (self.answer_record_end, self.unavailable) = (record_end, update.unavailable.clone());
         }
         self.grant_view.apply_office_totals(&summary.totals, summary.record_end);

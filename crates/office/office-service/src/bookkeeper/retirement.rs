@@ -136,7 +136,8 @@ impl Bookkeeper {
     pub(crate) fn load_retirements(&mut self) -> Result<()> {
         let (notices, mut replacements) = (Retirements::new(&self.treasury), Replacements::new(&mut self.office));
         replacements.set_retiring_chargers(notices.list_retiring_chargers()?);
-        replacements.set_retirement_revision(notices.get_revision()?);
+        let (revision, revision_time) = notices.get_revision()?;
+        replacements.set_retirement_revision(revision, revision_time);
         let index = LateSaleIndex::new(&self.treasury);
         LateSales::new(&mut self.office).set_accepted_sales(index.list_accepted_sales()?, index.list_debt_changes()?);
         Ok(())

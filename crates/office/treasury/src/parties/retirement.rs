@@ -5,6 +5,7 @@ use std::ops::Range;
 use cowbridge_protocol::ChargerId;
 use serde::Deserialize;
 
+use crate::db::history::LAST_CHANGE_TIME_SQL;
 use crate::{Result, Treasury};
 
 #[derive(Deserialize)]
@@ -72,9 +73,13 @@ impl<'a> Retirements<'a> {
         self.treasury.query_rows("SELECT charger FROM retirements", [])
     }
 
-    /// Returns a number that grows with each committed change of the notices.
-    pub fn get_revision(self) -> Result<u64> {
-        self.treasury.query_row("SELECT total_commit_count FROM status", [])
+    /// Returns a number that grows with each committed change of the notices and with each restore, and the time of the
+    /// last change. A rollback, or a second restore of one backup, can lower the number.
+    pub fn get_revision(self) -> Result<(u64, i64)> {
+        let sql = format!(
+            "SELECT (restore_count << 40) + total_commit_count, coalesce(({LAST_CHANGE_TIME_SQL}), 0) FROM status"
+        );
+        self.treasury.query_row(&sql, [])
     }
 
     /// Returns the notices without a grace period, and those whose grace period has ended by `time`.

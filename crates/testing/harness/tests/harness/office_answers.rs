@@ -191,7 +191,7 @@ fn unsigned_top_up_backs_an_advance_and_repays_a_debt_once() {
 fn is_avoided_after_replay(mut cooperative: Cooperative, first_answer: &WalletUpdate, revision: u64) -> bool {
     cooperative.phones[0].apply_update(first_answer).unwrap();
     Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
-    Replacements::new(&mut cooperative.office).set_retirement_revision(revision);
+    Replacements::new(&mut cooperative.office).set_retirement_revision(revision, 0);
     let answer = refresh_answer(&cooperative);
     cooperative.phones[0].apply_update(&answer).unwrap();
     assert!(!is_in_next_top_up(&cooperative), "control");
