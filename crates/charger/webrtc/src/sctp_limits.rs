@@ -5,10 +5,14 @@
 
 use std::collections::HashMap;
 
+use crate::bridge::FLOW_WINDOW_BYTES;
+
 /// The app opens at most 100 channels on a connection, with even stream IDs.
 const STREAM_COUNT: usize = 256;
 /// Beyond the last acknowledged TSN. The app's flow window is about 30 full chunks.
 const MAX_UNACKNOWLEDGED_CHUNK_COUNT: u32 = 512;
+/// Of the packets with such chunks. A closed channel and its successor can each have a flow window in flight.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 3 * FLOW_WINDOW_BYTES;
 /// The longest message takes 8.
 const MAX_FRAGMENT_COUNT: usize = 32;
 /// Per stream. A full contact has about 250.
@@ -67,6 +71,8 @@ pub(crate) struct SctpLimits {
     acknowledged_tsn: Option<u32>,
     /// By TSN.
     unacknowledged: HashMap<u32, Fragment>,
+    /// The size of each packet with a new chunk, by the latest such TSN. A buffered chunk can keep its whole packet alive.
+    packet_bytes: HashMap<u32, usize>,
     /// The last acknowledged fragment and the count of its message's fragments, unless it ends that message.
     partial_message: Option<(Fragment, usize)>,
     next_sequence_numbers: HashMap<u16, u16>,
@@ -75,8 +81,9 @@ pub(crate) struct SctpLimits {
 
 impl SctpLimits {
     pub fn check_received_packet(&mut self, packet: &[u8]) -> Result<(), Violation> {
+        let mut latest_offset = None;
         visit_chunks(packet, |chunk| match chunk.kind {
-            DATA => self.check_data(&chunk),
+            DATA => self.check_data(&chunk).map(|offset| latest_offset = latest_offset.max(offset)),
             SACK => Ok(()),
             INIT | HEARTBEAT..=COOKIE_ACK | SHUTDOWN_COMPLETE | RE_CONFIG => {
                 if chunk.kind == INIT {
@@ -86,7 +93,12 @@ impl SctpLimits {
                 (self.control_chunk_count <= MAX_CONTROL_CHUNK_COUNT).then_some(()).ok_or("too many control chunks")
             }
             _ => Err("a chunk has an unsupported type"),
-        })
+        })?;
+        if let Some((acknowledged_tsn, offset)) = self.acknowledged_tsn.zip(latest_offset) {
+            self.packet_bytes.insert(acknowledged_tsn.wrapping_add(offset), packet.len());
+        }
+        let byte_count = self.packet_bytes.values().sum::<usize>();
+        (byte_count <= MAX_UNACKNOWLEDGED_BYTES).then_some(()).ok_or("too many bytes are unacknowledged")
     }
 
     /// Checks that the fragments which `packet` acknowledges form whole messages, so that none stays buffered.
@@ -96,13 +108,15 @@ impl SctpLimits {
                 let tsn = self.acknowledged_tsn.ok_or("SACK precedes INIT")?.wrapping_add(1);
                 let fragment = self.unacknowledged.remove(&tsn).ok_or("SACK acknowledges an unknown TSN")?;
                 self.acknowledged_tsn = Some(tsn);
+                self.packet_bytes.remove(&tsn);
                 self.check_order(fragment)?;
             }
             Ok(())
         })
     }
 
-    fn check_data(&mut self, chunk: &Chunk) -> Result<(), Violation> {
+    /// Returns the chunk's offset from the last acknowledged TSN, unless the chunk is a repetition.
+    fn check_data(&mut self, chunk: &Chunk) -> Result<Option<u32>, Violation> {
         let tsn = u32::from_be_bytes(chunk.read_field(0)?);
         let fragment = Fragment {
             stream: u16::from_be_bytes(chunk.read_field(4)?),
@@ -118,12 +132,16 @@ impl SctpLimits {
         }
         let acknowledged_tsn = self.acknowledged_tsn.ok_or("DATA precedes INIT")?;
         if acknowledged_tsn.wrapping_sub(tsn) < 1 << 30 {
-            return Ok(());
+            return Ok(None);
         }
-        if tsn.wrapping_sub(acknowledged_tsn) > MAX_UNACKNOWLEDGED_CHUNK_COUNT {
+        let offset = tsn.wrapping_sub(acknowledged_tsn);
+        if offset > MAX_UNACKNOWLEDGED_CHUNK_COUNT {
             return Err("too many chunks are unacknowledged");
         }
-        (*self.unacknowledged.entry(tsn).or_insert(fragment) == fragment).then_some(()).ok_or("a TSN is reused")
+        match self.unacknowledged.insert(tsn, fragment) {
+            None => Ok(Some(offset)),
+            Some(earlier) => (earlier == fragment).then_some(None).ok_or("a TSN is reused"),
+        }
     }
 
     fn check_order(&mut self, fragment: Fragment) -> Result<(), Violation> {
@@ -195,6 +213,24 @@ mod tests {
         assert_eq!(receive_data([(512, 0, 0, WHOLE)]), Err("too many chunks are unacknowledged"));
         assert_eq!(receive_data([(0, 0, 0, WHOLE), (0, 0, 0, 0)]), Err("a TSN is reused"));
         assert_eq!(receive_data([(0, 256, 0, WHOLE)]), Err("a stream ID or a sequence number exceeds its limit"));
+    }
+
+    #[test]
+    fn unacknowledged_bytes_are_bounded_and_repetitions_count_once() {
+        let encode_data = |offset: u16| {
+            let tsn = FIRST_TSN.wrapping_add(offset.into()).to_be_bytes();
+            encode_packet(DATA, WHOLE, &[&tsn[..], &[0; 2], &offset.to_be_bytes(), &[0; 1_000]].concat())
+        };
+        let mut limits = start_association();
+        for offset in 0..500 {
+            limits.check_received_packet(&encode_data(offset)).unwrap();
+            let tsn = FIRST_TSN.wrapping_add(offset.into()).to_be_bytes();
+            limits.check_sent_packet(&encode_packet(SACK, 0, &tsn)).unwrap();
+        }
+        let is_accepted_twice =
+            |offset: &u16| (0..2).all(|_| limits.check_received_packet(&encode_data(*offset)).is_ok());
+        let accepted_count = (501..1_000).take_while(is_accepted_twice).count();
+        assert_eq!(accepted_count, MAX_UNACKNOWLEDGED_BYTES / encode_data(0).len());
     }
 
     #[test]
