@@ -118,6 +118,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 One file each: who found it, its cause, the fix and its cost.
 
 - [Abandoned logins hashed 64 passwords at once](abandoned-logins.md)
+- [The successor of a cancelled replacement got credit](abandoned-successor-got-credit.md)
 - [An acknowledged stop was lost in a restart](acknowledged-stop-was-lost.md)
 - [An activation stopped finality where phones of 0.2.0 were the carriers](activation-old-phones.md)
 - [The office's answer omitted a cancelled replacement](answer-omitted-withdrawn-successor.md)
@@ -197,6 +198,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A late close left a forgiveness grant in place](close-after-forgiveness-grant.md)
 - [A member who left was refunded their own repaid advances](closure-refunds-repaid-advances.md)
 - [A usual charger could not have a comma in its name](comma-in-usual-charger.md)
+- [One command on a former machine revived its lease](command-on-former-machine.md)
 - [Credit in doubt was given back and refunded again](compensation-refunded-again.md)
 - [Compensated credit in doubt was replaced, or offered again](compensation-replaced-again.md)
 - [Two key changes that do not know each other](concurrent-key-changes.md)
@@ -258,6 +260,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A visitor with 64 addresses evicted an app's connection](gateway-pool-below-address-count.md)
 - [Reconnecting visitors evicted a paying phone from the gateway](gateway-reconnections.md)
 - [One WebRTC connection stalled the gateway](gateway-streams.md)
+- [Anonymous WebRTC connections exceeded a charger's memory budget](gateway-unacknowledged-bytes.md)
 - [A returned grant took a payment that the lost office had corrected](grant-of-corrected-payment.md)
 - [Damage unblocked a phone](guarded-revocations.md)
 - [A healthy car was stopped as frozen after a restart](healthy-car-stopped-after-restart.md)
@@ -313,6 +316,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A destroyed validator that was alone in its valley was never retired](lone-destroyed-validator.md)
 - [A retired validator that was alone in its valley delayed every key change](lone-retired-validator.md)
 - [A long backlog of a destroyed charger never became final](long-backlog-authorizations.md)
+- [Books wait for good for entries that never return (open)](lost-booked-entries.md)
 - [The charges of a lost payment file blocked `resume`](lost-file-charges.md)
 - [A repeated change of host paid the former host](lost-host-change.md)
 - [A restore turned a wallet's lock-out into a clerk's decision](lost-lock-out-record.md)
@@ -358,6 +362,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [An automatic plan named chargers that could not read the ledger](plan-names-outdated-chargers.md)
 - [`charger` commands ran a program from the data directory](planted-build.md)
 - [Wrong readings that look plausible](plausible-wrong-readings.md)
+- [After a restore, a difference in price repaid a later chargeback](price-difference-repays-debt.md)
 - [A replaced first price still valued payments](price-replaced-first.md)
 - [A profile that is counted from its receipt did not bound the loss](profile-counted-from-receipt.md)
 - [The profile cut the power early if the transaction began at plug-in](profile-origin.md)
@@ -394,6 +399,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A restart made a day of energy plausible](restart-made-a-day-plausible.md)
 - [A wrong clock at a restore credited payments twice, or held them for a year](restore-clock.md)
 - [After a restore, a top-up repaid a forgiven advance](restore-collects-forgiven-debt.md)
+- [After a restore, a wallet ignored a retirement](restore-hid-retirement.md)
 - [A restore showed pending receipts as final](restore-marked-receipts-final.md)
 - [A restored office refused the payment of a member who had left](restore-of-closed-account.md)
 - [A restore on a former machine awaited no grants](restore-on-former-machine.md)
@@ -421,6 +427,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The refund of a dispute ignored later sessions](session-after-dispute-refund.md)
 - [A refund paid a forfeit that a later session had used](session-after-forfeit.md)
 - [A session that arrived after the refund was a loss](session-after-refund.md)
+- [A session that precedes its payment's import costs the current price (open)](session-before-matched-payment.md)
 - [A late close kept the price of the whole payment](session-late-close-price.md)
 - [A purchase repeated only one of two lost stops](several-lost-stops.md)
 - [Two phones that move the same credit](shared-key-conflicts.md)
@@ -433,6 +440,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
 - [A snapshot with memory reused record numbers](snapshot-with-memory.md)
 - [A sole validator's final receipts stayed pending](sole-validator-receipts.md)
+- [A repeated price did not show the later one that it spared](spared-price-not-shown.md)
 - [A stale mirror paid a host twice](stale-mirror.md)
 - [An old payment started another driver's car](stale-remote-start.md)
 - [The write-off for an undelivered session made the member's own advance free](stale-write-off-covers-own-advance.md)
@@ -464,6 +472,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A sample without a transaction billed the previous driver](unnamed-samples.md)
 - [A car that paused in an outage was stopped as frozen](unqueued-pause.md)
 - [The withdrawal of another file ended a trial](unrelated-file-ended-trial.md)
+- [A lock-out before the report of a transfer left the next stop without credit](unreported-order-before-lock-out.md)
 - [An office that was killed after a contact forgot a refusal](unsaved-consents.md)
 - [With an earlier office, a new top-up backed no advance](unsigned-top-up-advance.md)
 - [Files that a command reported and did not sync](unsynced-output-files.md)
