@@ -1,7 +1,7 @@
 //! Replacing a dead charger by a new identity at the same site.
 
 use anyhow::ensure;
-use cowbridge_office::{AllowanceIssuer, ChargerLifecycle, KeyIssues};
+use cowbridge_office::{AllowanceIssuer, ChargerLifecycle, KeyIssues, LogStarter};
 use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_runtime::installation::InstallationRequest;
 use cowbridge_treasury::Retirements;
@@ -78,11 +78,14 @@ impl Command for ReplaceCharger {
             allowance_cap_wh: terms.map(|terms| terms.cap_wh),
             issued: None,
         };
-        if context.is_dry_run {
-            return Ok(replacement);
-        }
         // The successor's first plan must not rely on `charger`.
         context.books.load_retirements()?;
+        if context.is_dry_run {
+            if earlier_successor.is_none() && !is_awaiting_acceptance {
+                LogStarter::new(&mut context.books.office).require_available_validators(&site.valley)?;
+            }
+            return Ok(replacement);
+        }
         let successor = match earlier_successor {
             Some(successor) => successor,
             None => {

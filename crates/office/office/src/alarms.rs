@@ -67,6 +67,8 @@ pub struct OldestEntry {
     /// Since its arrival at the office.
     pub age_s: i64,
     pub awaited_validators: Vec<String>,
+    #[serde(default)]
+    pub is_awaiting_first_plan: bool,
 }
 
 impl OldestEntry {
@@ -77,6 +79,7 @@ impl OldestEntry {
     /// Names what the entry waits for.
     pub fn format_cause(&self) -> String {
         match self.awaited_validators.as_slice() {
+            _ if self.is_awaiting_first_plan => "a first plan of its log".into(),
             [] => "entries or records that the office lacks".into(),
             names => names.join(", "),
         }
@@ -166,6 +169,7 @@ impl<'a> AlarmMonitor<'a> {
                 sequence: entry.sequence,
                 age_s: (time - entry.arrival_time).max(0),
                 awaited_validators: entry.awaited_validators.into_iter().map(get_name).collect(),
+                is_awaiting_first_plan: PendingLogs::new(self.office).is_pending(entry.log),
             }),
         };
         self.office.node.list_finality_statuses().map(describe_valley).collect()

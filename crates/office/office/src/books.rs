@@ -116,6 +116,8 @@ pub(crate) struct Books {
     pub compensations_wh: HashMap<(DriverId, ChargerId), i64>,
     /// In the grace period before their retirement.
     pub retiring_chargers: Vec<ChargerId>,
+    /// Those of `retiring_chargers` whose notice names no last entry.
+    pub destroyed_chargers: Vec<ChargerId>,
     pub retirement_revision: u64,
     pub retirement_revision_time: i64,
     pub accepted_sales: AcceptedSales,

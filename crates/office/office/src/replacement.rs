@@ -146,6 +146,11 @@ impl<'a> Replacements<'a> {
         self.office.books.retiring_chargers = chargers;
     }
 
+    /// Sets the retiring chargers that are reported destroyed, and so vote no more.
+    pub fn set_destroyed_chargers(&mut self, chargers: Vec<ChargerId>) {
+        self.office.books.destroyed_chargers = chargers;
+    }
+
     /// `revision` must grow with each change of the retiring chargers, also across restarts. `time` is that of its commit.
     pub fn set_retirement_revision(&mut self, revision: u64, time: i64) {
         self.office.books.retirement_revision = revision;

@@ -9,7 +9,7 @@ mod validator_lags;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_fba::PlanConsent;
+use cowbridge_fba::{PlanConsent, PlanId};
 use cowbridge_protocol::{ChargerId, Side};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use serde::de::DeserializeOwned;
@@ -45,7 +45,7 @@ pub struct PendingEntry {
     pub log: ChargerId,
     pub sequence: u32,
     pub arrival_time: i64,
-    /// Those that are missing from the first phase of voting that has no quorum.
+    /// Those that are missing from the first phase of voting that has no quorum. Empty if the log has no plan yet.
     pub awaited_validators: Vec<ChargerId>,
 }
 
@@ -84,6 +84,9 @@ fn get_greatest_claims(
 /// Returns the validators for which the first entry of `log` that is not final waits.
 fn list_awaited_validators(committee: &Committee, replica: &Replica, log: ChargerId) -> Vec<ChargerId> {
     let (succession, final_plan) = (committee.get_succession(), replica.get_final_plan(log));
+    if final_plan == PlanId::PENDING {
+        return Vec::new();
+    }
     let index = committee.get_log_index(log, replica.get_directory().get_valleys());
     let has_reached = |validator, side| {
         let sides = &PHASES[PHASES.iter().position(|&other| other == side).unwrap_or_default()..];

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cowbridge_fba::PlanFederation;
+use cowbridge_fba::{PlanFederation, PlanId};
 use cowbridge_protocol::{ChargerId, Side};
 use serde::{Deserialize, Serialize};
 
@@ -37,12 +37,13 @@ pub(super) struct ValidatorLags {
 /// Returns, per log of the valley, the length that the newest plan's validators can back, or `None` for a stopped log.
 ///
 /// An entry counts only if this node has checked it or a blocking set backs it. So an origin cannot make validators
-/// lag by withholding authorizations.
+/// lag by withholding authorizations. Nobody can back a log that waits for its first plan.
 fn list_backable_lengths(committee: &Committee, replica: &Replica, evidence: &EvidenceStore) -> Vec<Option<u32>> {
     let (valley, succession) = (committee.get_valley(), committee.get_succession());
     let batches = replica.get_directory().get_valleys().get_valley(valley).logs.chunks(LANE_COUNT).enumerate();
     let get_backable_length = |(&log, backed_length): (&ChargerId, u32)| {
         evidence.is_in_good_standing(log, replica).then(|| match replica.get_log(log) {
+            _ if replica.get_final_plan(log) == PlanId::PENDING => 0,
             held if replica.get_final_plan(log) < succession.get_newest().plan => held.get_finalized(),
             held => held.get_checked().max(backed_length.min(held.get_held())),
         })

@@ -136,6 +136,7 @@ impl Bookkeeper {
     pub(crate) fn load_retirements(&mut self) -> Result<()> {
         let (notices, mut replacements) = (Retirements::new(&self.treasury), Replacements::new(&mut self.office));
         replacements.set_retiring_chargers(notices.list_retiring_chargers()?);
+        replacements.set_destroyed_chargers(notices.list_destroyed_chargers()?);
         let (revision, revision_time) = notices.get_revision()?;
         replacements.set_retirement_revision(revision, revision_time);
         let index = LateSaleIndex::new(&self.treasury);

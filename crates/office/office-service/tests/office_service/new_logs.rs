@@ -261,3 +261,73 @@ fn books_go_on_although_booked_entries_never_return() {
     assert!(control, "control");
     assert!(has_new_sale, "the books have the successor's sales");
 }
+
+fn list_validator_counts(cooperative: &Cooperative) -> Vec<usize> {
+    cooperative.call(ListValidators).iter().map(|row| row.validator_count).collect()
+}
+
+#[test]
+fn entries_of_a_waiting_log_make_no_validator_silent() {
+    let mut cooperative = create_pilot(4);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    ["C2", "C3"].iter().for_each(|name| schedule_retirement(&cooperative, name, LastEntry(100)));
+    cooperative.issue_next_charger();
+    cooperative.buy_credit(0, ChargerId(4), "B", "10.00");
+    run_days(&mut cooperative, 12, &[4, 0, 1, 2, 3]);
+    assert_eq!(get_first_plan(&cooperative, 4), PlanId::PENDING);
+    assert_eq!(cooperative.call(ListValidators)[0].silent, [""; 0]);
+    cooperative.call(PublishPlan::default());
+    assert_eq!(list_validator_counts(&cooperative), [3]);
+    assert!(finalize_sales(&mut cooperative, &[4, 0, 1, 2, 3]));
+}
+
+#[test]
+fn waiting_log_brings_no_plan_while_the_remaining_validators_are_cut_off() {
+    let mut cooperative = create_pilot(4);
+    cooperative.buy_credit(0, ChargerId(2), "B", "10.00");
+    run_days(&mut cooperative, 6, &[2, 3]);
+    ["C2", "C3"].iter().for_each(|name| schedule_retirement(&cooperative, name, LastEntry(100)));
+    cooperative.issue_next_charger();
+    run_days(&mut cooperative, 4, &[2, 3, 4]);
+    assert_eq!(list_validator_counts(&cooperative), [4]);
+    run_days(&mut cooperative, 5, &[0, 1, 2, 3, 4]);
+    assert_eq!(list_validator_counts(&cooperative), [3]);
+    assert!(finalize_sales(&mut cooperative, &[4, 0, 1]));
+}
+
+#[test]
+fn only_validator_is_replaced_once_three_chargers_run() {
+    let mut cooperative = create_pilot(1);
+    (0..2).for_each(|_| cooperative.issue_next_charger());
+    for index in [1, 2] {
+        assert!(finalize_sales(&mut cooperative, &[index, 0, 3 - index]));
+    }
+    assert_eq!(list_validator_counts(&cooperative), [3]);
+    assert!(finalize_sales(&mut cooperative, &[1, 2]));
+}
+
+#[test]
+fn blocked_logs_do_not_delay_a_plan_with_more_tolerance() {
+    let mut cooperative = create_pilot(4);
+    schedule_retirement(&cooperative, "C3", Destroyed);
+    let first = replace_charger(&mut cooperative, "C2");
+    assert!(finalize_sales(&mut cooperative, &[first, 0, 1]));
+    assert!(list_validator_counts(&cooperative)[0] < 4);
+    let second = replace_charger(&mut cooperative, "C3");
+    assert!(finalize_sales(&mut cooperative, &[second, first, 0, 1]));
+    assert_eq!(list_validator_counts(&cooperative), [4]);
+    assert!(finalize_sales(&mut cooperative, &[second, 0, 1]));
+}
+
+#[test]
+fn waiting_log_replaces_unheard_retiring_validators_only_if_no_other_charger_remains() {
+    for (names, expected_count) in [(&["C2", "C3"][..], 4), (&["C0", "C1", "C2", "C3"], 1)] {
+        let mut cooperative = create_pilot(4);
+        names.iter().for_each(|name| schedule_retirement(&cooperative, name, LastEntry(100)));
+        cooperative.advance_time(5 * DAY_S);
+        cooperative.issue_next_charger();
+        cooperative.buy_credit(0, ChargerId(4), "B", "10.00");
+        run_days(&mut cooperative, 8, &[4]);
+        assert_eq!(list_validator_counts(&cooperative), [expected_count], "names={names:?}");
+    }
+}

@@ -73,7 +73,7 @@ fn sales_become_final_from_the_first_charger_on() {
         assert_eq!(alarms, (count <= 4).then_some("The validators of V tolerate no liar").as_slice());
         cooperative.issue_next_charger();
         cooperative.restart_office();
-        let expected_reason = (count == 4).then_some(PlanReason::MoreTolerance);
+        let expected_reason = matches!(count, 3 | 4).then_some(PlanReason::MoreTolerance);
         assert_eq!(finalize_sale(&mut cooperative, 0..count), expected_reason.as_slice());
     }
     for charger in &cooperative.chargers {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::liveness::has_signed;
 use crate::guard::DirectoryId;
 use crate::{
-    ChargerLifecycle, Destinations, Fleet, Office, OfficeError, Partitions, PlanPublisher, RecordStatus,
+    ChargerLifecycle, Destinations, Fleet, NeededSets, Office, OfficeError, Partitions, PlanPublisher, RecordStatus,
     ValidatorPlanner, ValidatorSets, Voters,
 };
 
@@ -43,7 +43,7 @@ impl<'a> PendingLogs<'a> {
             && !has_signed(&self.office.node, charger)
     }
 
-    fn is_pending(self, log: ChargerId) -> bool {
+    pub fn is_pending(self, log: ChargerId) -> bool {
         self.office.node.get_replica().get_directory().get_first_plan(log) == PlanId::PENDING
     }
 
@@ -108,10 +108,17 @@ impl<'a> PendingLogs<'a> {
         if is_refused { Err(OfficeError::ValidatorsLost(valley.into())) } else { Ok(()) }
     }
 
-    /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost.
+    pub fn has_waiting_log(self, valley: &str) -> bool {
+        self.list_pending_logs().any(|(log, name)| name == valley && self.may_start_log(log))
+    }
+
+    /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost. A retiring
+    /// validator that still votes is not: its set could hand every log over, so the rules for closed roads apply.
     pub fn needs_other_plan(self, status: &PlanStatus) -> bool {
-        self.list_pending_logs().any(|(log, valley)| valley == status.valley && self.may_start_log(log))
-            && self.is_set_lost(&status.quorum_set)
+        self.has_waiting_log(&status.valley) && {
+            let needs = NeededSets::new(self.office, status);
+            !status.quorum_set.is_satisfied_by(&|id| self.is_available(id) || needs.is_in_service(id))
+        }
     }
 
     /// Returns the earliest time at which the key of a log of `valley` that waits for a plan was issued.
@@ -132,6 +139,14 @@ impl<'a> PendingLogs<'a> {
             || !status.quorum_set.is_satisfied_by(&|id| is_issued(id) && self.office.node.is_in_good_standing(id))
                 && !self.has_started_log(&status.valley)
     }
+}
+
+/// Where a log gets its first plan from.
+enum PlanSource {
+    /// The newest plan of its valley, or `None` if the log must wait.
+    Own(Option<PlanId>),
+    /// A plan that is yet to be signed, with the set of another valley.
+    Copied(QuorumSet),
 }
 
 /// Gives logs their first plans.
@@ -175,6 +190,24 @@ impl<'a> LogStarter<'a> {
     /// a copy of the published plan with the most slack takes the place of a valley's own plan that is unfit.
     /// If all are blocked, the log waits.
     pub(crate) fn choose_first_plan(&mut self, valley: &str, time: i64) -> Result<Option<PlanId>, OfficeError> {
+        match self.choose_plan_source(valley) {
+            PlanSource::Own(plan) => Ok(plan),
+            PlanSource::Copied(set) => {
+                let plan = ValidatorSets::new(self.office).draft_plan(valley, &set, false)?;
+                Ok(Some(PlanId::Published(PlanPublisher::new(self.office).sign_plan(plan, time)?)))
+            }
+        }
+    }
+
+    /// Fails if an enrolment in `valley` would, because its validators are lost. It signs nothing.
+    pub fn require_available_validators(&mut self, valley: &str) -> Result<(), OfficeError> {
+        match self.choose_plan_source(valley) {
+            PlanSource::Own(plan) => PendingLogs::new(self.office).require_available_validators(valley, plan),
+            PlanSource::Copied(_) => Ok(()),
+        }
+    }
+
+    fn choose_plan_source(&mut self, valley: &str) -> PlanSource {
         let statuses = Vec::from_iter(self.office.node.list_plan_statuses());
         let is_annulled = self.office.node.get_replica().get_directory().get_plans().is_annulled(valley);
         // Owners who wrote their own sets get no others unasked.
@@ -209,10 +242,9 @@ impl<'a> LogStarter<'a> {
         });
         let Some(source) = source.filter(|_| !has_owners_set) else {
             let can_wait = pending_logs.can_wait(valley);
-            return Ok(own_status.filter(|own| !(can_wait && is_blocked(own))).map(|status| status.plan));
+            return PlanSource::Own(own_status.filter(|own| !(can_wait && is_blocked(own))).map(|status| status.plan));
         };
-        let plan = ValidatorSets::new(self.office).draft_plan(valley, &source.quorum_set, false)?;
-        Ok(Some(PlanId::Published(PlanPublisher::new(self.office).sign_plan(plan, time)?)))
+        PlanSource::Copied(source.quorum_set.clone())
     }
 
     /// Starts the log of a charger whose key is about to be issued, now or once there is a plan for it.

@@ -248,13 +248,7 @@ impl<'a> ValidatorPlanner<'a> {
             (time - start_time >= Partitions::new(self.office).choose_replacement_delay_s(&status, liveness, time))
                 .then_some(())?;
             Some(PlanReason::LostSlack)
-        } else if status.unswitched_logs.iter().filter(|&&log| is_running(log)).count() * 3
-            > Partitions::new(self.office)
-                .list_valley_chargers(&status.valley)
-                .into_iter()
-                .filter(|&id| is_running(id))
-                .count()
-        {
+        } else if self.is_switch_in_progress(&status, liveness) {
             return None;
         } else {
             None
@@ -283,6 +277,26 @@ impl<'a> ValidatorPlanner<'a> {
             plan: status.plan,
             quorum_set: status.quorum_set.clone(),
         })
+    }
+
+    /// Returns whether over a third of the valley's running logs have yet to switch. A log whose validators are
+    /// destroyed or stopped may never switch, so it does not count.
+    fn is_switch_in_progress(&self, status: &PlanStatus, liveness: &Liveness) -> bool {
+        let (node, voters) = (&self.office.node, Voters::new(self.office));
+        let may_vote = |id| {
+            voters.can_vote(id)
+                && !self.office.books.destroyed_chargers.contains(&id)
+                && (node.is_in_good_standing(id) || !voters.is_unheard(id))
+        };
+        let is_blocked = |log| {
+            let plan = node.find_succession(log).and_then(|it| it.find_plan(node.get_replica().get_final_plan(log)));
+            plan.is_some_and(|plan| !plan.federation.get_own_set().is_satisfied_by(&may_vote))
+        };
+        let mut logs = Partitions::new(self.office).list_valley_chargers(&status.valley);
+        logs.retain(|log| {
+            liveness.running.contains(log) && !(status.unswitched_logs.contains(log) && is_blocked(*log))
+        });
+        3 * logs.iter().filter(|log| status.unswitched_logs.contains(log)).count() > logs.len()
     }
 
     fn estimate_record_time(&self, number: RecordNumber) -> i64 {

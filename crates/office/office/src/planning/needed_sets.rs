@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use cowbridge_fba::{PlanId, QuorumSet, Succession};
 use cowbridge_node::{MAX_SIGNATURE_GAP_S, PlanStatus};
-use cowbridge_protocol::{ChargerId, Scope};
+use cowbridge_protocol::{ChargerId, Scope, SoftwareVersion};
 use cowbridge_scenario::DAY_S;
 
 use super::is_refusing;
@@ -15,6 +15,8 @@ use crate::{CreditPositions, Destinations, Fleet, Office, Partitions, PendingLog
 
 /// A signature is overdue after four days, so a charger that is overdue for this long has been unheard for a week.
 const MAX_OVERDUE_S: i64 = 3 * DAY_S;
+/// Validators of earlier releases sign nothing while they have no entry to back.
+const FIRST_IDLE_SIGNING_VERSION: SoftwareVersion = SoftwareVersion([0, 4, 0]);
 
 /// Tells which chargers can vote, as far as records, evidence and reports show.
 #[derive(Clone, Copy)]
@@ -65,13 +67,21 @@ impl<'a> Voters<'a> {
 
     /// Returns whether `charger` is unheard although its valley is heard, so that no closed road explains it. A valley
     /// without a charger in good standing may never be heard again, so it counts as heard.
+    ///
+    /// A log that waits for its first plan gives validators nothing to back. It counts only if no other charger is to
+    /// remain in the valley, and `charger` signs while it is idle.
     fn is_unheard_in_reachable_valley(self, charger: ChargerId) -> bool {
         let (node, directory) = (&self.office.node, self.office.node.get_replica().get_directory());
         let is_heard = |id| node.get_charger_activities().get(&id).is_some_and(|it| it.overdue_time.is_none());
+        let is_pending = |id| PendingLogs::new(self.office).is_pending(id);
         self.is_unheard(charger)
             && directory.get_charger(charger).is_some_and(|own| {
                 let chargers = Partitions::new(self.office).list_valley_chargers(&own.valley);
-                chargers.iter().any(|&id| is_heard(id)) || !chargers.iter().any(|&id| node.is_in_good_standing(id))
+                let report = Fleet::new(self.office).find_charger_report(charger);
+                let counts_pending_logs = !chargers.iter().any(|&id| !is_pending(id) && self.is_eligible(id))
+                    && report.is_none_or(|(report, _)| report.software_version >= FIRST_IDLE_SIGNING_VERSION);
+                chargers.iter().any(|&id| is_heard(id) && (counts_pending_logs || !is_pending(id)))
+                    || !chargers.iter().any(|&id| node.is_in_good_standing(id))
             })
     }
 
@@ -200,6 +210,13 @@ impl<'a> NeededSets<'a> {
         Voters::new(self.office).can_vote(id) && (!self.is_silent(id) || self.cut_off_validators.contains(&id))
     }
 
+    /// Returns whether `id` votes, and is neither stopped nor reported destroyed. It may have an orderly notice.
+    pub fn is_in_service(&self, id: ChargerId) -> bool {
+        self.office.node.is_in_good_standing(id)
+            && !self.office.books.destroyed_chargers.contains(&id)
+            && self.is_voting(id)
+    }
+
     /// A silent validator may be behind a closed road, unless it has been retired.
     fn may_vote(&self, id: ChargerId) -> bool {
         self.is_voting(id) || Voters::new(self.office).can_vote(id) && self.office.node.is_in_good_standing(id)
@@ -224,9 +241,7 @@ impl<'a> NeededSets<'a> {
     /// Those may wait for the seal of its log, so it must not wait for them.
     pub fn can_retire_first(&self, charger: ChargerId) -> bool {
         let voters = Voters::new(self.office);
-        let can_stay = |id| {
-            self.office.node.is_in_good_standing(id) && voters.can_vote(id) && !self.is_silent(id) && self.is_heard(id)
-        };
+        let can_stay = |id| self.is_in_service(id) && !self.is_silent(id) && self.is_heard(id);
         let mut sets = self.sets.iter().filter(|set| set.collect_nodes().contains(&charger));
         voters.is_unheard(charger) && sets.all(|set| set.is_satisfied_by(&can_stay))
     }

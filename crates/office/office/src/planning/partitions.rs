@@ -8,7 +8,7 @@ use cowbridge_scenario::DAY_S;
 
 use super::PlannerRoster;
 use super::liveness::Liveness;
-use crate::{Office, ValidatorSets};
+use crate::{Office, PendingLogs, ValidatorSets};
 
 /// When a road reopens, the chargers behind it are heard of again within this time of each other.
 const RETURN_TIMEOUT_S: i64 = 3 * DAY_S;
@@ -88,6 +88,11 @@ impl<'a> Partitions<'a> {
         {
             // The office itself may be cut off.
             STALE_QUORUM_TIMEOUT_S
+        } else if PendingLogs::new(self.office).has_waiting_log(&status.valley)
+            && status.quorum_set.collect_nodes().is_subset(&liveness.running)
+        {
+            // No validator is left to return.
+            0
         } else if liveness.count_returns(chargers, time - RETURN_TIMEOUT_S) > 0 {
             // The silent validators may be about to return too.
             RETURN_TIMEOUT_S

@@ -118,10 +118,12 @@ impl PlanningTask {
         }
     }
 
-    /// Returns the Byzantine nodes and the whole valleys that `set` tolerates, the latter up to `valley_tolerance`.
-    fn compute_tolerance(&self, set: &QuorumSet) -> (usize, usize) {
+    /// Returns the Byzantine nodes and the whole valleys that `set` tolerates, the latter up to `valley_tolerance`, and
+    /// whether it tolerates a crash.
+    fn compute_tolerance(&self, set: &QuorumSet) -> (usize, usize, bool) {
         let (byzantine_count, member_counts) =
             (compute_byzantine_tolerance(set), self.roster.count_members_by_valley(set));
-        (byzantine_count, (byzantine_count / member_counts.into_values().max().unwrap_or(1)).min(self.valley_tolerance))
+        let valley_count = byzantine_count / member_counts.into_values().max().unwrap_or(1);
+        (byzantine_count, valley_count.min(self.valley_tolerance), set.count_blocking_nodes(&|_| false) > 1)
     }
 }

@@ -73,6 +73,10 @@ impl<'a> Retirements<'a> {
         self.treasury.query_rows("SELECT charger FROM retirements", [])
     }
 
+    pub fn list_destroyed_chargers(self) -> Result<Vec<ChargerId>> {
+        self.treasury.query_rows("SELECT charger FROM retirements WHERE last_sequence IS NULL", [])
+    }
+
     /// Returns a number that grows with each committed change of the notices and with each restore, and the time of the
     /// last change. A rollback, or a second restore of one backup, can lower the number.
     pub fn get_revision(self) -> Result<(u64, i64)> {

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 use cowbridge_fba::{PlanConsent, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding};
 use cowbridge_office::{
-    AlarmMonitor, ChargerLifecycle, DutyKind, Installation, LedgerKeyChanger, LedgerKeyStatus, PlanPublisher,
-    Replacements, ValidatorPlanner, ValidatorSets, ValleyValidators, list_duties,
+    AlarmMonitor, ChargerLifecycle, DutyKind, Installation, LedgerKeyChanger, LedgerKeyStatus, LogStarter,
+    PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, ValleyValidators, list_duties,
 };
 use cowbridge_protocol::{ChargerId, DriverId, Operation, TransferOrder};
 use cowbridge_storage::MemoryDisk;
@@ -332,7 +332,10 @@ fn enrolment_that_cannot_wait_is_refused_until_a_plan_replaces_destroyed_validat
     };
     let error = enroll_charger(&mut cooperative).unwrap_err();
     assert!(error.to_string().contains("office validators publish"), "{error}");
+    let preview_error = LogStarter::new(&mut cooperative.office).require_available_validators("valley").unwrap_err();
+    assert_eq!(preview_error.to_string(), error.to_string());
     publish_plan(&mut cooperative, "valley", 3, &[0, 1, 4, 5]);
+    LogStarter::new(&mut cooperative.office).require_available_validators("valley").unwrap();
     let log = enroll_charger(&mut cooperative).unwrap();
     let directory = cooperative.office.get_node().get_replica().get_directory();
     let plan = directory.get_plans().find_plan(directory.get_first_plan(log)).unwrap();
@@ -389,6 +392,10 @@ fn unheard_validator_is_retired_before_a_running_one_that_can_take_its_part() {
         run_days(&mut cooperative, 5, &running);
         let planner = ValidatorPlanner::new(&mut cooperative.office);
         assert_eq!([2, 6].map(|charger| planner.must_delay_retirement(ChargerId(charger))), [true, is_delayed]);
+    }
+    for (destroyed_chargers, is_delayed) in [(vec![ChargerId(2)], true), (Vec::new(), false)] {
+        Replacements::new(&mut cooperative.office).set_destroyed_chargers(destroyed_chargers);
+        assert_eq!(ValidatorPlanner::new(&mut cooperative.office).must_delay_retirement(ChargerId(6)), is_delayed);
     }
     retire_charger(&mut cooperative, 6);
     assert!(is_needed(&mut cooperative, 2));
