@@ -6,7 +6,7 @@
 
 **Cause.** Different references in one source proved different payers, even against an equal bank reference.
 
-**Fix.** A reference in scientific notation is refused, like such an ID. A reference that is another one rounded, to 15 digits or in that notation, proves nothing. The row is then known by its ID, or doubtful.
+**Fix.** A credit's reference in scientific notation is refused, like such an ID. A reference that is another one rounded, to 15 digits or in that notation, proves nothing. The row is then known by its ID, or doubtful.
 
 **Cost.** Such a file must be downloaded again.
 

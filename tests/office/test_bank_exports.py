@@ -201,6 +201,13 @@ def test_export_of_only_the_credits_cannot_hide_a_reversal(cooperative: Cooperat
         ("bezahlt", "ja", "offen"),
         ("bezahlt", "ja", "gemahnt"),
         ("cancelled", "0", "1"),
+        ("paid", "1.0", "0.0"),
+        ("paid", "2020-01-05", "-"),
+        ("paid", "✓", "✗"),
+        ("bezahlt am", "05.01.2020", ""),
+        ("payé", "oui", "non"),
+        ("cancelled", "", "2020-01-05"),
+        ("refunded", "0.00", "20.00"),
     ],
 )
 def test_refuses_a_row_that_lacks_the_confirmation_of_the_others(
@@ -261,3 +268,43 @@ def test_reference_that_a_spreadsheet_has_rounded_makes_no_second_payment(
         import_file(cooperative, template.format(reference))
     assert "scientific notation" in get_import_error(cooperative, template.format("5.13019E+20"))
     assert (get_uncollected_minor(cooperative), len(list_unmatched(cooperative))) == ([5_000, 0], 0 if has_ids else 1)
+
+
+@pytest.mark.parametrize(
+    "saved_reference", ["513019482736451000000.00", "513'019'482'736'451'000'000,00", "5.13019482736451e20"]
+)
+def test_reference_in_a_number_format_makes_no_second_payment(cooperative: Cooperative, saved_reference: str) -> None:
+    save_mapping(cooperative, "date", "amount", "reference", "iban", "id")
+    cooperative.run_office("bank", "set-account", PAYER_IBAN, "--member=M1")
+    for reference in ["000000513019482736451928374", saved_reference]:
+        import_file(cooperative, f"date;amount;iban;id;reference\n{BOOKING_DATE};50;{PAYER_IBAN};ZV4711;{reference}\n")
+    assert get_uncollected_minor(cooperative) == [5_000, 0]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("note", "", "Rückzahlung Schuld"),
+        ("bank", "Raiffeisen", "Payout Stripe"),
+        ("paid", "x", "TWINT"),
+        ("paid", "x", "05.01.2020"),
+        ("reconciled", "x", ""),
+        ("payout", "1", "2"),
+        ("newsletter_status", "ok", ""),
+    ],
+)
+def test_imports_a_list_whose_other_column_marks_no_row(cooperative: Cooperative, cells: tuple[str, str, str]) -> None:
+    cooperative.import_payments("reference;member_id;amount;{}\nA;M1;50;{}\nB;M2;7;{}\n".format(*cells))
+    assert get_uncollected_minor(cooperative) == [5_000, 700]
+
+
+def test_iban_of_a_search_filter_is_not_the_exported_account(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text", "iban")
+    cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
+    export = f"Suchbegriff;{PAYER_IBAN}\ndate;amount;text;iban\n{BOOKING_DATE};50;{REFERENCE};{PAYER_IBAN}\n"
+    assert import_file(cooperative, export) == {"credited": 5_000}
+
+
+def test_debit_may_have_a_reference_in_scientific_notation(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "reference")
+    assert import_file(cooperative, f"date;amount;reference\n{BOOKING_DATE};-9;2.1E+26\n") == {"outgoing": -900}

@@ -157,7 +157,10 @@ impl CsvMapping {
             return Err(BankError::reject_file(file_name, reason));
         }
         let account = accounts.pop_first().filter(|_| accounts.is_empty());
-        let account = account.or_else(|| find_title_account(&table)).unwrap_or_default();
+        // The counterparty of every row is a search filter.
+        let is_own_account = |iban: &String| entries.iter().any(|entry| entry.total.counterparty_iban != *iban);
+        let title_account = || find_title_account(&table).filter(|iban| entries.is_empty() || is_own_account(iban));
+        let account = account.or_else(title_account).unwrap_or_default();
         let identifying_columns = [&*self.date_column, self.id_column.as_deref().unwrap_or_default()].join("\0");
         let source = compute_digest(normalize_code(&identifying_columns).as_bytes());
         file.statements.push(BankStatement {
@@ -266,13 +269,16 @@ impl CsvMapping {
         let date_cell = row.get_cell(&self.date_column);
         let booking_date = self.parse_date(date_cell)?;
         let timestamp = date_cell.get_text()?.parse::<Timestamp>().ok().filter(|_| self.date_format.is_none());
-        let reference = find_cell(row, &self.reference_column)
-            .map_or(Ok(None), |cell| cell.parse_optional(Cell::require_identifier))?;
+        let amount_minor = self.parse_signed_amount(row, currency)?;
+        // Only the reference of a credit names a member.
+        let parse_reference = if amount_minor > 0 { Cell::require_identifier } else { Cell::require_text };
+        let reference =
+            find_cell(row, &self.reference_column).map_or(Ok(None), |cell| cell.parse_optional(parse_reference))?;
         Ok(BankTransaction {
             booking_date,
             utc_date: timestamp.map(|time| Offset::UTC.to_datetime(time).date()).filter(|&date| date != booking_date),
             is_dated: true,
-            amount_minor: self.parse_signed_amount(row, currency)?,
+            amount_minor,
             counterparty_name: get_line(&self.name_column)?,
             counterparty_iban: normalize_code(get_text(row, &self.iban_column)?),
             reference: normalize_code(reference.unwrap_or_default()),

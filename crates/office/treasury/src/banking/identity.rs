@@ -15,6 +15,7 @@ pub(super) const MAX_CANDIDATE_COUNT: usize = 50;
 
 /// How many digits of a number a spreadsheet keeps.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
+const NUMBER_SEPARATORS: [char; 4] = ['.', ',', '\'', '’'];
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub(super) enum Identity {
@@ -57,18 +58,31 @@ fn have_same_source(new: &Report, stored: &Report) -> bool {
     extends_text(&new.source, &stored.source, '.')
 }
 
-/// Returns whether a spreadsheet may have made `text` of the number `original`, by rounding or scientific notation.
+/// Returns the numbers that `text` may be, with any separators of thousands and a fraction of zeros.
+fn list_number_values(text: &str) -> Vec<f64> {
+    if text.contains('E') {
+        return Vec::from_iter(text.replace(',', ".").parse().ok());
+    }
+    let integer_part = text.trim_end_matches('0').strip_suffix(['.', ',']);
+    [text].into_iter().chain(integer_part).filter_map(|text| text.replace(NUMBER_SEPARATORS, "").parse().ok()).collect()
+}
+
+/// Returns whether a spreadsheet may have made `text` of the number `original`, by rounding or by a number format.
 fn is_rounded_number(text: &str, original: &str) -> bool {
-    let parse_number = |text: &str| text.replace(',', ".").parse::<f64>().ok();
-    let significant_digit_count = text.trim_end_matches('0').len();
-    let tolerance = match text.contains("E+") {
-        true => 1e-2,
-        false if text.len() > SPREADSHEET_DIGIT_COUNT && significant_digit_count <= SPREADSHEET_DIGIT_COUNT => 1e-13,
-        false => return false,
+    let digits = text.replace(NUMBER_SEPARATORS, "");
+    let has_separator = digits.len() < text.len();
+    let tolerance = if text.contains("E+") || text.contains('E') && has_separator {
+        1e-2
+    } else if (has_separator || digits.len() > SPREADSHEET_DIGIT_COUNT)
+        && digits.trim_end_matches('0').len() <= SPREADSHEET_DIGIT_COUNT
+    {
+        1e-13
+    } else {
+        return false;
     };
-    parse_number(text)
-        .zip(parse_number(original))
-        .is_some_and(|(left, right)| (left - right).abs() <= tolerance * right)
+    let is_near =
+        |left: f64| list_number_values(original).into_iter().any(|right| (left - right).abs() <= tolerance * right);
+    list_number_values(text).into_iter().any(is_near)
 }
 
 /// Compares what the payer has supplied. Returns `None` if no field is in both.
