@@ -245,6 +245,38 @@ fn deducted_close_of_a_convicted_charger_is_reimbursed_once_its_payment_is_rejec
 }
 
 #[test]
+fn release_reimburses_a_deducted_close_whose_payment_an_earlier_version_has_withheld() {
+    for is_forfeited in [false, true] {
+        let mut cooperative = create_cooperative();
+        cooperative.call(ImportChargers(build_file("charger_id,payee\nC4,Dairy")));
+        cooperative.buy_credit(0, ChargerId(4), "B", "100.00");
+        let sequence = cooperative.start_session(0, 5, 20_000);
+        cooperative.spread_updates();
+        close_period(&cooperative);
+        cooperative.call(build_mark_paid(&cooperative, "PAYMENT"));
+        cooperative.close_session(5, sequence, 2_000);
+        cooperative.charge_car(0, 4, 30_000);
+        cooperative.spread_updates();
+        close_period(&cooperative);
+        cooperative.call(build_mark_paid(&cooperative, "DEDUCTION"));
+        cooperative.fork_log(0, 5);
+        cooperative.spread_updates();
+        // A period with `released_minor` is not revised, so the payment is withheld as by 0.3.0.
+        let database = rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap();
+        let sql = "SELECT name FROM sqlite_schema WHERE tbl_name = 'payouts' AND sql LIKE '%BEFORE UPDATE%'";
+        let trigger_name: String = database.query_row(sql, [], |row| row.get(0)).unwrap();
+        database.execute_batch(&format!("DROP TRIGGER {trigger_name}")).unwrap();
+        let sql = "UPDATE payouts SET released_minor = ? WHERE charger = 5 AND period = 2";
+        assert_eq!(database.execute(sql, [1]).unwrap(), 1);
+        cooperative.call(RejectOrder { order_id: "PAYMENT".into(), reason: "closed account".into() });
+        assert_eq!(cooperative.get_balances_minor([Account::WithheldPayouts]), [-600]);
+        database.execute(sql, [0]).unwrap();
+        assert_eq!(cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited }), 60);
+        assert_eq!(close_period(&cooperative), [if is_forfeited { 540 } else { 600 }, 0]);
+    }
+}
+
+#[test]
 fn correction_moves_a_pending_session_of_an_earlier_tenure() {
     let mut cooperative = create_cooperative();
     let sequence = cooperative.start_session(0, 5, 20_000);

@@ -173,11 +173,16 @@ impl<'a> Payouts<'a> {
     /// sets it against the cooperative's losses. Returns the amount.
     pub fn release_payout(self, name: &str, is_forfeited: bool, time: i64) -> Result<i64> {
         let charger = self.get_charger(name)?;
-        let amount_minor = self
-            .treasury
-            .query_row("SELECT coalesce(sum(amount_minor), 0) FROM withheld_payouts WHERE charger = ?", [charger])?;
+        let sql = "SELECT coalesce(sum(amount_minor), 0) FROM withheld_payouts WHERE charger = ?";
+        let withheld_minor: i64 = self.treasury.query_row(sql, [charger])?;
+        if withheld_minor > 0 {
+            // Version 0.3.0 has withheld payouts without this.
+            Withholdings::new(self.treasury, time).reimburse_deducted_closes(charger)?;
+        }
+        let amount_minor = self.treasury.query_row(sql, [charger])?;
         if amount_minor == 0 {
-            return Err(TreasuryError::NothingWithheld(name.into()));
+            // An error would roll back a reimbursement of all that was withheld.
+            return if withheld_minor > 0 { Ok(0) } else { Err(TreasuryError::NothingWithheld(name.into())) };
         }
         if !is_forfeited {
             Hosts::new(self.treasury).attribute_release(charger, amount_minor)?;

@@ -78,7 +78,7 @@ impl<'a> Withholdings<'a> {
 
     /// Withholds the closes that transfers have deducted although their payments are now withheld, and makes as much
     /// payable to their hosts.
-    fn reimburse_deducted_closes(self, charger: ChargerId) -> Result<()> {
+    pub fn reimburse_deducted_closes(self, charger: ChargerId) -> Result<()> {
         let sql = "SELECT DISTINCT period, payables.payee FROM payables JOIN payouts USING (period, charger)
                    WHERE charger = ? AND file_id != '' AND released_minor = 0 ORDER BY 1, 2";
         for (period, payee) in self.treasury.query_rows(sql, [charger])? {
