@@ -8,6 +8,6 @@
 
 **Fix.** They are ignored only at a charger that has such an advance, or whose final log lacks the valid key.
 
-**Cost.** Open: at such a charger a late deposit repays nothing, and the cooperative bears the member's share too (`late_deposit_repays_the_members_share_of_a_thiefs_advance`, expected to fail). What a decision forgives is computed from final entries, so a late repayment beyond that share would never be returned.
+**Cost.** At such a charger a late deposit repays [only the member's share](late-repayment-after-block.md).
 
 **Tests.** `late_deposit_repays_an_own_advance_after_a_theft`.

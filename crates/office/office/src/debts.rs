@@ -198,6 +198,11 @@ impl<'a> Debts<'a> {
                 || self.list_all_revoked_advances(driver).iter().any(|it| it.charger == charger))
     }
 
+    /// Returns what decisions forgive of the driver's advances at all chargers.
+    pub fn sum_forgiven_advances_wh(self, driver: DriverId) -> i64 {
+        sum_forgiven_wh(&self.list_all_revoked_advances(driver))
+    }
+
     pub fn list_limited_advances(self, driver: DriverId) -> LimitedAdvances {
         let revoked = self.list_all_revoked_advances(driver);
         LimitedAdvances {

@@ -127,18 +127,29 @@ pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: Charg
     else {
         return 0;
     };
-    // Only a final repayment of a thief's advance is returned to the member.
-    let counts_repayments = !Debts::new(office).may_owe_revoked_advance(driver, member, charger);
     let is_accepted = |change: &&DebtChange| match change.payment_sequence {
         Some(sequence) => {
             let mut sales = office.books.accepted_sales.get(&(driver, charger)).into_iter().flatten();
             sales.any(|sale| sale.sequence == sequence && (change.change_wh > 0 || sale.returned_wh.is_some()))
         }
-        None => counts_repayments,
+        None => true,
     };
     let final_debt_wh = i64::from(state.get_advances().get_debt_wh(driver));
     let changes = changes.iter().filter(|change| change.sequence >= state.get_length()).filter(is_accepted);
-    changes.fold(final_debt_wh, |debt_wh, change| (debt_wh + change.change_wh).max(0)) - final_debt_wh
+    // Only a final repayment of a forgiven advance is returned to the member, so late ones repay only the rest.
+    let mut repayable_wh = match Debts::new(office).may_owe_revoked_advance(driver, member, charger) {
+        true => (final_debt_wh - Debts::new(office).sum_forgiven_advances_wh(driver)).max(0),
+        false => i64::MAX,
+    };
+    let apply_change = |debt_wh: i64, change: &DebtChange| {
+        let mut change_wh = change.change_wh.max(-debt_wh);
+        if change.payment_sequence.is_none() {
+            change_wh = change_wh.max(-repayable_wh);
+            repayable_wh = repayable_wh.saturating_add(change_wh);
+        }
+        debt_wh + change_wh
+    };
+    changes.fold(final_debt_wh, apply_change) - final_debt_wh
 }
 
 /// Returns the payments of the driver's sessions at `charger` that have neither a final nor an accepted close.

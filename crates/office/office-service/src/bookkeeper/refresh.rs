@@ -93,6 +93,8 @@ impl Bookkeeper {
         let Self { office, treasury, .. } = self;
         let assess_forgiveness = |driver, charger| Ok(Balances::new(office).assess_forgiveness(driver, charger)?);
         if Disputes::new(treasury).store_disputed_forgiveness(assess_forgiveness)? {
+            // What lapses of a refunded make-good is no surplus.
+            Reversals::new(treasury, time).revise_dispute_refunds()?;
             let (positions, surplus) = (CreditPositions::new(office), SurplusCredit::new(treasury));
             surplus.book_surplus_credit(positions.list_surplus_credit(), positions.list_excess_forgiveness(), time)?;
             surplus.book_changed_forgiveness(time)?;

@@ -9,6 +9,7 @@ use cowbridge_office_service::money::{ChargeBack, MakeGood, MarkPaid, RefundAcco
 use cowbridge_office_service::reports::{ListMakeGoods, ListPayables};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Account, Correction, Disputes, SessionKey, Treasury, format_doubt_reference};
+use rayon::prelude::*;
 
 use crate::cooperative::{Cooperative, build_price};
 use crate::retirements::schedule_retirement;
@@ -377,6 +378,71 @@ fn retirement_forgives_no_advance_that_a_dispute_has_returned() {
         assert_eq!(refund_account(&cooperative), expected_minor, "index={index} step={step}");
         assert!(cooperative.reconcile_books().is_balanced);
     }
+}
+
+/// M0 has paid 20.00, and disputes one or both of two advances of 25 kWh, which the retirement of C5 forgives.
+#[test]
+fn refund_of_a_disputed_and_forgiven_advance_leaves_no_debt() {
+    let orders = [
+        "grant retire refund close",
+        "grant refund retire close",
+        "grant refund pay retire close",
+        "close grant retire",
+        "close grant pay retire",
+        "close grant settle retire",
+        "close grant settle pay retire",
+    ];
+    orders.into_par_iter().flat_map(|order| [(order, 1), (order, 2)]).for_each(|(order, dispute_count)| {
+        let mut cooperative = create_lending_cooperative();
+        let sequences = &dispute_two_sessions(&mut cooperative)[..dispute_count];
+        let mut paid_minor = 0;
+        for step in order.split(' ') {
+            match step {
+                "grant" => sequences.iter().for_each(|&it| _ = cooperative.call(build_decision(it, 25_000))),
+                "refund" => sequences.iter().for_each(|sequence| {
+                    cooperative.call(RefundPayment { reference: format!("dispute C5, entry {sequence}") });
+                }),
+                "retire" => {
+                    schedule_retirement(&cooperative, "C5", 0);
+                    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+                }
+                "pay" => {
+                    let payables = cooperative.call(ListPayables);
+                    paid_minor = payables.iter().map(|row| row.amount_minor).sum();
+                    let ids = payables.iter().map(|row| row.id).collect();
+                    cooperative.call(MarkPaid { ids, reference: "ORDER".into() });
+                }
+                "settle" => _ = cooperative.call(build_refund()),
+                _ => close_account(&cooperative),
+            }
+        }
+        for _ in 0..2 {
+            assert_eq!(paid_minor + refund_account(&cooperative), 2_000, "order={order} dispute_count={dispute_count}");
+            assert_eq!(cooperative.get_balances_minor([Account::Chargebacks]), [0]);
+            assert!(cooperative.reconcile_books().is_balanced);
+            cooperative.restart_office();
+        }
+    });
+}
+
+/// The member spends the make-good of a forgiven advance, so the account's refund writes that debt off.
+#[test]
+fn refund_of_a_dispute_returns_no_surplus_that_was_written_off() {
+    let mut cooperative = create_lending_cooperative();
+    cooperative.buy_credit(0, ChargerId(5), "B", "10.00");
+    cooperative.charge_car(0, 0, 50_000);
+    let sequences = dispute_two_sessions(&mut cooperative);
+    cooperative.call(build_decision(sequences[1], 25_000));
+    schedule_retirement(&cooperative, "C5", 0);
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.charge_car(0, 0, 25_000);
+    cooperative.spread_updates_among(0..5);
+    close_account(&cooperative);
+    assert_eq!(refund_account(&cooperative), 0);
+    cooperative.call(build_decision(sequences[0], 25_000));
+    assert_eq!(refund_account(&cooperative), 0);
+    assert!(cooperative.reconcile_books().is_balanced);
 }
 
 #[test]

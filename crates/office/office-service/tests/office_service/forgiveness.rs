@@ -3,7 +3,8 @@
 use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
-use cowbridge_office_service::money::{MakeGood, RefundAccount};
+use cowbridge_office_service::money::{MakeGood, RefundAccount, RefundPayment};
+use cowbridge_office_service::reports::ListPayables;
 use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
 use cowbridge_office_service::validators::SetAutomaticPlans;
@@ -391,6 +392,25 @@ fn member_owes_only_what_a_dispute_and_a_decision_have_both_returned() {
     }
 }
 
+#[test]
+fn refund_of_a_thiefs_disputed_and_forgiven_advances_leaves_no_debt() {
+    for made_good_wh in [10_000, DRIVER_LIMIT_WH] {
+        let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH; 2]);
+        run_days(&mut cooperative, 1);
+        cooperative.call(open_dispute(&cooperative, "C1", 0, DRIVER_LIMIT_WH));
+        cooperative.call(open_dispute(&cooperative, "C2", 0, made_good_wh));
+        block_member(&mut cooperative);
+        for charger in ["C1", "C2"] {
+            cooperative.call(RefundPayment { reference: format!("dispute {charger}, entry 0") });
+        }
+        cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+        cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+        let refund_minor: i64 = cooperative.call(ListPayables).iter().map(|row| row.amount_minor).sum();
+        assert_eq!(refund_minor, 4_000, "made_good_wh={made_good_wh}");
+        assert!(cooperative.reconcile_books().is_balanced);
+    }
+}
+
 /// Member 0 pays 80.00, and a thief's two sessions are still open when 30 kWh are granted for them.
 fn grant_forgiveness_before_closes(cooperative: &mut Cooperative) -> [u32; 2] {
     let sequences = [1, 2].map(|charger| cooperative.start_session(0, charger, DRIVER_LIMIT_WH));
@@ -508,11 +528,32 @@ fn late_deposit_leaves_the_member_as_much_as_a_final_one() {
     }
 }
 
-/// Only a final repayment of a thief's advance is returned to the member, so a late one could exceed the driver limit.
 #[test]
-#[should_panic(expected = "the member bears one driver limit")]
 fn late_deposit_repays_the_members_share_of_a_thiefs_advance() {
     let [control, energies_wh] = [true, false].map(|is_final| deposit_before_retirement(true, is_final, true));
     assert_eq!(control, [170_000, 0], "control");
     assert_eq!(energies_wh, control, "the member bears one driver limit");
+}
+
+/// A late deposit repays 30 kWh at C5, and the member has borrowed `other_wh` at C1 too.
+#[test]
+fn block_undoes_only_the_forgiven_part_of_a_late_repayment() {
+    for other_wh in [0, 10_000, DRIVER_LIMIT_WH] {
+        let mut cooperative = create_cooperative(if other_wh > 0 { std::slice::from_ref(&other_wh) } else { &[] });
+        cooperative.call(SetAutomaticPlans { is_automatic: false });
+        cooperative.charge_car(0, 5, DRIVER_LIMIT_WH);
+        cooperative.spread_updates();
+        replace_phone(&mut cooperative, 1);
+        cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "LATE").unwrap();
+        cooperative.plug_in(0, 5, 0);
+        schedule_retirement(&cooperative, "C5", 0);
+        (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+        cooperative.plug_in(0, 0, 0);
+        cooperative.spread_updates_among(0..5);
+        cooperative.call(Block { member: "M0".into() });
+        (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+        let net_minor: i64 = cooperative.get_balances_minor([PrepaidCredit, Chargebacks]).iter().sum();
+        assert_eq!((net_minor, cooperative.get_statement(0, None).forgiven_wh), (-6_800, other_wh.into()));
+        assert!(cooperative.reconcile_books().is_balanced);
+    }
 }

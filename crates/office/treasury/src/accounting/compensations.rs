@@ -148,7 +148,10 @@ impl<'a> Compensations<'a> {
     ) -> Result<(i64, i64)> {
         // A session that has used credit whose refund was paid counts as an overdraft.
         let overdrawn_wh = (-credit.sum_undelivered_wh()).max(credit.lost_wh);
-        let lapsed_wh = (overdrawn_wh - earlier_lapsed_wh).max(min_lapsed_wh).clamp(0, make_good.amount_wh);
+        // A forgiven advance was not bought either. Its lapse cancels the surplus credit that the member owes for it.
+        let sql = "SELECT energy_wh FROM disputed_forgiveness WHERE driver = ?";
+        let unpaid_wh = overdrawn_wh + self.treasury.find_row::<i64>(sql, [driver])?.unwrap_or(0);
+        let lapsed_wh = (unpaid_wh - earlier_lapsed_wh).max(min_lapsed_wh).clamp(0, make_good.amount_wh);
         let sql = "UPDATE disputes SET lapsed_wh = ?1 WHERE payment = ?2 AND lapsed_wh != ?1";
         self.treasury.execute(sql, (lapsed_wh, make_good.id))?;
         let (mut lots, opening_wh) = self.list_original_lots(driver, credit)?;
@@ -177,14 +180,9 @@ impl<'a> Compensations<'a> {
                 self.treasury.query_row::<i64>("SELECT lapsed_wh FROM disputes WHERE payment = ?", [id])?;
             credit.disputed_ranges_wh.pop();
         }
-        let total_lapsed_wh = self.sum_lapsed_wh(driver)?;
-        // What has lapsed for an overdraft stays lapsed if the disputed advance is forgiven instead.
-        let sql = "SELECT energy_wh FROM disputed_forgiveness WHERE driver = ?";
-        let min_total_wh = self.treasury.find_row(sql, [driver])?.unwrap_or(0).min(total_lapsed_wh);
-        let (mut earlier_wh, mut values_minor) = (total_lapsed_wh - revisable_lapsed_wh, Vec::new());
+        let (mut earlier_wh, mut values_minor) = (self.sum_lapsed_wh(driver)? - revisable_lapsed_wh, Vec::new());
         for make_good in make_goods {
-            let (value_minor, lapsed_wh) =
-                self.take_disputed_value_minor(driver, credit, &make_good, earlier_wh, min_total_wh - earlier_wh)?;
+            let (value_minor, lapsed_wh) = self.take_disputed_value_minor(driver, credit, &make_good, earlier_wh, 0)?;
             earlier_wh += lapsed_wh;
             values_minor.push((make_good, value_minor));
         }

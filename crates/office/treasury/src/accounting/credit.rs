@@ -185,6 +185,14 @@ impl<'a> Credits<'a> {
         refund.add_amount(self.treasury, -cancelled_minor).map(|()| energy_wh)
     }
 
+    /// Returns the debts of `member` that the account's refund has written off, and that nothing has recovered since.
+    pub(crate) fn sum_lost_chargebacks_minor(self, member: &str) -> Result<i64> {
+        let sql = "SELECT coalesce(sum(iif(debit = ?2, amount_minor, -amount_minor)), 0) FROM journal
+                   WHERE party = ?1 AND (debit, credit) IN (VALUES (?2, ?3), (?3, ?2))
+                   AND (kind, debit) != ('surplus reversed', ?2)";
+        self.treasury.query_row(sql, (member, Account::Losses.get_name(), Account::Chargebacks.get_name()))
+    }
+
     pub(crate) fn sum_forfeited_minor(self, member: &str) -> Result<i64> {
         let sql =
             "SELECT coalesce(sum(amount_minor * ((credit = ?2) - (debit = ?2))), 0) FROM journal WHERE party = ?1";

@@ -89,7 +89,7 @@ impl<'a> SurplusCredit<'a> {
         Credits::new(self.treasury).remove_credit(driver, missing.sum_energy_wh(), REVERSAL_KIND, Account::Losses, time)
     }
 
-    /// What the member has already repaid of the value of `surplus` is refunded.
+    /// What the member has already repaid of the value of `surplus` is refunded, but not a debt that was written off.
     fn reverse_surplus(self, driver: DriverId, surplus: &Lots, time: i64) -> Result<()> {
         self.remove_surplus(driver, surplus, time)?;
         let value_minor = surplus.sum_value_minor();
@@ -99,10 +99,14 @@ impl<'a> SurplusCredit<'a> {
             owed_minor
         })?;
         let entry = Journal::new(self.treasury).begin_entry(REVERSAL_KIND, time).with_driver(driver)?;
-        entry.post(Account::Losses, Account::Chargebacks, owed_minor)?;
-        entry.post(Account::Losses, Account::RefundsOwed, value_minor - owed_minor)?;
-        Repayment::for_surplus(Members::new(self.treasury).get_owner(driver)?.format_key())
-            .add_amount(self.treasury, value_minor - owed_minor)
+        let owner = Members::new(self.treasury).get_owner(driver)?.format_key();
+        let lost_minor = Credits::new(self.treasury).sum_lost_chargebacks_minor(&owner)?;
+        let recovered_minor = lost_minor.clamp(0, value_minor - owed_minor);
+        entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;
+        // A posting from `Losses` to `Chargebacks` would count as a debt that is written off.
+        entry.post(Account::Losses, Account::RefundsOwed, value_minor)?;
+        entry.post(Account::RefundsOwed, Account::Chargebacks, owed_minor + recovered_minor)?;
+        Repayment::for_surplus(owner).add_amount(self.treasury, value_minor - owed_minor - recovered_minor)
     }
 }
 
