@@ -8,6 +8,6 @@
 
 **Fix.** What is both disputed and forgiven lapses like an overdraft. A surplus that falls refunds no debt that was written off.
 
-**Cost.** The journal books the cancelled debt of a surplus through `refunds_owed`. A lapse before the account is closed is final, even if the forgiveness falls later.
+**Cost.** A lapse before the account is closed is final, even if the forgiveness falls later.
 
 **Tests.** `refund_of_a_disputed_and_forgiven_advance_leaves_no_debt`, `refund_of_a_thiefs_disputed_and_forgiven_advances_leaves_no_debt` and `refund_of_a_dispute_returns_no_surplus_that_was_written_off`.

@@ -137,21 +137,20 @@ impl<'a> Compensations<'a> {
     /// Returns what the refund of a dispute's make-good pays. Without the disputed session, the credit that was spent
     /// last would be left, so that is refunded, at its own price and only once. Gifts and overdrafts were never bought.
     ///
-    /// Also returns the energy that lapses, which is at least `min_lapsed_wh`.
+    /// Also returns the energy that lapses.
     pub(crate) fn take_disputed_value_minor(
         self,
         driver: DriverId,
         credit: &mut DriverCredit,
         make_good: &Payment,
         earlier_lapsed_wh: i64,
-        min_lapsed_wh: i64,
     ) -> Result<(i64, i64)> {
         // A session that has used credit whose refund was paid counts as an overdraft.
         let overdrawn_wh = (-credit.sum_undelivered_wh()).max(credit.lost_wh);
         // A forgiven advance was not bought either. Its lapse cancels the surplus credit that the member owes for it.
         let sql = "SELECT energy_wh FROM disputed_forgiveness WHERE driver = ?";
         let unpaid_wh = overdrawn_wh + self.treasury.find_row::<i64>(sql, [driver])?.unwrap_or(0);
-        let lapsed_wh = (unpaid_wh - earlier_lapsed_wh).max(min_lapsed_wh).clamp(0, make_good.amount_wh);
+        let lapsed_wh = (unpaid_wh - earlier_lapsed_wh).clamp(0, make_good.amount_wh);
         let sql = "UPDATE disputes SET lapsed_wh = ?1 WHERE payment = ?2 AND lapsed_wh != ?1";
         self.treasury.execute(sql, (lapsed_wh, make_good.id))?;
         let (mut lots, opening_wh) = self.list_original_lots(driver, credit)?;
@@ -182,7 +181,7 @@ impl<'a> Compensations<'a> {
         }
         let (mut earlier_wh, mut values_minor) = (self.sum_lapsed_wh(driver)? - revisable_lapsed_wh, Vec::new());
         for make_good in make_goods {
-            let (value_minor, lapsed_wh) = self.take_disputed_value_minor(driver, credit, &make_good, earlier_wh, 0)?;
+            let (value_minor, lapsed_wh) = self.take_disputed_value_minor(driver, credit, &make_good, earlier_wh)?;
             earlier_wh += lapsed_wh;
             values_minor.push((make_good, value_minor));
         }

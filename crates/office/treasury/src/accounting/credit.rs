@@ -8,6 +8,7 @@ use crate::accounting::compensations::sum_bought_minor;
 use crate::accounting::journal::EntryBuilder;
 use crate::accounting::money::scale_rounded;
 use crate::accounting::payouts::Repayment;
+use crate::accounting::surplus::REVERSAL_KIND;
 use crate::{Account, Compensations, Journal, Members, Prices, Result, Tariff, Treasury};
 
 #[derive(Default, Deserialize, Serialize)]
@@ -189,8 +190,9 @@ impl<'a> Credits<'a> {
     pub(crate) fn sum_lost_chargebacks_minor(self, member: &str) -> Result<i64> {
         let sql = "SELECT coalesce(sum(iif(debit = ?2, amount_minor, -amount_minor)), 0) FROM journal
                    WHERE party = ?1 AND (debit, credit) IN (VALUES (?2, ?3), (?3, ?2))
-                   AND (kind, debit) != ('surplus reversed', ?2)";
-        self.treasury.query_row(sql, (member, Account::Losses.get_name(), Account::Chargebacks.get_name()))
+                   AND (kind, debit) != (?4, ?2)";
+        self.treasury
+            .query_row(sql, (member, Account::Losses.get_name(), Account::Chargebacks.get_name(), REVERSAL_KIND))
     }
 
     pub(crate) fn sum_forfeited_minor(self, member: &str) -> Result<i64> {

@@ -76,7 +76,7 @@ impl<'a> Reversals<'a> {
                 (Compensations::new(treasury), Credits::new(treasury).load_credit(driver)?);
             let earlier_lapsed_wh = compensations.sum_lapsed_wh(driver)?;
             let (bought_minor, _) =
-                compensations.take_disputed_value_minor(driver, &mut credit, payment, earlier_lapsed_wh, 0)?;
+                compensations.take_disputed_value_minor(driver, &mut credit, payment, earlier_lapsed_wh)?;
             if Members::new(treasury).get_member(&owner)?.is_closed {
                 credit.revisable_refunds_minor.push((payment.id, bought_minor));
             }
@@ -104,10 +104,7 @@ impl<'a> Reversals<'a> {
     fn add_dispute_refund(self, make_good: &Payment, credit: &mut DriverCredit, amount_minor: i64) -> Result<()> {
         let repaid_minor = credit.chargeback_minor.clamp(0, amount_minor);
         credit.chargeback_minor -= repaid_minor;
-        let sql = "SELECT coalesce(sum(iif(debit = ?2, amount_minor, -amount_minor)), 0) FROM journal
-                   WHERE party = ?1 AND (debit, credit) IN (VALUES (?2, ?3), (?3, ?2))";
-        let parameters = (make_good.format_owner(), Account::Losses.get_name(), Account::Chargebacks.get_name());
-        let lost_minor: i64 = self.treasury.query_row(sql, parameters)?;
+        let lost_minor = Credits::new(self.treasury).sum_lost_chargebacks_minor(&make_good.format_owner())?;
         let recovered_minor = lost_minor.clamp(0, amount_minor - repaid_minor);
         let entry = self.begin_refund_entry(make_good);
         entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;

@@ -8,7 +8,7 @@ use cowbridge_protocol::DriverId;
 use crate::accounting::payouts::Repayment;
 use crate::{Account, Credits, ForgivenDebts, Journal, Members, Prices, Result, Treasury};
 
-const REVERSAL_KIND: &str = "surplus reversed";
+pub(crate) const REVERSAL_KIND: &str = "surplus reversed";
 
 #[derive(Clone, Copy)]
 pub struct SurplusCredit<'a> {
@@ -103,9 +103,8 @@ impl<'a> SurplusCredit<'a> {
         let lost_minor = Credits::new(self.treasury).sum_lost_chargebacks_minor(&owner)?;
         let recovered_minor = lost_minor.clamp(0, value_minor - owed_minor);
         entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;
-        // A posting from `Losses` to `Chargebacks` would count as a debt that is written off.
-        entry.post(Account::Losses, Account::RefundsOwed, value_minor)?;
-        entry.post(Account::RefundsOwed, Account::Chargebacks, owed_minor + recovered_minor)?;
+        entry.post(Account::Losses, Account::Chargebacks, owed_minor + recovered_minor)?;
+        entry.post(Account::Losses, Account::RefundsOwed, value_minor - owed_minor - recovered_minor)?;
         Repayment::for_surplus(owner).add_amount(self.treasury, value_minor - owed_minor - recovered_minor)
     }
 }
