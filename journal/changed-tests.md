@@ -253,3 +253,7 @@ None has a sleep, a fixed port, or a variable or file that `.ci/run` lacks. The 
 | A validator can be retired once the switches are final | Only once the new validators have accepted them |
 | 8,192 chargers can be enrolled | Half of the indexes beyond the founding roster are for reservations |
 | Surplus credit has three causes | Also an advance that is forgiven after its dispute |
+
+## A tap that missed
+
+"a restored phone locks out the lost one" failed once under load: its confirmation never opened. In 24 of 24 probes the button moved twice within 250 ms after the point at which the test taps it: by 236 px when the offline copy was ready, and by 50 px with the office's first reply. The failure itself was not repeated. The test now waits for both, and no assertion has changed.

@@ -9,6 +9,7 @@ test.use({ hasFakeClock: true });
 async function createPhone(browser: Browser, cooperative: Cooperative) {
   const phone = new Driver(await (await browser.newContext()).newPage(), cooperative);
   await phone.advanceDays(0);
+  await phone.page.waitForFunction(() => navigator.serviceWorker.controller);
   return phone;
 }
 
@@ -67,6 +68,8 @@ test("a restored phone locks out the lost one, also if the reply is lost", async
   const newPhone = await createPhone(browser, cooperative);
   await restoreBackup(newPhone, backup);
   await newPhone.expectText("Your old phone can still pay");
+  // The office's first reply adds this line, which moves the buttons. A tap during that move would miss.
+  await expect(newPhone.page.getByLabel("Balance")).toContainText(/CHF\s80\.00/);
   await newPhone.tapControl("Lock out other phones");
   await newPhone.checkScreen("home-restored");
   await newPhone.page.context().route("**/api/v1/key", (route) => route.fetch().then(() => route.abort()));
