@@ -154,6 +154,8 @@ One file each: who found it, its cause, the fix and its cost.
 - [Two equal payments in two notifications](bank-equal-payments-in-two-files.md)
 - [A transfer that is executed after its rejection is paid twice](bank-executed-after-rejection.md)
 - [A filtered export fails the bank's balance](bank-filtered-exports.md)
+- [Rows with other marks for unpaid were credited](bank-flag-values.md)
+- [A reference in a number format was credited twice](bank-formatted-references.md)
 - [A payment list could have any date](bank-implausible-dates.md)
 - [A column of classes blocked a CSV import](bank-letter-columns.md)
 - [A list that 0.3.0 had imported was refused](bank-list-dated-in-utc.md)
@@ -182,6 +184,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Unpaid rows and refunds in a list were credited](bank-unconfirmed-rows.md)
 - [One negative amount hid unsigned debits](bank-unsigned-debits.md)
 - [A row that 0.2.0 had dated in UTC was credited again](bank-utc-dates-of-0-2-0.md)
+- [Files with only paid rows were refused](bank-valid-files-refused.md)
 - [A returned transfer went to another host](bank-wrapped-transfer-ids.md)
 - [A restored backup started on a file system without creation times](binding-without-creation-times.md)
 - [A blocked member's lost desk top-up could not be entered again](blocked-members-desk-top-up.md)
@@ -224,6 +227,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A delayed payment was taken after the wallet had checked it](delayed-payment-followed-its-check.md)
 - [A delayed start message gave energy away](delayed-start-message.md)
 - [A car that left without energy paid for the next one](departure-without-energy.md)
+- [A destroyed validator counted as one that can stay](destroyed-validator-relieves-another.md)
 - [A disabled account's sessions came back](disabled-account-sessions.md)
 - [A dispute at a convicted charger was credited twice](dispute-close-after-conviction.md)
 - [A leaver lost a dispute that they had won](dispute-lost-by-leaver.md)
@@ -272,6 +276,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A close stayed a host's debt after its payment was withheld](host-close-after-rejection.md)
 - [A corrected host was debited for its predecessor's session](host-correction-late-close.md)
 - [`takes_earnings` was ignored on a second import](host-correction-second-import.md)
+- [A payment that 0.3.0 had withheld got no reimbursement](host-deducted-close-after-upgrade.md)
 - [A deducted close was not given back when its payment was withheld](host-deducted-close.md)
 - [A correction left out an earlier tenure](host-earlier-tenure.md)
 - [A former host's account could not be corrected](host-former-account.md)
@@ -300,6 +305,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Late credit at a sealed log waits for retired ratifiers](late-credit-at-sealed-log.md)
 - [After a theft, no late deposit repaid an advance](late-deposit-after-theft.md)
 - [A late deposit repaid no advance without a late sale](late-deposit-without-sale.md)
+- [A block undid the repayment of a late deposit](late-repayment-after-block.md)
 - [A late sale was booked without the close before it](late-sale-after-close.md)
 - [A late sale was paid from credit that a make-good had returned](late-sale-of-compensated-credit.md)
 - [A retirement lost the sales that arrived after it](late-sales.md)
@@ -376,6 +382,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A session was refunded while its car charged](refund-on-dead-link.md)
 - [A refund went to a third party's account](refund-payer-of-spent-credit.md)
 - [A refund ignored a pending session](refund-pending-session.md)
+- [A member owed a disputed advance although the dispute gave them nothing](refunded-dispute-after-forgiveness.md)
 - [A refusal advised a top-up for credit that the phone was delivering](refusal-advised-needless-top-up.md)
 - [The office published a plan that its validators refuse](refused-plans.md)
 - [A validator that refuses a plan counted as its slack](refusing-validator-as-slack.md)
@@ -392,6 +399,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A repeated payout correction went to the new host](repeated-payout-correction.md)
 - [Replaced credit went to a charger that was not installed](replacement-destination.md)
 - [A replacement's preview did not show its allowance](replacement-preview-allowance.md)
+- [The preview of a replacement succeeded where the command failed](replacement-preview-with-lost-validators.md)
 - [A replay with an enrolment panicked at its end](replay-with-enrolment.md)
 - [An earlier answer made the wallet forget a retirement](replayed-answer.md)
 - [A restored office told the treasurer to wait for validators of 0.3.0](reservation-with-old-validators.md)
@@ -437,6 +445,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The rules for old data did not help at 250 kB](short-windows-at-full-size.md)
 - [A wallet accepted an altered answer](signed-answers.md)
 - [A top-up at a charger with a lost enrolment aborted a simulation](simulated-top-up-at-lost-charger.md)
+- [A plan of one validator stayed although more chargers ran](single-validator-plan-stays.md)
 - [The slack counted validators that were no reserve](slack-counts-unusable-validators.md)
 - [A snapshot with memory reused record numbers](snapshot-with-memory.md)
 - [A sole validator's final receipts stayed pending](sole-validator-receipts.md)
@@ -482,6 +491,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [After a restore, one field of the validator policy reset the other](validator-policy-fields.md)
 - [A retirement that a later sale had voided raised no alarm](void-notice-alarm.md)
 - [The office's answers never cleared a failed request](void-request-in-answer.md)
+- [A log that waits for its first plan counted against healthy validators](waiting-log-against-validators.md)
 - [The wallet was too high after a cut purchase, and after 60 idle days](wallet-too-high.md)
 - [A restart of the office began the wait for new validators again](weakening-time-after-restart.md)
 - [A request after a withdrawal was not executed in time](withdrawn-nonce-reused.md)

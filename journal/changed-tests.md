@@ -257,3 +257,39 @@ None has a sleep, a fixed port, or a variable or file that `.ci/run` lacks. The 
 ## A tap that missed
 
 "a restored phone locks out the lost one" failed once under load: its confirmation never opened. In 24 of 24 probes the button moved twice within 250 ms after the point at which the test taps it: by 236 px when the offline copy was ready, and by 50 px with the office's first reply. The failure itself was not repeated. The test now waits for both, and no assertion has changed.
+
+## Fourth reading, of the changes after c6992a1f
+
+Every test, fixture and checker with a removed or changed line up to 52cc72f0, and every new test, was read by a model that had not written the change. It built and ran nothing. No test was bent to hide a failure. Three station tests are weaker because two fixes were undone, and two restore tests have an easier set-up.
+
+### Weaker
+
+| Test | Verdict |
+| --- | --- |
+| `power_returns_after_a_step_of_the_stations_clock_*` | **Weaker.** Its two cases without a reply to the sample request are gone. One is an expected failure, and that with an earlier pause has no test. Two cases with a restart are new |
+| `outage_without_a_queued_sample_*` | **Weaker for the driver.** Its successor `frozen_register_gains_no_time_*` has 12 cases instead of 6, but requires the stop of a paused car that the old test forbade. The README lists that bug |
+| `repeated_sample_and_slow_probes_*` | **Removed.** The repeated sample is an expected failure, with another status and no check of the remaining time. The delayed `GetConfiguration` has no successor |
+| `held_payment_gets_the_price_*`, `second_restore_on_one_machine_*` | The same assertions, but both failed until a phone's contact was added before the restore. Justified: a command alone no longer ends a downtime, and `command_in_an_abandoned_directory_*` asserts both cases |
+| The expected failure `car_that_pauses_*_after_queued_samples` | Its old control now fails. The new one also lacks the samples in the pause, so the test no longer isolates the queue |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| `sales_become_final_from_the_first_charger_on` | As strict: the exact list of plans now has one at the third charger. Its absence was the bug |
+| `late_deposit_repays_the_members_share_*` | Stricter: the same body must now pass |
+| `test_next_payment_repays_the_chargeback_*`, `test_old_phones_carry_votes_*` | Stricter: only the known wrong value is the expected failure |
+| `profile_stays_absolute_*`, `test_refuses_a_row_that_lacks_*`, `lost_price_ends_*`, `enrolment_that_cannot_wait_*`, `unheard_validator_is_retired_*` | Stricter: more cases or assertions |
+| `recovery.spec.ts` | As strict: two more waits, each for a condition |
+| All others | Arguments and imports |
+
+### New tests
+
+None has a sleep or a port of its own. The Rust tests use simulated clocks. The office's keys are random, so its files in `/dev/shm` do not collide. The Python tests use today's date, but no assertion depends on it. No assertion was found that cannot fail.
+
+| Test | Verdict |
+| --- | --- |
+| `car_that_pauses_*_after_queued_samples`, `*_after_samples_in_the_pause` | Each negates a case of `frozen_register_gains_no_time_*` with the same arguments, so no fix can pass both. They record a trade-off |
+| `refund_of_a_dispute_returns_no_surplus_*` | It expects a refund of 0 twice, and does not assert that a debt was written off |
+
+No Python, browser or process test was found that the further plan at a rollout's third charger would break. The common fixtures issue every founder's key before the first contact, and `rollout.rs` starts with four chargers and waits for a state, not for a count of plans.
