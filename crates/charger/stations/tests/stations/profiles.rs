@@ -176,6 +176,31 @@ fn request_for_a_timestamp_is_not_repeated_after_a_timeout() {
     }
 }
 
+/// An open bug: see `journal/one-timeout-ends-sample-requests.md`.
+#[test]
+#[should_panic(expected = "the cutoff follows the clock step")]
+fn power_returns_after_a_clock_step_that_follows_one_unanswered_sample_request() {
+    let [control_s, remaining_s] = [false, true].map(|has_timeout| {
+        let mut harness = create_charging_station(Version::V16, 0, false);
+        send_undated_status(&mut harness, "SuspendedEVSE");
+        if has_timeout {
+            harness.ignores_call = |action, _| action == "TriggerMessage";
+        }
+        // The first request for a sample is sent after 21 s, and the second one after 42 s.
+        advance_silent_pause(&mut harness, 30, !has_timeout);
+        let request_count =
+            harness.list_calls("Trigger").iter().filter(|it| is_sample_request(Version::V16, it)).count();
+        assert_eq!(request_count, 1, "has_timeout={has_timeout}");
+        harness.ignores_call = |_, _| false;
+        advance_silent_pause(&mut harness, 300, true);
+        harness.station_epoch_s = Some(harness.epoch_s + 3_600);
+        advance_silent_pause(&mut harness, 60, true);
+        get_remaining_s(&harness, harness.epoch_s + 3_600 + 1)
+    });
+    assert!(control_s.abs_diff(450 + 20) < 10, "control: remaining_s={control_s}");
+    assert!(remaining_s.abs_diff(450 + 20) < 10, "the cutoff follows the clock step: remaining_s={remaining_s}");
+}
+
 #[test]
 fn renewal_precedes_a_request_for_a_timestamp() {
     // Both calls are due in the same second for one value of `delay_s`.

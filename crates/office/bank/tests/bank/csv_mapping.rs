@@ -95,3 +95,15 @@ fn reads_balances_from_a_column_in_either_order_and_from_rows() {
         assert!(warning.contains(expected_warning) && warning.is_empty() == expected_warning.is_empty(), "{warning}");
     }
 }
+
+/// An open bug: see `journal/bank-unknown-paid-word.md`.
+#[test]
+#[should_panic(expected = "the file is accepted")]
+fn accepts_an_unlisted_payment_method_in_a_paid_column() {
+    let [control, result] = ["TWINT", "PostFinance"].map(|method| {
+        let text = format!("Date,Amount,Paid\n2027-01-05,1.00,x\n2027-01-05,2.00,{method}\n");
+        parse_csv(text.as_bytes(), |_| {}).map(|file| list_amounts(&file)).map_err(|error| error.to_string())
+    });
+    assert_eq!(control, Ok(vec![100, 200]), "control");
+    assert_eq!(result, control, "the file is accepted");
+}

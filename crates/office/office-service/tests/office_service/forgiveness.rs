@@ -3,6 +3,7 @@
 use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
 use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
+use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::money::{MakeGood, RefundAccount, RefundPayment};
 use cowbridge_office_service::reports::ListPayables;
 use cowbridge_office_service::restore::Resume;
@@ -556,4 +557,35 @@ fn block_undoes_only_the_forgiven_part_of_a_late_repayment() {
         assert_eq!((net_minor, cooperative.get_statement(0, None).forgiven_wh), (-6_800, other_wh.into()));
         assert!(cooperative.reconcile_books().is_balanced);
     }
+}
+
+/// An open bug: see `journal/late-deposit-and-late-advance.md`. The retirement of C5 overtakes both the member's own
+/// advance of 30 kWh and the deposit that repays it.
+#[test]
+#[should_panic(expected = "the deposit repays the advance")]
+fn late_deposit_repays_an_own_late_advance_after_a_replaced_phone() {
+    let [control_wh, forgiven_wh] = [false, true].map(|is_phone_replaced| {
+        let mut cooperative = create_cooperative(&[20_000]);
+        cooperative.call(SetAutomaticPlans { is_automatic: false });
+        if is_phone_replaced {
+            replace_phone(&mut cooperative, 1);
+        }
+        cooperative.try_top_up(0, &[(ChargerId(1), 20_000)], "B").unwrap();
+        run_days(&mut cooperative, 2);
+        cooperative.charge_car(0, 5, DRIVER_LIMIT_WH);
+        cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "LATE").unwrap();
+        cooperative.plug_in(0, 5, 0);
+        schedule_retirement(&cooperative, "C5", 0);
+        cooperative.call(RunDuties);
+        cooperative.visit_office(1);
+        (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+        cooperative.plug_in(0, 0, 0);
+        cooperative.spread_updates_among(0..5);
+        let decision = DecideLateSales { charger: "C5".into(), sequence: None, is_accepted: true };
+        assert_eq!(cooperative.call(decision).len(), 1, "is_phone_replaced={is_phone_replaced}");
+        assert!(cooperative.reconcile_books().is_balanced);
+        cooperative.get_statement(0, None).forgiven_wh
+    });
+    assert_eq!(control_wh, 0, "control");
+    assert_eq!(forgiven_wh, 0, "the deposit repays the advance");
 }

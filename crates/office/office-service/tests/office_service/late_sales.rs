@@ -5,6 +5,7 @@ use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::money::{ClosePeriod, MakeGood};
+use cowbridge_office_service::prices::SetPrice;
 use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
 use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
@@ -13,7 +14,7 @@ use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::ChargerId;
 use cowbridge_sync::ReceiptStatus;
 use cowbridge_treasury::Account::{Chargebacks, Losses, Overdrafts, PrepaidCredit, RefundsOwed, WrittenOffCredit};
-use cowbridge_treasury::{Caveat, Correction, LateSaleState, SessionKey};
+use cowbridge_treasury::{Caveat, Correction, DAY_S, LateSaleState, SessionKey};
 
 use crate::cooperative::{Cooperative, build_price};
 use crate::retirements::{list_alarm_kinds, schedule_retirement};
@@ -103,6 +104,37 @@ fn debt_of_a_late_sale_is_repaid_once_after_a_restore() {
     cooperative.call(Resume::default());
     cooperative.call(build_decision(None, true));
     assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit, Losses]), [0, -5_200, 0]);
+}
+
+/// An open bug: see `journal/price-difference-repays-surplus.md`. The lost office converts B at 0.40, and the sale that
+/// causes 20 kWh of surplus credit is accepted 40 days after the restore.
+#[test]
+#[should_panic(expected = "the member owes the whole surplus credit")]
+fn price_difference_repays_no_surplus_credit_long_after_the_restore() {
+    let [control_minor, debt_minor] = [false, true].map(|has_backdated_price| {
+        let mut cooperative = create_cooperative();
+        cooperative.charge_car(0, 5, 20_000);
+        cooperative.plug_in(0, 5, 0);
+        retire_charger(&mut cooperative);
+        deliver_entries(&mut cooperative);
+        cooperative.back_up_office();
+        let effective_time = Some(cooperative.advance_time(2 * DAY_S) - DAY_S - 3_600);
+        let row = cooperative.format_dated_payment("B,M0,60.00");
+        cooperative.import_dated_payments(&row);
+        assert_eq!(cooperative.try_collect(0, ChargerId(0)).unwrap().amount_wh, 150_000);
+        cooperative.restore_office("office/treasury", &["backup"]);
+        if has_backdated_price {
+            cooperative.call(SetPrice { effective_time, ..build_price(30, 20) });
+        }
+        cooperative.import_dated_payments(&row);
+        cooperative.call(Resume::default());
+        cooperative.advance_time(40 * DAY_S);
+        cooperative.call(build_decision(None, true));
+        cooperative.spread_updates_among(0..5);
+        cooperative.reconcile_books().accounts[Chargebacks as usize].closing_minor
+    });
+    assert_eq!(control_minor, 800, "control");
+    assert_eq!(debt_minor, 800, "the member owes the whole surplus credit");
 }
 
 #[test]

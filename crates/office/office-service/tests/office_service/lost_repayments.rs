@@ -163,3 +163,22 @@ fn price_difference_repays_no_chargeback_long_after_the_restore() {
 fn price_difference_repays_no_chargeback_soon_after_the_restore() {
     assert_eq!(charge_back_after_backdated_price(1), 4_000, "the member owes the whole chargeback");
 }
+
+/// An open bug: see `journal/late-chargeback-repaid-twice.md`. B has repaid the chargeback in the lost office.
+#[test]
+#[should_panic(expected = "the member repays the chargeback once")]
+fn lost_chargeback_that_is_repeated_long_after_the_restore_is_repaid_once() {
+    let [control_minor, debt_minor] = [6, 8].map(|delay_days| {
+        let mut cooperative = lose_chargeback(&["B,M0,60.00"], Cooperative::import_dated_payment);
+        ["A,M0,40.00", "B,M0,60.00"].into_iter().for_each(|row| cooperative.import_dated_payment(row));
+        // `Resume` is refused while the office holds the smaller grant and lacks the chargeback.
+        cooperative.call(Resume::default());
+        cooperative.spread_updates();
+        cooperative.advance_time(delay_days * DAY_S);
+        charge_back(&cooperative);
+        cooperative.spread_updates();
+        cooperative.reconcile_books().accounts[Chargebacks as usize].closing_minor
+    });
+    assert_eq!(control_minor, 0, "control");
+    assert_eq!(debt_minor, 0, "the member repays the chargeback once");
+}

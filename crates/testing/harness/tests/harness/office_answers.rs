@@ -250,3 +250,23 @@ fn wallet_learns_of_a_retirement_from_a_charger() {
     assert!(is_control_avoided, "control");
     assert!(is_avoided, "the wallet avoids the charger");
 }
+
+/// An open bug: see `journal/retiring-usual-charger-blocks-top-up.md`.
+#[test]
+#[should_panic(expected = "the top-up is assigned to a usable charger")]
+fn top_up_falls_back_to_a_removed_usual_charger_if_the_only_usual_one_is_retiring() {
+    let [control_wh, assigned_wh] = [false, true].map(|has_removed_chargers| {
+        let mut cooperative = Cooperative::default();
+        if has_removed_chargers {
+            cooperative.phones[0].set_usual_chargers(&Vec::from_iter(ChargerId::range(0..4))).unwrap();
+        }
+        cooperative.phones[0].set_usual_chargers(&[AVOIDED]).unwrap();
+        Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
+        let answer = refresh_answer(&cooperative);
+        cooperative.phones[0].apply_update(&answer).unwrap();
+        assert!(!is_in_next_top_up(&cooperative), "has_removed_chargers={has_removed_chargers}");
+        cooperative.phones[0].request_top_up(50_000, cooperative.time).parts_wh.iter().map(|part| part.1).sum::<u32>()
+    });
+    assert_eq!(control_wh, 50_000, "control");
+    assert_eq!(assigned_wh, 50_000, "the top-up is assigned to a usable charger");
+}

@@ -551,6 +551,37 @@ fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_unreported_order
     }
 }
 
+/// An open bug: see `journal/overdue-order-before-lock-out.md`.
+#[test]
+#[should_panic(expected = "the second request is executed")]
+fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_overdue_order() {
+    let [control_wh, moved_wh] = [false, true].map(|changes_key| {
+        let mut cooperative = create_commuter();
+        buy_energy_wh(&mut cooperative, ChargerId(1), OPENING_WH);
+        plan_stop(&mut cooperative, ChargerId(2), 15_000, 20);
+        visit_charger(&mut cooperative, ChargerId(3));
+        [3, 0].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+        assert!(cooperative.phones[0].cancel_stop(ChargerId(2), Some(20 * DAY_S)).unwrap());
+        // Charger 3 does not know that charger 0 has executed the request, so the wallet abandons it as overdue.
+        cooperative.time += 9 * DAY_S;
+        visit_charger(&mut cooperative, ChargerId(3));
+        if changes_key {
+            rotate_key(&mut cooperative);
+        }
+        assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(0), 1_000), 1_000);
+        cooperative.send_courier_to_office();
+        deliver_late_requests(&mut cooperative);
+        [3, 2].into_iter().for_each(|charger| visit_charger(&mut cooperative, ChargerId(charger)));
+        assert_eq!(get_available_wh(&cooperative, ChargerId(2)), 15_000, "changes_key={changes_key}");
+        plan_stop(&mut cooperative, ChargerId(2), 30_000, 25);
+        visit_charger(&mut cooperative, ChargerId(3));
+        deliver_late_requests(&mut cooperative);
+        buy_energy_wh(&mut cooperative, ChargerId(2), 99_000)
+    });
+    assert_eq!(control_wh, 30_000, "control");
+    assert_eq!(moved_wh, 30_000, "the second request is executed");
+}
+
 #[test]
 fn later_request_does_not_reuse_the_nonce_of_a_withdrawn_or_executed_one() {
     for (is_executed, destination) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
