@@ -182,6 +182,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A truncated export credited a part of an amount](bank-truncated-exports.md)
 - [A two-digit year under `%Y`](bank-two-digit-years.md)
 - [Unpaid rows and refunds in a list were credited](bank-unconfirmed-rows.md)
+- [An unlisted payment method in a column `paid` refuses a valid file (open)](bank-unknown-paid-word.md)
 - [One negative amount hid unsigned debits](bank-unsigned-debits.md)
 - [A row that 0.2.0 had dated in UTC was credited again](bank-utc-dates-of-0-2-0.md)
 - [Files with only paid rows were refused](bank-valid-files-refused.md)
@@ -301,9 +302,11 @@ One file each: who found it, its cause, the fix and its cost.
 - [An orderly retirement billed the last session in full](last-session-before-retirement.md)
 - [A late network address uninstalled a release for good](late-address-fallback.md)
 - [A late close of an advance became the driver's own credit](late-advances-and-repayments.md)
+- [A lost chargeback that is repeated after 7 days is repaid twice (open)](late-chargeback-repaid-twice.md)
 - [A late close of a final payment needed a dispute](late-close-without-sale.md)
 - [Late credit at a sealed log waits for retired ratifiers](late-credit-at-sealed-log.md)
 - [After a theft, no late deposit repaid an advance](late-deposit-after-theft.md)
+- [After a replaced phone, a late deposit repays no late advance (open)](late-deposit-and-late-advance.md)
 - [A late deposit repaid no advance without a late sale](late-deposit-without-sale.md)
 - [A block undid the repayment of a late deposit](late-repayment-after-block.md)
 - [A late sale was booked without the close before it](late-sale-after-close.md)
@@ -354,11 +357,13 @@ One file each: who found it, its cause, the fix and its cost.
 - [Old records and idle logs never reached a charger](old-data.md)
 - [A restored phone got no receipts beyond 65,536 entries](old-receipts.md)
 - [A restored or upgraded office planned with dead chargers](old-signatures-revive-dead-chargers.md)
+- [One unanswered request for a sample ends the checks of the station's clock (open)](one-timeout-ends-sample-requests.md)
 - [One damaged frame held the only copy of a sale](only-journal-frame.md)
 - [A transfer moved twice across a change of key](order-executed-under-two-keys.md)
 - [Another connector's messages got a slow car stopped](other-connector-after-outage.md)
 - [Restarts kept authorizations from the validators](overdue-after-restarts.md)
 - [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)
+- [After a lock-out, a request reuses the nonce of an executed, overdue one (open)](overdue-order-before-lock-out.md)
 - [A poll that overlapped a purchase made its retry pay twice](overlapping-poll-paid-twice.md)
 - [A payment with the reference of an owed grant was never credited](owed-grant-blocks-reference.md)
 - [A car that paused across an outage got no more power](paused-car-after-outage.md)
@@ -369,6 +374,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [`charger` commands ran a program from the data directory](planted-build.md)
 - [Wrong readings that look plausible](plausible-wrong-readings.md)
 - [After a restore, a difference in price repaid a later chargeback](price-difference-repays-debt.md)
+- [After a restore, a difference in price repays later surplus credit (open)](price-difference-repays-surplus.md)
 - [A replaced first price still valued payments](price-replaced-first.md)
 - [A profile that is counted from its receipt did not bound the loss](profile-counted-from-receipt.md)
 - [The profile cut the power early if the transaction began at plug-in](profile-origin.md)
@@ -422,6 +428,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A retirement overtook a sale behind a closure of 96 days](retirement-behind-closure.md)
 - [Retirements removed validators that a log still needed](retirement-removes-needed-validator.md)
 - [Two orderly retirements waited for each other](retirements-wait-for-each-other.md)
+- [A top-up is refused if the only usual charger is retiring (open)](retiring-usual-charger-blocks-top-up.md)
 - [A returned grant changed closed statements](returned-grant-in-closed-period.md)
 - [A reused transaction ID with the same start reading was taken for a replay](reused-id-with-equal-reading.md)
 - [A reused transaction ID charged for free](reused-transaction-id.md)
