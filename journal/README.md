@@ -169,6 +169,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Statements in pages were not checked](bank-paginated-statements.md)
 - [A payment by hand after a rejection](bank-payment-by-hand.md)
 - [Payments had the price or the date of another day](bank-payment-dates.md)
+- [Two rules against false refusals credited wrong rows](bank-refund-phrases.md)
 - [A repeated `bank confirm` executed a rejected transfer](bank-repeated-confirmation.md)
 - [A returned payout was paid again without the bank's charges](bank-return-charges.md)
 - [An export that a spreadsheet had saved again was credited twice](bank-rounded-references.md)
@@ -288,6 +289,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A phone's wrong clock moved sales to another host](host-visitor-clock.md)
 - [A conviction separated a payment from its close](host-withheld-close.md)
 - [Idle days made a feasible plan late](idle-days-made-plans-late.md)
+- [Idle validators of 0.3.0 were retired while needed](idle-old-validators-retired.md)
 - [`charger import` as root left files that the service could not open](import-as-root.md)
 - [No import worked from a directory whose name is not UTF-8](import-path-encoding.md)
 - [Two restores gave two chargers one index](index-reservations.md)
@@ -373,6 +375,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [An automatic plan named chargers that could not read the ledger](plan-names-outdated-chargers.md)
 - [`charger` commands ran a program from the data directory](planted-build.md)
 - [Wrong readings that look plausible](plausible-wrong-readings.md)
+- [A price change alters the refund of a disputed advance](price-change-after-dispute.md)
 - [After a restore, a difference in price repaid a later chargeback](price-difference-repays-debt.md)
 - [After a restore, a difference in price repays later surplus credit (open)](price-difference-repays-surplus.md)
 - [A replaced first price still valued payments](price-replaced-first.md)

@@ -305,6 +305,22 @@ def test_iban_of_a_search_filter_is_not_the_exported_account(cooperative: Cooper
     assert import_file(cooperative, export) == {"credited": 5_000}
 
 
+def test_iban_of_another_account_is_no_search_filter(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text", "iban")
+    cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
+    export = f"Konto;{PAYER_IBAN}\ndate;amount;text;iban\n{BOOKING_DATE};50;{REFERENCE};{PAYER_IBAN}\n"
+    with pytest.raises(AssertionError, match=PAYER_IBAN):
+        import_file(cooperative, export)
+    assert get_uncollected_minor(cooperative) == [0, 0]
+
+
+@pytest.mark.parametrize("title", ["action", "operation", "Transaction", "Buchung"])
+def test_list_refuses_a_refund_phrase_in_a_column_of_kinds(cooperative: Cooperative, title: str) -> None:
+    with pytest.raises(AssertionError, match="Partial refund"):
+        cooperative.import_payments(f"reference;member_id;amount;{title}\nA;M1;50;Card\nB;M2;7;Partial refund\n")
+    assert get_uncollected_minor(cooperative) == [0, 0]
+
+
 def test_debit_may_have_a_reference_in_scientific_notation(cooperative: Cooperative) -> None:
     save_mapping(cooperative, "date", "amount", "reference")
     assert import_file(cooperative, f"date;amount;reference\n{BOOKING_DATE};-9;2.1E+26\n") == {"outgoing": -900}

@@ -157,8 +157,12 @@ impl CsvMapping {
             return Err(BankError::reject_file(file_name, reason));
         }
         let account = accounts.pop_first().filter(|_| accounts.is_empty());
-        // The counterparty of every row is a search filter.
-        let is_own_account = |iban: &String| entries.iter().any(|entry| entry.total.counterparty_iban != *iban);
+        // The counterparty of every row is a search filter, if the title rows name one.
+        let title_code = normalize_code(&table.list_title_fields().concat());
+        let has_filter =
+            ["SUCH", "SEARCH", "FILTER", "FILTR", "RECHERCHE"].iter().any(|part| title_code.contains(part));
+        let is_own_account =
+            |iban: &String| !has_filter || entries.iter().any(|entry| entry.total.counterparty_iban != *iban);
         let title_account = || find_title_account(&table).filter(|iban| entries.is_empty() || is_own_account(iban));
         let account = account.or_else(title_account).unwrap_or_default();
         let identifying_columns = [&*self.date_column, self.id_column.as_deref().unwrap_or_default()].join("\0");

@@ -51,7 +51,7 @@ const BOOKKEEPING_TITLES: &str = "RECONCILED PAYOUT";
 /// Parts of the titles of a status that is the payment's.
 const PAYMENT_TITLE_PARTS: &str = "PAY ZAHL BOOK BUCH TRANS";
 /// Parts of the titles of the columns that state the kind of a row.
-const TYPE_TITLE_PARTS: &str = "TYP KIND ART CATEG KATEG TIPO VORGANG";
+const TYPE_TITLE_PARTS: &str = "TYP KIND ART CATEG KATEG TIPO VORGANG ACTION OPERATION EVENT BUCHUNG METHOD";
 
 const CURRENCY_TITLES: &str = "CURRENCY CURRENCYCODE CCY CUR CURR WAHRUNG WAEHRUNG WHRG WHG DEVISE MONNAIE DIVISA";
 /// Parts of the titles of the currency that the payer sent, before the bank converted it.

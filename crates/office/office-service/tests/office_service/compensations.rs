@@ -655,3 +655,26 @@ fn dispute_finds_a_charger_by_another_unicode_form_of_its_name() {
     assert_eq!(cooperative.call(FindDispute(session.clone())).unwrap().charger, roster_name);
     assert_eq!(cooperative.call(ResolveDispute { session, made_good_wh: 10_000, resolution: "true".into() }), 400);
 }
+
+/// See `journal/price-change-after-dispute.md`.
+#[test]
+#[should_panic(expected = "the price change alters no refund")]
+fn price_change_before_a_retirement_alters_no_refund_of_a_disputed_advance() {
+    let [control_minor, refund_minor] = [false, true].map(|has_price_change| {
+        let mut cooperative = create_lending_cooperative();
+        let [sequence, _] = dispute_two_sessions(&mut cooperative);
+        cooperative.call(build_decision(sequence, 25_000));
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        cooperative.advance_time(60);
+        if has_price_change {
+            cooperative.call(build_price(60, 30));
+        }
+        cooperative.advance_time(60);
+        schedule_retirement(&cooperative, "C5", 0);
+        (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+        close_account(&cooperative);
+        refund_account(&cooperative)
+    });
+    assert_eq!(control_minor, 2_000, "control");
+    assert_eq!(refund_minor, control_minor, "the price change alters no refund");
+}

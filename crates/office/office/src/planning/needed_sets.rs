@@ -65,21 +65,26 @@ impl<'a> Voters<'a> {
         })
     }
 
-    /// Returns whether `charger` is unheard although its valley is heard, so that no closed road explains it. A valley
+    /// Returns whether `charger` is unheard, and its release does not explain that.
+    fn is_absent(self, charger: ChargerId) -> bool {
+        let report = Fleet::new(self.office).find_charger_report(charger);
+        let signs_while_idle = report.is_none_or(|(report, _)| report.software_version >= FIRST_IDLE_SIGNING_VERSION);
+        self.is_unheard(charger) && (signs_while_idle || !self.office.node.is_in_good_standing(charger))
+    }
+
+    /// Returns whether `charger` is absent although its valley is heard, so that no closed road explains it. A valley
     /// without a charger in good standing may never be heard again, so it counts as heard.
     ///
     /// A log that waits for its first plan gives validators nothing to back. It counts only if no other charger is to
-    /// remain in the valley, and `charger` signs while it is idle.
+    /// remain in the valley.
     fn is_unheard_in_reachable_valley(self, charger: ChargerId) -> bool {
         let (node, directory) = (&self.office.node, self.office.node.get_replica().get_directory());
         let is_heard = |id| node.get_charger_activities().get(&id).is_some_and(|it| it.overdue_time.is_none());
         let is_pending = |id| PendingLogs::new(self.office).is_pending(id);
-        self.is_unheard(charger)
+        self.is_absent(charger)
             && directory.get_charger(charger).is_some_and(|own| {
                 let chargers = Partitions::new(self.office).list_valley_chargers(&own.valley);
-                let report = Fleet::new(self.office).find_charger_report(charger);
-                let counts_pending_logs = !chargers.iter().any(|&id| !is_pending(id) && self.is_eligible(id))
-                    && report.is_none_or(|(report, _)| report.software_version >= FIRST_IDLE_SIGNING_VERSION);
+                let counts_pending_logs = !chargers.iter().any(|&id| !is_pending(id) && self.is_eligible(id));
                 chargers.iter().any(|&id| is_heard(id) && (counts_pending_logs || !is_pending(id)))
                     || !chargers.iter().any(|&id| node.is_in_good_standing(id))
             })
@@ -243,7 +248,7 @@ impl<'a> NeededSets<'a> {
         let voters = Voters::new(self.office);
         let can_stay = |id| self.is_in_service(id) && !self.is_silent(id) && self.is_heard(id);
         let mut sets = self.sets.iter().filter(|set| set.collect_nodes().contains(&charger));
-        voters.is_unheard(charger) && sets.all(|set| set.is_satisfied_by(&can_stay))
+        voters.is_absent(charger) && sets.all(|set| set.is_satisfied_by(&can_stay))
     }
 
     /// Returns whether a set cannot do without `charger` and the other retiring validators.

@@ -9,7 +9,7 @@ use cowbridge_office::{
     AlarmMonitor, ChargerLifecycle, DutyKind, Installation, LedgerKeyChanger, LedgerKeyStatus, LogStarter,
     PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, ValleyValidators, list_duties,
 };
-use cowbridge_protocol::{ChargerId, DriverId, Operation, TransferOrder};
+use cowbridge_protocol::{ChargerId, ChargerReport, DriverId, Operation, SoftwareVersion, TransferOrder};
 use cowbridge_storage::MemoryDisk;
 
 use crate::automatic_plans::{DAY_S, create_cooperative, plan_validators};
@@ -454,5 +454,36 @@ fn key_change_excludes_an_unheard_retired_validator_that_was_alone_in_its_valley
         retire_charger(&mut cooperative, 6);
         run_days(&mut cooperative, 12, running);
         assert_eq!(list_excluded_chargers(&cooperative), expected_names, "running={running:?}");
+    }
+}
+
+/// A validator of release 0.3.0 signs nothing while it is idle, so it can be unheard although it runs.
+#[test]
+fn unheard_validator_of_an_earlier_release_is_not_retired_first() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 1]));
+    for (minor_version, is_delayed) in [(4, false), (3, true)] {
+        let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, [0, 1, 2, 6].map(ChargerId)));
+        let report = ChargerReport {
+            software_version: SoftwareVersion([0, minor_version, 0]),
+            format: FOUNDING.get_directory().get_release().format,
+            clock_offset_minutes: 0,
+            // A fault starts the interval in which the charger writes no other report.
+            station_fault_count: 1,
+            resources: Default::default(),
+        };
+        run_days(&mut cooperative, 1, &[6, 0, 1, 2, 3, 4, 5]);
+        let node = cooperative.machines[ChargerId(6)].charger.get_node_mut();
+        node.set_report(report);
+        node.append_entry(vec![Operation::Report(report)], &[], cooperative.time).unwrap();
+        node.persist_own_log().unwrap();
+        cooperative.gossip_among(&[6, 0, 1, 2].map(ChargerId));
+        cooperative.send_courier_to_office();
+        Replacements::new(&mut cooperative.office).set_retiring_chargers([2, 6].map(ChargerId).into());
+        for valley in ["valley-0", "valley-1"] {
+            publish_plan(&mut cooperative, valley, 3, &[0, 3, 4, 5]);
+        }
+        run_days(&mut cooperative, 10, &[0, 1, 2, 3, 4, 5]);
+        let planner = ValidatorPlanner::new(&mut cooperative.office);
+        assert_eq!(planner.must_delay_retirement(ChargerId(6)), is_delayed, "minor_version={minor_version}");
     }
 }
