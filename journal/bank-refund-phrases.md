@@ -8,6 +8,6 @@
 
 **Fix.** More titles state the kind of a row. An IBAN is a search filter only if the title rows name one.
 
-**Cost.** A search filter under an unknown label is refused as another account. A refund phrase under an unknown title is still credited.
+**Cost.** A search filter under an unknown label is refused as another account. A further independent test found what the word lists miss: `Gegenkonto` is refused, a holder named Suchard passes for a filter, and refund phrases under `Transaktion` or `description` are still credited.
 
 **Tests.** `test_list_refuses_a_refund_phrase_in_a_column_of_kinds`, `test_iban_of_another_account_is_no_search_filter`.
