@@ -21,7 +21,7 @@ pub(crate) const VERSION_3_FILES: &[&str] = &[
     include_str!("schema/version_3/recovery.sql"),
 ];
 
-/// One file for each topic. Each alters tables of version 3 and converts their rows.
+/// Released, and so never edited. Each alters tables of version 3 and converts their rows.
 pub(crate) const VERSION_4_FILES: &[&str] = &[
     include_str!("schema/version_4/banking.sql"),
     include_str!("schema/version_4/accounting.sql"),
@@ -29,6 +29,14 @@ pub(crate) const VERSION_4_FILES: &[&str] = &[
     include_str!("schema/version_4/debts.sql"),
     include_str!("schema/version_4/recovery.sql"),
     include_str!("schema/version_4/office.sql"),
+];
+
+/// One file for each topic. Each alters tables of version 4 and converts their rows.
+pub(crate) const VERSION_5_FILES: &[&str] = &[
+    include_str!("schema/version_5/banking.sql"),
+    include_str!("schema/version_5/accounting.sql"),
+    include_str!("schema/version_5/hosts.sql"),
+    include_str!("schema/version_5/recovery.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.

@@ -1,0 +1,1 @@
+-- Changes of version 5 to restores.
