@@ -116,7 +116,7 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
                 collection.driver,
                 output.display()
             );
-            text += &super::backup::describe_held_payments(collection.held_payment_count);
+            text += &super::recovery::describe_held_payments(collection.held_payment_count);
             Output::new(&collection, text)
         }
         Command::EnrollDriver { request } => {

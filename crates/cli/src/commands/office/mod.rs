@@ -18,6 +18,7 @@ mod machine;
 mod money;
 mod output;
 mod prices;
+mod recovery;
 mod releases;
 mod replace_charger;
 mod report;
@@ -87,6 +88,8 @@ enum Command {
     Validators(validators::Command),
     #[command(flatten)]
     Backup(backup::Command),
+    #[command(flatten)]
+    Recovery(recovery::Command),
     /// Import bank files, handle unmatched payments, and write payment files
     #[command(subcommand)]
     Bank(bank::Command),
@@ -157,6 +160,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Staff(command) => staff::run_command(client, command)?,
         Command::Validators(command) => validators::run_command(client, command)?,
         Command::Backup(command) => backup::run_command(client, command)?,
+        Command::Recovery(command) => recovery::run_command(client, command)?,
     };
     if json {
         println!("{:#}", output.json);
