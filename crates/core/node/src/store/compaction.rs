@@ -24,7 +24,7 @@ const MAX_JOURNAL_BYTES: u64 = 28_000_000;
 /// Final blocks are archived this many times from one snapshot to the next.
 const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
 
-/// Returns the size of the journal at which the next snapshot is due.
+/// Returns the size of the journal, without its unreplicated entries, at which the next snapshot is due.
 pub fn compute_max_journal_bytes(snapshot_bytes: u64) -> u64 {
     (2 * snapshot_bytes).clamp(MIN_JOURNAL_BYTES, MAX_JOURNAL_BYTES)
 }
@@ -51,8 +51,10 @@ pub(super) struct StagedSnapshot {
     journal_offset: u64,
     /// The logs that the header counts and that are not yet encoded.
     remaining_logs: std::ops::Range<usize>,
-    /// The end of the last frame that was encoded.
-    unwritten_bytes: Vec<u8>,
+    /// The last frame that was encoded.
+    frame: Vec<u8>,
+    /// The prefix of `frame` that is in the staging file.
+    written_byte_count: usize,
 }
 
 fn name_staged_snapshot(error: std::io::Error) -> StorageError {
@@ -100,14 +102,15 @@ impl Compactor<'_> {
         if self.store.journal.compaction.is_none() && AccountEvictor::new(self.replica).is_eviction_due() {
             self.store.journal.compaction = Some(Compaction::EvictAccounts { first_log: ChargerId(0) });
         }
+        let max_journal_bytes = compute_max_journal_bytes(self.store.journal.snapshot_bytes);
+        // No snapshot removes the unreplicated entries from the journal, so they must not make one due.
+        let is_journal_full = (self.store.journal.journal_bytes.checked_sub(max_journal_bytes))
+            .is_some_and(|excess_bytes| excess_bytes >= self.store.measure_unreplicated_entries(self.replica));
         let journal = &mut self.store.journal;
-        let max_journal_bytes = compute_max_journal_bytes(journal.snapshot_bytes);
-        // No snapshot removes these from the journal.
-        let max_journal_bytes = max_journal_bytes + self.store.detached_segments.measure_bytes() as u64;
         // Only a snapshot makes such a change durable, so the commit cannot return without one. It supersedes a
         // compaction in progress, whose frames may predate the change.
         let is_forced = std::mem::take(&mut journal.is_snapshot_due) || has_evicted;
-        let is_snapshot = is_forced || journal.journal_bytes >= max_journal_bytes;
+        let is_snapshot = is_forced || is_journal_full;
         let is_due = is_snapshot
             || journal.journal_bytes >= journal.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT;
         if is_forced || is_due && journal.compaction.is_none() {
@@ -171,28 +174,27 @@ impl Compactor<'_> {
         Ok(Compaction::StageSnapshot(StagedSnapshot {
             journal_offset: self.store.journal.journal_bytes,
             remaining_logs: 0..self.replica.list_logs().len(),
-            unwritten_bytes: self.store.encode_snapshot_header(self.replica, self.convictions),
+            frame: self.store.encode_snapshot_header(self.replica, self.convictions),
+            written_byte_count: 0,
         }))
     }
 
     fn stage_snapshot(&mut self, mut snapshot: StagedSnapshot, mut max_bytes: usize) -> Result<Compaction, NodeError> {
-        let StagedSnapshot { journal_offset, remaining_logs, unwritten_bytes } = &mut snapshot;
-        while max_bytes > 0 && !unwritten_bytes.is_empty() {
-            let bytes = unwritten_bytes.drain(..max_bytes.min(unwritten_bytes.len()));
-            self.replica
-                .get_data_disk_mut()
-                .append(STAGED_SNAPSHOT_FILE, bytes.as_slice())
-                .map_err(name_staged_snapshot)?;
-            max_bytes -= bytes.count();
-            if unwritten_bytes.is_empty() && remaining_logs.start < remaining_logs.end {
+        let StagedSnapshot { journal_offset, remaining_logs, frame, written_byte_count } = &mut snapshot;
+        while max_bytes > 0 && *written_byte_count < frame.len() {
+            let bytes = &frame[*written_byte_count..][..max_bytes.min(frame.len() - *written_byte_count)];
+            self.replica.get_data_disk_mut().append(STAGED_SNAPSHOT_FILE, bytes).map_err(name_staged_snapshot)?;
+            max_bytes -= bytes.len();
+            *written_byte_count += bytes.len();
+            if *written_byte_count == frame.len() && remaining_logs.start < remaining_logs.end {
                 let group = remaining_logs.start..remaining_logs.end.min(remaining_logs.start + LOGS_PER_FRAME);
                 remaining_logs.start = group.end;
-                *unwritten_bytes = encode_snapshot_group(self.replica, group);
+                (*frame, *written_byte_count) = (encode_snapshot_group(self.replica, group), 0);
             }
         }
         // Each step syncs its own bytes. Otherwise the last one, or a sale's sync, would wait for all of them.
         self.replica.get_data_disk_mut().sync(STAGED_SNAPSHOT_FILE).map_err(name_staged_snapshot)?;
-        Ok(match unwritten_bytes.is_empty() {
+        Ok(match *written_byte_count == frame.len() {
             true => Compaction::InstallSnapshot { journal_offset: *journal_offset },
             false => Compaction::StageSnapshot(snapshot),
         })

@@ -25,14 +25,16 @@ impl DetachedSegments {
         }
         self.0.insert((id, segment.get_start(), segment.get_end()), segment);
     }
-
-    pub fn measure_bytes(&self) -> usize {
-        measure_segments(self.0.values())
-    }
 }
 
 fn measure_segments<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> usize {
     segments.into_iter().map(|segment| SegmentWriter::measure(segment, 0, 0, true)).sum()
+}
+
+/// Returns the own blocks that are not final.
+fn list_pending_blocks(replica: &Replica) -> &[Segment] {
+    let own_log = replica.get_own_log().map(|id| replica.get_log(id));
+    own_log.map_or(&[], |log| log.get_chain().list_after(log.get_finalized()))
 }
 
 impl Store {
@@ -55,11 +57,15 @@ impl Store {
         }
     }
 
+    /// Returns an upper bound of the bytes that [`Self::journal_unreplicated_entries`] would write now.
+    pub(super) fn measure_unreplicated_entries(&self, replica: &Replica) -> u64 {
+        measure_segments(list_pending_blocks(replica).iter().chain(self.detached_segments.0.values())) as u64
+    }
+
     /// Starts the journal of a new snapshot with the entries that may exist nowhere else: the detached ones that are
     /// pending or own, which no snapshot holds, and a second copy of the pending own ones if the guard cannot hold them.
     pub(super) fn journal_unreplicated_entries(&mut self, replica: &Replica) {
-        let own_log = replica.get_own_log().map(|id| replica.get_log(id));
-        let pending = own_log.map_or(&[][..], |log| log.get_chain().list_after(log.get_finalized()));
+        let pending = list_pending_blocks(replica);
         let pending = if measure_segments(pending) > MAX_GUARDED_BLOCK_BYTES { pending } else { &[] };
         self.detached_segments.0.retain(|&(id, _, end), _| end > replica.get_held_length(id));
         let detached = self.detached_segments.0.iter().filter(|&(&(id, _, end), _)| {

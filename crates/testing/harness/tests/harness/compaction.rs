@@ -1,8 +1,8 @@
 //! Snapshots that are written in steps, between which the charger sells and learns.
 
 use cowbridge_harness::{Cooperative, Machine};
-use cowbridge_node::{NodeError, ScrubCursor};
-use cowbridge_protocol::{ChargerId, Claim, DriverId, RecordNumber};
+use cowbridge_node::{JOURNAL_FILE, NodeError, SNAPSHOT_FILE, ScrubCursor, compute_max_journal_bytes};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, Operation, RecordNumber};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming};
 
 use crate::disks::{load_settled, sign_filler_records_from};
@@ -124,4 +124,30 @@ fn repair_supersedes_a_staged_snapshot_and_is_durable_at_its_commit() {
     let expected = describe_holdings(machine);
     machine.restart(0);
     assert_eq!(describe_holdings(machine), expected);
+}
+
+/// Each snapshot starts the journal with a second copy of the pending own entries. If that copy counted, a log that
+/// exceeds the journal's limit would cause a snapshot at every commit.
+#[test]
+fn pending_own_entries_do_not_shorten_the_interval_between_snapshots() {
+    let mut cooperative = Cooperative::default();
+    let (time, mut snapshot_count) = (cooperative.time, 0);
+    let machine = get_machine(&mut cooperative);
+    let get_sizes = |machine: &Machine| [JOURNAL_FILE, SNAPSHOT_FILE].map(|file| machine.data.get_size(file).unwrap());
+    let [mut initial_journal_bytes, mut snapshot_bytes] = get_sizes(machine);
+    while snapshot_count < 2 {
+        let node = machine.charger.get_node_mut();
+        let driver = DriverId(100 + node.get_own_state().unwrap().get_length());
+        node.append_entry(vec![Operation::OpenAccount { driver }], &[], time).unwrap();
+        node.persist_own_log().unwrap();
+        let [journal_bytes, _] = get_sizes(machine);
+        machine.charger.get_node_mut().commit(time).unwrap();
+        if get_sizes(machine)[1] != snapshot_bytes {
+            let growth_bytes = journal_bytes - initial_journal_bytes;
+            assert!(growth_bytes >= compute_max_journal_bytes(snapshot_bytes), "growth_bytes={growth_bytes}");
+            [initial_journal_bytes, snapshot_bytes] = get_sizes(machine);
+            assert!(initial_journal_bytes > 8_192, "the guard holds all pending entries");
+            snapshot_count += 1;
+        }
+    }
 }
