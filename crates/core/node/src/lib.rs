@@ -19,6 +19,7 @@ mod consensus;
 mod error;
 mod evidence;
 mod gossip;
+mod identity;
 mod monitor;
 mod node;
 mod releases;
@@ -27,6 +28,7 @@ mod store;
 
 pub use consensus::{LastClaims, PlanStatus};
 pub use error::{NodeError, Unavailable};
+pub use identity::Identity;
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
 pub use node::{
     Contact, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox,
@@ -38,6 +40,6 @@ pub use replica::{
     PastSession, RecordLookup, Replica, ScrubCursor, SessionScan,
 };
 pub use store::{
-    Identity, JOURNAL_FILE, SNAPSHOT_FILE, Statistics, StoreCheck, StoreCheckError, WRITE_ONLY_FILES,
-    compute_max_journal_bytes, load_identity, provision_identity,
+    JOURNAL_FILE, SNAPSHOT_FILE, Statistics, StoreCheck, StoreCheckError, WRITE_ONLY_FILES, compute_max_journal_bytes,
+    load_identity, provision_identity,
 };

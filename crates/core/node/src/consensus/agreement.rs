@@ -306,7 +306,8 @@ impl Round<'_> {
     /// Convicts the origin of log `id` if the entry after its checked prefix is invalid.
     fn convict_invalid_entry(&mut self, id: ChargerId) {
         let log = self.replica.get_log(id);
-        let (checked, is_invalid) = (log.get_checked(), matches!(log.get_rejection(), Some(Rejection::Invalid(_))));
+        let (checked, is_invalid) =
+            (log.get_checked(), matches!(log.get_accounts().get_rejection(), Some(Rejection::Invalid(_))));
         if is_invalid && !self.evidence.is_convicted(id) {
             let accusation =
                 self.replica.get_log(id).get_chain().select_segment(checked, checked).map(std::borrow::Cow::Borrowed);

@@ -186,7 +186,7 @@ impl Member {
             let is_latest = self.get_latest().is_some_and(|latest| Arc::ptr_eq(latest, statement));
             singles.retain(|&single @ SingleClaim { log: id, side, claim }| {
                 let log = replica.get_log(id);
-                if claim.length <= log.get_archived().final_length {
+                if claim.length <= log.get_entries().get_archived().final_length {
                     return false;
                 }
                 if !replica.holds_claim(id, &claim) {

@@ -45,9 +45,9 @@ impl<'a> EvidenceChecker<'a> {
             return false;
         };
         let replayed = (log.get_checked() <= terms.sequence)
-            .then(|| self.replay_prefix(log.get_state().clone(), terms.sequence + 1))
+            .then(|| self.replay_prefix(log.get_accounts().get_state().clone(), terms.sequence + 1))
             .flatten();
-        self.compare_receipt(terms, Some(replayed.as_ref().unwrap_or(log.get_state()))) == Some(false)
+        self.compare_receipt(terms, Some(replayed.as_ref().unwrap_or(log.get_accounts().get_state()))) == Some(false)
     }
 
     /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if `state` has not
@@ -73,7 +73,7 @@ impl<'a> EvidenceChecker<'a> {
             && self.replica.holds_claim(id, &Claim { length: sequence, hash: *segment.get_hash(sequence)? });
         let log = self.replica.list_logs().get(id.to_index()).filter(|_| is_held)?;
         let state = match log.get_checked() <= sequence {
-            true => log.get_state().clone(),
+            true => log.get_accounts().get_state().clone(),
             false => {
                 *replay_count = replay_count.checked_sub(1)?;
                 LogState::new(id)

@@ -87,7 +87,9 @@ impl Offer<'_> {
         let mut start = entries.end.max(entries.start);
         while start > entries.start {
             let block = ((start - 1) / BLOCK_LENGTH * BLOCK_LENGTH).max(entries.start)..start;
-            let Some(rest_bytes) = budget_bytes.checked_sub(self.replica.get_log(id).measure_operations(&block)) else {
+            let Some(rest_bytes) =
+                budget_bytes.checked_sub(self.replica.get_log(id).get_entries().measure_operations(&block))
+            else {
                 break;
             };
             (start, budget_bytes) = (block.start, rest_bytes);

@@ -17,7 +17,7 @@ impl ContactRate {
     pub fn new(replica: &Replica) -> Self {
         let get_entry_time = |id| {
             replica.get_directory().get_roster().start_time
-                + 60 * i64::from(replica.get_log(id).get_state().get_minute())
+                + 60 * i64::from(replica.get_log(id).get_accounts().get_state().get_minute())
         };
         Self { last_time: replica.get_own_log().map(get_entry_time), mean_interval_s: 0 }
     }

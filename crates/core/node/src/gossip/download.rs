@@ -136,7 +136,7 @@ impl Offer<'_> {
         cowbridge_ledger::prefetch_chains(pieces.iter(), |&Piece { log, ref entries, authorized_start, .. }| {
             let log = self.replica.get_log(log);
             if entries.start < log.get_archived_length() {
-                log.get_archived().index.prefetch_slots();
+                log.get_entries().get_archived().index.prefetch_slots();
             }
             (log.get_chain(), ChainAccess::Entries { start: entries.start, authorized_start })
         })
@@ -235,7 +235,7 @@ impl Offer<'_> {
         while piece.entries.start < piece.entries.end.min(log.get_archived_length()) {
             let (start, block) = (piece.entries.start, piece.entries.start / BLOCK_LENGTH);
             if sender.count_remaining_bytes()
-                <= floor_bytes.max(log.get_archived().estimate_bytes(&(start..start + 1)) / 2)
+                <= floor_bytes.max(log.get_entries().get_archived().estimate_bytes(&(start..start + 1)) / 2)
             {
                 return false;
             }

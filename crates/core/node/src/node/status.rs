@@ -76,15 +76,17 @@ impl Node {
             missing_count: log.count_missing_entries(),
             is_stopped: log.get_ballot().is_stopped(),
             is_recovering: log.is_recovering(),
-            last_entry_time: (log.get_checked() > 0).then(|| self.convert_minute(log.get_state().get_minute())),
-            rejection: log.get_rejection().as_ref().map(ToString::to_string),
+            last_entry_time: (log.get_checked() > 0)
+                .then(|| self.convert_minute(log.get_accounts().get_state().get_minute())),
+            rejection: log.get_accounts().get_rejection().as_ref().map(ToString::to_string),
         })
     }
 
     /// Returns the number of logs in good standing whose next entry has an operation of a later release.
     pub fn count_unreadable_logs(&self) -> usize {
         let logs = ChargerId::enumerate(self.replica.list_logs()).filter(|&(id, _)| self.is_in_good_standing(id));
-        logs.filter(|(_, log)| log.get_rejection() == Some(&Rejection::Pending(Dependency::Release))).count()
+        logs.filter(|(_, log)| log.get_accounts().get_rejection() == Some(&Rejection::Pending(Dependency::Release)))
+            .count()
     }
 
     pub fn get_status(&self) -> NodeStatus {

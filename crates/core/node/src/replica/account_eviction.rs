@@ -86,7 +86,7 @@ impl<'a> AccountEvictor<'a> {
         while batch.count_bytes() < max_bytes
             && let Some(id) = ids.next()
         {
-            let state = &self.replica.logs[id].state;
+            let state = self.replica.logs[id].accounts.get_state();
             if state.count_resident_accounts() > 0 {
                 states.push(state.evict_accounts(self.replica, |payload| PageReference {
                     location: batch.push_frame(payload).to_bytes(),
@@ -97,7 +97,7 @@ impl<'a> AccountEvictor<'a> {
         self.replica.archive.append_batch(batch)?;
         for state in states {
             let id = state.get_log().to_index();
-            self.replica.logs[id].state = state;
+            self.replica.logs[id].accounts.set_evicted_state(state);
         }
         Ok(ids.next())
     }
@@ -106,8 +106,8 @@ impl<'a> AccountEvictor<'a> {
 impl Replica {
     /// Counts the accounts of other chargers' logs that take this node's memory.
     pub fn count_resident_accounts(&self) -> usize {
-        let foreign_logs = self.logs.iter().filter(|log| Some(log.state.get_log()) != self.own_log);
-        foreign_logs.map(|log| log.state.count_resident_accounts()).sum()
+        let states = self.logs.iter().map(|log| log.accounts.get_state());
+        states.filter(|state| Some(state.get_log()) != self.own_log).map(|state| state.count_resident_accounts()).sum()
     }
 
     pub(crate) fn read_evicted_accounts(&self, log: ChargerId, page: PageReference) -> Option<Vec<u8>> {

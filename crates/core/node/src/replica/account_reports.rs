@@ -170,13 +170,13 @@ impl<'a> AccountReporter<'a> {
         entry_budget: &mut u32,
     ) -> Option<AccountRow> {
         let log = self.replica.get_log(id);
-        let end = log.list_unchecked_transfers().iter().rfind(|notice| notice.driver == driver)?.sequence + 1;
+        let end = log.accounts.list_unchecked_transfers().iter().rfind(|notice| notice.driver == driver)?.sequence + 1;
         *entry_budget = entry_budget.checked_sub(end - log.get_checked())?;
-        let checked_row = self.describe_account(driver, &log.state)?;
+        let checked_row = self.describe_account(driver, log.accounts.get_state())?;
         // Deposits are left out, because their grants may be missing.
         let mut outflow_wh = i64::from(checked_row.deposited_wh) - checked_row.compute_net_wh(0);
         let (mut state, mut later_transfers, mut is_exact) =
-            (log.state.clone().into_partial(), transfers.clone(), true);
+            (log.accounts.get_state().clone().into_partial(), transfers.clone(), true);
         let track_entry = |entry: AppliedEntry| {
             for posting in entry.postings.iter().filter(|posting| posting.driver == driver) {
                 outflow_wh += match posting.kind {
@@ -198,7 +198,7 @@ impl<'a> AccountReporter<'a> {
                 };
             }
         };
-        Replayer::new(self.replica).advance_state(&mut state, &log.chain, (end, end), track_entry).ok()?;
+        Replayer::new(self.replica).advance_state(&mut state, log.get_chain(), (end, end), track_entry).ok()?;
         let row = self.describe_account(driver, &state).filter(|row| is_exact && row.log_length == end)?;
         // An account that transfers credit has no debt, so its deposits cover its outflow.
         let deposited_wh = outflow_wh.max(row.deposited_wh.into());
@@ -211,7 +211,8 @@ impl<'a> AccountReporter<'a> {
     /// Lists the driver's unchecked transfers that the own log has taken in, from the logs without `projected_rows`.
     fn list_early_transfers(&self, driver: DriverId, projected_rows: &AccountRows) -> Vec<(EntryId, Transfer)> {
         let logs = ChargerId::enumerate(&self.replica.logs).filter(|(id, _)| !projected_rows.contains_key(id));
-        let notices = logs.flat_map(|(id, log)| log.list_unchecked_transfers().iter().map(move |notice| (id, notice)));
+        let notices =
+            logs.flat_map(|(id, log)| log.accounts.list_unchecked_transfers().iter().map(move |notice| (id, notice)));
         notices
             .filter_map(|(log, it)| {
                 Some((EntryId { log, sequence: it.sequence }, it.find_transfer(self.replica.own_log)?))
@@ -231,9 +232,10 @@ impl<'a> AccountReporter<'a> {
         entry_budget: &mut u32,
     ) -> AccountRows {
         let mut transfers = BTreeMap::new();
-        let candidates = ChargerId::enumerate(&self.replica.logs)
-            .filter(|(_, log)| log.notices.may_name_driver(driver) || !log.list_unchecked_transfers().is_empty());
-        let notices = candidates.flat_map(|(id, log)| log.list_all_notices().map(move |notice| (id, notice)));
+        let candidates = ChargerId::enumerate(&self.replica.logs).filter(|(_, log)| {
+            log.accounts.get_notices().may_name_driver(driver) || !log.accounts.list_unchecked_transfers().is_empty()
+        });
+        let notices = candidates.flat_map(|(id, log)| log.accounts.list_all_notices().map(move |notice| (id, notice)));
         for (log, notice) in notices.filter(|(_, notice)| notice.driver == driver) {
             let source = EntryId { log, sequence: notice.sequence };
             transfers.extend(notice.find_transfer(self.replica.own_log).map(|transfer| (source, transfer)));

@@ -88,14 +88,16 @@ impl<'a> Archiver<'a> {
             && let Some(id) = ids.next()
         {
             let log = &self.replica.logs[id];
-            let segments = log.chain.list_segments();
+            let segments = log.get_chain().list_segments();
             // The charger needs its own entries with their authorizations until they are final.
             let claimed_accepted_length = if Some(id) == self.replica.own_log { 0 } else { log.get_claimed_accepted() };
-            let end =
-                claimed_accepted_length.saturating_sub(CLAIMED_MEMORY_ENTRY_COUNT).min(log.held).max(log.get_applied());
+            let end = claimed_accepted_length
+                .saturating_sub(CLAIMED_MEMORY_ENTRY_COUNT)
+                .min(log.get_held())
+                .max(log.get_applied());
             let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < end)];
             let Some(last) = blocks.last() else { continue };
-            let mut archived = log.archived.clone();
+            let mut archived = log.entries.get_archived().clone();
             archived.block_count += blocks.len() as u32;
             archived.final_length = log.get_floor().min(archived.get_length());
             let items = blocks.iter().map(|block| {
@@ -117,11 +119,10 @@ impl<'a> Archiver<'a> {
         else {
             return;
         };
-        if (log.get_archived_length() + 1..log.held).contains(&length)
-            && log.chain.get_hash(length) == Some(&update.end_hash)
+        if (log.get_archived_length() + 1..log.get_held()).contains(&length)
+            && log.get_chain().get_hash(length) == Some(&update.end_hash)
         {
-            log.archived = update.archived.clone();
-            log.chain.drain_until(length);
+            log.entries.set_archived(update.archived.clone());
         }
     }
 

@@ -3,7 +3,9 @@
 use cowbridge_fba::{Ballot, Side};
 use cowbridge_protocol::{ChargerId, Directory};
 
-use super::{Fingerprint, Log, Replica};
+use super::log::select_terms;
+use super::{Log, Replica};
+use crate::identity::Fingerprint;
 
 /// Changes what the node backs of one log, and nothing that it holds.
 pub(crate) struct BallotEditor<'a> {
@@ -20,58 +22,71 @@ impl<'a> BallotEditor<'a> {
 
     /// Installs a guarded ballot. Each claim is detached until the data is known to match its fingerprint.
     pub fn restore_ballot(self, ballot: Ballot, fingerprints: [Option<Fingerprint>; Side::COUNT]) {
-        (self.log.ballot, self.log.detached_claims) = (ballot, fingerprints);
+        (self.log.votes.ballot, self.log.votes.detached_claims) = (ballot, fingerprints);
     }
 
-    /// See [`Log::back`].
+    /// Extends the claim of `side` along the checked prefix, or an accept along the decoded one, unless that claim is
+    /// detached.
     #[inline]
     pub fn back_followed_branch(self, side: Side, length: u32) {
-        self.log.back(side, length, || self.directory.get_first_plan(self.id));
+        if self.log.can_claim(side) {
+            let old_accepted_length = self.log.votes.ballot.get_accepted();
+            let limit = if side == Side::Accepted { self.log.get_decoded() } else { self.log.get_checked() };
+            self.log.votes.ballot.back(side, length.min(limit));
+            self.release_superseded_claims(old_accepted_length);
+        }
     }
 
     /// Extends a tentative claim along a branch that the node does not follow. That proves a fork, so the log stops.
     pub fn back_other_branch(self, side: Side, length: u32, fingerprint: Fingerprint) {
-        let (id, old_length) = (self.id, self.log.ballot.get_length(side));
+        let (id, old_length) = (self.id, self.log.votes.ballot.get_length(side));
         assert!(side != Side::Accepted, "log={id}: the node accepts only the followed branch");
         assert!(length > old_length, "log={id}: length={length} does not extend old_length={old_length} of {side:?}");
-        self.log.ballot.back(side, length);
-        self.log.ballot.stop();
-        self.log.detached_claims[side as usize] = Some(fingerprint);
+        self.log.votes.ballot.back(side, length);
+        self.log.votes.ballot.stop();
+        self.log.votes.detached_claims[side as usize] = Some(fingerprint);
     }
 
     /// Accepts the checked prefix of a newly followed branch, which leaves the previous one after `common_length`.
     pub fn accept_new_branch(self, common_length: u32) {
-        let Self { id, log, directory } = self;
-        let (checked, old_accepted_length) = (log.get_checked(), log.ballot.get_accepted());
+        let log = &mut *self.log;
+        let (checked, old_accepted_length) = (log.get_checked(), log.votes.ballot.get_accepted());
         // A detached claim may be for this branch, so it is not cut back.
         let followed_sides = Vec::from_iter(Side::TENTATIVE.into_iter().filter(|&side| !log.is_detached(side)));
-        log.ballot.switch_branch(common_length, checked, followed_sides);
-        log.release_superseded_claims(old_accepted_length, || directory.get_first_plan(id));
+        log.votes.ballot.switch_branch(common_length, checked, followed_sides);
+        self.release_superseded_claims(old_accepted_length);
+    }
+
+    #[inline]
+    fn release_superseded_claims(self, old_accepted_length: u32) {
+        let Self { id, log: Log { accounts, votes, .. }, directory } = self;
+        let list_switches = || select_terms(accounts.list_plan_switches(), directory.get_first_plan(id)).switches;
+        votes.release_superseded_claims(old_accepted_length, list_switches);
     }
 
     /// Notes that the detached claim of `side` lies on the followed branch.
     pub fn attach_claim(self, side: Side) {
         self.assert_detached(side);
-        self.log.detached_claims[side as usize] = None;
+        self.log.votes.detached_claims[side as usize] = None;
     }
 
-    /// See [`Log::release_claim`].
+    /// Drops a detached claim that conflicts with the accepted prefix.
     pub fn release_claim(self, side: Side) {
         self.assert_detached(side);
-        self.log.release_claim(side);
+        self.log.votes.release_claim(side);
     }
 
     /// A tally covers only the decoded prefix, whose switch entries it knew.
     pub fn finalize_prefix(self, quorum_length: u32) {
-        self.log.ballot.finalize(quorum_length.min(self.log.get_decoded()));
+        self.log.votes.ballot.finalize(quorum_length.min(self.log.get_decoded()));
     }
 
     pub fn stop_log(self) {
-        self.log.ballot.stop();
+        self.log.votes.ballot.stop();
     }
 
     pub fn seal_log(self) {
-        self.log.ballot.seal();
+        self.log.votes.ballot.seal();
     }
 
     #[track_caller]

@@ -1,10 +1,21 @@
 //! The node's ledger keys, and the choice of the one under which a charger writes.
 
-use cowbridge_protocol::{Directory, KeyId, KeyPage, LedgerKeys, PublicRecord};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cowbridge_protocol::{Directory, KeyId, KeyPage, LedgerKey, LedgerKeys, PublicRecord, Record};
 use cowbridge_sync::Peer;
+use serde::{Deserialize, Serialize};
 
 use crate::Identity;
-use crate::store::KeyGuard;
+
+/// What the secure directory keeps of a [`Keyring`].
+#[derive(Default, Deserialize, Serialize)]
+pub(crate) struct KeyGuard {
+    pub keys: BTreeMap<KeyId, LedgerKey>,
+    /// They announce each key under which the charger has written, oldest first. Others cannot read the log without them.
+    pub write_key_records: Vec<Arc<Record>>,
+}
 
 pub(crate) struct Keyring {
     keys: LedgerKeys,

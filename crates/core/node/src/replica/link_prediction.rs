@@ -40,8 +40,8 @@ impl<'a> LinkPredictor<'a> {
     pub fn precompute_links(&mut self, ids: &[ChargerId], entry_count: u32) {
         let (mut rewinds, mut entries_left) = (Vec::new(), entry_count);
         // A log that has stopped at an entry is likely to stop again, before the later ones.
-        for log in ids.iter().map(|&id| self.replica.get_log(id)).filter(|log| log.rejection.is_none()) {
-            let end = log.chain.find_authorized_end(log.get_checked()).min(log.get_checked() + entries_left);
+        for log in ids.iter().map(|&id| self.replica.get_log(id)).filter(|log| log.accounts.get_rejection().is_none()) {
+            let end = log.get_chain().find_authorized_end(log.get_checked()).min(log.get_checked() + entries_left);
             entries_left -= end - log.get_checked();
             self.predict_rewinds(log, end, &mut rewinds);
         }
@@ -50,16 +50,17 @@ impl<'a> LinkPredictor<'a> {
 
     fn predict_rewinds(&self, log: &Log, end: u32, rewinds: &mut Vec<LinkRewind>) {
         let (first_index, mut entry, mut buffer) = (rewinds.len(), Entry::default(), [0; MAX_ENTRY_BYTES]);
-        let key = self.replica.get_entry_key(&log.state, log.get_checked());
+        let state = log.accounts.get_state();
+        let key = self.replica.get_entry_key(state, log.get_checked());
         let mut predict_rewind = |sequence, earlier_rewinds: &[LinkRewind]| {
             let segment =
-                log.chain.select_segment(sequence, sequence).filter(|it| !it.is_known_authorized(sequence))?;
+                log.get_chain().select_segment(sequence, sequence).filter(|it| !it.is_known_authorized(sequence))?;
             let operations = segment.decrypt(key, Stream::Operations, sequence, &mut buffer)?;
-            self.replica.directory.decode_entry(&mut entry, operations, log.state.get_format(sequence)).ok()?;
+            self.replica.directory.decode_entry(&mut entry, operations, state.get_format(sequence)).ok()?;
             let (index, amount_wh) = find_leading_payment(&entry)?;
-            let account = log.state.get_resident_account(index)?;
+            let account = state.get_resident_account(index)?;
             let channel =
-                ChannelId { driver: account.driver, charger: log.state.get_log(), number: account.channel.number };
+                ChannelId { driver: account.driver, charger: state.get_log(), number: account.channel.number };
             let previous = earlier_rewinds.iter().rfind(|rewind| rewind.channel == channel);
             let [start, verified_position] = match previous {
                 Some(previous) => [previous.position; 2],

@@ -9,7 +9,7 @@ use cowbridge_protocol::{
     ChargerId, DriverId, Entry, Epoch, KeyId, LedgerFormat, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, Stream,
 };
 
-use super::log::{Notice, NoticeKind};
+use super::{Notice, NoticeKind};
 use crate::Replica;
 
 /// What the decoded prefix of a log adds to its checked prefix. It is not stored: a restart decodes the entries again.
@@ -29,7 +29,7 @@ pub(crate) struct Lookahead {
 }
 
 impl Lookahead {
-    fn new(state: &LogState) -> Self {
+    pub fn new(state: &LogState) -> Self {
         Self {
             length: state.get_length(),
             format: state.get_format(state.get_length()),
@@ -69,7 +69,7 @@ impl Lookahead {
                 let key = replica.get_ledger_keys().find_key(self.key_id)?;
                 let operations = segment.decrypt(key, Stream::Operations, sequence, &mut buffer)?;
                 replica.directory.decode_entry(&mut entry, operations, self.format).ok()?;
-                self.push_entry(&entry, &replica.get_log(id).state, replica)?;
+                self.push_entry(&entry, replica.get_log(id).accounts.get_state(), replica)?;
             }
         }
         Some(())
@@ -128,7 +128,7 @@ impl Replica {
     /// The office bills what is final, and a charger extends its own log, so neither of those is decoded ahead.
     pub(crate) fn decode_ahead(&mut self, id: ChargerId, end: u32) {
         let log = &mut self.logs[id];
-        let end = match log.rejection {
+        let end = match log.accounts.get_rejection() {
             Some(Rejection::Pending(Dependency::Record(_) | Dependency::Transfer { .. })) => {
                 end.max(log.get_accepted())
             }
@@ -136,16 +136,16 @@ impl Replica {
             Some(_) => log.get_accepted(),
             None => return,
         };
-        let end = end.min(log.held);
+        let end = end.min(log.get_held());
         if end <= log.get_decoded() || self.own_log.is_none_or(|own_log| own_log == id) {
             return;
         }
-        let mut lookahead = log.take_lookahead().unwrap_or_else(|| Box::new(Lookahead::new(&log.state)));
+        let mut lookahead = log.accounts.take_lookahead();
         let known_switch_count = lookahead.plan_switches.len();
         lookahead.decode_entries(self, id, end, known_switch_count);
         if lookahead.plan_switches.len() > known_switch_count {
             self.mark_dirty(id);
         }
-        self.logs[id].set_lookahead(lookahead);
+        self.logs[id].accounts.restore_lookahead(lookahead);
     }
 }

@@ -15,6 +15,9 @@ mod keyring;
 mod lanes;
 mod link_prediction;
 mod log;
+mod log_accounts;
+mod log_entries;
+mod log_votes;
 mod lookahead;
 mod notices;
 mod out_of_order;
@@ -45,12 +48,15 @@ use self::archive::Archive;
 pub(crate) use self::archive::Damage;
 pub(crate) use self::archiving::{ArchiveUpdate, ArchivedBlocks, Archiver, encode_chain};
 pub(crate) use self::ballot_editor::BallotEditor;
+pub(crate) use self::keyring::KeyGuard;
 use self::keyring::Keyring;
 pub(crate) use self::lanes::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere, keep_lengths_above};
 pub(crate) use self::link_prediction::LinkPredictor;
-pub(crate) use self::log::{Fingerprint, Log};
-pub use self::log::{Notice, NoticeKind};
+pub(crate) use self::log::Log;
+use self::log_accounts::LogAccounts;
+use self::log_entries::LogEntries;
 pub(crate) use self::notices::Notices;
+pub use self::notices::{Notice, NoticeKind};
 use self::out_of_order::OutOfOrderBlocks;
 use self::records::Records;
 pub(crate) use self::records::{HORIZON_S, RecordIndex};
@@ -58,7 +64,6 @@ pub use self::scrub::ScrubCursor;
 pub use self::validation::AppliedEntry;
 pub(crate) use self::validation::Replayer;
 use crate::Identity;
-use crate::store::KeyGuard;
 
 /// What the genesis file says. Cheap to clone.
 #[derive(Clone)]
@@ -142,7 +147,7 @@ impl Replica {
 
     /// Returns the key that the decoded prefix of `log` has last selected.
     pub fn get_selected_key(&self, log: ChargerId) -> Option<KeyId> {
-        self.logs.get(log.to_index())?.get_selected_key()
+        self.logs.get(log.to_index())?.accounts.get_selected_key()
     }
 
     pub(crate) fn update_keyring<T>(&mut self, update: impl FnOnce(&mut Keyring, &Directory) -> T) -> T {
@@ -174,7 +179,7 @@ impl Replica {
     }
 
     pub fn get_held_length(&self, log: ChargerId) -> u32 {
-        self.logs.get(log.to_index()).map_or(0, |log| log.held)
+        self.logs.get(log.to_index()).map_or(0, Log::get_held)
     }
 
     pub fn get_final_length(&self, log: ChargerId) -> u32 {
@@ -197,25 +202,25 @@ impl Replica {
 
     /// Returns the state after the checked prefix of `log`, which may be longer or shorter than the final one.
     pub fn get_checked_state(&self, log: ChargerId) -> Option<&LogState> {
-        self.logs.get(log.to_index()).map(|log| &log.state)
+        self.logs.get(log.to_index()).map(|log| log.accounts.get_state())
     }
 
     /// Returns what other logs ask of this node's charger, with the log of each, in the order of each log.
     /// Foreign transfers are left out.
     pub fn list_notices(&self) -> impl Iterator<Item = (ChargerId, &Notice)> {
-        ChargerId::enumerate(&self.logs).flat_map(|(id, log)| {
-            log.notices.own.iter().chain(log.list_unchecked_transfers()).map(move |notice| (id, notice))
+        ChargerId::enumerate(&self.logs).flat_map(|(id, Log { accounts, .. })| {
+            accounts.get_notices().own.iter().chain(accounts.list_unchecked_transfers()).map(move |notice| (id, notice))
         })
     }
 
     /// See [`Node::retain_notices`](crate::Node::retain_notices).
     pub(crate) fn retain_notices(&mut self, mut is_needed: impl FnMut(&LogState, ChargerId, &Notice) -> bool) {
         let Some(own_log) = self.own_log else { return };
-        for id in 0..self.logs.len() {
-            if !self.logs[id].notices.own.is_empty() {
-                let mut notices = std::mem::take(&mut self.logs[id].notices.own);
-                notices.retain(|notice| is_needed(&self.logs[own_log].state, ChargerId::from_index(id), notice));
-                self.logs[id].notices.own = notices;
+        for id in self.list_log_ids() {
+            if !self.logs[id].accounts.get_notices().own.is_empty() {
+                let mut notices = self.logs[id].accounts.take_notices();
+                notices.own.retain(|notice| is_needed(self.logs[own_log].accounts.get_state(), id, notice));
+                self.logs[id].accounts.restore_notices(notices);
             }
         }
     }
@@ -226,7 +231,9 @@ impl Replica {
         let held = self.logs.get(log.to_index())?;
         match length {
             0 => Some(self.directory.compute_initial_hash(log)),
-            _ if length >= held.get_archived_length() && held.held > 0 => held.chain.get_hash(length).copied(),
+            _ if length >= held.get_archived_length() && held.get_held() > 0 => {
+                held.get_chain().get_hash(length).copied()
+            }
             _ if length < held.get_archived_length() => {
                 self.read_archived_block(log, length / BLOCK_LENGTH, |_, wire| wire.skip_to(length).ok()?.start_hash)
             }
@@ -255,10 +262,10 @@ impl Replica {
     pub(crate) fn collect_hashes(&self, claims: impl Iterator<Item = (ChargerId, u32)>) -> Option<Vec<Hash>> {
         let mut held = Vec::with_capacity(MAX_SECTION_LOG_COUNT);
         for (id, length) in claims {
-            held.push((id, self.logs.get(id.to_index()).filter(|log| length <= log.held)?, length));
+            held.push((id, self.logs.get(id.to_index()).filter(|log| length <= log.get_held())?, length));
         }
         // Each hash is three cache misses away. One pass per miss lets the processor overlap those of all logs.
-        let segments = Vec::from_iter(held.iter().map(|&(_, log, length)| log.chain.find_segment(length - 1)));
+        let segments = Vec::from_iter(held.iter().map(|&(_, log, length)| log.get_chain().find_segment(length - 1)));
         let in_memory =
             Vec::from_iter(segments.into_iter().zip(&held).map(|(segment, claim)| segment?.get_hash(claim.2)));
         let mut hashes = Vec::with_capacity(held.len());
@@ -299,7 +306,8 @@ impl Replica {
         for (&id, length) in
             self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..].iter().zip(lengths)
         {
-            self.logs[id].claimed_accepted_length = length.max(self.logs[id].claimed_accepted_length);
+            let votes = &mut self.logs[id].votes;
+            votes.claimed_accepted_length = length.max(votes.claimed_accepted_length);
         }
     }
 
@@ -313,7 +321,7 @@ impl Replica {
 
     /// Returns the segment of the followed branch that holds the entry at `sequence`.
     pub fn read_segment(&self, log: ChargerId, sequence: u32) -> Option<Cow<'_, Segment>> {
-        self.read_branch_segment(log, &self.logs.get(log.to_index())?.chain, sequence)
+        self.read_branch_segment(log, self.logs.get(log.to_index())?.get_chain(), sequence)
     }
 
     /// Like [`Self::read_segment`], for a branch that has the archived blocks before the start of `chain`.
@@ -340,7 +348,7 @@ impl Replica {
         block_index: u32,
         read: impl FnOnce(&[u8], WireSegment) -> Option<T>,
     ) -> Option<T> {
-        let location = self.logs[log].archived.index.find_location(&self.archive, block_index);
+        let location = self.logs[log].entries.get_archived().index.find_location(&self.archive, block_index);
         self.archive.read_item(location, Damage::Log(log), |bytes| {
             let wire = WireSegment::decode_stripped(bytes).ok()?;
             let start = block_index * BLOCK_LENGTH;
@@ -362,7 +370,7 @@ impl Replica {
 
     /// Returns the format and the key of a held entry. An unchecked entry before it may select others.
     pub(crate) fn find_entry_coding(&self, log: ChargerId, sequence: u32) -> Option<(LedgerFormat, &LedgerKey)> {
-        let state = &self.get_log(log).state;
+        let state = self.get_log(log).accounts.get_state();
         let ((mut format, mut key), mut length) = (self.get_entry_coding(state, sequence), state.get_length());
         for segment in self.read_segments(log, length, sequence) {
             while length < sequence.min(segment.get_end()) {
@@ -395,7 +403,7 @@ impl Replica {
         ids: impl Iterator<Item = ChargerId> + Clone,
         describe_access: impl Fn(ChargerId, &Log) -> ChainAccess,
     ) -> impl Iterator<Item = ChargerId> {
-        prefetch_chains(ids, move |id| (&self.logs[id].chain, describe_access(id, &self.logs[id])))
+        prefetch_chains(ids, move |id| (self.logs[id].get_chain(), describe_access(id, &self.logs[id])))
     }
 
     pub(crate) fn mark_dirty(&mut self, log: ChargerId) {
@@ -446,8 +454,8 @@ impl Replica {
             segment.get_authorized_start() < held.get_authorized_start().min(segment.get_end())
                 && segment.get_end() <= held.get_end()
         };
-        if log.chain.find_segment(segment.get_start()).is_some_and(lacks_them) {
-            log.chain.insert(segment.clone());
+        if log.get_chain().find_segment(segment.get_start()).is_some_and(lacks_them) {
+            log.entries.insert_segment(segment.clone());
             self.mark_dirty(segment.get_log());
         }
     }
@@ -461,15 +469,13 @@ impl Replica {
     /// Appends to the followed branch a segment that continues it.
     pub(crate) fn extend_chain(&mut self, segment: Segment) {
         let id = segment.get_log();
-        let log = &mut self.logs[id];
-        log.chain.insert(segment);
-        log.held = log.chain.get_end();
+        self.logs[id].entries.insert_segment(segment);
         self.mark_dirty(id);
     }
 
     /// Repairs a damaged page: the state is computed again from the log's entries, with no help from phones.
     pub(crate) fn discard_state(&mut self, id: ChargerId) {
-        self.logs[id].replace_state(LogState::new(id), Notices::default());
+        self.logs[id].accounts = LogAccounts::new(id);
         self.mark_dirty(id);
     }
 
@@ -478,23 +484,22 @@ impl Replica {
         let (id, checked, held) = (state.get_log(), state.get_length(), chain.get_end());
         assert!(checked <= held, "log={id}: checked={checked} exceeds held={held} of the new branch");
         let log = &mut self.logs[id];
-        log.archived.truncate(chain.get_run_start() / BLOCK_LENGTH);
-        (log.held, log.chain) = (held, chain);
-        log.replace_state(state, notices);
+        log.entries.replace_chain(chain);
+        log.accounts = LogAccounts::from_state(state, notices);
     }
 
     /// Installs what a snapshot has of log `id`, apart from its segments.
     pub(crate) fn restore_log(&mut self, id: ChargerId, archived: ArchivedBlocks, state: LogState, notices: Notices) {
         let log = &mut self.logs[id];
-        assert_eq!(log.held, 0, "log={id}: a snapshot is loaded before any segment");
-        (log.archived, log.state, log.notices) = (archived, state, notices);
+        assert_eq!(log.get_held(), 0, "log={id}: a snapshot is loaded before any segment");
+        (log.entries, log.accounts) = (LogEntries::from_archived(archived), LogAccounts::from_state(state, notices));
     }
 
     /// Empties log `id`. The caller must restore its ballot.
     pub(crate) fn clear_log(&mut self, id: ChargerId) {
         // Phones bring final entries stripped, and the node takes those only below the claimed accepted length.
         let log = &mut self.logs[id];
-        log.claimed_accepted_length = std::mem::replace(log, Log::new(id)).claimed_accepted_length;
+        log.votes.claimed_accepted_length = std::mem::replace(log, Log::new(id)).votes.claimed_accepted_length;
         self.mark_dirty(id);
     }
 }
@@ -535,8 +540,8 @@ impl Citations for Replica {
     fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {
         let log = self.logs.get(source.to_index()).filter(|log| sequence < log.get_finalized())?;
         // A notice spares reading the entry, which may be archived.
-        let notices = log.list_all_notices();
-        let read_transfer = || log.state.find_transfer(&self.read_entry(source, sequence)?);
+        let notices = log.accounts.list_all_notices();
+        let read_transfer = || log.accounts.get_state().find_transfer(&self.read_entry(source, sequence)?);
         (notices.filter(|notice| notice.sequence == sequence).find_map(|notice| notice.find_transfer(self.own_log)))
             .or_else(|| (sequence < log.get_checked()).then(read_transfer)?)
     }

@@ -2,10 +2,42 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Directory, DriverId};
+use cowbridge_ledger::Transfer;
+use cowbridge_protocol::{ChargerId, Directory, DriverId, Signed, TransferOrder};
 use serde::{Deserialize, Serialize};
 
-use super::log::{Notice, NoticeKind};
+/// Something in a log that this node has to act on or to report.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Notice {
+    pub sequence: u32,
+    pub driver: DriverId,
+    pub kind: NoticeKind,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum NoticeKind {
+    IncomingTransfer {
+        amount_wh: u32,
+    },
+    TransferRequest(Box<Signed<TransferOrder>>),
+    /// A transfer to another charger, kept for its driver's account reports while it is in transit.
+    ForeignTransfer {
+        destination: ChargerId,
+        amount_wh: u32,
+    },
+}
+
+impl Notice {
+    /// `own_log` is the log of the node that holds this notice.
+    pub(crate) fn find_transfer(&self, own_log: Option<ChargerId>) -> Option<Transfer> {
+        let (destination, amount_wh) = match self.kind {
+            NoticeKind::IncomingTransfer { amount_wh } => (own_log?, amount_wh),
+            NoticeKind::ForeignTransfer { destination, amount_wh } => (destination, amount_wh),
+            NoticeKind::TransferRequest(_) => return None,
+        };
+        Some(Transfer { driver: self.driver, destination, amount_wh })
+    }
+}
 
 #[derive(Clone, Hash, PartialEq)]
 struct ForeignTransfer {

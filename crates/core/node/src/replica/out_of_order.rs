@@ -49,8 +49,9 @@ impl Replica {
     /// Keeps `segment` if it is a whole block beyond the tip, within [`MAX_OUT_OF_ORDER_LEAD`].
     pub(crate) fn keep_out_of_order_block(&mut self, segment: &Segment) {
         let (id, log) = (segment.get_log(), &self.logs[segment.get_log()]);
-        let is_missing = log.held < segment.get_start()
-            && segment.get_end() <= log.get_claimed_accepted().max(log.held).saturating_add(MAX_OUT_OF_ORDER_LEAD);
+        let is_missing = log.get_held() < segment.get_start()
+            && segment.get_end()
+                <= log.get_claimed_accepted().max(log.get_held()).saturating_add(MAX_OUT_OF_ORDER_LEAD);
         let fits = || {
             self.out_of_order_blocks.0.len() < MAX_OUT_OF_ORDER_BLOCK_COUNT
                 && segment.measure_streams(0, 0) <= MAX_BLOCK_BYTES

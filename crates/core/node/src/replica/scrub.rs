@@ -25,7 +25,7 @@ impl ScrubCursor {
             let index = self.index;
             self.index += 1;
             match replica.logs.get(self.log.to_index()) {
-                Some(log) if index < log.archived.block_count.into() => {
+                Some(log) if index < log.entries.get_archived().block_count.into() => {
                     replica.read_archived_block(self.log, index as u32, |_, _| Some(()));
                 }
                 Some(_) => *self = Self { log: self.log.to_next(), index: 0 },

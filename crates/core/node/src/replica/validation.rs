@@ -7,8 +7,7 @@ use cowbridge_protocol::{
     ChargerId, Entry, EntryId, Hash, MAX_ENTRY_BYTES, OperationsReader, Segment, Stream, prefetch_slice,
 };
 
-use super::log::{Log, Notice, NoticeKind};
-use super::{AccountEvictor, Notices};
+use super::{AccountEvictor, Log, Notice, NoticeKind, Notices};
 use crate::Replica;
 
 /// An entry that has just been applied.
@@ -126,19 +125,19 @@ impl Replica {
     pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
         let Some(log) = self.logs.get(state.get_log().to_index()) else { return true };
         let length = log.get_applied();
-        Replayer::new(self).advance_state(state, &log.chain, (length, length), visit).is_ok()
+        Replayer::new(self).advance_state(state, log.get_chain(), (length, length), visit).is_ok()
             && state.get_length() >= length
     }
 
     /// Returns whether the record, key or transfer that log `id` waits for has arrived, or `None` if it waits for none.
     fn has_awaited_citation(&self, id: ChargerId) -> Option<bool> {
-        match self.logs[id].rejection {
-            Some(Rejection::Pending(Dependency::Key(key_id))) => Some(self.get_ledger_keys().has_key(key_id)),
-            Some(Rejection::Pending(Dependency::Record(number))) => Some(self.records.held.contains(&number)),
-            Some(Rejection::Pending(Dependency::Transfer { log, sequence })) if Some(id) == self.own_log => {
+        match self.logs[id].accounts.get_rejection() {
+            Some(&Rejection::Pending(Dependency::Key(key_id))) => Some(self.get_ledger_keys().has_key(key_id)),
+            Some(&Rejection::Pending(Dependency::Record(number))) => Some(self.records.held.contains(&number)),
+            Some(&Rejection::Pending(Dependency::Transfer { log, sequence })) if Some(id) == self.own_log => {
                 Some(sequence < self.get_final_length(log))
             }
-            Some(Rejection::Pending(Dependency::Transfer { log, sequence })) => {
+            Some(&Rejection::Pending(Dependency::Transfer { log, sequence })) => {
                 Some(sequence < self.get_applied_length(log))
             }
             _ => None,
@@ -159,7 +158,7 @@ impl Replica {
         let describe_access =
             |_, log: &Log| ChainAccess::Entries { start: log.get_checked(), authorized_start: u32::MAX };
         self.prefetch_logs(ids, describe_access)
-            .for_each(|id| prefetch_slice(self.get_log(id).state.list_open_sessions()));
+            .for_each(|id| prefetch_slice(self.get_log(id).accounts.get_state().list_open_sessions()));
     }
 
     /// Extends the checked prefix of `log`, at most through the next switch entry. Returns whether it grew.
@@ -169,28 +168,27 @@ impl Replica {
         }
         let log = &mut self.logs[id];
         let checked = log.get_checked();
-        let is_known_invalid = matches!(log.rejection, Some(Rejection::Invalid(_))) && trusted_length <= checked;
-        let lacks_authorizations = || trusted_length <= checked && log.chain.find_authorized_end(checked) == checked;
-        if checked >= log.held || is_known_invalid || lacks_authorizations() {
+        let is_known_invalid =
+            matches!(log.accounts.get_rejection(), Some(Rejection::Invalid(_))) && trusted_length <= checked;
+        let lacks_authorizations =
+            || trusted_length <= checked && log.get_chain().find_authorized_end(checked) == checked;
+        if checked >= log.get_held() || is_known_invalid || lacks_authorizations() {
             return false;
         }
-        // No entry cites its own log, so nothing reads the placeholder.
-        let mut state = std::mem::replace(&mut log.state, LogState::new(id));
-        let (mut notices, resident_count) = (std::mem::take(&mut log.notices), state.count_resident_accounts());
-        let log = &self.logs[id];
+        let (mut state, mut notices) = log.accounts.take_checked_prefix();
+        let (log, resident_count) = (&self.logs[id], state.count_resident_accounts());
         let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
         let switch_count = state.list_plan_switches().len();
         let rejection = Replayer::new(self)
-            .advance_to_new_switch(&mut state, &log.chain, (trusted_length, log.held), switch_count, visit)
+            .advance_to_new_switch(&mut state, log.get_chain(), (trusted_length, log.get_held()), switch_count, visit)
             .err();
         if state.list_plan_switches().len() > switch_count {
             self.mark_dirty(id);
         }
-        let log = &mut self.logs[id];
-        (log.state, log.notices, log.rejection) = (state, notices, rejection);
-        log.take_lookahead().into_iter().for_each(|lookahead| log.set_lookahead(lookahead));
         let (has_grown, account_growth) =
-            (log.get_checked() > checked, log.state.count_resident_accounts().saturating_sub(resident_count));
+            (state.get_length() > checked, state.count_resident_accounts().saturating_sub(resident_count));
+        self.logs[id].accounts.restore_checked_prefix(state, notices);
+        self.logs[id].accounts.set_rejection(rejection);
         AccountEvictor::new(self).limit_account_growth(account_growth);
         has_grown
     }
@@ -237,12 +235,12 @@ impl Replica {
         entry: &Entry,
         authorizations: &[u8],
     ) -> Result<(), Rejection> {
-        let log = &mut self.logs[id];
         assert_eq!(Some(id), self.own_log, "a node writes only its own log");
-        let (mut notices, mut postings) = (std::mem::take(&mut log.notices), Vec::new());
+        let mut postings = Vec::new();
         let result = self.apply_entry(id, entry, Authorizations::Verify(authorizations), &mut postings);
-        self.collect_posting_notices(&self.logs[id].state, &postings, &mut notices);
-        self.logs[id].notices = notices;
+        let mut notices = self.logs[id].accounts.take_notices();
+        self.collect_posting_notices(self.logs[id].accounts.get_state(), &postings, &mut notices);
+        self.logs[id].accounts.restore_notices(notices);
         result
     }
 
@@ -259,9 +257,9 @@ impl Replica {
         authorizations: Authorizations,
         postings: &mut Vec<Posting>,
     ) -> Result<(), Rejection> {
-        let mut state = std::mem::replace(&mut self.logs[id].state, LogState::new(id));
+        let (mut state, notices) = self.logs[id].accounts.take_checked_prefix();
         let result = state.apply(entry, authorizations, self, postings);
-        self.logs[id].state = state;
+        self.logs[id].accounts.restore_checked_prefix(state, notices);
         result
     }
 }

@@ -2,40 +2,20 @@
 //!
 //! The guard is three files, so that a sale rewrites only the smallest.
 
-use std::sync::Arc;
-
-use cowbridge_protocol::{Claim, Hash, LedgerKey, Record, RecordRun, SecretKey};
+use cowbridge_protocol::{Claim, RecordRun};
 use cowbridge_storage::{Disk, load_migrated, load_value, save_value};
-use cowbridge_sync::Peer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::vote_guard_file::VoteGuard;
-use crate::NodeError;
-use crate::replica::Fingerprint;
+use crate::{Identity, NodeError};
 
 const SECURE_VERSION: u16 = 1;
 const BLOCK_GUARD_VERSION: u16 = 2;
 const IDENTITY_FILE: &str = "identity";
 const OWN_GUARD_FILE: &str = "own-guard";
 const BLOCK_GUARD_FILE: &str = "block-guard";
-
-#[derive(Clone, Deserialize, Serialize)]
-pub struct Identity {
-    pub network: Hash,
-    pub peer: Peer,
-    pub secret_key: SecretKey,
-    pub ledger_key: LedgerKey,
-    /// The record that enrolled a charger that is not in the genesis roster.
-    pub enrolment: Option<Arc<Record>>,
-}
-
-impl Identity {
-    pub(crate) fn compute_fingerprint(&self, hash: &Hash) -> Fingerprint {
-        self.secret_key.derive("guard", hash)
-    }
-}
 
 /// What this node has written to its own log.
 #[derive(Clone, Default, Deserialize, Serialize)]

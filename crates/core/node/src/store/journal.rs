@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::compaction::Compaction;
 use super::guard_files::GuardFile;
-use super::{Convictions, KeyGuard, Store};
-use crate::replica::{ArchiveUpdate, ArchivedBlocks, Archiver, Notices, RecordIndex, encode_chain};
+use super::{Convictions, Store};
+use crate::replica::{ArchiveUpdate, ArchivedBlocks, Archiver, KeyGuard, Notices, RecordIndex, encode_chain};
 use crate::{ARCHIVE_FILE, NodeError, Notice, Replica};
 
 /// It rises with each release that decodes a new kind of record, so that an upgrade applies the archived ones.
@@ -378,9 +378,9 @@ impl Store {
 /// Returns the frame of a snapshot that holds the logs `ids`.
 pub(super) fn encode_snapshot_group(replica: &Replica, ids: Range<usize>) -> Vec<u8> {
     encode_frame(&encode(&Vec::from_iter(replica.list_logs()[ids].iter().map(|log| LogSnapshot {
-        archived: Cow::Borrowed(log.get_archived()),
-        state: Cow::Borrowed(log.get_state()),
-        notices: Cow::Borrowed(log.get_notices()),
+        archived: Cow::Borrowed(log.get_entries().get_archived()),
+        state: Cow::Borrowed(log.get_accounts().get_state()),
+        notices: Cow::Borrowed(log.get_accounts().get_notices()),
         chain: encode_chain(log.get_chain().list_segments(), log.get_finalized()),
     }))))
 }

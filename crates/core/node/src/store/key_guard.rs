@@ -1,25 +1,14 @@
 //! The part of the secure directory that holds the changed ledger keys. A charger that loses its data directory therefore
 //! needs no sealed key again, and never returns to an earlier key.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use cowbridge_protocol::{KeyId, LedgerKey, Record};
 use cowbridge_storage::{Disk, load_value, save_value};
-use serde::{Deserialize, Serialize};
 
 use super::Store;
 use super::guard_files::GuardFile;
 use crate::NodeError;
+use crate::replica::KeyGuard;
 
 const KEY_GUARD_VERSION: u16 = 3;
-
-#[derive(Default, Deserialize, Serialize)]
-pub(crate) struct KeyGuard {
-    pub keys: BTreeMap<KeyId, LedgerKey>,
-    /// They announce each key under which the charger has written, oldest first. Others cannot read the log without them.
-    pub write_key_records: Vec<Arc<Record>>,
-}
 
 impl GuardFile for KeyGuard {
     const FILE: &'static str = "ledger-keys";

@@ -24,10 +24,9 @@ pub use self::check::{StoreCheck, StoreCheckError};
 pub use self::compaction::compute_max_journal_bytes;
 use self::detached_segments::DetachedSegments;
 use self::guard_files::{BlockGuard, GuardFile, OwnGuard};
-pub use self::guard_files::{Identity, load_identity, provision_identity};
+pub use self::guard_files::{load_identity, provision_identity};
 use self::journal::Journal;
 pub use self::journal::{JOURNAL_FILE, SNAPSHOT_FILE, WRITE_ONLY_FILES};
-pub(crate) use self::key_guard::KeyGuard;
 use self::revocation_guard::Revocations;
 pub(crate) use self::vote_guard::StatementPermit;
 use self::vote_guard_file::VoteGuard;
@@ -161,6 +160,9 @@ impl Store {
     /// Returns the secure directory, and the names of its registers.
     #[cfg(feature = "tamper")]
     pub fn expose_secure_disk(&self) -> (&dyn Disk, [&str; 5]) {
-        (&*self.secure_disk, [Identity::FILE, BlockGuard::FILE, OwnGuard::FILE, VoteGuard::FILE, KeyGuard::FILE])
+        (
+            &*self.secure_disk,
+            [crate::Identity::FILE, BlockGuard::FILE, OwnGuard::FILE, VoteGuard::FILE, crate::replica::KeyGuard::FILE],
+        )
     }
 }

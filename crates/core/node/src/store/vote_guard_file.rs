@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::guard_files::GuardFile;
 use crate::NodeError;
-use crate::replica::Fingerprint;
+use crate::identity::Fingerprint;
 
 const VOTE_GUARD_VERSION: u16 = 2;
 /// With at most this many logs, quorums have little slack and every echo's hash is guarded; otherwise only stopped

@@ -1,0 +1,50 @@
+//! What the node backs of one log. It needs no entries: after a restart it may be ahead of the data.
+
+use cowbridge_fba::{Ballot, PlanSwitch, Side};
+
+use crate::identity::Fingerprint;
+
+#[derive(Default)]
+pub(super) struct LogVotes {
+    /// As in the guard.
+    pub ballot: Ballot,
+    /// Indexed by side: the ballot's claim, unless it is known to lie on the followed branch. It is *detached* after a
+    /// restart until the data matches it, and while the node backs another branch on that side.
+    pub detached_claims: [Option<Fingerprint>; Side::COUNT],
+    /// The length that a blocking set claims to have accepted, on whatever branch.
+    pub claimed_accepted_length: u32,
+}
+
+impl LogVotes {
+    #[inline]
+    pub fn is_detached(&self, side: Side) -> bool {
+        self.detached_claims[side as usize].is_some()
+    }
+
+    /// Drops the detached claims that the accepts beyond `old_accepted_length` contain or contradict, as far as lengths
+    /// alone tell. A tentative claim never crosses a switch entry that is not final, so one that is longer than a newly
+    /// accepted switch entry lies on another branch. `list_switches` returns those of the followed branch.
+    #[inline]
+    pub fn release_superseded_claims<'a>(
+        &mut self,
+        old_accepted_length: u32,
+        list_switches: impl Fn() -> &'a [PlanSwitch],
+    ) {
+        let accepted_length = self.ballot.get_accepted();
+        for side in Side::TENTATIVE {
+            let is_newly_accepted =
+                |switch: &PlanSwitch| (old_accepted_length + 1..=accepted_length).contains(&switch.length);
+            if !self.is_detached(side) || self.ballot.get_length(side) <= accepted_length {
+                self.detached_claims[side as usize] = None;
+            } else if list_switches().iter().any(is_newly_accepted) {
+                self.release_claim(side);
+            }
+        }
+    }
+
+    /// Drops a detached claim that conflicts with the accepted prefix.
+    pub fn release_claim(&mut self, side: Side) {
+        self.ballot.release(side, 0);
+        self.detached_claims[side as usize] = None;
+    }
+}
