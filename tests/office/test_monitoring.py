@@ -1,5 +1,6 @@
 """Alarms in the command line, the log, the metrics and the console; and systemd's watchdog."""
 
+import json
 import os
 import re
 import socket
@@ -26,7 +27,7 @@ def test_stall_is_shown_everywhere_and_survives_a_restart(
     cooperative.plug_in("phone", "C0", "--kwh=5")
     for name in ["C1", "C0", "C1", "C0", "office"]:
         cooperative.plug_in("phone", name)
-    assert cooperative.run_office("alarms")["alarms"] == []
+    assert list_alarm_kinds(cooperative) == ["no_mirror"]
     assert cooperative.run_office("fleet")["chargers"][0]["free_disk_mib"] > 0
     cooperative.stop_process("office")
 
@@ -57,7 +58,11 @@ def test_stall_is_shown_everywhere_and_survives_a_restart(
 
     cooperative.spread_updates()
     cooperative.wait_for_event("office", "alarm cleared")
-    assert cooperative.run_office("alarms")["alarms"] == []
+    assert list_alarm_kinds(cooperative) == ["no_mirror"]
+
+
+def list_alarm_kinds(cooperative: Cooperative) -> list[str]:
+    return [alarm["kind"] for alarm in json.loads(read_failure_output(cooperative, "alarms", "--json"))["alarms"]]
 
 
 def read_failure_output(cooperative: Cooperative, *arguments: str) -> str:

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::duties::DutyFailure;
 use crate::fleet::{FleetRow, ListFleet};
+use crate::mirror_alarm::find_mirror_alarm;
 use crate::{Actor, Command, Context, Execute, OfficeService};
 
 #[derive(Deserialize, Serialize)]
@@ -41,6 +42,7 @@ impl Command for GetHealth {
             subject: duty.clone(),
             message: format!("The duty \"{duty}\" has failed: {message}"),
         }));
+        alarms.extend(find_mirror_alarm(context)?);
         alarms.sort();
         alarms.dedup_by(|alarm, previous| is_same_alarm(alarm, previous));
         Ok(HealthReport {

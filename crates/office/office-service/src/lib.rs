@@ -44,6 +44,7 @@ pub mod key_backup;
 pub mod lookup;
 pub mod member_account;
 mod mirror;
+mod mirror_alarm;
 pub mod money;
 mod planning;
 pub mod prices;

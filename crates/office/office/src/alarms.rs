@@ -27,6 +27,7 @@ pub enum AlarmKind {
     RetirementDelayed,
     ChargerDiskLow,
     ChargerBacklog,
+    NoMirror,
 }
 
 impl AlarmKind {
@@ -39,6 +40,7 @@ impl AlarmKind {
                 | Self::RetirementDelayed
                 | Self::ChargerDiskLow
                 | Self::ChargerBacklog
+                | Self::NoMirror
         )
     }
 }

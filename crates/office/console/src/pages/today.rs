@@ -185,7 +185,7 @@ impl TaskList<'_> {
                 | AlarmKind::ChargerBacklog => continue,
                 AlarmKind::NoUpdates | AlarmKind::FinalityStalled => "/network",
                 AlarmKind::RetirementDelayed => "/proofs",
-                AlarmKind::DutyFailed => "/audit",
+                AlarmKind::DutyFailed | AlarmKind::NoMirror => "/audit",
                 AlarmKind::ValidatorsWeakened | AlarmKind::ToleranceReduced => "/validators",
             };
             let text = match alarms.len() - 1 {

@@ -7,6 +7,7 @@ use cowbridge_office_service::OfficeDirectory;
 use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::money::VoidPayment;
 use cowbridge_office_service::restore::{
@@ -556,4 +557,21 @@ fn restored_office_answers_the_request_of_an_installed_machine_again() {
         cooperative.restore_office("office", &[source]);
         assert_eq!(cooperative.call(second).index, index, "source={source}");
     }
+}
+
+#[test]
+fn office_has_an_alarm_unless_its_mirror_is_on_another_disk() {
+    let cooperative = Cooperative::new(1);
+    let assert_alarm = |expected_text| {
+        let alarms = cooperative.call(GetHealth).alarms;
+        assert!(matches!(&alarms[..], [alarm] if alarm.message.contains(expected_text)), "{alarms:?}");
+    };
+    assert_alarm("has no mirror");
+    cooperative.start_mirror();
+    assert_alarm("is on the office's own disk");
+    let other_disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    cooperative.call(SetMirror(Some(BackUp { output_directory: other_disk.path().into(), passphrase: None })));
+    assert_eq!(cooperative.call(GetHealth).alarms, []);
+    other_disk.close().unwrap();
+    assert_alarm("is unreachable");
 }

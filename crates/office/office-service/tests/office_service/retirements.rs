@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cowbridge_office::{Alarm, AlarmKind};
 use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::duties::RunDuties;
@@ -29,8 +30,13 @@ pub fn run_days(cooperative: &mut Cooperative, day_count: i64, step_days: i64, c
     (0..day_count / step_days).flat_map(run_step).collect()
 }
 
+/// Leaves out the standing alarm of the fixture, which has no mirror on another disk.
+pub fn list_alarms(cooperative: &Cooperative) -> Vec<Alarm> {
+    cooperative.call(GetHealth).alarms.into_iter().filter(|alarm| alarm.kind != AlarmKind::NoMirror).collect()
+}
+
 pub fn list_alarm_kinds(cooperative: &Cooperative) -> Vec<String> {
-    cooperative.call(GetHealth).alarms.iter().map(|alarm| alarm.kind.to_string()).collect()
+    list_alarms(cooperative).iter().map(|alarm| alarm.kind.to_string()).collect()
 }
 
 /// Chargers 6 and 7 are in another valley, and validate nothing. Member 1 has 100 kWh at charger 7.

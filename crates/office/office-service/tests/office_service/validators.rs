@@ -18,6 +18,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{CHARGER_COUNT, Cooperative, copy_directory};
+use crate::retirements::list_alarms;
 
 const ALL_CHARGERS: Range<usize> = 0..CHARGER_COUNT;
 
@@ -69,7 +70,7 @@ fn sales_become_final_from_the_first_charger_on() {
     assert!(get_validators(&cooperative).is_awaiting_first_plan);
     assert_eq!(finalize_sale(&mut cooperative, 0..1), [PlanReason::FirstPlan]);
     for count in 2..=CHARGER_COUNT {
-        let alarms = Vec::from_iter(cooperative.call(GetHealth).alarms.into_iter().map(|alarm| alarm.message));
+        let alarms = Vec::from_iter(list_alarms(&cooperative).into_iter().map(|alarm| alarm.message));
         assert_eq!(alarms, (count <= 4).then_some("The validators of V tolerate no liar").as_slice());
         cooperative.issue_next_charger();
         cooperative.restart_office();
@@ -378,7 +379,7 @@ fn deliberate_retirement_leaves_no_permanent_alarm() {
             cooperative.spread_updates_among(0..charger_count);
         }
         cooperative.call(RunDuties);
-        let alarms = Vec::from_iter(cooperative.call(GetHealth).alarms.into_iter().map(|alarm| alarm.message));
+        let alarms = Vec::from_iter(list_alarms(cooperative).into_iter().map(|alarm| alarm.message));
         (cooperative.call(ListValidators)[0].byzantine_tolerance, alarms)
     };
     assert_eq!(run_days(&mut cooperative, CHARGER_COUNT + 1, 3), (2, vec![]), "control");
