@@ -3,6 +3,7 @@
 //! Every decoder here is bounded by the length of its input and returns an error on anything malformed.
 
 mod account_report;
+mod annex;
 mod ans;
 mod bits;
 mod block_hash;
@@ -55,6 +56,7 @@ mod value_pool;
 pub use account_report::{
     AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer, MAX_LISTED_GRANT_COUNT,
 };
+pub use annex::{Annex, GrantValue};
 pub use cache::SharedCache;
 pub use channel::{
     CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, LinkCache, STEP_WH, SingleUsePayment, count_steps,
@@ -78,7 +80,7 @@ pub use proof::{Accusation, Attestation, Evidence, MAX_PROOF_BYTES, Path, Proof,
 pub use publication::{PieceTree, Publication, PublishedFile, RELEASE_PIECE_BYTES, ReleasePiece};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{
-    Allowance, AllowanceBudget, AllowanceTerms, Annex, FOUNDING_NUMBERS, Grant, GrantKind, PrivateRecord, PublicRecord,
+    Allowance, AllowanceBudget, AllowanceTerms, FOUNDING_NUMBERS, Grant, GrantKind, PrivateRecord, PublicRecord,
     RECORD_CHAIN_LENGTH, Recall, Record, RecordContent, RecordHash,
 };
 pub use record_map::RecordMap;
@@ -106,7 +108,10 @@ pub use value_pool::PoolSlot;
 pub const MAX_CHARGER_COUNT: usize = 8_192;
 
 /// Stands for the office in a grant: a driver's credit there is their reserve, from which it repays advances.
-pub const RESERVE: ChargerId = ChargerId::from_index(MAX_CHARGER_COUNT);
+/// Signed grants contain this value, so it must never change, and no charger may be enrolled with it.
+pub const RESERVE: ChargerId = ChargerId(8_192);
+
+const _: () = assert!(MAX_CHARGER_COUNT <= RESERVE.0 as usize, "enrolments and the founding roster must skip RESERVE");
 
 /// The greatest energy of any single amount, escrow or running total, in watt-hours.
 pub const MAX_AMOUNT_WH: u32 = u32::MAX / 2;

@@ -7,7 +7,7 @@
 use crate::ans::{AnsReader, AnsWriter, NumberDistribution};
 use crate::codec::require_range;
 use crate::entry_wire::format_3::{CHARGER, DRIVER};
-use crate::{Annex, ChargerId, DecodeError, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, STEP_WH};
+use crate::{Annex, ChargerId, DecodeError, DriverId, Grant, GrantKind, GrantValue, MAX_AMOUNT_WH, STEP_WH};
 
 /// The first byte of the body. No variant of `PrivateRecord` has this tag, so an earlier release only relays the record.
 pub(crate) const PACKED_TOP_UP_TAG: u8 = 127;
@@ -31,6 +31,10 @@ const PART_STEP_COUNT: NumberDistribution = NumberDistribution::new(4, &[2, 5, 2
 const EARLIER_STEP_COUNT: NumberDistribution =
     NumberDistribution::new(5, &[26, 30, 48, 52, 40, 26, 13, 6, 5, 4, 3, 2, 1]);
 const REMAINDER_BITS: u32 = 7;
+/// Most payments are whole amounts of the currency's major unit.
+const MINOR_PER_MAJOR: u32 = 100;
+const VALUE_MAJOR: NumberDistribution = NumberDistribution::new(4, &[40, 72, 72, 40, 16, 16]);
+const VALUE_MINOR: NumberDistribution = NumberDistribution::new(10, &[40, 72, 72, 40, 16, 16]);
 /// A smaller part often goes to a charger where the driver has had no credit yet.
 const MIN_LARGE_PART_WH: u32 = 8_000;
 
@@ -38,6 +42,10 @@ const MIN_LARGE_PART_WH: u32 = 8_000;
 const HAS_REMAINDERS_WEIGHT: u32 = 96;
 const PART_REMAINDER_WEIGHT: u32 = 128;
 const EARLIER_REMAINDER_WEIGHT: u32 = 64;
+/// At most 128, so that the exhausted input of a record without a value yields a clear flag.
+const HAS_VALUE_WEIGHT: u32 = 128;
+const IS_WHOLE_VALUE_WEIGHT: u32 = 128;
+const HAS_REPAYMENT_WEIGHT: u32 = 4;
 
 fn select_earlier_weight(part_wh: u32) -> u32 {
     if part_wh < MIN_LARGE_PART_WH { 112 } else { 208 }
@@ -82,9 +90,35 @@ fn read_energy(reader: &mut AnsReader, steps: &NumberDistribution, remainder_wei
     whole_wh.saturating_add(if has_remainder { reader.read_bits(REMAINDER_BITS) } else { 0 })
 }
 
-/// Returns `None` unless `grant` is a top-up, and each of its totals includes a part of `annex`.
+/// Returns `None` if an amount is outside the range of `u32`.
+fn write_value(writer: &mut AnsWriter, value: GrantValue) -> Option<()> {
+    let (value_minor, repaid_minor) = (u32::try_from(value.value_minor).ok()?, u32::try_from(value.repaid_minor).ok()?);
+    let is_whole = value_minor.is_multiple_of(MINOR_PER_MAJOR);
+    writer.write_flag(is_whole, IS_WHOLE_VALUE_WEIGHT);
+    match is_whole {
+        true => writer.write_number(&VALUE_MAJOR, value_minor / MINOR_PER_MAJOR),
+        false => writer.write_number(&VALUE_MINOR, value_minor),
+    }
+    writer.write_flag(repaid_minor > 0, HAS_REPAYMENT_WEIGHT);
+    if repaid_minor > 0 {
+        writer.write_number(&VALUE_MINOR, repaid_minor);
+    }
+    Some(())
+}
+
+fn read_value(reader: &mut AnsReader) -> GrantValue {
+    let value_minor = match reader.read_flag(IS_WHOLE_VALUE_WEIGHT) {
+        true => i64::from(reader.read_number(&VALUE_MAJOR)) * i64::from(MINOR_PER_MAJOR),
+        false => reader.read_number(&VALUE_MINOR).into(),
+    };
+    let repaid_minor = if reader.read_flag(HAS_REPAYMENT_WEIGHT) { reader.read_number(&VALUE_MINOR) } else { 0 };
+    GrantValue { value_minor, repaid_minor: repaid_minor.into() }
+}
+
+/// Returns `None` unless `grant` is a top-up, each of its totals includes a part of `annex`, and the packed fields hold
+/// all of `annex`.
 pub(crate) fn encode_top_up(grant: &Grant, annex: &Annex) -> Option<Vec<u8>> {
-    let GrantKind::TopUp { reference } = grant.kind else { return None };
+    let (&GrantKind::TopUp { reference }, []) = (&grant.kind, &annex.office_data[..]) else { return None };
     Some([&[PACKED_TOP_UP_TAG][..], &reference, &write_top_up(grant, annex)?.into_bytes(0, 0)].concat())
 }
 
@@ -114,6 +148,8 @@ fn write_top_up(grant: &Grant, annex: &Annex) -> Option<AnsWriter> {
         }
     }
     writer.write_number(&ELAPSED_S, annex.elapsed_s);
+    writer.write_flag(annex.value.is_some(), HAS_VALUE_WEIGHT);
+    annex.value.into_iter().try_for_each(|value| write_value(&mut writer, value))?;
     Some(writer)
 }
 
@@ -145,7 +181,9 @@ pub(crate) fn decode_top_up(bytes: &[u8]) -> Result<(Grant, Annex), DecodeError>
         parts_wh.push(part_wh);
     }
     let grant = Grant { driver: DriverId(driver), kind: GrantKind::TopUp { reference }, totals_wh };
-    Ok((grant, Annex { elapsed_s: reader.read_number(&ELAPSED_S), parts_wh, ..Annex::default() }))
+    let elapsed_s = reader.read_number(&ELAPSED_S);
+    let value = reader.read_flag(HAS_VALUE_WEIGHT).then(|| read_value(reader));
+    Ok((grant, Annex { elapsed_s, parts_wh, value, ..Annex::default() }))
 }
 
 #[cfg(test)]

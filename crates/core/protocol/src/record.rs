@@ -7,19 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, encode};
 use crate::packed_top_up::{PACKED_TOP_UP_TAG, decode_top_up, encode_top_up};
-use crate::packed_totals::{append_parts, decode_parts};
 use crate::{
-    ChargerId, ChargerInfo, Claim, Closure, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey,
-    LedgerKeys, MAX_CHARGER_COUNT, PublicKey, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan,
-    ValidatorPolicy, ValidatorPolicyChange,
+    Annex, ChargerId, ChargerInfo, Claim, Closure, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey,
+    LedgerKeys, PublicKey, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan, ValidatorPolicy,
+    ValidatorPolicyChange,
 };
 
 /// The hash chain restarts at each multiple of this number, which bounds a [`RecordRun`](crate::RecordRun).
 pub const RECORD_CHAIN_LENGTH: RecordNumber = 64;
 /// A longer record keeps its signature, so a run fits into a message however many long records follow each other.
 const MAX_LINKABLE_BODY_BYTES: usize = 255;
-/// It leaves a number for the echo rule of every valley, and one for the activation.
-const FIRST_FOUNDING_NUMBER: u32 = u32::MAX - 1 - MAX_CHARGER_COUNT as u32;
+/// It leaves numbers for the echo rules of 8,192 valleys, and one for the activation. Genesis files contain a record
+/// with this number, so it must never change.
+const FIRST_FOUNDING_NUMBER: u32 = u32::MAX - 8_193;
 /// The records in a genesis file. They are public, and say nothing about what the office has signed, so no party holds them.
 pub const FOUNDING_NUMBERS: std::ops::Range<RecordNumber> = FIRST_FOUNDING_NUMBER as u64..1 << u32::BITS;
 /// The length of an urgent sealed body is a multiple of this.
@@ -248,7 +248,8 @@ pub enum PrivateRecord {
         driver: DriverId,
         key: PublicKey,
     },
-    /// Dates a change of host for a restored office. `payee_hash` is keyed. Only the office reads it.
+    /// States a change of host for a restored office. `payee_hash` is keyed, and [`Annex::office_data`] has the payee
+    /// and the effective log position. Only the office reads it.
     ChangeHost {
         charger: ChargerId,
         payee_hash: [u8; 8],
@@ -309,20 +310,6 @@ pub enum GrantKind {
     Settlement,
 }
 
-/// Follows a [`PrivateRecord`] in its body, except in records of release 0.1.0. Only the office reads it: it can then
-/// book a record that returns without those before it.
-#[derive(Clone, Debug, Default, Eq, PartialEq)]
-pub struct Annex {
-    /// When the record was signed, from the roster's start time.
-    pub elapsed_s: u32,
-    /// What a grant adds to each of its totals.
-    pub parts_wh: Vec<u32>,
-    /// For a `DriverKey`, a keyed hash of the member's ID. Releases before 0.3.0 wrote none.
-    pub member_hash: Option<[u8; 8]>,
-    /// For a `DriverKey`, whether the wallet itself has asked for it. Such a key forgives no advance.
-    pub is_rotation: bool,
-}
-
 /// Lets chargers advance the cooperative's own credit. For each charger the highest record number that names it stands.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Allowance {
@@ -354,9 +341,6 @@ impl Grant {
     }
 }
 
-/// Follows the member hash. Padding consists of zeros.
-const ROTATION_MARKER: u8 = 1;
-
 fn is_urgent_length(body_bytes: usize) -> bool {
     body_bytes > MAX_LINKABLE_BODY_BYTES && body_bytes.is_multiple_of(URGENT_LENGTH_STEP)
 }
@@ -371,11 +355,7 @@ fn encode_annexed(header: &[u8], record: &PrivateRecord, annex: &Annex, format: 
     {
         return [header, &body].concat();
     }
-    let body = append_parts(encode(&(record, annex.elapsed_s)), &annex.parts_wh);
-    match annex.is_rotation {
-        true => [header, &body, &annex.member_hash.unwrap_or_default(), &[ROTATION_MARKER]].concat(),
-        false => [header, &body, annex.member_hash.as_slice().as_flattened()].concat(),
-    }
+    [header, &encode(record), &annex.encode(record)].concat()
 }
 
 fn pad_body(body: &mut Vec<u8>, is_urgent: bool) {
@@ -484,17 +464,8 @@ impl RecordContent {
         }
         let mut reader = Reader::new(&body);
         let record = reader.read_value().ok()?;
-        let part_count = match &record {
-            PrivateRecord::Grant(grant) if grant.kind != GrantKind::Correction => grant.totals_wh.len(),
-            _ => 0,
-        };
-        let annex = reader.read_varint().and_then(|elapsed_s| {
-            let is_key_record = matches!(record, PrivateRecord::DriverKey { .. });
-            let member_hash = reader.get_rest().first_chunk().copied().filter(|&hash| is_key_record && hash != [0; _]);
-            let is_rotation = is_key_record && reader.get_rest().get(size_of::<[u8; 8]>()) == Some(&ROTATION_MARKER);
-            Ok(Annex { elapsed_s, parts_wh: decode_parts(reader.get_rest(), part_count)?, member_hash, is_rotation })
-        });
-        Some((record, annex.ok()))
+        let annex = Annex::decode(reader, &record).ok();
+        Some((record, annex))
     }
 
     /// Returns `None` for a public record, and for one under the founding key.

@@ -15,6 +15,9 @@ impl LedgerFormat {
     pub const BASE: Self = Self(2);
     /// Adds echo rules, the statements that they need, entropy-coded entries and top-ups, and reports with [`Resources`].
     pub const VERSION_3: Self = Self(3);
+    /// Adds key changes that spare a retired validator. Entries keep the coding of format 3. Guard the writer of each
+    /// further addition with [`Directory::can_write_format`], and let every reader accept it unconditionally.
+    pub const VERSION_4: Self = Self(4);
 }
 
 impl fmt::Display for LedgerFormat {
@@ -40,7 +43,7 @@ impl Release {
             [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
         let software_version =
             SoftwareVersion(numbers.map(|number| number.parse().expect("cargo sets a decimal number")));
-        Self { software_version, format: LedgerFormat::VERSION_3 }
+        Self { software_version, format: LedgerFormat::VERSION_4 }
     }
 }
 

@@ -75,7 +75,12 @@ impl Command for ImportChargers {
         for change in summary.host_changes.iter().filter(|_| !context.is_dry_run) {
             let is_correction = change.earnings_payee == change.payee;
             let charger = office.get_node().get_replica().get_directory().find_charger(&change.charger);
-            charger.map(|charger| office.sign_host_change(charger, &change.payee, is_correction, time)).transpose()?;
+            let terms = cowbridge_office::HostTerms {
+                payee: change.payee.clone(),
+                first_sequence: None,
+                corrected_payee: None,
+            };
+            charger.map(|charger| office.sign_host_change(charger, &terms, is_correction, time)).transpose()?;
         }
         Ok(summary)
     }

@@ -97,9 +97,9 @@ impl<'a> LedgerKeyChanger<'a> {
         }
         let needed_validators = self.collect_needed_validators();
         // Release 0.3.0 neither requests nor relays a key for a retired charger.
-        let format = self.office.node.get_replica().get_directory().get_active_format();
+        let directory = self.office.node.get_replica().get_directory();
         let is_due = !holders.is_subset(&needed_validators)
-            && (needed_validators.is_empty() || format > LedgerFormat::VERSION_3);
+            && (needed_validators.is_empty() || directory.can_write_format(LedgerFormat::VERSION_4));
         if is_due { self.sign_change(time) } else { Ok(false) }
     }
 

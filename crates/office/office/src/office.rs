@@ -7,8 +7,8 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, KeyId, LedgerKey, MAX_AMOUNT_WH,
-    MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
+    Annex, ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, GrantValue, KeyId, LedgerKey,
+    MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
 };
 use cowbridge_sync::Peer;
 
@@ -110,12 +110,18 @@ impl Office {
 
     /// Credits a payment once, however often it is repeated with the same `reference`.
     pub fn top_up(&mut self, request: &TopUpRequest, reference: &str, time: i64) -> Result<WalletUpdate, OfficeError> {
-        self.sign_top_up(request, reference, time)?;
+        self.sign_top_up(request, reference, None, time)?;
         AccountReader::new(self).build_update(request.key, request.last_record)
     }
 
-    /// Like [`Self::top_up`], without the answer.
-    pub fn sign_top_up(&mut self, request: &TopUpRequest, reference: &str, time: i64) -> Result<(), OfficeError> {
+    /// Like [`Self::top_up`], without the answer. The grant states `value` for a restored office.
+    pub fn sign_top_up(
+        &mut self,
+        request: &TopUpRequest,
+        reference: &str,
+        value: Option<GrantValue>,
+        time: i64,
+    ) -> Result<(), OfficeError> {
         RecordRecovery::new(self).receive_request(request, time)?;
         let driver = self.get_registry()?.find_driver(&request.key).ok_or(OfficeError::UnknownKey)?;
         let reference_hash = self.hash_reference(reference);
@@ -126,7 +132,7 @@ impl Office {
                     return Err(OfficeError::UnusableCharger(RESERVE));
                 }
                 let parts_wh = Settlements::new(self).divide_top_up(driver, &request.parts_wh);
-                self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, time)?;
+                self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, value, time)?;
             }
             Some((credited, grant)) => {
                 let amount_wh = grant.sum_amount_wh();
@@ -157,6 +163,7 @@ impl Office {
         driver: DriverId,
         kind: GrantKind,
         parts_wh: &[(ChargerId, u32)],
+        value: Option<GrantValue>,
         time: i64,
     ) -> Result<(), OfficeError> {
         if !(1..=MAX_GRANT_PART_COUNT).contains(&parts_wh.len())
@@ -181,6 +188,7 @@ impl Office {
         let compute_part = |(charger, total_wh)| total_wh - member.totals_wh.get(charger).unwrap_or(&0);
         let parts_wh = totals_wh.iter().map(compute_part).collect();
         let grant = Grant { driver, kind, totals_wh: totals_wh.into_iter().collect() };
-        self.sign_with_parts(&PrivateRecord::Grant(grant), parts_wh, time).map(drop)
+        self.sign_with_annex(&PrivateRecord::Grant(grant), Annex { parts_wh, value, ..Annex::default() }, time)
+            .map(drop)
     }
 }

@@ -124,8 +124,9 @@ impl<'a> RecordRecovery<'a> {
             let start_time = replica.get_directory().get_roster().start_time;
             let annex = annex.flatten();
             let is_rotation = annex.as_ref().is_some_and(|annex| annex.is_rotation);
+            let value = annex.as_ref().and_then(|annex| annex.value);
             let (time, parts_wh) = annex.map(|annex| (start_time + i64::from(annex.elapsed_s), annex.parts_wh)).unzip();
-            let record = ReadRecord { number, content, time, parts_wh, is_rotation };
+            let record = ReadRecord { number, content, time, parts_wh, is_rotation, value };
             if let Some(conflict) = self.check_foreign_record(&record) {
                 self.report_conflict(conflict);
             }

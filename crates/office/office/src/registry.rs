@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_protocol::{
-    AllowanceBudget, ChargerId, DriverId, Grant, GrantKind, MAX_AMOUNT_WH, Openings, PrivateRecord, PublicKey,
-    RecordNumber, ValidatorPolicyChange,
+    AllowanceBudget, ChargerId, DriverId, Grant, GrantKind, GrantValue, MAX_AMOUNT_WH, Openings, PrivateRecord,
+    PublicKey, RecordNumber, ValidatorPolicyChange,
 };
 use cowbridge_sync::RecordSet;
 
@@ -21,6 +21,8 @@ pub struct IssuedGrant {
     pub parts_wh: Vec<(ChargerId, u32)>,
     /// When it was signed. Release 0.1.0 did not record that.
     pub time: Option<i64>,
+    /// For a top-up. Releases up to 0.4.0 did not record that.
+    pub value: Option<GrantValue>,
 }
 
 impl IssuedGrant {
@@ -91,7 +93,7 @@ impl Member {
     }
 }
 
-/// A record as the office reads it. `time`, `parts_wh` and `is_rotation` are from its annex.
+/// A record as the office reads it. `time`, `parts_wh`, `is_rotation` and `value` are from its annex.
 pub(crate) struct ReadRecord {
     pub number: RecordNumber,
     /// `None` for a public record.
@@ -99,6 +101,7 @@ pub(crate) struct ReadRecord {
     pub time: Option<i64>,
     pub parts_wh: Option<Vec<u32>>,
     pub is_rotation: bool,
+    pub value: Option<GrantValue>,
 }
 
 /// Apart from `public_record_times`, its state does not depend on the order in which records arrive.
@@ -192,7 +195,7 @@ impl Registry {
     }
 
     /// Applies a record that is not in `received`.
-    pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh, is_rotation }: ReadRecord) {
+    pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh, is_rotation, value }: ReadRecord) {
         self.received.insert(number..number + 1);
         self.last_record_time = time.or(self.last_record_time);
         self.public_record_times.extend(self.last_record_time.filter(|_| content.is_none()).map(|time| (number, time)));
@@ -215,7 +218,7 @@ impl Registry {
             }
             Some(PrivateRecord::Grant(grant)) => match parts_wh {
                 Some(_) if grant.kind == GrantKind::Correction => self.note_totals(&grant),
-                Some(parts_wh) => self.apply_grant(number, grant, parts_wh, time),
+                Some(parts_wh) => self.apply_grant(number, grant, parts_wh, time, value),
                 None => {
                     self.note_totals(&grant);
                     self.deferred.insert(number, grant);
@@ -264,19 +267,26 @@ impl Registry {
                 total_wh.saturating_sub(earlier_wh)
             };
             let parts_wh = grant.totals_wh.iter().map(compute_part).collect();
-            self.apply_grant(number, grant, parts_wh, None);
+            self.apply_grant(number, grant, parts_wh, None, None);
             self.applied.push(number);
         }
     }
 
-    fn apply_grant(&mut self, record: RecordNumber, grant: Grant, parts_wh: Vec<u32>, time: Option<i64>) {
+    fn apply_grant(
+        &mut self,
+        record: RecordNumber,
+        grant: Grant,
+        parts_wh: Vec<u32>,
+        time: Option<i64>,
+        value: Option<GrantValue>,
+    ) {
         let Grant { driver, kind, totals_wh } = grant;
         let add_part = |((charger, total_wh), part_wh)| {
             self.raise_total(driver, charger, part_wh, total_wh);
             (charger, part_wh)
         };
-        let issued =
-            IssuedGrant { record, kind, parts_wh: totals_wh.into_iter().zip(parts_wh).map(add_part).collect(), time };
+        let parts_wh = totals_wh.into_iter().zip(parts_wh).map(add_part).collect();
+        let issued = IssuedGrant { record, kind, parts_wh, time, value };
         let member = self.members.entry(driver).or_default();
         if issued.kind == FORGIVENESS_GRANT {
             member.forgiveness_wh += issued.sum_amount_wh() as i64;
@@ -336,6 +346,7 @@ mod tests {
                     time: None,
                     parts_wh,
                     is_rotation: false,
+                    value: None,
                 });
             }
             let member = &registry.members[&DriverId(0)];

@@ -173,7 +173,13 @@ impl<'a> Replacements<'a> {
             let parts_wh =
                 split_amount(amount_wh, &Destinations::new(self.office).choose_destinations(driver, charger));
             if !parts_wh.is_empty() {
-                self.office.sign_grant(driver, GrantKind::Replacement { stranded_at: charger }, &parts_wh, time)?;
+                self.office.sign_grant(
+                    driver,
+                    GrantKind::Replacement { stranded_at: charger },
+                    &parts_wh,
+                    None,
+                    time,
+                )?;
                 replacements.push(Replacement { driver, stranded_at: charger, amount_wh: amount_wh.into() });
             }
         }

@@ -183,7 +183,7 @@ impl<'a> Settlements<'a> {
         }
         let parts_wh = merge_parts(repayments.iter().copied().chain(is_settled.then_some((RESERVE, returnable_wh))));
         if !parts_wh.is_empty() {
-            self.office.sign_grant(driver, FORGIVENESS_GRANT, &parts_wh, time)?;
+            self.office.sign_grant(driver, FORGIVENESS_GRANT, &parts_wh, None, time)?;
         }
         // The loss no longer occupies the cap, which therefore falls by as much.
         for (charger, repaid_wh) in repayments {
@@ -216,7 +216,7 @@ impl<'a> Settlements<'a> {
         if parts_wh.is_empty() {
             Ok(())
         } else {
-            self.office.sign_grant(driver, GrantKind::Settlement, &parts_wh, time)
+            self.office.sign_grant(driver, GrantKind::Settlement, &parts_wh, None, time)
         }
     }
 

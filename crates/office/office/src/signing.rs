@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use cowbridge_node::Replica;
+use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
-    Annex, ChargerId, DriverId, Epoch, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber,
+    Annex, ChargerId, DriverId, Epoch, LedgerKey, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber,
+    Stream,
 };
+use serde::de::DeserializeOwned;
 
 use crate::guard::{LeaseStart, MAX_TAIL_BYTES, RecordGuard};
 use crate::ledger_key::choose_record_key;
@@ -236,14 +238,14 @@ impl Office {
     /// Signs the next record. Outside a batch, it returns once the guard and the journal hold it.
     fn sign_record(
         &mut self,
-        build: impl FnOnce(RecordNumber, &Replica) -> RecordContent,
+        build: impl FnOnce(RecordNumber, &Self) -> RecordContent,
         time: i64,
     ) -> Result<Arc<Record>, OfficeError> {
         self.get_registry()?;
         self.claim_next_number(time);
         let identity = self.node.get_identity();
         let previous = self.guard.tail.back().map(|record| &record.value);
-        let content = build(self.guard.next_number, self.node.get_replica()).link_to(previous, &identity.network);
+        let content = build(self.guard.next_number, self).link_to(previous, &identity.network);
         let record = Arc::new(Record::sign(content, &identity.network, &identity.secret_key));
         self.guard.push_record(record.clone());
         // A public record can stop a log at once. A private one changes none before the next contact.
@@ -271,19 +273,26 @@ impl Office {
     }
 
     pub(crate) fn sign_private(&mut self, record: &PrivateRecord, time: i64) -> Result<Arc<Record>, OfficeError> {
-        self.sign_with_parts(record, Vec::new(), time)
+        self.sign_with_annex(record, Annex::default(), time)
     }
 
-    pub(crate) fn sign_with_parts(
-        &mut self,
-        record: &PrivateRecord,
-        parts_wh: Vec<u32>,
-        time: i64,
-    ) -> Result<Arc<Record>, OfficeError> {
-        self.sign_with_annex(record, Annex { parts_wh, ..Annex::default() }, time)
+    /// Returns the plaintext of [`Annex::office_data`], or `None` if the record is missing or states no such value.
+    pub fn read_office_data<T: DeserializeOwned>(&self, number: RecordNumber) -> Option<T> {
+        let (replica, network) = (self.node.get_replica(), &self.node.get_identity().network);
+        let (_, annex) = replica.read_record(number)?.value.read_annexed(network, replica.get_ledger_keys())?;
+        let mut data = annex?.office_data;
+        self.apply_office_keystream(number, &mut data);
+        Reader::new(&data).read_value().ok()
     }
 
-    /// Sets the annex's time.
+    /// Chargers hold the ledger key, and must not read payees. Each record number has its own key.
+    fn apply_office_keystream(&self, number: RecordNumber, data: &mut [u8]) {
+        let identity = self.node.get_identity();
+        let key = LedgerKey(identity.secret_key.derive("office data", &number));
+        key.apply_keystream(Stream::Record, 0, 0, &identity.network, data);
+    }
+
+    /// Sets the annex's time, and encrypts its `office_data`.
     pub(crate) fn sign_with_annex(
         &mut self,
         record: &PrivateRecord,
@@ -292,7 +301,7 @@ impl Office {
     ) -> Result<Arc<Record>, OfficeError> {
         let directory = self.node.get_replica().get_directory();
         let (start_time, format) = (directory.get_roster().start_time, directory.get_active_format());
-        let annex = Annex { elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32, ..annex };
+        let mut annex = Annex { elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32, ..annex };
         // A charger sells under a revoked key, and lends under an old allowance, until the record arrives.
         let is_urgent = match record {
             PrivateRecord::DriverKey { driver, .. } => {
@@ -302,7 +311,9 @@ impl Office {
         };
         let key_id = choose_record_key(self, record);
         self.sign_record(
-            |number, replica| {
+            |number, office| {
+                office.apply_office_keystream(number, &mut annex.office_data);
+                let replica = office.node.get_replica();
                 let (network, keys) = (replica.get_directory().get_network(), replica.get_ledger_keys());
                 if let Some(id) = key_id {
                     return RecordContent::new_rekeyed(number, (record, &annex), is_urgent, network, (keys, id));

@@ -1,7 +1,7 @@
 //! Turns payments into grants: the treasury lists what is due, the office signs, and the treasury books the record.
 
 use cowbridge_office::{Destinations, OfficeError, split_amount};
-use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, TopUpRequest, merge_parts};
+use cowbridge_protocol::{ChargerId, DriverId, GrantValue, MAX_GRANT_PART_COUNT, TopUpRequest, merge_parts};
 use cowbridge_treasury::{
     Deliveries, Grants, HeldPayments, Members, Payment, Payments, Result, ReturnedGrants, TreasuryError,
     compute_match_key,
@@ -213,7 +213,14 @@ impl<'a> TopUps<'a> {
         if let Some((driver, grant)) = self.books.office.find_top_up(&reference)? {
             return Err(OfficeError::ReferenceReused { reference, driver, amount_wh: grant.sum_amount_wh() }.into());
         }
-        self.books.office.sign_top_up(&TopUpRequest { parts_wh, ..request.clone() }, &reference, self.time)?;
+        let value =
+            GrantValue { value_minor: payment.value_minor, repaid_minor: payment.amount_minor - payment.value_minor };
+        self.books.office.sign_top_up(
+            &TopUpRequest { parts_wh, ..request.clone() },
+            &reference,
+            Some(value),
+            self.time,
+        )?;
         self.books.store_records(self.time)
     }
 }

@@ -3,10 +3,10 @@
 use std::mem::swap;
 
 use cowbridge_office::{
-    AccountKeys, Balances, ChargerLifecycle, Conflict, CreditPositions, Destinations, MemoryLease, Office, OfficeError,
-    RecordRecovery, RecordStatus,
+    AccountKeys, Balances, ChargerLifecycle, Conflict, CreditPositions, Destinations, HostTerms, MemoryLease, Office,
+    OfficeError, RecordRecovery, RecordStatus,
 };
-use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Operation, TopUpRequest};
+use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, GrantValue, Operation, TopUpRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -39,6 +39,34 @@ fn grant_of_a_stale_copy_adds_to_the_lost_one_that_the_wallet_sends_along() {
         ),
         (0, None)
     );
+}
+
+#[test]
+fn grant_value_and_payee_return_to_a_stale_copy_through_chargers_that_cannot_read_the_payee() {
+    let mut cooperative = Cooperative::new();
+    let mut phone = cooperative.enroll_phone(&[(ChargerId(4), 10_000)]);
+    let copy = copy_office(&cooperative, 1);
+    let request = TopUpRequest { parts_wh: vec![(ChargerId(4), 8_000)], ..phone.request_top_up(0, 0) };
+    let value = Some(GrantValue { value_minor: 320, repaid_minor: 1_680 });
+    cooperative.office.sign_top_up(&request, "lost", value, 60).unwrap();
+    let terms = HostTerms { payee: "Hotel Post".into(), first_sequence: Some(17), corrected_payee: None };
+    cooperative.office.sign_host_change(ChargerId(4), &terms, false, 60).unwrap();
+    cooperative.visit_office(&mut phone);
+    cooperative.visit_charger(&mut phone, 4, 0);
+
+    cooperative.office = copy;
+    let mut courier = cooperative.create_phone();
+    cooperative.visit_charger(&mut courier, 4, 0);
+    cooperative.visit_office(&mut courier);
+    let office = &cooperative.office;
+    assert_eq!(office.find_top_up("lost").unwrap().unwrap().1.value, value);
+    let change = office.list_host_changes(ChargerId(4)).next().unwrap();
+    assert_eq!(office.read_host_terms(change), Some(terms));
+
+    let replica = cooperative.chargers[4].get_node().get_replica();
+    let (record, network) = (replica.read_record(change.number).unwrap(), replica.get_directory().get_network());
+    let data = record.value.read_annexed(network, replica.get_ledger_keys()).unwrap().1.unwrap().office_data;
+    assert!(!data.is_empty() && !data.windows(5).any(|bytes| bytes == b"Hotel"), "data={data:?}");
 }
 
 #[test]
