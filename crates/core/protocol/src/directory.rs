@@ -38,6 +38,8 @@ pub struct Directory {
     retired: BTreeSet<ChargerId>,
     /// Of several records for one charger, the highest number stands.
     successors: BTreeMap<ChargerId, (RecordNumber, ChargerId)>,
+    /// The charger that each successor was enrolled to replace, even if that has been withdrawn.
+    predecessors: BTreeMap<ChargerId, ChargerId>,
     plans: ValidatorPlans,
     key_changes: KeyChanges,
     active_format: LedgerFormat,
@@ -64,6 +66,7 @@ impl Directory {
             reservations: Reservations::new(),
             retired: BTreeSet::new(),
             successors: BTreeMap::new(),
+            predecessors: BTreeMap::new(),
             plans: ValidatorPlans::default(),
             key_changes: KeyChanges::default(),
             active_format: LedgerFormat::BASE,
@@ -154,6 +157,11 @@ impl Directory {
 
     fn find_successor(&self, charger: ChargerId) -> Option<ChargerId> {
         self.successors.get(&charger).map(|&(_, successor)| successor).filter(|&successor| successor != charger)
+    }
+
+    /// Returns the charger that `successor` was enrolled to replace, if that replacement no longer holds.
+    pub fn find_withdrawn_predecessor(&self, successor: ChargerId) -> Option<ChargerId> {
+        self.predecessors.get(&successor).copied().filter(|&charger| self.find_successor(charger) != Some(successor))
     }
 
     /// Lists the chargers that have taken over the site of `charger`, one after the other.
@@ -311,6 +319,7 @@ impl Directory {
             PublicRecord::ReplaceCharger { charger, successor } => {
                 let entry = (record.value.number, *successor);
                 self.successors.entry(*charger).and_modify(|held| *held = entry.max(*held)).or_insert(entry);
+                self.predecessors.extend((charger != successor).then_some((*successor, *charger)));
             }
             PublicRecord::ChangeLedgerKey(change) => self.key_changes.insert_change(change, record),
             PublicRecord::InstallLedgerKey(page) => self.key_changes.insert_installation(page),

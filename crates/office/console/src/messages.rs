@@ -63,6 +63,13 @@ fn explain_office_error(view: &View, error: &OfficeError) -> Option<String> {
         OfficeError::NotBlocked(driver) => {
             format!("{} can still charge. Block the account first.", format_member(view, &format!("#{driver}")))
         }
+        OfficeError::AccountClosed(driver) => {
+            format!("{} has left: the account is closed.", format_member(view, &format!("#{driver}")))
+        }
+        OfficeError::ValidatorsLost(valley) => format!(
+            "The validators of {valley} are lost or retiring, so a new charger's sales would never become final. First \
+             retire each lost charger, and choose other validators under Chargers, Validators."
+        ),
         OfficeError::KeyIssued(name) => {
             format!("Another machine is already “{name}”. If that one is lost or wiped, choose “Replace the machine”.")
         }
@@ -95,6 +102,14 @@ fn explain_treasury_error(view: &View, error: &TreasuryError) -> Option<String> 
         TreasuryError::NoPhone(ref member) => explain(member, "has no phone yet. Invite the member to the app first."),
         TreasuryError::OtherPhone(ref member) => {
             explain(member, "already has another phone. Replace the phone instead.")
+        }
+        TreasuryError::NotClosed(ref member) => {
+            explain(member, "can still spend the credit. Block and close the account first, on the member's page.")
+        }
+        TreasuryError::AccountClosed(ref member) => explain(member, "has left: the account is closed."),
+        TreasuryError::OtherMember(ref member) => explain(member, "has this phone. Check whose request it is."),
+        TreasuryError::UnknownPhone | TreasuryError::UnknownWallet => {
+            "This phone has no account, or was replaced or blocked. Invite the member to the app again.".into()
         }
         TreasuryError::UnknownMember(ref key) => {
             format!("No member has the ID “{key}”. Search for the name to find it.")

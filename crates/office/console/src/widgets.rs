@@ -109,12 +109,13 @@ pub fn format_receipt(charger: &str, sequence: u32) -> String {
     format!("{charger}, entry {sequence}")
 }
 
-pub fn format_receipt_url(charger: &str, sequence: u32) -> String {
-    format_url("/search", &[("q", &format_receipt(charger, sequence))])
+/// `member` holds the receipt.
+pub fn format_receipt_url(charger: &str, sequence: u32, member: &str) -> String {
+    format_url("/search", &[("q", &format_receipt(charger, sequence)), ("member", member)])
 }
 
-pub fn render_receipt_link(charger: &str, sequence: u32) -> Markup {
-    html! { a href=(format_receipt_url(charger, sequence)) { (format_receipt(charger, sequence)) } }
+pub fn render_receipt_link(charger: &str, sequence: u32, member: &str) -> Markup {
+    html! { a href=(format_receipt_url(charger, sequence, member)) { (format_receipt(charger, sequence)) } }
 }
 
 /// Its links keep the other parameters of the page.

@@ -2,6 +2,7 @@
 
 use cowbridge_treasury::{Role, StaffAccounts, Treasury};
 
+use crate::audit_view::format_action;
 use crate::{Action, Actor, Context, ErrorKind, OfficeDirectory, ServiceError};
 
 impl Action {
@@ -16,6 +17,7 @@ impl Action {
                     | Self::ListAllowances(_)
                     | Self::GetValidatorPolicy(_)
                     | Self::ListFleet(_)
+                    | Self::ListMemberCredit(_)
                     | Self::ListValidators(_)
                     | Self::ListPendingSessions(_)
             )
@@ -61,7 +63,8 @@ fn forbid_request(message: String) -> anyhow::Result<()> {
 fn require_role(treasury: &Treasury, login: &str, required_role: Role, action_name: &str) -> anyhow::Result<()> {
     if StaffAccounts::new(treasury).find_staff_account(login)?.and_then(|account| account.role) < Some(required_role) {
         return forbid_request(format!(
-            "{action_name} needs the role {}, which login={login} lacks",
+            "{} needs the role {}, which login={login} lacks",
+            format_action(action_name),
             required_role.get_name()
         ));
     }

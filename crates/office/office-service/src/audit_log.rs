@@ -4,7 +4,7 @@ use cowbridge_treasury::AuditRecord;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::Actor;
+use crate::{Actor, Context};
 
 /// A field is omitted if one of these is a word of its name.
 const OMITTED_WORDS: [&str; 12] = [
@@ -30,6 +30,16 @@ pub(crate) fn summarize_value(value: &impl Serialize) -> Value {
     let mut value = serde_json::to_value(value).ok().filter(|value| !value.is_string()).unwrap_or_default();
     redact_value(&mut value);
     value
+}
+
+/// Adds the driver of a wallet's command, because the log omits the key that identifies the wallet.
+pub(crate) fn summarize_parameters(command: &impl Serialize, context: &Context) -> Value {
+    let mut parameters = summarize_value(command);
+    if let (Actor::Wallet(key), Value::Object(fields)) = (context.actor, &mut parameters) {
+        let driver = context.books.office.get_registry().ok().and_then(|registry| registry.find_key_owner(key));
+        fields.extend(driver.map(|driver| ("driver".into(), driver.0.into())));
+    }
+    parameters
 }
 
 fn redact_value(value: &mut Value) {

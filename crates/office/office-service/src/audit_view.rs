@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use cowbridge_treasury::{
-    AuditLog, AuditRecord, Currency, Disputes, Members, Paged, Prices, SearchPattern, StaffAccounts, Treasury,
-    format_decimal,
+    AuditLog, AuditRecord, Currency, Disputes, Members, Paged, Payments, Prices, SearchPattern, StaffAccounts,
+    Treasury, format_decimal,
 };
 use heck::ToTitleCase;
+use itertools::Itertools;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
@@ -30,17 +31,35 @@ fn format_local_time(time: i64) -> String {
     Timestamp::from_second(time).unwrap_or_default().to_zoned(TimeZone::system()).strftime("%F %R").to_string()
 }
 
-fn format_title(action: &str, parameters: &Value) -> String {
+/// These fields of an imported file only tell a repeated import from a new one.
+const HIDDEN_FIELDS: [&str; 2] = ["canonical_path", "modification_time"];
+
+/// Turns the name of a request into words. Any other text is only capitalized.
+pub(crate) fn format_action(action: &str) -> String {
     let action = match action {
-        "SetRole" if parameters["role"].is_null() => "DisableStaffAccount",
+        "Block" => "BlockAccount",
+        "Collect" => "IssueCreditForPayments",
+        "ImportChargers" => "ImportHosts",
         "MakeGood" => "GiveCredit",
-        "RefundAccount" if parameters["is_forfeited"] == true => "ForfeitCredit",
-        "ReleasePayout" if parameters["is_forfeited"] == true => "ForfeitPayout",
+        "ReceiveRecords" => "GetRecordsBackFromAPhone",
+        "Resume" => "FinishRestore",
+        "RotateKey" => "ChangeWalletKey",
         action => action,
     };
     let mut title = action.to_title_case();
     title.get_mut(1..).into_iter().for_each(str::make_ascii_lowercase);
     title
+}
+
+fn format_title(action: &str, parameters: &Value) -> String {
+    format_action(match action {
+        "SetRole" if parameters["role"].is_null() => "DisableStaffAccount",
+        "RefundAccount" if parameters["is_forfeited"] == true => "ForfeitCredit",
+        "ReleasePayout" if parameters["is_forfeited"] == true => "ForfeitPayout",
+        "DecideLateSales" if parameters["is_accepted"] == true => "AcceptLateSales",
+        "DecideLateSales" => "RejectLateSales",
+        action => action,
+    })
 }
 
 /// Returns the field name for a result that is a bare number.
@@ -73,6 +92,11 @@ impl RecordFormatter<'_> {
         Ok(text)
     }
 
+    /// Returns the key of the member who has the payment or the bank transaction `reference` now.
+    fn find_payer(&self, reference: &str) -> anyhow::Result<Option<String>> {
+        Ok(Payments::new(self.treasury).list_payments(reference)?.pop().map(|payment| payment.format_owner()))
+    }
+
     /// Returns the label and the text of a number. The unit in the field's `name` selects the format.
     fn format_number(&self, name: &str, number: i64) -> (String, String) {
         if let Some(currency) = self.currency.as_ref().filter(|_| name.contains("_minor")) {
@@ -91,7 +115,7 @@ impl RecordFormatter<'_> {
     /// Appends one `name: value` per leaf of `value`.
     fn describe_value(&mut self, name: &str, value: &Value, descriptions: &mut Vec<String>) -> anyhow::Result<()> {
         let (label, text) = match (name, value, value.as_i64()) {
-            (_, Value::Null, _) => return Ok(()),
+            _ if value.is_null() || HIDDEN_FIELDS.contains(&name) => return Ok(()),
             ("session", Value::Object(_), _) => {
                 let key = serde_json::from_value(value.clone())?;
                 let member = Disputes::new(self.treasury).find_dispute(&key)?.map(|dispute| dispute.member);
@@ -105,9 +129,15 @@ impl RecordFormatter<'_> {
                 return items.iter().try_for_each(|item| self.describe_value(name, item, descriptions));
             }
             ("member" | "member_id", Value::String(key), _) => ("member".into(), self.format_member(key.clone())?),
+            ("reference" | "references" | "id" | "ids", Value::String(reference), _) => {
+                self.describe_value("member", &self.find_payer(reference)?.into(), descriptions)?;
+                (name.trim_end_matches('s').into(), reference.clone())
+            }
             ("driver", _, Some(driver)) => ("member".into(), self.format_member(format!("#{driver}"))?),
             (_, Value::String(text), _) => (name.into(), text.clone()),
-            (_, &Value::Bool(is_set), _) => (name.into(), if is_set { "yes" } else { "no" }.into()),
+            (_, &Value::Bool(is_set), _) => {
+                (name.trim_start_matches("is_").into(), if is_set { "yes" } else { "no" }.into())
+            }
             (.., Some(number)) => self.format_number(name, number),
             _ => (name.into(), value.to_string()),
         };
@@ -119,7 +149,8 @@ impl RecordFormatter<'_> {
 
     fn format_value(&mut self, name: &str, value: &Value) -> anyhow::Result<String> {
         let mut descriptions = Vec::new();
-        self.describe_value(name, value, &mut descriptions).map(|()| descriptions.join(" · "))
+        self.describe_value(name, value, &mut descriptions)?;
+        Ok(descriptions.into_iter().unique().join(" · "))
     }
 
     fn format_record(&mut self, record: AuditRecord) -> anyhow::Result<AuditEntry> {

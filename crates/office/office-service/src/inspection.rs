@@ -6,7 +6,7 @@ use cowbridge_protocol::DriverId;
 use cowbridge_treasury::{Projections, Statement};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Context};
+use crate::{Command, Context, MemberCredit};
 
 #[derive(Deserialize, Serialize)]
 pub struct InspectDriver {
@@ -57,5 +57,21 @@ impl Command for ListPendingSessions {
         Ok(PendingEntries::new(&context.books.office)
             .list_pending_sales(context.books.get_charger(&self.charger)?)
             .sessions)
+    }
+}
+
+/// Returns the credit that a retirement of `charger` replaces, or `None` while the office lacks final entries.
+#[derive(Deserialize, Serialize)]
+pub struct ListMemberCredit {
+    pub charger: String,
+}
+
+impl Command for ListMemberCredit {
+    type Output = Option<Vec<MemberCredit>>;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        let charger = context.books.get_charger(&self.charger)?;
+        Ok(context.books.list_member_credit_if_complete(charger)?)
     }
 }

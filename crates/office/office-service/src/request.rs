@@ -219,6 +219,7 @@ define_actions! {
     Command imports::ImportPayments,
 
     Command inspection::InspectDriver,
+    Command inspection::ListMemberCredit,
     Command inspection::ListPendingSessions,
 
     Command invitations::CreateInvitation,

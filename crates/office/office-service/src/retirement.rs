@@ -1,8 +1,8 @@
 //! The grace period before a charger is retired, and the sales that arrive after it.
 
 use anyhow::ensure;
-use cowbridge_office::{ChargerLifecycle, LedgerKeyChanger, OfficeError};
-use cowbridge_treasury::{LateSaleIndex, LateSaleRow, Treasury};
+use cowbridge_office::{ChargerLifecycle, Destinations, LedgerKeyChanger, OfficeError};
+use cowbridge_treasury::{DEFAULT_WAITING_DAYS, LateSaleIndex, LateSaleRow, Retirements, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::{Command, Context, Query, RetirementCause, RetirementNotice};
@@ -29,24 +29,50 @@ impl Command for ScheduleRetirement {
     }
 }
 
+/// Also withdraws the charger's replacement.
 #[derive(Deserialize, Serialize)]
 pub struct CancelRetirement {
     pub charger: String,
 }
 
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Cancellation {
+    /// The successor of the withdrawn replacement, unless it is known to run.
+    pub abandoned_successor: Option<String>,
+}
+
+impl Cancellation {
+    pub fn format_successor_notice(&self) -> Option<String> {
+        self.abandoned_successor.as_ref().map(|name| {
+            format!(
+                "Its successor {name} gets no more credit. If {name} holds any and does not run within \
+                 {DEFAULT_WAITING_DAYS} days, it is retired, and the credit returns to this charger."
+            )
+        })
+    }
+}
+
 impl Command for CancelRetirement {
-    type Output = ();
+    type Output = Cancellation;
     const SUPPORTS_DRY_RUN: bool = true;
 
-    fn run(self, context: &mut Context) -> anyhow::Result<()> {
-        let charger = context.books.get_charger(&self.charger)?;
-        ensure!(!context.books.office.get_registry()?.is_stolen(charger), OfficeError::StolenCharger(self.charger));
-        context.books.cancel_retirement(&self.charger)?;
-        let office = &mut context.books.office;
-        if office.get_node().get_replica().get_directory().is_replaced(charger) && !context.is_dry_run {
-            ChargerLifecycle::new(office).sign_succession(charger, charger, context.time)?;
+    fn run(self, context: &mut Context) -> anyhow::Result<Cancellation> {
+        let (charger, books) = (context.books.get_charger(&self.charger)?, &mut *context.books);
+        ensure!(!books.office.get_registry()?.is_stolen(charger), OfficeError::StolenCharger(self.charger));
+        ensure!(
+            !Retirements::new(&books.treasury).list_automatic_notices()?.contains(&charger),
+            "charger={:?} holds credit although its replacement was cancelled, so it is retired unless it runs; to keep \
+             it, switch it on and take a phone from it to the office",
+            self.charger
+        );
+        books.cancel_retirement(&self.charger)?;
+        let successor = books.office.get_node().get_replica().get_directory().list_successors(charger).next();
+        if successor.is_some() && !context.is_dry_run {
+            ChargerLifecycle::new(&mut books.office).sign_succession(charger, charger, context.time)?;
         }
-        Ok(())
+        let directory = books.office.get_node().get_replica().get_directory();
+        let abandoned = successor.filter(|&id| Destinations::new(&books.office).is_abandoned_successor(id));
+        Ok(Cancellation { abandoned_successor: abandoned.map(|id| directory.format_charger(id)) })
     }
 }
 

@@ -49,13 +49,17 @@ impl<'a> Destinations<'a> {
         Self { office }
     }
 
-    /// Returns whether new credit may be placed at `charger`.
+    /// Returns whether new credit may be placed at `charger`. Every grant of the office must pass this check.
     pub fn can_hold_credit(self, charger: ChargerId) -> bool {
         let is_enrolled = self.office.node.get_replica().get_directory().get_charger(charger).is_some();
         is_enrolled
             && self.office.node.is_in_good_standing(charger)
-            && !self.office.books.retiring_chargers.contains(&charger)
-            && !self.office.registry.is_stolen(charger)
+            && !self.is_retiring(charger)
+            && !self.is_abandoned_successor(charger)
+    }
+
+    fn is_retiring(self, charger: ChargerId) -> bool {
+        self.office.books.retiring_chargers.contains(&charger) || self.office.registry.is_stolen(charger)
     }
 
     /// Returns whether the key of `charger` has left the office, and not for a replacement that has been abandoned.
@@ -63,34 +67,31 @@ impl<'a> Destinations<'a> {
         !PendingLogs::new(self.office).is_unissued(charger) && !self.is_abandoned_successor(charger)
     }
 
-    /// Returns whether `id` was enrolled for a replacement that no longer holds, and has signed nothing.
-    fn is_abandoned_successor(self, id: ChargerId) -> bool {
+    /// Returns whether `charger` was enrolled for a replacement that no longer holds, and has signed nothing.
+    pub fn is_abandoned_successor(self, charger: ChargerId) -> bool {
         let directory = self.office.node.get_replica().get_directory();
-        let is_withdrawn_succession = |record| {
-            matches!(record, PublicRecord::ReplaceCharger { charger, successor }
-                if successor == id && charger != id && directory.list_successors(charger).next() != Some(id))
-        };
-        directory.get_enrolment(id).is_some()
-            && !has_signed(&self.office.node, id)
-            && directory.list_public_records().filter_map(|it| it.value.read_public()).any(is_withdrawn_succession)
+        directory.find_withdrawn_predecessor(charger).is_some() && !has_signed(&self.office.node, charger)
     }
 
     /// Returns the chargers in good standing that a wallet should send no credit to.
     pub fn list_unavailable_chargers(self) -> UnavailableChargers {
-        let chargers = self.office.node.get_replica().get_directory().list_chargers().map(|(charger, _)| charger);
-        let chargers = Vec::from_iter(chargers.filter(|&charger| self.office.node.is_in_good_standing(charger)));
+        let chargers = Vec::from_iter(self.office.list_chargers_in_good_standing());
         UnavailableChargers {
-            retiring: chargers.iter().copied().filter(|&charger| !self.can_hold_credit(charger)).collect(),
+            retiring: chargers.iter().copied().filter(|&charger| self.is_retiring(charger)).collect(),
             uninstalled: chargers.into_iter().filter(|&charger| !self.is_installed(charger)).collect(),
             revision: self.office.books.retirement_revision,
             revision_time: self.office.books.retirement_revision_time,
         }
     }
 
-    /// Returns the successor that takes the credit meant for `charger`, or else `charger` itself.
+    /// Returns the charger at the same site that takes the credit meant for `charger`, or else `charger` itself.
     pub fn redirect_credit(self, charger: ChargerId) -> ChargerId {
-        let successors = self.office.node.get_replica().get_directory().list_successors(charger);
-        [charger].into_iter().chain(successors).find(|&id| self.can_hold_credit(id)).unwrap_or(charger)
+        let directory = self.office.node.get_replica().get_directory();
+        let origins = std::iter::successors(Some(charger), |&id| directory.find_withdrawn_predecessor(id));
+        // Two copies of the office can have signed successions that form a cycle.
+        let origins = origins.take(directory.count_logs());
+        let mut candidates = origins.flat_map(|origin| [origin].into_iter().chain(directory.list_successors(origin)));
+        candidates.find(|&id| self.can_hold_credit(id)).unwrap_or(charger)
     }
 
     /// Returns installed chargers in good standing with a weight each, heaviest first: the successor of `stranded_at`, or else
@@ -102,7 +103,7 @@ impl<'a> Destinations<'a> {
         }
         let directory = self.office.node.get_replica().get_directory();
         let mut holdings = CreditPositions::new(self.office).list_holdings(driver);
-        let is_usable = |charger| self.can_hold_credit(charger) && !PendingLogs::new(self.office).is_unissued(charger);
+        let is_usable = |charger| self.can_hold_credit(charger) && self.is_installed(charger);
         holdings.retain(|&(charger, _)| is_usable(charger));
         holdings.sort_by_key(|&(_, amount_wh)| Reverse(amount_wh));
         holdings.truncate(MAX_PART_COUNT);

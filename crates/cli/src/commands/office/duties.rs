@@ -58,8 +58,10 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
 fn retire_charger(client: &Client, arguments: RetireArguments) -> anyhow::Result<Output> {
     let name = &arguments.charger;
     if arguments.cancel {
-        client.call(CancelRetirement { charger: name.clone() })?;
-        return Ok(Output::new(&json!({ "due_time": null }), format!("Cancelled the retirement of {name}")));
+        let cancellation = client.call(CancelRetirement { charger: name.clone() })?;
+        let notice = cancellation.format_successor_notice().map_or_else(String::new, |notice| format!("\n{notice}"));
+        let value = json!({ "due_time": null, "abandoned_successor": cancellation.abandoned_successor });
+        return Ok(Output::new(&value, format!("Cancelled the retirement of {name}{notice}")));
     }
     let loss = if arguments.stolen { RetirementCause::Stolen } else { RetirementCause::Destroyed };
     let cause = arguments.last_entry.map_or(loss, RetirementCause::LastEntry);

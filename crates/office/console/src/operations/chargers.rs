@@ -8,7 +8,7 @@ use cowbridge_office_service::lookup::GetCharger;
 use cowbridge_office_service::money::{CorrectPayout, ReleasePayout};
 use cowbridge_office_service::reports::GetCurrency;
 use cowbridge_office_service::retirement::{CancelRetirement, DecideLateSales, ScheduleRetirement};
-use cowbridge_office_service::{RetirementCause, RetirementNotice};
+use cowbridge_office_service::{MemberCredit, RetirementCause, RetirementNotice};
 use cowbridge_protocol::LedgerFormat;
 use cowbridge_treasury::{DEFAULT_WAITING_DAYS, ImportSummary, Role, Standing};
 use maud::{Markup, html};
@@ -140,14 +140,18 @@ pub const RETIRE: Operation = Operation {
 };
 
 pub(super) fn render_member_credit(notice: &RetirementNotice) -> Markup {
-    if notice.credit_wh.is_none() {
+    render_credit_table(notice.credit_wh.map(|_| &notice.members))
+}
+
+/// `members` is `None` while the office lacks final entries.
+pub fn render_credit_table<'a>(members: Option<impl IntoIterator<Item = &'a MemberCredit>>) -> Markup {
+    let Some(members) = members else {
         return html! { p { "The credit there is unknown, because the office lacks final entries." } };
-    }
-    let rows = notice
-        .members
-        .iter()
-        .map(|row| render_cells![render_member_link(&row.member, row.name.as_deref()), format_kwh(row.credit_wh)]);
-    render_table(["Member", ">Credit there"], rows, "No member has credit there.")
+    };
+    let describe_member = |row: &MemberCredit| {
+        render_cells![render_member_link(&row.member, row.name.as_deref()), format_kwh(row.credit_wh)]
+    };
+    render_table(["Member", ">Credit there"], members.into_iter().map(describe_member), "No member has credit there.")
 }
 
 fn schedule_retirement(view: &View) -> anyhow::Result<Outcome> {
@@ -208,8 +212,12 @@ pub const CANCEL_RETIREMENT: Operation = Operation {
     has_preview: false,
     render_form: |view| render_charger_form(view, Markup::default()),
     run: |view| {
-        view.submit(CancelRetirement { charger: view.fields.require_text("charger")? })?;
-        create_charger_outcome(view, html! { p { "It stays in service." } })
+        let cancellation = view.submit(CancelRetirement { charger: view.fields.require_text("charger")? })?;
+        let notice = cancellation.format_successor_notice();
+        create_charger_outcome(
+            view,
+            html! { p { "It stays in service." } @if let Some(text) = notice { p { (text) } } },
+        )
     },
 };
 

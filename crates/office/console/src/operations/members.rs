@@ -11,7 +11,7 @@ use maud::{Markup, html};
 use super::{Operation, Outcome, build_single_row_file, parse_correction, render_file_input, render_import_summary};
 use crate::format::format_kwh;
 use crate::forms::{Input, render_hidden_input};
-use crate::pages::receipt::render_known_session;
+use crate::pages::receipt::{get_disputing_member, render_known_session};
 use crate::view::View;
 use crate::widgets::{format_member_url, format_receipt_url, render_facts, render_member_link};
 
@@ -131,10 +131,14 @@ pub const OPEN_DISPUTE: Operation = Operation {
     title: "Record a dispute",
     role: Role::Desk,
     has_preview: false,
-    render_form: |view| render_session_form(view, html! { (Input::new(view, "complaint", "The member's complaint")) }),
+    render_form: |view| {
+        let member = get_disputing_member(view, &parse_session_key(view)?)?;
+        let complaint = Input::new(view, "complaint", "The member's complaint");
+        render_session_form(view, html! { input type="hidden" name="member" value=(member); (complaint) })
+    },
     run: |view| {
         let session = parse_session_key(view)?;
-        let next_url = format_receipt_url(&session.charger, session.sequence);
+        let next_url = format_receipt_url(&session.charger, session.sequence, &get_disputing_member(view, &session)?);
         view.submit(OpenDispute { session, complaint: view.fields.require_text("complaint")? })?;
         Ok(Outcome::new(next_url, html! { p { "The first page lists the dispute until a treasurer decides it." } }))
     },

@@ -1,6 +1,7 @@
 //! The list of chargers, one charger, and the proofs against them.
 
 use cowbridge_office_service::fleet::ListFleet;
+use cowbridge_office_service::inspection::ListMemberCredit;
 use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChargers};
 use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_office_service::retirement::ListLateSales;
@@ -16,6 +17,7 @@ use crate::forms::render_select;
 use crate::layout::Page;
 use crate::operations::chargers::{
     CANCEL_RETIREMENT, CORRECT_PAYOUT, DECIDE_LATE_SALE, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_HOST,
+    render_credit_table,
 };
 use crate::operations::installations::{INSTALL, REPLACE};
 use crate::operations::members::MAKE_GOOD;
@@ -99,6 +101,8 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
                     "Consequences"
                 } (render_consequences(view, &details, drivers.rows)?) (render_pager(view, drivers.has_more)?)
             }
+        } @else if charger.retirement_time.is_some() {
+            section #affected { h2 { "Affected by the retirement" } (render_retiring_credit(view, &charger.name)?) }
         }
     };
     let actions = html! {
@@ -115,6 +119,23 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         (REPLACE.render_button(view, &parameters))
     };
     Ok(Page::new(format!("Charger {}", charger.name), body).with_actions(actions).with_parent("/chargers"))
+}
+
+fn render_retiring_credit(view: &View, charger: &str) -> anyhow::Result<Markup> {
+    let Some(members) = view.try_query(ListMemberCredit { charger: charger.into() })? else {
+        return Ok(html! { p.note { "The office is busy. Reload the page to see the members with credit there." } });
+    };
+    let page = Paged::select(members.iter().flatten(), view.fields.get_page_index()?);
+    Ok(html! {
+        @if let Some(members) = members.as_ref().filter(|members| !members.is_empty()) {
+            p {
+                "With the retirement, " (format_kwh(members.iter().map(|row| row.credit_wh).sum::<i64>())) " of "
+                (format_count(members.len(), "member")) " are replaced at other chargers."
+            }
+        }
+        (render_credit_table(members.as_ref().map(|_| page.rows)))
+        (render_pager(view, page.has_more)?)
+    })
 }
 
 /// Shows what has been given for the credit in doubt, and the button for the rest. A closed account is refunded instead.
@@ -194,7 +215,10 @@ pub fn render_proofs(view: &View) -> anyhow::Result<Page> {
             "withheld, and members get their credit there back at other chargers."
         }
         @if !retiring.is_empty() {
-            section #retiring { h2 { "Pending retirements" } (render_charger_table(view, &retiring, "")) }
+            section #retiring {
+                h2 { "Pending retirements" } (render_charger_table(view, &retiring, ""))
+                p.note { "A charger's page lists the members who have credit there." }
+            }
         }
         @if page.rows.is_empty() { p.success { "No charger is convicted or retired." } }
         @for charger in &page.rows {

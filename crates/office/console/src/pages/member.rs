@@ -277,7 +277,7 @@ fn render_sessions(view: &View, history: &MemberHistory, sessions: &[&SessionRow
         let state = history.get_state(session);
         render_cells![
             format_time(session.start_time),
-            render_receipt_link(&session.charger, session.sequence),
+            render_receipt_link(&session.charger, session.sequence, &history.final_statement.member.format_key()),
             state.render_badge(),
             state.qualify_amount(format_kwh(session.spent_wh)),
             state.qualify_amount(view.format_money(session.cost_minor))

@@ -2,15 +2,17 @@
 
 use std::ops::RangeInclusive;
 
+use anyhow::bail;
 use cowbridge_office_service::disputes::{FindDispute, ListDisputes};
 use cowbridge_office_service::inspection::{ListPendingSessions, PendingSession};
-use cowbridge_office_service::lookup::FindSession;
+use cowbridge_office_service::lookup::{FindSession, GetCharger};
 use cowbridge_office_service::reports::GetMember;
 use cowbridge_protocol::{DriverId, is_same_name};
-use cowbridge_treasury::{ChargerRow, Dispute, DisputeError, SessionKey, Standing};
+use cowbridge_treasury::{ChargerRow, Dispute, DisputeError, MemberRow, SessionKey, Standing};
 use maud::{Markup, html};
 
 use crate::format::{format_age, format_date, format_duration, format_kwh, format_time};
+use crate::forms::{Input, render_hidden_input};
 use crate::layout::Page;
 use crate::operations::members::{OPEN_DISPUTE, RESOLVE_DISPUTE};
 use crate::sessions::{MemberHistory, SessionState};
@@ -134,23 +136,94 @@ pub fn render_known_session(view: &View, key: &SessionKey) -> anyhow::Result<Mar
     Ok(render_session(view, key, &session))
 }
 
+/// The member who holds a receipt. A convicted charger can have given receipts with one number to several members,
+/// and the office has at most one of those sessions, so there the number alone identifies nobody.
+enum Holder {
+    /// The member of the session that the office has under the number, if any.
+    SessionMember,
+    Other(MemberRow),
+    Unknown,
+}
+
+/// Takes the holder from the field `member`.
+fn identify_holder(view: &View, charger: &ChargerRow, session: Option<&KnownSession>) -> anyhow::Result<Holder> {
+    let Some(member) = view.fields.find_text("member") else {
+        return Ok(if charger.standing == Standing::Convicted { Holder::Unknown } else { Holder::SessionMember });
+    };
+    let member = view.query(GetMember { member })?;
+    let is_owner = session.is_some_and(|session| member.driver == Some(session.driver));
+    Ok(if is_owner { Holder::SessionMember } else { Holder::Other(member) })
+}
+
+/// Returns the key of the member who disputes the session, and fails unless that is the session's own.
+pub fn get_disputing_member(view: &View, key: &SessionKey) -> anyhow::Result<String> {
+    let charger = view.query(GetCharger { name: key.charger.clone() })?.row;
+    let session = find_session(view, key)?.ok_or_else(|| DisputeError::UnknownSession(key.clone()))?;
+    match identify_holder(view, &charger, Some(&session))? {
+        Holder::SessionMember => Ok(view.query(GetMember { member: format!("#{}", session.driver) })?.format_key()),
+        Holder::Other(member) => bail!(
+            "the session under this number is not that of member={:?}, who is not billed for it and cannot dispute it",
+            member.format_key()
+        ),
+        Holder::Unknown => bail!(
+            "charger={:?} is convicted, and may have used this number twice; search for the receipt and enter its member",
+            charger.name
+        ),
+    }
+}
+
 pub fn render_receipt(view: &View, receipt: &Receipt) -> anyhow::Result<Markup> {
     let key = SessionKey { charger: receipt.charger.name.clone(), sequence: receipt.sequence };
     let session = find_session(view, &key)?;
+    let charger_link = render_charger_link(&key.charger);
     Ok(html! {
         h2 { "Receipt " (format_receipt(&key.charger, key.sequence)) }
-        (render_finality(view, receipt, session.as_ref()))
-        @match session {
-            Some(session) => {
-                (render_mismatch(receipt, &session)) (render_session(view, &key, &session))
-                (render_dispute_state(view, key)?)
+        @match (identify_holder(view, receipt.charger, session.as_ref())?, &session) {
+            (Holder::Other(member), _) => {
+                (render_unknown_payment(view, receipt, session.is_some()))
+                (render_facts! {
+                    "Member" => render_member_link(&member.format_key(), member.name.as_deref()),
+                    "Charger" => charger_link,
+                })
             }
-            None => (render_facts! { "Charger" => render_charger_link(&key.charger) }),
+            (Holder::Unknown, Some(_)) => {
+                p.notice {
+                    "This charger is convicted, and may have given this number to several members. At most one of \
+                     them is billed, and any other receipt will never be billed. Whose receipt is it?"
+                }
+                form {
+                    (render_hidden_input(view, "q")?) (Input::new(view, "member", "Member ID"))
+                    .actions { button.primary { "Look up the receipt" } }
+                }
+                (render_facts! { "Charger" => charger_link })
+            }
+            (_, None) => { (render_unknown_payment(view, receipt, false)) (render_facts! { "Charger" => charger_link }) }
+            (Holder::SessionMember, Some(session)) => {
+                (render_finality(view, receipt, Some(session)))
+                (render_mismatch(receipt, session)) (render_session(view, &key, session))
+                (render_dispute_state(view, &key, session.driver)?)
+            }
         }
     })
 }
 
-/// Only a convicted charger can have given two drivers receipts with one number.
+/// For a receipt whose payment the office lacks. It may have another member's payment under that number.
+fn render_unknown_payment(view: &View, receipt: &Receipt, has_other_payment: bool) -> Markup {
+    match receipt.charger.standing {
+        Standing::Convicted if receipt.sequence < receipt.charger.final_length => html! {
+            p.notice {
+                "This receipt will never be billed: the convicted charger has used its number twice, and the other \
+                 entry is final. The credit is replaced, or listed as in doubt on the charger's page."
+            }
+        },
+        Standing::Good | Standing::Retired if has_other_payment => html! {
+            p.alert { "The payment under this number is not this member's. Check the charger and the number." }
+        },
+        _ => render_finality(view, receipt, None),
+    }
+}
+
+/// A convicted charger can also have given one member two receipts with one number.
 fn render_mismatch(receipt: &Receipt, session: &KnownSession) -> Markup {
     let is_different = (receipt.energy_wh.as_ref())
         .is_some_and(|range| !range.contains(&session.paid_wh) && !range.contains(&session.spent_wh));
@@ -160,8 +233,8 @@ fn render_mismatch(receipt: &Receipt, session: &KnownSession) -> Markup {
     html! {
         @if receipt.charger.standing == Standing::Convicted {
             p.notice {
-                "This charger is convicted, and may have used this number twice. If the receipt shows another member \
-                 or payment than the one below, it will never be billed."
+                "This charger is convicted, and may have used this number twice. If the receipt shows another \
+                 payment than the one below, it will never be billed."
             }
         } @else if is_different && !may_be_delivery {
             p.alert { "The energy that you typed is not that of this session. Check the charger and the number." }
@@ -208,21 +281,14 @@ fn render_finality(
     html! { p.notice { (text) } }
 }
 
-fn render_dispute_state(view: &View, key: SessionKey) -> anyhow::Result<Markup> {
+fn render_dispute_state(view: &View, key: &SessionKey, driver: DriverId) -> anyhow::Result<Markup> {
+    let (sequence, member) = (key.sequence.to_string(), format!("#{driver}"));
+    let parameters = [("charger", &*key.charger), ("sequence", &sequence), ("member", &member)];
     Ok(match view.query(FindDispute(key.clone()))? {
         Some(dispute) => {
             render_facts! { "Complaint" => dispute.complaint, "Decision" => render_decision(view, &dispute) }
         }
-        None => {
-            html! {
-                .actions {
-                    (OPEN_DISPUTE.render_button(
-                        view,
-                        &[("charger", &key.charger), ("sequence", &key.sequence.to_string())],
-                    ))
-                }
-            }
-        }
+        None => html! { .actions { (OPEN_DISPUTE.render_button(view, &parameters)) } },
     })
 }
 
@@ -246,7 +312,7 @@ pub fn render_dispute_table(view: &View, disputes: &[Dispute]) -> Markup {
     let describe_dispute = |dispute: &Dispute| {
         let (member, receipt) = (
             render_member_link(&dispute.member, dispute.name.as_deref()),
-            render_receipt_link(&dispute.charger, dispute.sequence),
+            render_receipt_link(&dispute.charger, dispute.sequence, &dispute.member),
         );
         render_cells![format_date(dispute.time), member, receipt, dispute.complaint, render_decision(view, dispute)]
     };

@@ -1,12 +1,13 @@
 //! Retiring a charger. Silence is never a cause: a charger behind a closed road is still selling.
 
 use cowbridge_office::{
-    Alarm, AlarmKind, Balances, ChargerLifecycle, LateSales, OfficeError, OutstandingReceipts, ReceiptWait,
-    Replacements, ValidatorPlanner,
+    Alarm, AlarmKind, Balances, ChargerLifecycle, Destinations, LateSales, OfficeError, OutstandingReceipts,
+    ReceiptWait, Replacements, ValidatorPlanner,
 };
 use cowbridge_protocol::{ChargerId, Operation};
 use cowbridge_treasury::{
-    DAY_S, DueRetirement, LateSaleIndex, LateSaleRow, Members, NetworkReports, Result, Retirements, TreasuryError,
+    DAY_S, DEFAULT_WAITING_DAYS, DueRetirement, LateSaleIndex, LateSaleRow, Members, NetworkReports, Result,
+    Retirements, TreasuryError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ pub enum RetirementCause {
 #[derive(Debug, Deserialize, Serialize)]
 pub struct RetirementNotice {
     pub due_time: i64,
-    /// Drivers' credit there. It bounds the sales that can fail to become final. It is `None` only for a stolen
+    /// The credit of open accounts there. It bounds the sales that can fail to become final. It is `None` only for a stolen
     /// charger, while the office lacks final entries.
     pub credit_wh: Option<i64>,
     /// Whose credit it is, largest first. Empty if `credit_wh` is `None`.
@@ -90,20 +91,13 @@ impl Bookkeeper {
         let start_time = *NetworkReports::new(&self.treasury).bound_time(time)?.end();
         let due_time = start_time + i64::from(grace_days) * DAY_S;
         let is_stolen = matches!(cause, RetirementCause::Stolen);
-        let credits_wh = match Balances::new(&mut self.office).list_credit_at(charger) {
-            // The key change after a theft must not wait for the missing entries.
-            Err(OfficeError::LedgerIncomplete { .. }) if is_stolen => None,
-            result => Some(result?),
+        // The key change after a theft must not wait for the missing entries.
+        let members = match is_stolen {
+            true => self.list_member_credit_if_complete(charger)?,
+            false => Some(self.list_member_credit(charger)?),
         };
-        let credit_wh = credits_wh.as_ref().map(|credits_wh| credits_wh.iter().map(|&(_, credit_wh)| credit_wh).sum());
-        let mut members = Vec::new();
-        for (driver, credit_wh) in credits_wh.unwrap_or_default() {
-            let key = format!("#{driver}");
-            let (member, name) =
-                Members::new(&self.treasury).find_member(&key)?.map_or((key, None), |row| (row.format_key(), row.name));
-            members.push(MemberCredit { member, name, credit_wh });
-        }
-        members.sort_by_key(|member| -member.credit_wh);
+        let credit_wh = members.as_ref().map(|members| members.iter().map(|member| member.credit_wh).sum());
+        let members = members.unwrap_or_default();
         let missing_entry_count = last_sequence.map_or(0, |sequence| sequence.saturating_add(1) - held_length);
         Retirements::new(&self.treasury).store_notice(charger, start_time..due_time, last_sequence)?;
         let dependent_valleys = ValidatorPlanner::new(&mut self.office).list_dependent_valleys(charger);
@@ -117,6 +111,51 @@ impl Bookkeeper {
             is_silent,
             is_stolen,
         })
+    }
+
+    /// Returns the credit of open accounts at `charger`, largest first. That of a closed account is never replaced.
+    fn list_member_credit(&mut self, charger: ChargerId) -> Result<Vec<MemberCredit>> {
+        let mut members = Vec::new();
+        for (driver, credit_wh) in Balances::new(&mut self.office).list_credit_at(charger)? {
+            if self.office.get_member(driver).is_ok_and(|member| member.is_closed) {
+                continue;
+            }
+            let key = format!("#{driver}");
+            let (member, name) =
+                Members::new(&self.treasury).find_member(&key)?.map_or((key, None), |row| (row.format_key(), row.name));
+            members.push(MemberCredit { member, name, credit_wh });
+        }
+        members.sort_by_key(|member| -member.credit_wh);
+        Ok(members)
+    }
+
+    /// Returns `None` while the office lacks final entries.
+    pub(crate) fn list_member_credit_if_complete(&mut self, charger: ChargerId) -> Result<Option<Vec<MemberCredit>>> {
+        match self.list_member_credit(charger) {
+            Err(TreasuryError::Office(OfficeError::LedgerIncomplete { .. })) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Schedules the retirement of each abandoned successor that holds credit, so that the credit is replaced, and
+    /// cancels it once the successor has signed anything. Credit can reach it at any time, by a wallet's transfer.
+    fn update_automatic_notices(&mut self, time: i64) -> Result<()> {
+        let (destinations, notices) = (Destinations::new(&self.office), Retirements::new(&self.treasury));
+        for charger in notices.list_automatic_notices()? {
+            if !destinations.is_abandoned_successor(charger) {
+                notices.delete_notice(charger)?;
+            }
+        }
+        let (retiring, chargers) = (notices.list_retiring_chargers()?, self.office.list_chargers_in_good_standing());
+        let is_unscheduled = |charger: &_| destinations.is_abandoned_successor(*charger) && !retiring.contains(charger);
+        for charger in Vec::from_iter(chargers.filter(is_unscheduled)) {
+            if !self.list_member_credit(charger)?.is_empty() {
+                let name = self.office.get_node().get_replica().get_directory().format_charger(charger);
+                self.schedule_retirement(&name, RetirementCause::Destroyed, DEFAULT_WAITING_DAYS, time)?;
+                Retirements::new(&self.treasury).mark_automatic(charger)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the due time of the charger's notice, unless that depends on a last entry which may never be confirmed.
@@ -184,6 +223,7 @@ impl Bookkeeper {
     /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
     pub fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
         self.refresh_chargers(time)?;
+        self.update_automatic_notices(time)?;
         let (earliest_time, mut names) = (*NetworkReports::new(&self.treasury).bound_time(time)?.start(), Vec::new());
         for notice in Retirements::new(&self.treasury).list_due_notices(earliest_time)? {
             let DueRetirement { charger, last_sequence, held_length, .. } = notice;

@@ -1,10 +1,12 @@
-//! The audit log of commands that are interrupted.
+//! What the audit log shows, also of commands that are interrupted.
 
-use cowbridge_office_service::Call;
+use cowbridge_office_service::accounts::RotateKey;
 use cowbridge_office_service::audit_view::ListAuditRecords;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
-use cowbridge_protocol::ChargerId;
+use cowbridge_office_service::money::VoidPayment;
+use cowbridge_office_service::{Actor, Call, Execute};
+use cowbridge_protocol::{ChargerId, SecretKey};
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::Cooperative;
@@ -62,4 +64,18 @@ fn grant_of_a_killed_command_is_audited_when_it_is_booked() {
     cooperative.call(RunDuties);
     let results = list_results(&cooperative, "StoreRecords");
     assert!(matches!(&results[..], [result] if result.contains("grant count: 1")), "{results:?}");
+}
+
+#[test]
+fn entries_name_the_member_of_a_payment_and_of_a_wallet() {
+    let cooperative = create_waiting_members(2);
+    cooperative.call(VoidPayment { reference: "P1".into() });
+    let (old_key, new_key) = (cooperative.phones[0].get_public_key(), SecretKey::from([9; 32]).get_public_key());
+    cooperative.service.as_ref().unwrap().call(Actor::Wallet(old_key), RotateKey { old_key, new_key }).unwrap();
+    let entries = cooperative.call(ListAuditRecords { text: String::new(), page_index: 0 }).rows;
+    let texts = Vec::from_iter(entries[..2].iter().map(|entry| (&*entry.title, &*entry.parameters_text)));
+    assert_eq!(
+        texts,
+        [("Change wallet key", "member: Member 0 (M0)"), ("Void payment", "member: Member 1 (M1) · reference: P1")]
+    );
 }

@@ -3,6 +3,7 @@ mod audit_log;
 mod balances;
 mod bank_histories;
 mod books;
+mod cancelled_replacements;
 mod charger_pages;
 mod clerk_histories;
 mod compensations;

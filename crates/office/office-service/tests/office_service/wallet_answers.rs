@@ -90,11 +90,11 @@ fn successor_of_a_cancelled_replacement_gets_no_credit_until_it_runs() {
         phone.request_top_up(50_000, time).parts_wh.iter().any(|&(charger, _)| charger == successor)
     };
     assert!(is_requested(&mut cooperative), "control");
+    cooperative.buy_credit(0, successor, "R2", "1.00");
     cooperative.call(CancelRetirement { charger: "C5".into() });
     assert!(!is_requested(&mut cooperative), "the successor is abandoned");
     cooperative.install_issued_key(&replacement.issued.unwrap(), &machine);
     cooperative.install_charger(index);
-    cooperative.buy_credit(0, successor, "R2", "1.00");
     cooperative.spread_updates_among(0..index + 1);
     cooperative.charge_car(0, index, 1_000);
     cooperative.spread_updates_among(0..index + 1);

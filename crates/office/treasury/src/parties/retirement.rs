@@ -38,6 +38,15 @@ impl<'a> Retirements<'a> {
         self.treasury.execute(sql, (charger, grace_period.start, grace_period.end, last_sequence)).map(drop)
     }
 
+    pub fn mark_automatic(self, charger: ChargerId) -> Result<()> {
+        self.treasury.execute("UPDATE retirements SET is_automatic = 1 WHERE charger = ?", [charger]).map(drop)
+    }
+
+    /// Returns the chargers whose notices the office has stored by itself.
+    pub fn list_automatic_notices(self) -> Result<Vec<ChargerId>> {
+        self.treasury.query_rows("SELECT charger FROM retirements WHERE is_automatic", [])
+    }
+
     pub fn store_cut_off_time(self, charger: ChargerId, time: i64) -> Result<()> {
         self.treasury.execute("UPDATE retirements SET cut_off_time = ? WHERE charger = ?", (time, charger)).map(drop)
     }
