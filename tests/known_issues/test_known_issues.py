@@ -43,7 +43,7 @@ def is_available(requirement: str) -> bool:
     return {
         "app": APP_DIRECTORY.is_dir() and shutil.which("chromium") is not None,
         "root": os.geteuid() == 0,
-        "COWBRIDGE_0_2_0": "COWBRIDGE_0_2_0" in os.environ,
+        "COWBRIDGE_0_4_0": "COWBRIDGE_0_4_0" in os.environ,
     }[requirement]
 
 

@@ -1,6 +1,8 @@
-"""`office activate-format` waits for the phones that carry the votes."""
+"""A running cooperative of release 0.4.0 is upgraded party by party, and then activates the newest ledger format."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -9,65 +11,60 @@ from tooling import report_missing_tool
 
 pytest_plugins = ["office_fixtures"]
 
-
-def test_activation_waits_while_most_phones_would_carry_no_votes(cowbridge_executable: str, tmp_path: Path) -> None:
-    if "COWBRIDGE_0_2_0" not in os.environ:
-        report_missing_tool("an executable of release 0.2.0 in COWBRIDGE_0_2_0")
-    old_executable = os.environ["COWBRIDGE_0_2_0"]
-    cooperative = Cooperative(old_executable, tmp_path)
-    try:
-        cooperative.executable = cowbridge_executable
-        cooperative.start_all()
-        cooperative.executable = old_executable
-        for name in 3 * [*CHARGERS, "office"]:
-            cooperative.plug_in("courier", name)
-        cooperative.executable = cowbridge_executable
-        assert not any(row["is_blocking_activation"] for row in cooperative.run_office("fleet")["chargers"])
-        assert "3 of the last 3 phones" in cooperative.get_office_error("activate-format")
-
-        cooperative.stop_process("office")
-        assert "3 of the last 3 phones" in cooperative.get_office_error("activate-format")
-
-        cooperative.start_office()
-        for _ in range(3):
-            cooperative.plug_in("courier", "office")
-        assert cooperative.run_office("activate-format")["active_format"] >= 3
-    finally:
-        for name in list(cooperative.processes):
-            cooperative.stop_process(name)
+ROLLING_UPGRADE_SCRIPT = Path(__file__).parents[1] / "robustness/rolling_upgrade.py"
 
 
-class NotFinalError(Exception):
-    """The only exception that counts as the expected failure."""
+@pytest.fixture
+def old_executable() -> str:
+    if "COWBRIDGE_0_4_0" not in os.environ:
+        report_missing_tool("an executable of release 0.4.0 in COWBRIDGE_0_4_0")
+    return os.environ["COWBRIDGE_0_4_0"]
 
 
-@pytest.mark.xfail(strict=True, raises=NotFinalError, reason="release 0.2.0 cannot decode the statements of format 3")
-def test_old_phones_carry_votes_after_a_forced_activation(cowbridge_executable: str, tmp_path: Path) -> None:
-    if "COWBRIDGE_0_2_0" not in os.environ:
-        report_missing_tool("an executable of release 0.2.0 in COWBRIDGE_0_2_0")
-    old_executable = os.environ["COWBRIDGE_0_2_0"]
+def test_every_sale_succeeds_and_becomes_final_during_a_rolling_upgrade(
+    old_executable: str, cowbridge_executable: str
+) -> None:
+    command = [sys.executable, str(ROLLING_UPGRADE_SCRIPT), old_executable, cowbridge_executable]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "ledger format 4 is active" in result.stdout
+
+
+def test_activation_waits_for_old_chargers_and_not_for_old_phones(
+    old_executable: str, cowbridge_executable: str, tmp_path: Path
+) -> None:
     cooperative = Cooperative(old_executable, tmp_path)
 
-    def sell_and_count_final_payments() -> int:
+    def restart_upgraded(name: str) -> None:
+        cooperative.stop_process(name)
+        cooperative.executable = cowbridge_executable
+        if name == "office":
+            cooperative.start_office()
+        else:
+            cooperative.start_process(name, "charger", "run", f"--config={name}/charger.toml")
+            cooperative.addresses[name] = cooperative.wait_for_event(name, "listening for phones")["address"]
+
+    def sell_with_old_phones_and_count_final_payments() -> int:
         cooperative.executable = old_executable
+        cooperative.plug_in("courier", "office")
         assert cooperative.plug_in("phone", "C0", "--kwh=1")["receipt"]
-        cooperative.carry_updates()
+        cooperative.spread_updates()
         cooperative.executable = cowbridge_executable
         cooperative.run_command("charger", "--config=C0/charger.toml", "export", "--ledger=ledger.csv")
         return (tmp_path / "ledger.csv").read_text().count(",payment,")
 
     try:
         cooperative.fund_phone()
-        cooperative.executable = cowbridge_executable
         cooperative.start_all()
-        assert sell_and_count_final_payments() == 1, "control"
-        assert cooperative.run_office("activate-format", "--force")["active_format"] >= 3
-        cooperative.executable = old_executable
-        cooperative.carry_updates()
-        final_count = sell_and_count_final_payments()
-        if final_count == 1:
-            raise NotFinalError
-        assert final_count == 2
+        for name in ["office", *CHARGERS[:-1]]:
+            restart_upgraded(name)
+        assert sell_with_old_phones_and_count_final_payments() == 1
+        assert "1 chargers have not reported" in cooperative.get_office_error("activate-format")
+
+        restart_upgraded(CHARGERS[-1])
+        assert sell_with_old_phones_and_count_final_payments() == 2
+        assert cooperative.run_office("activate-format")["active_format"] == 4
+        assert sell_with_old_phones_and_count_final_payments() == 3
     finally:
         for name in list(cooperative.processes):
             cooperative.stop_process(name)

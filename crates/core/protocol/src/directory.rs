@@ -40,6 +40,8 @@ pub struct Directory {
     successors: BTreeMap<ChargerId, (RecordNumber, ChargerId)>,
     /// The charger that each successor was enrolled to replace, even if that has been withdrawn.
     predecessors: BTreeMap<ChargerId, ChargerId>,
+    /// Per charger, the highest record number that announces or cancels its retirement, and whether it is retiring.
+    retirement_notices: BTreeMap<ChargerId, (RecordNumber, bool)>,
     plans: ValidatorPlans,
     key_changes: KeyChanges,
     active_format: LedgerFormat,
@@ -67,6 +69,7 @@ impl Directory {
             retired: BTreeSet::new(),
             successors: BTreeMap::new(),
             predecessors: BTreeMap::new(),
+            retirement_notices: BTreeMap::new(),
             plans: ValidatorPlans::default(),
             key_changes: KeyChanges::default(),
             active_format: LedgerFormat::BASE,
@@ -145,6 +148,16 @@ impl Directory {
 
     pub fn is_retired(&self, charger: ChargerId) -> bool {
         self.retired.contains(&charger) || self.is_contested(charger)
+    }
+
+    /// Returns whether the office has announced the retirement of `charger`, and has not cancelled it.
+    pub fn is_retiring(&self, charger: ChargerId) -> bool {
+        self.retirement_notices.get(&charger).is_some_and(|&(_, is_retiring)| is_retiring)
+    }
+
+    /// Returns the newest record that announces or cancels the retirement of `charger`.
+    pub fn find_retirement_notice(&self, charger: ChargerId) -> Option<&Arc<Record>> {
+        self.public_records.get(&self.retirement_notices.get(&charger)?.0)
     }
 
     pub fn list_replaced_chargers(&self) -> impl Iterator<Item = ChargerId> {
@@ -320,6 +333,10 @@ impl Directory {
                 let entry = (record.value.number, *successor);
                 self.successors.entry(*charger).and_modify(|held| *held = entry.max(*held)).or_insert(entry);
                 self.predecessors.extend((charger != successor).then_some((*successor, *charger)));
+            }
+            PublicRecord::AnnounceRetirement { charger, is_retiring } => {
+                let notice = (record.value.number, *is_retiring);
+                self.retirement_notices.entry(*charger).and_modify(|held| *held = notice.max(*held)).or_insert(notice);
             }
             PublicRecord::ChangeLedgerKey(change) => self.key_changes.insert_change(change, record),
             PublicRecord::InstallLedgerKey(page) => self.key_changes.insert_installation(page),

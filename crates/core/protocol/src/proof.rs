@@ -152,19 +152,6 @@ impl Proof {
         }
     }
 
-    /// Returns whether a peer of wire version 2 would be unable to verify this proof.
-    pub fn has_version_3_statement(&self) -> bool {
-        match self {
-            Self::Conflict { shorter, longer, .. } => [shorter, longer].into_iter().any(|attestation| {
-                matches!(&**attestation, Attestation::Statement { statement, .. } | Attestation::ImpliedVote { statement, .. }
-                    if Statement::has_version_3_flag(statement))
-            }),
-            Self::ReusedCounter(first, second) => {
-                Statement::has_version_3_flag(first) || Statement::has_version_3_flag(second)
-            }
-        }
-    }
-
     /// Returns the charger that this proof convicts.
     pub fn verify(&self, directory: &Directory) -> Result<ChargerId, VerifyError> {
         let require = |condition: bool, reason| condition.then_some(()).ok_or(VerifyError::Unfounded(reason));

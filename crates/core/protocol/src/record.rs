@@ -179,6 +179,12 @@ pub enum PublicRecord {
     InstallLedgerKey(KeyPage),
     PublishRelease(crate::Publication),
     ReserveIndex(crate::Reservation),
+    /// Starts or cancels the grace period of a retirement. It guides where credit is placed; no validity rule reads it.
+    /// The highest record number stands.
+    AnnounceRetirement {
+        charger: ChargerId,
+        is_retiring: bool,
+    },
 }
 
 impl PublicRecord {

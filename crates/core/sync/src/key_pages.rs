@@ -147,9 +147,9 @@ impl KeyPageCache {
         budget_bytes: usize,
         is_requested: impl Fn(KeyId, ChargerId) -> bool,
     ) {
-        let mut pages = Vec::from_iter(self.list_pages().filter(|page| {
-            sender.has_version_3_peer() && page.value.list_recipients().any(|it| is_requested(page.value.id, it))
-        }));
+        let mut pages = Vec::from_iter(
+            self.list_pages().filter(|page| page.value.list_recipients().any(|it| is_requested(page.value.id, it))),
+        );
         let rotation = salt.select_index(pages.len());
         pages.rotate_left(rotation);
         let find_valley = |charger| directory.get_valleys().find_valley(charger);

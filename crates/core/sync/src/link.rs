@@ -115,9 +115,7 @@ impl Link {
     /// Like [`Self::initiate`], with `own` in the handshake.
     pub fn initiate_with(own: Greeting, network: &Hash, window_bytes: u32) -> Result<Self, ContactError> {
         let mut link = Self::new(Self::configure_noise(network)?.build_initiator()?, own, window_bytes);
-        // Release 0.1.0 closes the connection without a reply unless the offer includes version 1. Its reply names its
-        // version, which this end then refuses with a precise error.
-        link.write_handshake(WireVersions { oldest: 1, ..own.versions })?;
+        link.write_handshake()?;
         Ok(link)
     }
 
@@ -202,7 +200,7 @@ impl Link {
         let (peer_versions, window_bytes): (WireVersions, [u8; 4]) = reader.read_value()?;
         self.window_bytes = self.window_bytes.min(u32::from_le_bytes(window_bytes) as usize);
         if !handshake.is_handshake_finished() {
-            self.write_handshake(self.own.versions)?;
+            self.write_handshake()?;
         }
         self.peer = Some(Greeting { versions: peer_versions, unix_minute: reader.read_value().unwrap_or_default() });
         if self.get_wire_version().is_none() {
@@ -219,9 +217,9 @@ impl Link {
         Ok(())
     }
 
-    fn write_handshake(&mut self, offered_versions: WireVersions) -> Result<(), ContactError> {
+    fn write_handshake(&mut self) -> Result<(), ContactError> {
         let Cipher::Handshake(handshake) = &mut self.cipher else { unreachable!("called during the handshake") };
-        let payload = encode(&(offered_versions, (self.window_bytes as u32).to_le_bytes(), self.own.unix_minute));
+        let payload = encode(&(self.own.versions, (self.window_bytes as u32).to_le_bytes(), self.own.unix_minute));
         let mut frame = [0; 128];
         let length = handshake.write_message(&payload, &mut frame)?;
         if self.used_bytes + 2 + length > self.window_bytes {
@@ -354,9 +352,14 @@ mod tests {
     }
 
     #[test]
-    fn version_1_responder_replies_and_is_refused() {
-        let [new, old] = negotiate_version([2, 2], [1, 1]);
-        assert_eq!(old, Ok(1));
-        assert!(new.unwrap_err().starts_with("the peer speaks wire version 1"));
+    fn release_0_4_0_is_accepted_and_release_0_2_0_is_refused_in_both_roles() {
+        let supported = [WireVersions::SUPPORTED.oldest, WireVersions::SUPPORTED.newest];
+        assert_eq!(negotiate_version(supported, [2, 3]), [Ok(3), Ok(3)]);
+        assert_eq!(negotiate_version([1, 3], supported), [Ok(3), Ok(3)]);
+        let ([initiator, _], [_, responder]) =
+            (negotiate_version(supported, [2, 2]), negotiate_version([1, 2], supported));
+        for error in [initiator, responder].map(Result::unwrap_err) {
+            assert!(error.contains("install the current release on the peer"), "{error}");
+        }
     }
 }

@@ -52,10 +52,9 @@ impl ReleaseInventory {
         self.files.iter().take(Publication::MAX_FILE_COUNT)
     }
 
-    /// Starts the exchange at the charger, if the peer can read it and a piece fits. Returns whether it has.
+    /// Starts the exchange at the charger, if a piece fits. Returns whether it has.
     pub fn begin_exchange(self, link: &mut Link) -> bool {
-        link.get_wire_version() >= Some(3)
-            && link.try_send(&Message::ReleaseInventory(self), RELEASE_PIECE_BYTES + MAX_PHONE_INVENTORY_BYTES)
+        link.try_send(&Message::ReleaseInventory(self), RELEASE_PIECE_BYTES + MAX_PHONE_INVENTORY_BYTES)
     }
 
     /// Sends the requested pieces that `read_piece` returns, and leaves room for the rest of the contact. Each file

@@ -46,10 +46,6 @@ impl<'a> Sender<'a> {
         self.link.count_remaining_bytes().saturating_sub(claimed_bytes)
     }
 
-    pub(crate) fn has_version_3_peer(&self) -> bool {
-        self.link.get_wire_version() >= Some(3)
-    }
-
     /// Sends `message` if it fits.
     pub fn send_message(&mut self, message: &Message) -> bool {
         self.flush_segments();
@@ -73,16 +69,13 @@ impl<'a> Sender<'a> {
     /// Sends those of `items` that fit into `budget_bytes`, and removes them.
     pub fn send_evidence(&mut self, items: &mut Vec<(ChargerId, Arc<Evidence>)>, mut budget_bytes: usize) {
         items.retain(|(accused, evidence)| {
-            if matches!(&**evidence, Evidence::Proof(proof) if !self.has_version_3_peer() && proof.has_version_3_statement()) {
-                return false;
-            }
             let Some(rest_bytes) = budget_bytes.checked_sub(encode(evidence).len()) else { return true };
             budget_bytes = rest_bytes;
             !self.send_message(&Message::Evidence(*accused, evidence.clone()))
         });
     }
 
-    /// Sends `statement`, unless the peer cannot read it. Returns false if it does not fit.
+    /// Sends `statement`. Returns false if it does not fit.
     pub(crate) fn send_statement<'s>(
         &mut self,
         encoder: &mut StatementEncoder<'s>,
@@ -90,14 +83,13 @@ impl<'a> Sender<'a> {
         statement: &'s Arc<Statement>,
     ) -> bool {
         let is_dense = self.link.count_remaining_bytes() < MAX_DENSE_REMAINING_BYTES;
-        (statement.is_version_3 && !self.has_version_3_peer())
-            || self.send_message(&match encoder.encode_with_density(statement, is_dense) {
-                Some(coding) => {
-                    recorder.record_coding(statement, &coding);
-                    Message::CodedStatement(coding)
-                }
-                None => Message::Statement(statement.as_bytes().to_vec()),
-            })
+        self.send_message(&match encoder.encode_with_density(statement, is_dense) {
+            Some(coding) => {
+                recorder.record_coding(statement, &coding);
+                Message::CodedStatement(coding)
+            }
+            None => Message::Statement(statement.as_bytes().to_vec()),
+        })
     }
 
     /// Sends `piece` from `chain` until it ends, has a gap, no longer fits or has taken `max_bytes`. Returns the length

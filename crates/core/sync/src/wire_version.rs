@@ -14,7 +14,7 @@ pub struct WireVersions {
 
 impl WireVersions {
     /// What this release speaks.
-    pub const SUPPORTED: Self = Self { oldest: 2, newest: 4 };
+    pub const SUPPORTED: Self = Self { oldest: 3, newest: 4 };
 
     /// Returns the newest version in both ranges.
     pub fn find_common(self, other: Self) -> Option<u32> {

@@ -1,13 +1,8 @@
 //! What chargers have reported about themselves, and the activation of a ledger format once all of them read it.
 
-use cowbridge_node::NodeError;
 use cowbridge_protocol::{ChargerId, ChargerReport, LedgerFormat, PublicRecord};
-use cowbridge_sync::Greeting;
 
 use crate::{Office, OfficeError, PendingLogs};
-
-/// An older phone carries no statement that is signed under format 3.
-const MIN_CARRIER_WIRE_VERSION: u32 = 3;
 
 /// Reads what chargers have reported.
 #[derive(Clone, Copy)]
@@ -38,7 +33,8 @@ impl<'a> Fleet<'a> {
         chargers.filter(|&charger| get_format(charger) < format).collect()
     }
 
-    /// Returns whether a charger in good standing has reported a release before format 3, which is not active yet.
+    /// Returns whether a charger in good standing has reported a release before format 3, which is not active yet. Such a
+    /// charger may still vote through old phones, and would ignore a closure, a seal or an annulment.
     pub(crate) fn has_outdated_charger(self) -> bool {
         let has_reported = |charger| self.find_charger_report(charger).is_some();
         self.office.node.get_replica().get_directory().get_active_format() < LedgerFormat::VERSION_3
@@ -55,37 +51,16 @@ impl<'a> FormatActivation<'a> {
         Self { office }
     }
 
-    /// Notes a phone's version while that can hold up the activation.
-    pub(crate) fn observe_phone(&mut self, greeting: Greeting) -> Result<(), NodeError> {
-        if self.is_format_3_active() { Ok(()) } else { self.office.node.record_phone_version(greeting.versions.newest) }
-    }
-
-    fn is_format_3_active(&self) -> bool {
-        self.office.node.get_replica().get_directory().get_active_format() >= LedgerFormat::VERSION_3
-    }
-
-    fn require_current_phones(&self) -> Result<(), OfficeError> {
-        let versions = self.office.node.load_phone_versions()?;
-        let outdated_count = versions.iter().filter(|&&version| version < MIN_CARRIER_WIRE_VERSION).count();
-        if 2 * outdated_count > versions.len() && !self.is_format_3_active() {
-            return Err(OfficeError::PhonesNotUpgraded { outdated_count, phone_count: versions.len() });
-        }
-        Ok(())
-    }
-
     /// Lets chargers write the newest format that the office's own release reads. Unless `is_forced`, it fails while a
-    /// charger could not read that, or most phones could not carry it. Returns whether the format was inactive before.
+    /// charger could not read that. Returns whether the format was inactive before.
     pub fn activate_format(&mut self, is_forced: bool, time: i64) -> Result<bool, OfficeError> {
         let directory = self.office.node.get_replica().get_directory();
         let format = directory.get_release().format;
         if directory.get_active_format() >= format {
             return Ok(false);
         }
-        if !is_forced {
-            if let charger_count @ 1.. = Fleet::new(self.office).list_chargers_without(format).len() {
-                return Err(OfficeError::ChargersNotUpgraded { format, charger_count });
-            }
-            self.require_current_phones()?;
+        if !is_forced && let charger_count @ 1.. = Fleet::new(self.office).list_chargers_without(format).len() {
+            return Err(OfficeError::ChargersNotUpgraded { format, charger_count });
         }
         self.office.sign_public(&PublicRecord::ActivateFormat { format }, time).map(|_| true)
     }

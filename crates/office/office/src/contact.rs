@@ -3,7 +3,7 @@
 use cowbridge_node::{Contact, Event};
 use cowbridge_sync::ContactError;
 
-use crate::{Committed, FormatActivation, LedgerKeyChanger, Office, RecordRecovery};
+use crate::{Committed, LedgerKeyChanger, Office, RecordRecovery};
 
 pub struct OfficeContact(Contact);
 
@@ -23,12 +23,7 @@ impl OfficeContact {
         while let Some(event) = self.0.poll_event(office.get_node_mut(), time)? {
             match event {
                 Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
-                Event::UpdatesReceived => {
-                    _ = RecordRecovery::new(office).catch_up_registry();
-                    if let Some(greeting) = self.0.get_outbox().get_peer_greeting() {
-                        FormatActivation::new(office).observe_phone(greeting)?;
-                    }
-                }
+                Event::UpdatesReceived => _ = RecordRecovery::new(office).catch_up_registry(),
                 Event::Committed => {}
             }
         }

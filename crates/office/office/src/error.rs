@@ -46,11 +46,6 @@ pub enum OfficeError {
         "{charger_count} chargers have not reported that they read ledger format {format}; `office fleet` lists them"
     )]
     ChargersNotUpgraded { format: LedgerFormat, charger_count: usize },
-    #[error(
-        "{outdated_count} of the last {phone_count} phones at the office run release 0.2.0, and would carry no votes after \
-         the activation; have the drivers upgrade first"
-    )]
-    PhonesNotUpgraded { outdated_count: usize, phone_count: usize },
     #[error("the office must have heard of a running charger, and of none with a release before 0.3.0")]
     NoCurrentChargers,
     #[error(

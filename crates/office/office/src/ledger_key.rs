@@ -96,7 +96,7 @@ impl<'a> LedgerKeyChanger<'a> {
             return Ok(false);
         }
         let needed_validators = self.collect_needed_validators();
-        // Release 0.3.0 neither requests nor relays a key for a retired charger.
+        // Only format 4 shows that no charger runs release 0.3.0, which relays no key for a retired charger.
         let directory = self.office.node.get_replica().get_directory();
         let is_due = !holders.is_subset(&needed_validators)
             && (needed_validators.is_empty() || directory.can_write_format(LedgerFormat::VERSION_4));

@@ -22,6 +22,11 @@ const DESCRIPTION: &str = "Each vector gives an input, in Rust's debug notation,
 #[derive(Default)]
 struct Vectors(Vec<Value>);
 
+/// As release 0.4.0 signed it before any activation. Stores and proofs hold such statements.
+const VERSION_2_STATEMENT: &str = "005a994b48389cdb7db7cdb6408ba2865ca500000107000100010101000000000000010000000000\
+    4b107f7c67949bed86397395a531227aa7abab1b38927e5ab4f51e75689d3cec99fadd61a359c69c61bdbc3166ef458cfc4b\
+    b2fbfaecec094c69ec63a7ffb8ae521d027ab22c90db384ce8a27fca0904";
+
 impl Vectors {
     fn add_vector(&mut self, name: &str, input: impl Debug, bytes: impl AsRef<[u8]>) {
         self.0.push(json!({ "name": name, "input": format!("{input:?}"), "hex": hex::encode(bytes) }));
@@ -168,7 +173,7 @@ fn build_vectors() -> Vec<Value> {
     let quorum_set = &QuorumSet::new_flat(1, ChargerId::range(0..1));
     let mut draft =
         StatementDraft { counter: 90, sections: vec![SectionDraft { quorum_set, logs }], ..StatementDraft::default() };
-    let statement = Statement::sign(&directory, &charger_key, &draft);
+    let statement = Statement::verify(&directory, &hex::decode(VERSION_2_STATEMENT).unwrap()).unwrap();
     vectors.add_statement("statement", "charger 0, counter 90, trusts itself, echoes entry 0", &statement);
     let claims = &mut draft.sections[0].logs[0].claims;
     (claims[Side::Voted as usize], draft.counter) = (claims[Side::Echoed as usize], 91);

@@ -12,8 +12,7 @@ pub enum Command {
     Fleet,
     /// Let chargers write the newest ledger format, once all of them read it. This cannot be undone
     ActivateFormat {
-        /// Do not wait for the remaining chargers and phones. Until upgraded, such chargers sell but follow no other log,
-        /// and phones of 0.2.0 carry no votes
+        /// Do not wait for the remaining chargers. Until upgraded, they sell, but may follow no other log
         #[arg(long)]
         force: bool,
     },

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_fba::{Federation, QuorumPolicy, Succession};
-use cowbridge_protocol::{ChargerId, LedgerFormat, Side, Statement, ValleyIndex, Valleys};
+use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
 
 use super::member::SingleClaim;
 use super::members::Members;
@@ -281,21 +281,12 @@ impl Committee {
         self.handed_over_logs.binary_search(&log).is_ok()
     }
 
-    /// Checks whether a quorum of each ratifier reads format 3, and marks the valley as dirty if that has changed.
-    ///
-    /// A pending ratification hides the node's whole statement from earlier releases, so it must be able to complete
-    /// without them. A node that has lost the closure's record ratifies nothing, because it may not know a seal.
+    /// Checks whether the node holds the closure's record, and marks the valley as dirty if that has changed. A node
+    /// that has lost it ratifies nothing, because it may not know a seal.
     pub(super) fn update_ratification_support(&mut self, replica: &mut Replica) {
-        let is_upgraded = |id| {
-            let report = replica.get_checked_state(id).and_then(|state| state.get_last_report());
-            report.is_some_and(|dated| dated.report.format >= LedgerFormat::VERSION_3)
-        };
-        let mut ratifiers = self.get_succession().list_plans().iter().filter(|plan| plan.is_ratifier);
         let directory = replica.get_directory();
         let is_supported =
-            !directory.get_plans().lacks_closure_record(&directory.get_valleys().get_valley(self.valley).name)
-                && (directory.get_active_format() >= LedgerFormat::VERSION_3
-                    || ratifiers.all(|plan| plan.federation.get_own_set().is_satisfied_by(&is_upgraded)));
+            !directory.get_plans().lacks_closure_record(&directory.get_valleys().get_valley(self.valley).name);
         if std::mem::replace(&mut self.supports_ratification, is_supported) != is_supported {
             replica.mark_valley_dirty(self.valley);
         }

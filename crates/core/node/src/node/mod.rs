@@ -7,7 +7,6 @@ mod meter_checkpoint;
 mod missing_data;
 mod outbox;
 mod own_log;
-mod phone_versions;
 mod release_files;
 mod reporting;
 mod status;

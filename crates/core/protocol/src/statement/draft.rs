@@ -11,9 +11,7 @@ use super::{
     compute_body_digest,
 };
 use crate::codec::{Reader, encode};
-use crate::{
-    ChargerId, Claim, Claims, DecodeError, Directory, Extensions, Hash, LedgerFormat, Scope, SecretKey, Side, Statement,
-};
+use crate::{ChargerId, Claim, Claims, DecodeError, Directory, Extensions, Hash, Scope, SecretKey, Side, Statement};
 
 /// The most entries by which a signer lets an echo lead an implied vote. It leaves 15 kB for the statement itself.
 const MAX_IMPLIED_LEAD: u32 = 384;
@@ -74,7 +72,8 @@ fn can_imply_votes(logs: &[LogClaims], max_lead: u32) -> bool {
     votes.peek().is_some() && votes.all(|log| find_lead(log).is_some_and(|lead| lead <= max_lead))
 }
 
-/// Appends one section. `get_digest` is called for each side that has claims outside the singles.
+/// Appends one section. `get_digest` is called for each side that has claims outside the singles. Only the
+/// conversion of version 1 statements clears `is_version_3`.
 pub(super) fn write_section(
     output: &mut Vec<u8>,
     quorum_set: &QuorumSet,
@@ -129,15 +128,8 @@ impl Statement {
             .iter()
             .flat_map(|section| section.logs.chunks(MAX_SECTION_LOG_COUNT).map(|logs| (section.quorum_set, logs)));
         let section_count = sections.clone().count() as u32;
-        // Until every charger reads version 3, it is used only for what version 2 cannot say.
-        let is_version_3 = directory.get_active_format() >= LedgerFormat::VERSION_3
-            || sections
-                .clone()
-                .any(|(_, logs)| find_claimed_sides(logs) != Sides::REQUIRED || logs.iter().any(|log| log.is_sealed));
-        if is_version_3 {
-            salt[SHORT_SALT_BYTES..].fill(0);
-        }
-        let flags = scope as u8 | (VERSION_3_FLAG * u8::from(is_version_3));
+        salt[SHORT_SALT_BYTES..].fill(0);
+        let flags = scope as u8 | VERSION_3_FLAG;
         let mut output = encode(&Preamble { signer, counter, salt, flags, extensions, section_count });
         let preamble_length = output.len();
         // A large statement has no room for the path of an implied vote.
@@ -145,7 +137,7 @@ impl Statement {
             output.truncate(preamble_length);
             for (index, (quorum_set, logs)) in sections.clone().enumerate() {
                 let get_digest = |side, hashes: &[Hash]| compute_digest(&salt, index, side, hashes);
-                write_section(&mut output, quorum_set, logs, is_version_3, max_lead, get_digest);
+                write_section(&mut output, quorum_set, logs, true, max_lead, get_digest);
             }
             if allows_implied_lead(output.len() + SIGNATURE_BYTES, max_lead) {
                 break;

@@ -148,7 +148,7 @@ fn allows_implied_lead(byte_count: usize, lead: u32) -> bool {
 }
 
 impl Statement {
-    pub(crate) fn has_version_3_flag(bytes: &[u8]) -> bool {
+    fn has_version_3_flag(bytes: &[u8]) -> bool {
         Preamble::read(&mut Reader::new(bytes)).is_ok_and(|preamble| preamble.is_version_3())
     }
 

@@ -83,14 +83,14 @@ mod tests {
     use super::super::{Link, NOISE_PROTOCOL};
     use crate::{Message, WireVersions};
 
-    /// Phones and release 0.2.0 use snow's own X25519.
+    /// Phones use snow's own X25519.
     #[test]
     fn agrees_with_the_default_resolver_in_both_roles() {
         let (network, window_bytes) = ([7; 32], 1_000);
         let configure_default = || snow::Builder::new(NOISE_PROTOCOL.parse().unwrap()).prologue(&network).unwrap();
         let create_link = |handshake| Link::new(handshake, WireVersions::SUPPORTED.into(), window_bytes);
         let mut default_initiator = create_link(configure_default().build_initiator().unwrap());
-        default_initiator.write_handshake(WireVersions::SUPPORTED).unwrap();
+        default_initiator.write_handshake().unwrap();
         for (mut initiator, mut responder) in [
             (default_initiator, Link::respond(&network, window_bytes).unwrap()),
             (

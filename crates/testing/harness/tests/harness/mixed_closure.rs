@@ -1,4 +1,4 @@
-//! A closure of release 0.2.0, while only some of the new validators are upgraded.
+//! A closure of release 0.2.0, in a cooperative that has activated no format.
 
 use std::sync::{Arc, LazyLock};
 
@@ -18,10 +18,8 @@ const OLD: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId
 const NEW: [ChargerId; 4] = [ChargerId(4), ChargerId(5), ChargerId(6), ChargerId(7)];
 const ORIGIN: ChargerId = ChargerId(8);
 
-/// A ratification needs a statement of version 3. Validators of release 0.2.0 would then miss the signer's claims on all
-/// other logs too, and could never complete the ratification.
 #[test]
-fn ratification_waits_until_a_quorum_of_the_new_validators_reads_it() {
+fn quorum_of_the_new_validators_ratifies_before_any_activation() {
     let (mut cooperative, office) = (Cooperative::new(&FOUNDING), &FOUNDING.office_identity);
     let plan = ValidatorPlan {
         valley: "valley-1".into(),
@@ -40,16 +38,15 @@ fn ratification_waits_until_a_quorum_of_the_new_validators_reads_it() {
         }
     }
     cooperative.buy_energy(DriverId(0), ORIGIN, 1_000).unwrap();
-    // A validator without a contact reports no format, like one that is not upgraded.
-    for (upgraded_count, expected_payment_count) in [(2, 0), (3, 1)] {
-        (0..2).for_each(|_| cooperative.gossip_among(&[&[ORIGIN], &OLD[..], &NEW[..upgraded_count]].concat()));
+    for (running_count, expected_payment_count) in [(2, 0), (3, 1)] {
+        (0..2).for_each(|_| cooperative.gossip_among(&[&[ORIGIN], &OLD[..], &NEW[..running_count]].concat()));
         let machine = &cooperative.machines[NEW[0]];
         let statement = machine.get_node().get_statements().get_statement(NEW[0], Scope::Primary).unwrap();
         assert_eq!(machine.get_node().get_replica().get_directory().get_active_format(), LedgerFormat::BASE);
         assert_eq!(
             (statement.is_version_3, machine.list_final_payments(ORIGIN).len()),
-            (false, expected_payment_count),
-            "upgraded_count={upgraded_count}"
+            (true, expected_payment_count),
+            "running_count={running_count}"
         );
     }
 }

@@ -1,6 +1,5 @@
 //! Release files on their way from the office to a charger.
 
-use cowbridge_charger::BlockingContact;
 use cowbridge_harness::{
     Cooperative, Exchange, PUBLICATION_DURATION_S, ScriptedCharger, ScriptedPhone, create_release, derive_key,
     run_contact,
@@ -13,7 +12,7 @@ use cowbridge_protocol::{
     SoftwareVersion,
 };
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, Message, ReleaseInventory, Summary, WireVersions};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, ReleaseInventory};
 
 const DRIVER: DriverId = DriverId(0);
 const SOURCE: ChargerId = ChargerId(0);
@@ -335,24 +334,4 @@ fn office_publishes_up_to_the_limits() {
         assert!(matches!(publisher.publish_files(&files, 100, 0), Err(OfficeError::PublicationTooLarge { .. })));
     }
     assert!(cooperative.office.get_node().holds_publication());
-}
-
-#[test]
-fn phone_of_wire_version_2_gets_the_end_without_an_inventory() {
-    let (mut cooperative, _) = publish_to_source();
-    let (charger, network) = (&mut cooperative.machines[SOURCE].charger, &cooperative.founding.office_identity.network);
-    let mut link =
-        Link::initiate_with(WireVersions { oldest: 2, newest: 2 }.into(), network, DEFAULT_WINDOW_BYTES).unwrap();
-    let mut contact = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, 600).unwrap();
-    let mut get_last_answer = |message: Option<Message>| {
-        message.iter().for_each(|message| link.send(message).unwrap());
-        let bytes = contact.receive(charger, &link.take_output(), 600).unwrap();
-        link.push(&bytes).unwrap();
-        std::iter::from_fn(|| link.receive().unwrap()).last()
-    };
-    get_last_answer(None);
-    let answer = get_last_answer(Some(Message::Begin { accused: Vec::new(), receipts: Vec::new() }));
-    let Some(Message::Summary(wire)) = answer else { panic!("{answer:?}") };
-    let summary = Summary::default().encode(Some(&Summary::decode(*wire, None).unwrap()));
-    assert!(matches!(get_last_answer(Some(Message::Summary(summary))), Some(Message::End)));
 }
