@@ -1,4 +1,4 @@
-# A top-up is refused if the only usual charger is retiring (open)
+# A top-up is refused if the only usual charger is retiring
 
 **Who found it.** An independent test of recent fixes, by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Phone::split_grant` excludes removed usual chargers even if no other charger is usable, so the request has no parts.
 
-**Fix.** None: the bug is open. Not tried: fall back to the removed chargers if the split is empty.
+**Fix.** The split falls back to all usable chargers if it is empty.
 
-**Tests.** `top_up_falls_back_to_a_removed_usual_charger_if_the_only_usual_one_is_retiring` in the harness's `office_answers.rs`, which is expected to fail.
+**Tests.** `top_up_falls_back_to_a_removed_usual_charger_if_the_only_usual_one_is_retiring` in the harness's `office_answers.rs`.

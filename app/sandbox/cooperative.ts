@@ -20,8 +20,13 @@ const CLOCK_FILE = "clock-offset";
 /** Enough for a request to reach its source, and for the transfer to become final at its destination. */
 const COURIER_ROUND_COUNT = 5;
 
+interface StationOptions {
+  connectorCount: number;
+  sampleIntervalS: number;
+}
+
 /** A rapid charger, so that a session shows progress within seconds. */
-function formatStationConfig(connectorCount: number): string {
+function formatStationConfig({ connectorCount, sampleIntervalS }: StationOptions): string {
   const connectors = Array.from(
     { length: connectorCount },
     (_, index) => `{ number = ${index + 1}, ocpp_id = ${index + 1}, maximum_power_w = 350000 }`,
@@ -29,7 +34,7 @@ function formatStationConfig(connectorCount: number): string {
   return `
 [ocpp]
 listen = "${ANY_PORT}"
-sample_interval_s = 1
+sample_interval_s = ${sampleIntervalS}
 stop_latency_s = 0
 stations = [{ id = "station", password = "${randomBytes(9).toString("hex")}", connectors = [${connectors.join(", ")}] }]
 `;
@@ -102,12 +107,12 @@ export class Cooperative {
     return new Cooperative(await mkdtemp(join(tmpdir(), "cowbridge-")), appUrl, topology);
   }
 
-  async start({ appDirectory = APP_DIRECTORY, connectorCount = 2 } = {}): Promise<void> {
+  async start({ appDirectory = APP_DIRECTORY, connectorCount = 2, sampleIntervalS = 1 } = {}): Promise<void> {
     await this.runOffice("init", join(SANDBOX_DIRECTORY, "chargers.csv"));
     await this.runOffice("set-price", "--currency=CHF", "--price-minor-per-kwh=40", "--payout-minor-per-kwh=30");
     await this.runOffice("set-organization", "--name=Cowbridge Uplands Charging", "--address=1 Bridge Street");
     await this.runOffice("bank", "set-account", "CH9300762011623852957");
-    for (const name of CHARGER_NAMES) await this.startCharger(name, connectorCount);
+    for (const name of CHARGER_NAMES) await this.startCharger(name, { connectorCount, sampleIntervalS });
     this.appDirectory = appDirectory;
     await this.startOffice();
   }
@@ -164,12 +169,12 @@ export class Cooperative {
     return child;
   }
 
-  private async startCharger(name: string, connectorCount: number): Promise<void> {
+  private async startCharger(name: string, stations: StationOptions): Promise<void> {
     const address = this.topology?.chargerAddress ?? ANY_PORT;
     await this.runOffice("enroll-charger", name, "--output-directory", name, "--listen", address);
     const config = join(this.directory, name, "charger.toml");
     const unmeteredConfig = await readFile(config, "utf8");
-    await writeFile(config, unmeteredConfig.replace('meter = "full"', "") + formatStationConfig(connectorCount));
+    await writeFile(config, unmeteredConfig.replace('meter = "full"', "") + formatStationConfig(stations));
     const output = await waitForOutput(this.spawnProcess(name, "charger", "run", "--config", config), /for phones.*\n/);
     const findAddress = (peers: string): string => new RegExp(`for ${peers}.* address=(\\S+)`).exec(output)![1]!;
     this.spawnProcess(

@@ -3,7 +3,7 @@
 import { closeFailedConnection, CONNECT_TIMEOUT_MS, hasConnection, openChargerLink, probeAddress } from "./connection";
 import { type Contact, runContact } from "./contact";
 import { hasCode, isStorageFault } from "./errors";
-import { chargers, getCharger, profile, snapshot } from "./state";
+import { chargers, getCharger, profile, snapshot, wallet } from "./state";
 import type { ContactRequest, Outcome } from "./types";
 
 /** The address in `packaging/access-point`. */
@@ -13,8 +13,8 @@ const REUSED_ANSWER_TIMEOUT_MS = 1_500;
 
 /** Returns the addresses at which `expectedCharger`, or else any charger, may be. The likeliest come first. */
 function listAddresses(expectedCharger: number | undefined): string[] {
-  const { cooperative, usualChargers = [] } = profile.value;
-  const addresses = new Map(Object.entries(cooperative?.chargerAddresses ?? {}));
+  const usualChargers = wallet.value?.usualChargers ?? [];
+  const addresses = new Map(Object.entries(profile.value.cooperative?.chargerAddresses ?? {}));
   const getAddress = (charger: number): string => addresses.get(getCharger(charger).name) ?? DEFAULT_CHARGER_ADDRESS;
   if (expectedCharger !== undefined) return [getAddress(expectedCharger)];
   const candidates = [...usualChargers, ...chargers.value.map(({ id }) => id)];

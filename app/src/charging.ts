@@ -12,6 +12,8 @@ const STATUS_INTERVAL_MS = 3_000;
 const STATUS_RETRY_INTERVAL_MS = 15_000;
 
 export const relayProgress = signal<{ state: "running" | "complete" | "interrupted"; byteCount: number }>();
+/** Of the latest purchase. Its transfers are known a round trip after its receipt. */
+export const purchaseOutcome = signal<Outcome>();
 
 /** Resolves with the result of the sale. The exchange of updates goes on, and reports to `relayProgress`. */
 export function visitCharger(request: ContactRequest): Promise<Outcome> {
@@ -23,6 +25,7 @@ export function visitCharger(request: ContactRequest): Promise<Outcome> {
     };
     const onSaleDone = (outcome: Outcome): void => {
       isSaleDone = true;
+      if (request.purchase) purchaseOutcome.value = outcome;
       onGossipProgress(0);
       resolve(outcome);
     };
@@ -30,7 +33,8 @@ export function visitCharger(request: ContactRequest): Promise<Outcome> {
       if (isCacheLoaded.value) return runChargerContact(request, { onSaleDone, onGossipProgress });
       // Loading the cache within the contact would use up the charger's 30 s.
       const { charger } = await runChargerContact(request, { onSaleDone });
-      return runWhenIdle(() => runChargerContact({ expectedCharger: charger ?? undefined }, { onGossipProgress }));
+      const gossipRequest = { expectedCharger: charger ?? undefined, omitsOrders: true };
+      return runWhenIdle(() => runChargerContact(gossipRequest, { onGossipProgress }));
     };
     runContacts()
       .then(async () => {
@@ -45,7 +49,7 @@ export function visitCharger(request: ContactRequest): Promise<Outcome> {
   });
 }
 
-/** Finds out which charger the phone is connected to, and how much credit it holds. */
+/** Finds out which charger the phone is connected to, and how much credit it holds. No credit moves. */
 export function queryCharger(expectedCharger?: number): Promise<Outcome> {
   return runStatusContact({ expectedCharger, requestsBalance: true });
 }
@@ -56,7 +60,7 @@ export async function stopSession({ charger, sequence }: Receipt): Promise<void>
 }
 
 async function pollCharger(charger: number): Promise<void> {
-  const [request, runningCount] = [{ expectedCharger: charger }, runningReceipts.value.length];
+  const [request, runningCount] = [{ expectedCharger: charger, omitsOrders: true }, runningReceipts.value.length];
   await queryCharger(charger);
   // A session's close becomes final only if some phone takes it along.
   const isBusy = isContactRunning.value || relayProgress.value?.state === "running";

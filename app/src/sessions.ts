@@ -9,6 +9,8 @@ import type { KnownSession, Receipt, UnansweredPayment } from "./types";
 const SESSION_TIMEOUT_S = 24 * 3600;
 /** An older reading is shown with its time, and not as the present state. */
 const MAX_READING_AGE_S = 15;
+/** From the payment: the time to plug in, and the station's first sample. */
+const FIRST_SAMPLE_TIMEOUT_S = 600;
 const PHASE_LABELS = {
   waiting_for_car: { current: "Waiting for your car", past: "Last seen waiting for your car" },
   charging: { current: "Charging", past: "Last seen charging" },
@@ -53,11 +55,19 @@ export const runningReceipts = computed(() =>
   unclosedReceipts.value.filter((receipt) => computeAgeS(receipt) < SESSION_TIMEOUT_S),
 );
 
-/** The recent payments whose receipt has never been on screen. */
+/** Returns whether the session of `receipt` began before the account came to this phone. */
+function isInherited({ charger, sequence }: Receipt): boolean {
+  // The stored receipt has this phone's time, and the office's books have the charger's.
+  const stored = wallet.value?.receipts.findLast((other) => other.charger === charger && other.sequence === sequence);
+  return !stored || stored.time < (profile.value.recoveryTime ?? 0);
+}
+
+/** This phone's recent payments whose receipt has never been on screen. */
 export const unseenReceipts = computed(() =>
   receipts.value.filter(
     (receipt) =>
       findSession(receipt) &&
+      !isInherited(receipt) &&
       !profile.value.seenSessions?.includes(formatReceiptKey(receipt)) &&
       computeAgeS(receipt) < SESSION_TIMEOUT_S,
   ),
@@ -80,6 +90,8 @@ export function isMeterSilent(receipt: Receipt): boolean {
   if (!reading || reading.powerW !== null || !hasCurrentReading(receipt)) return false;
   // The report that comes with the receipt precedes the station's first.
   if (reading.phase === "waiting_for_car") return reading.time - receipt.time > MAX_READING_AGE_S;
+  // The power is computed from two samples, so there is none until the register has first risen.
+  if (reading.deliveredWh === 0 && reading.time - receipt.time < FIRST_SAMPLE_TIMEOUT_S) return false;
   // A charger without a meter reports the whole payment.
   return reading.phase === "charging" && reading.deliveredWh < receipt.paidWh;
 }

@@ -36,6 +36,9 @@ export interface Profile {
   recoveryTime?: number;
   /** Whether other phones of this account can still pay, until the driver dismisses the notice. */
   otherPhones?: "valid" | "revoked";
+  /** An invitation has brought the account without the old phone's trips, until the driver dismisses the notice. */
+  hasDroppedTrips?: boolean;
+  /** Set once the driver has chosen them, or has restored a backup. The wallet has the current list. */
   usualChargers?: number[];
   backupTime?: number;
   /** When the wallet got its key. */

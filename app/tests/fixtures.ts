@@ -155,6 +155,7 @@ interface Fixtures {
   cooperative: Cooperative;
   driver: Driver;
   connectorCount: number;
+  sampleIntervalS: number;
   /** Enables `Driver.advanceDays`. */
   hasFakeClock: boolean;
 }
@@ -162,14 +163,15 @@ interface Fixtures {
 export const test = base.extend<Fixtures>({
   hasFakeClock: [false, { option: true }],
   connectorCount: [2, { option: true }],
-  async cooperative({ connectorCount, hasFakeClock }, use) {
+  sampleIntervalS: [1, { option: true }],
+  async cooperative({ connectorCount, sampleIntervalS, hasFakeClock }, use) {
     const cooperative = await Cooperative.create();
     try {
       // A copy, so that a test can publish an update.
       const appDirectory = join(cooperative.directory, "app");
       await cp(APP_DIRECTORY, appDirectory, { recursive: true, preserveTimestamps: true });
       if (hasFakeClock) await Promise.all([cooperative.installFakeClock(), prepareWorkerClock(appDirectory)]);
-      await cooperative.start({ appDirectory, connectorCount });
+      await cooperative.start({ appDirectory, connectorCount, sampleIntervalS });
       await cooperative.addMember(MEMBER_ID, "Example Member");
       await use(cooperative);
     } finally {

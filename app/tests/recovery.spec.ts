@@ -46,6 +46,8 @@ test("a new phone gets the receipts from the office, once they are final", async
   await driver.page.close();
   const newPhone = await createPhone(browser, cooperative);
   await newPhone.acceptInvitation(await cooperative.inviteMember(MEMBER_ID, "--replace-phone"));
+  await newPhone.expectText("Your credit is on this phone, but your trips are not");
+  await newPhone.checkScreen("home-replaced");
   await expectReceipts(newPhone, []);
   await newPhone.expectText("can take several days to appear");
   await newPhone.advanceDays(3);
@@ -58,6 +60,30 @@ test("a new phone gets the receipts from the office, once they are final", async
   await newPhone.expectText(/CHF\s12\.00/);
   await newPhone.carryUpdates("Old Bridge");
   await expectReceipts(newPhone, [/kWh/]);
+});
+
+test("a backup brings receipts, usual chargers and charger addresses, and announces no old session", async ({
+  browser,
+  cooperative,
+  driver,
+}) => {
+  await driver.joinWithCredit([HOME_CHARGER, "Sawmill"]);
+  await driver.startSession(30);
+  await driver.stopSession();
+  const backup = await driver.saveBackup();
+  await driver.advanceDays(0.1);
+  await driver.page.close();
+  const newPhone = await createPhone(browser, cooperative);
+  await newPhone.disconnectOffice();
+  await restoreBackup(newPhone, backup);
+  await expectReceipts(newPhone, [/kWh/]);
+  await newPhone.openRoute("/account");
+  await newPhone.expectText(`${HOME_CHARGER}, Sawmill`);
+  await newPhone.openRoute("/charge", { charger: HOME_CHARGER, connector: 1 });
+  await expect(newPhone.page.getByLabel("Charge up to")).toBeVisible();
+  await newPhone.openRoute("/");
+  await newPhone.expectText("Your old phone can still pay");
+  expect(await newPhone.readScreenText()).not.toContain("went through");
 });
 
 test("a restored phone locks out the lost one, also if the reply is lost", async ({ browser, cooperative, driver }) => {

@@ -118,3 +118,14 @@ test("the last reading of a silent station is not shown as current", async ({ co
   await driver.openRoute("/");
   await driver.expectText(`Session at ${HOME_CHARGER} No current meter reading`);
 });
+
+test.describe("with a station that samples rarely", () => {
+  test.use({ sampleIntervalS: 120 });
+
+  test("the wait for the first sample raises no alarm", async ({ driver }) => {
+    await driver.joinWithCredit();
+    await driver.startSession(100);
+    await expect(driver.page.getByRole("heading", { level: 1 })).toHaveText(`Charging at ${HOME_CHARGER}`);
+    expect(await driver.readScreenText()).not.toContain("No current meter reading");
+  });
+});

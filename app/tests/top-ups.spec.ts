@@ -13,6 +13,7 @@ test("no more credit moves to a new usual charger than was announced", async ({ 
   for (const name of [HOME_CHARGER, "Quarry"]) await driver.page.getByRole("checkbox", { name }).tap();
   await driver.tapControl("Continue");
   await driver.expectText("will move to Quarry");
+  await driver.checkScreen("home-unconfirmed-relocation");
   const announcedKwh = Number(/([\d.]+)\skWh will move/.exec(await driver.readScreenText())[1]);
   await driver.carryUpdates(HOME_CHARGER);
   await driver.openRoute("/");

@@ -134,3 +134,50 @@ test("a transfer that a new key has voided is sent again", async ({ cooperative,
   expect(text).not.toMatch(/40\skWh on its way/);
   await expectPurchase(driver, "Quarry", 40);
 });
+
+async function chooseUsualChargers(driver: Driver, ...toggledNames: string[]) {
+  await driver.openRoute("/usual-chargers");
+  for (const name of toggledNames) await driver.page.getByRole("checkbox", { name }).tap();
+  await driver.tapControl("Continue");
+  await driver.expectText("Passing a charger?");
+}
+
+test("the payment form moves no credit, and the receipt says what has left after the payment", async ({ driver }) => {
+  await chooseUsualChargers(driver, HOME_CHARGER, "Sawmill", "Quarry");
+  await driver.preparePayment(20);
+  await driver.expectText("You pay first");
+  await driver.checkScreen("pay-before-relocation");
+  await driver.openRoute("/");
+  await driver.expectText(/200\skWh will move to Quarry/);
+  await expectPurchase(driver, HOME_CHARGER, 20);
+  await driver.expectText(/180\skWh sent to Quarry/);
+  await driver.checkScreen("receipt-sent-credit");
+});
+
+test("credit in transit returns after the usual chargers are changed back", async ({ cooperative, driver }) => {
+  await chooseUsualChargers(driver, HOME_CHARGER, "Sawmill", "Quarry");
+  await driver.disconnectOffice();
+  await driver.carryUpdates(HOME_CHARGER);
+  await chooseUsualChargers(driver, HOME_CHARGER, "Quarry");
+  await driver.expectText(/200\skWh must first arrive at Quarry/);
+  await driver.checkScreen("home-awaited-relocation");
+  await cooperative.sendCourier();
+  await driver.carryUpdates(HOME_CHARGER);
+  await driver.openRoute("/");
+  await driver.expectText(/200\skWh will move to Old Bridge/);
+  await driver.carryUpdates(HOME_CHARGER);
+  await cooperative.sendCourier();
+  await expectPurchase(driver, HOME_CHARGER, 200);
+});
+
+test("a cancelled stop says what becomes of its credit", async ({ driver }) => {
+  await driver.planStop("Quarry", 40, 12);
+  await driver.carryUpdates(HOME_CHARGER);
+  await driver.planStop("Mountain Inn", 30, 13);
+  await driver.tapControl("Cancel this stop");
+  await driver.expectText(/Quarry is cancelled\s*40\skWh has left already, and still arrives there/);
+  await driver.checkScreen("trips-cancelled");
+  await expect(driver.page.locator("section.card")).toHaveCount(1);
+  await driver.tapControl("Cancel this stop");
+  await driver.expectText(/Mountain Inn is cancelled\s*No credit had been sent/);
+});

@@ -4,7 +4,7 @@ import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { queryCharger } from "../charging";
 import { AppError } from "../errors";
-import { formatDay, formatEnergy, formatTime } from "../format";
+import { formatEnergy, formatTime } from "../format";
 import {
   applyUpdate,
   hasOfflineCopy,
@@ -16,12 +16,12 @@ import {
 import { arrivedWh } from "../office";
 import { buildHref, replaceRoute } from "../router";
 import { findReceipt, hasUnansweredPayment, unseenReceipts } from "../sessions";
-import { formatReceiptKey, getCharger, profile, snapshot, sumCredit, wallet } from "../state";
+import { formatReceiptKey, getCharger, profile, snapshot, wallet } from "../state";
 import type { UnansweredPayment } from "../types";
 import { useAction } from "./action";
 import { BackupButton } from "./backup";
 import { Notice } from "./layout";
-import { OtherPhonesNotice, RecoveryHint } from "./recovery";
+import { OtherPhonesNotice, RecoveryHint, ReplacementNotice } from "./recovery";
 
 export function OfficeContact(): VNode | null {
   const contact = profile.value.cooperative?.contact;
@@ -93,19 +93,6 @@ function UnseenPayments(): VNode {
   );
 }
 
-export function RelocationNotice(): VNode | null {
-  const { relocations } = wallet.value!;
-  if (!relocations[0]) return null;
-  const destinations = new Set(relocations.map(({ charger }) => getCharger(charger).name));
-  return (
-    <Notice kind="info" title={`${formatEnergy(sumCredit(relocations))} will move to ${[...destinations].join(", ")}`}>
-      Charge or exchange updates at any charger to send it off. If you do that today, it is expected by{" "}
-      {formatDay(relocations[0].arrivalTime)}. You cannot use it while it is on its way. What a session has just
-      returned may follow later.
-    </Notice>
-  );
-}
-
 export function UnansweredOrdersNotice(): VNode | null {
   if (!wallet.value?.hasUnansweredOrders) return null;
   return (
@@ -128,6 +115,7 @@ export function UrgentNotices(): VNode {
         </Notice>
       )}
       <RecoveryHint />
+      <ReplacementNotice />
       <OtherPhonesNotice />
       <UnconfirmedPayments />
       <UnseenPayments />

@@ -22,6 +22,20 @@ export function RecoveryHint(): VNode | null {
   );
 }
 
+export function ReplacementNotice(): VNode | null {
+  const dismiss = useAction(() => updateProfile({ hasDroppedTrips: undefined }));
+  if (!profile.value.hasDroppedTrips) return null;
+  return (
+    <Notice kind="info" title="Your credit is on this phone, but your trips are not">
+      The credit is still at the chargers where your old phone put it, also what it sent ahead for a trip. Plan your
+      stops again, so that the app keeps it there.
+      <a href="#/trips">Open Trips</a>
+      <button onClick={dismiss.start}>Hide this</button>
+      {dismiss.errorNotice}
+    </Notice>
+  );
+}
+
 export function RevokeButton(): VNode {
   const isConfirming = useSignal(false);
   const revoke = useAction(() => revokeOtherPhones().then(() => (isConfirming.value = false)));

@@ -6,6 +6,7 @@ import { relayProgress, visitCharger } from "../charging";
 import { WINDOW_BYTES } from "../contact";
 import { useAction } from "./action";
 import { Notice } from "./layout";
+import { hasUnsentCredit } from "./transfers";
 
 // A finished exchange is reported only on the screen where it ended.
 addEventListener("hashchange", () => {
@@ -49,6 +50,12 @@ export function RelayButton({ charger }: { charger?: number }): VNode {
     <>
       <RelayStatus />
       {relay.errorNotice}
+      {hasUnsentCredit() && (
+        <p class="hint">
+          An exchange also sends off the credit for your trips and usual chargers. If you want to charge here, do that
+          first.
+        </p>
+      )}
       <button onClick={relay.start} disabled={relay.isRunning || relayProgress.value?.state === "running"}>
         <RefreshCw /> {relay.isRunning ? "Connecting…" : "Exchange updates"}
       </button>

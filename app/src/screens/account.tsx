@@ -8,12 +8,11 @@ import { OfficeContact } from "../components/notices";
 import { OtherPhonesNotice, RevokeButton } from "../components/recovery";
 import { formatTime, joinDetails } from "../format";
 import { requestPersistence } from "../membership";
-import { getCharger, profile, updateProfile } from "../state";
+import { getCharger, profile, updateProfile, wallet } from "../state";
 import { RevocationDetails } from "./revoked";
 
 export function AccountScreen(): VNode {
-  const { account, backupTime, isRevoked, otherPhones, usualChargers, carriedContactCount, isOfficeRelayDisabled } =
-    profile.value;
+  const { account, backupTime, isRevoked, otherPhones, carriedContactCount, isOfficeRelayDisabled } = profile.value;
   const toggleRelay = useAction(() => updateProfile({ isOfficeRelayDisabled: !isOfficeRelayDisabled }));
   const isPersistent = useSignal(true);
   useEffect(() => void requestPersistence().then((isGranted) => (isPersistent.value = isGranted)), [isPersistent]);
@@ -36,7 +35,7 @@ export function AccountScreen(): VNode {
         <LinkRow
           href="#/usual-chargers"
           title="Your usual chargers"
-          detail={usualChargers?.map((id) => getCharger(id).name).join(", ")}
+          detail={wallet.value!.usualChargers.map((id) => getCharger(id).name).join(", ")}
         />
       </ul>
       <section class="card padded">

@@ -2,8 +2,9 @@ import { Plus, Wallet, Zap } from "lucide-preact";
 import type { VNode } from "preact";
 import { CreditList, TransitList } from "../components/chargers";
 import { EmptyState, Screen } from "../components/layout";
-import { MaintenanceNotices, RelocationNotice, UrgentNotices } from "../components/notices";
+import { MaintenanceNotices, UrgentNotices } from "../components/notices";
 import { RelayButton } from "../components/relay";
+import { RelocationNotices } from "../components/transfers";
 import { formatBalanceValue, formatEnergy, formatTime, joinDetails } from "../format";
 import { runningReceipts } from "../sessions";
 import { formatReceiptKey, profile, strandedCredit, sumCredit, wallet } from "../state";
@@ -42,7 +43,7 @@ export function HomeScreen(): VNode {
       {runningReceipts.value.map((receipt) => (
         <SessionRow key={formatReceiptKey(receipt)} receipt={receipt} />
       ))}
-      <RelocationNotice />
+      <RelocationNotices />
       {available.length > 0 ? (
         <>
           <div class="heading">

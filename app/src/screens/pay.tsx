@@ -9,6 +9,7 @@ import { useAction } from "../components/action";
 import { AmountField } from "../components/amount";
 import { Label, Notice, Screen, Spinner } from "../components/layout";
 import { UnconfirmedPayments } from "../components/notices";
+import { hasUnsentCredit } from "../components/transfers";
 import { AppError } from "../errors";
 import { formatDay, formatEnergy, joinDetails } from "../format";
 import { replaceRoute, route } from "../router";
@@ -92,6 +93,11 @@ function PaymentForm(props: { charger: Charger; hasReport: boolean; onPay: () =>
         {(amountWh ?? 0) > availableWh && !pay.isRunning && (
           <Notice kind="warning">
             That is more than you have at this charger. You get what is here, and more only if it can give an advance.
+          </Notice>
+        )}
+        {hasUnsentCredit() && !pay.isRunning && (
+          <Notice kind="info">
+            You pay first. The app then sends credit on to your planned stops and usual chargers.
           </Notice>
         )}
         {pay.errorNotice}

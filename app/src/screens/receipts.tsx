@@ -6,6 +6,7 @@ import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { RecoveryHint } from "../components/recovery";
 import { RelayStatus } from "../components/relay";
+import { PurchaseTransfersNotice } from "../components/transfers";
 import { formatCost, formatDate, formatDay, formatEnergy, joinDetails } from "../format";
 import {
   buildReceiptSection,
@@ -183,6 +184,7 @@ export function ReceiptScreen(): VNode {
           The charger advanced {formatEnergy(receipt.advancedWh)}. What you use of it is repaid from your other credit.
         </Notice>
       )}
+      <PurchaseTransfersNotice receipt={receipt} />
       <RelayStatus />
       <FieldList fields={listReceiptFields(receipt)} />
       {receipt.status === "pending" && (

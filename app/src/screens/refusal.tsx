@@ -5,6 +5,7 @@ import { CreditList } from "../components/chargers";
 import { Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { RelayStatus } from "../components/relay";
+import { SentCreditNotice } from "../components/transfers";
 import { buildHref } from "../router";
 import { runningReceipts } from "../sessions";
 import type { Charger, Outcome } from "../types";
@@ -124,6 +125,7 @@ export function RefusalScreen(props: {
         </a>
       )}
       <button onClick={onRetry}>Try again</button>
+      <SentCreditNotice transfers={outcome.transfers} />
       <RelayStatus />
       <OfficeContact />
     </Screen>

@@ -54,6 +54,13 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
     case "funded":
       return <Notice kind="success">Your credit is ready there.</Notice>;
     case "expected":
+      if (plan.unconfirmedWh > 0) {
+        return (
+          <Notice kind="info" title="Your balance must be confirmed first">
+            {describeNextStep(plan)}
+          </Notice>
+        );
+      }
       return outlook.arrival_time < Date.now() / 1000 ? (
         <Notice kind="info" title={`It was due on ${formatDay(outlook.arrival_time)}`}>
           No charger has confirmed its arrival yet. Exchange updates at one of your chargers to find out.
@@ -98,8 +105,22 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
   }
 }
 
-function PlanCard({ plan }: { plan: TripPlan }): VNode {
-  const cancel = useAction(() => worker.cancelStop(plan.charger, plan.stopTime).then(refreshSnapshot));
+function CancellationNotice({ plan }: { plan: TripPlan }): VNode {
+  const { charger, readyWh, inTransitWh } = plan;
+  const { name } = getCharger(charger);
+  return (
+    <Notice kind="info" title={`Your stop at ${name} is cancelled`}>
+      {readyWh > 0 && `${formatEnergy(readyWh)} is there, and stays yours. `}
+      {inTransitWh > 0 && `${formatEnergy(inTransitWh)} has left already, and still arrives there. `}
+      {readyWh + inTransitWh > 0
+        ? "To move it on, plan a stop where you need it."
+        : "No credit had been sent for it."}
+    </Notice>
+  );
+}
+
+function PlanCard({ plan, onCancel }: { plan: TripPlan; onCancel: () => void }): VNode {
+  const cancel = useAction(() => worker.cancelStop(plan.charger, plan.stopTime).then(onCancel).then(refreshSnapshot));
   const { name, valley } = getCharger(plan.charger);
   const progress = joinDetails(
     plan.readyWh > 0 && `${formatEnergy(plan.readyWh)} ready there`,
@@ -121,6 +142,7 @@ function PlanCard({ plan }: { plan: TripPlan }): VNode {
 
 export function TripsScreen(): VNode {
   const plans = wallet.value!.plans.toSorted((left, right) => (left.stopTime ?? 0) - (right.stopTime ?? 0));
+  const cancelledPlan = useSignal<TripPlan | undefined>(undefined);
   useEffect(() => {
     void refreshSnapshot();
     const timer = setInterval(() => void refreshSnapshot(), REFRESH_INTERVAL_MS);
@@ -130,13 +152,14 @@ export function TripsScreen(): VNode {
   return (
     <Screen title="Trips">
       <UnansweredOrdersNotice />
+      {cancelledPlan.value && <CancellationNotice plan={cancelledPlan.value} />}
       {plans.length === 0 && (
         <EmptyState Icon={Route} title="Going somewhere new?">
           Tell the app about a week ahead, and it sends some of your credit to that charger.
         </EmptyState>
       )}
       {plans.map((plan) => (
-        <PlanCard key={`${plan.charger}-${plan.stopTime}`} plan={plan} />
+        <PlanCard key={`${plan.charger}-${plan.stopTime}`} plan={plan} onCancel={() => (cancelledPlan.value = plan)} />
       ))}
       <a class="button primary" href="#/plan">
         <Plus /> Plan a stop

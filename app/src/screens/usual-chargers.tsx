@@ -33,7 +33,7 @@ export function UsualChargersScreen(): VNode {
     <Screen title="Where do you charge?" backHref={stored && "#/account"}>
       <p>
         Chargers have no internet, so your credit is kept ready at the ones you use. Pick yours, the most used first.
-        The app learns the rest as you drive.
+        New credit goes mostly to them, and some to chargers nearby. The app learns the rest as you drive.
         {stored && " If you remove one, its credit moves to the others, which takes some days."}
       </p>
       <ChargerSearch renderRow={renderRow} />

@@ -12,7 +12,11 @@ export type Credit = { charger: ChargerId, amountWh: number, };
 
 export type Transit = { charger: ChargerId, amountWh: number, arrivalTime: number, };
 
-export type Relocation = { source: ChargerId, charger: ChargerId, amountWh: number, arrivalTime: number, };
+export type Relocation = { source: ChargerId,
+/**
+ * The part that waits for a contact with `source`, or for a second report. `arrivalTime` does not hold for it.
+ */
+unconfirmedWh: number, charger: ChargerId, amountWh: number, arrivalTime: number, };
 
 export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" };
 
@@ -60,6 +64,10 @@ totalWh: number, available: Array<Credit>, inTransit: Array<Transit>, stranded: 
  */
 tripNeeds: Array<[ChargerId, number, number]>, maxPlanDays: number, usualChargers: Array<ChargerId>, relocations: Array<Relocation>,
 /**
+ * In transit to former usual chargers. It is relocated once a charger has reported its arrival.
+ */
+awaitedRelocations: Array<Transit>,
+/**
  * Some of `inTransit` may not have been sent. The next contact repeats those orders.
  */
 hasUnansweredOrders: boolean,
@@ -84,9 +92,13 @@ export type ContactRequest = {
  */
 expectedCharger?: ChargerId, purchase?: Purchase, stopSequence?: number,
 /**
- * Asks for the credit at this charger even where the wallet would stay anonymous.
+ * Asks for the credit at this charger even where the wallet would stay anonymous. It implies `omitsOrders`.
  */
 requestsBalance?: boolean,
+/**
+ * Moves no credit.
+ */
+omitsOrders?: boolean,
 /**
  * Sends nothing that must be stored first: no payment and no order.
  */
@@ -101,6 +113,10 @@ refusal: string | null,
  * The other chargers that hold credit, nearest first.
  */
 nearestCredit: Array<Credit>,
+/**
+ * The credit that this contact has set in transit.
+ */
+transfers: Array<Transit>,
 /**
  * False if the charger has refused the key, or is out of use.
  */

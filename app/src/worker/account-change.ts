@@ -1,4 +1,4 @@
-/** Changes of the wallet's key or owner. Each returns the profile's changes, which commit together with the wallet. */
+/** Backups, and changes of the wallet's key or owner. Each change returns the profile's changes, which commit together with the wallet. */
 
 import { Wallet } from "../../generated/cowbridge_phone_web";
 import { AppError } from "../errors";
@@ -17,10 +17,19 @@ export function adoptKey(state: DurableWallet, roster: Bytes, nextKey: Bytes, re
     keyTime: time,
     sentTripNeeds: isSameDriver || reply.isReplacement ? "" : undefined,
     otherPhones: isSameDriver || reply.isReplacement ? "revoked" : undefined,
-    ...(!isSameDriver && { recoveryTime: undefined }),
+    ...(!isSameDriver && { recoveryTime: undefined, hasDroppedTrips: reply.isReplacement }),
     ...((!isSameDriver || profile.isRevoked) && { usualChargers: undefined }),
     ...(hasMissedEvents && { recoveryTime: time }),
   };
+}
+
+/** The part of the profile without which a restored phone could not reach its chargers. */
+type BackedUpProfile = Pick<Profile, "cooperative">;
+
+export function createBackup(state: DurableWallet): { backup: Bytes; publicKey: string } {
+  const wallet = state.getWallet();
+  const appData: BackedUpProfile = { cooperative: state.profile.cooperative };
+  return { backup: wallet.createBackup(JSON.stringify(appData)) as Bytes, publicKey: wallet.getPublicKey() };
 }
 
 export function restoreWallet(state: DurableWallet, backup: Bytes, backupTime: number, time: number): Profile {
@@ -34,9 +43,13 @@ export function restoreWallet(state: DurableWallet, backup: Bytes, backupTime: n
   if (profile.account && previous?.hasRoster(roster) === false) throw new AppError("InvalidBackup");
   // The phone's key may have no other copy.
   if (!profile.isRevoked && previous?.supersedesBackup(backup)) throw new AppError("OutdatedBackup");
-  state.changeWallet(roster, (wallet) => wallet.restoreBackup(backup));
+  const appData = state.changeWallet(roster, (wallet) => wallet.restoreBackup(backup));
   const wallet = state.getWallet();
+  const { cooperative } = JSON.parse(appData || "{}") as BackedUpProfile;
   return {
+    // The office's last answer is newer than the backup.
+    ...(cooperative && !profile.account && { cooperative }),
+    hasDroppedTrips: undefined,
     backupTime,
     recoveryTime: time,
     otherPhones: "valid",

@@ -5,7 +5,7 @@ import { Files, Wallet } from "../../generated/cowbridge_phone_web";
 import { formatReceiptKey } from "../books";
 import type { Reply } from "../member-api";
 import type { Bytes, Charger, ContactRequest, Outcome, Profile, Snapshot, WalletSummary } from "../types";
-import { adoptKey, restoreWallet } from "./account-change";
+import { adoptKey, createBackup, restoreWallet } from "./account-change";
 import { DurableWallet } from "./durable-wallet";
 import { projectBooks } from "./projection";
 import { Storage } from "./storage";
@@ -114,8 +114,7 @@ const api = {
   restoreWallet: (backup: Bytes, backupTime: number): Promise<void> =>
     changeAccount((state) => restoreWallet(state, backup, backupTime, getTime())),
 
-  createBackup: (): Promise<{ backup: Bytes; publicKey: string }> =>
-    callWallet((wallet) => ({ backup: wallet.createBackup() as Bytes, publicKey: wallet.getPublicKey() })),
+  createBackup: (): Promise<{ backup: Bytes; publicKey: string }> => runTransaction(createBackup),
 
   /** Counts a backup of `publicKey` as saved, unless that key has been replaced. */
   confirmBackup: (publicKey: string): Promise<void> =>

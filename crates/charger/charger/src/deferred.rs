@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use cowbridge_fba::PlanId;
-use cowbridge_node::NoticeKind;
+use cowbridge_node::{NoticeKind, RequestCutoff};
 use cowbridge_protocol::{ChargerId, EntryId, Operation};
 
 use crate::Charger;
@@ -90,6 +90,7 @@ impl Charger {
     /// Executes the orders that have arrived in other logs. An order needs no finality, because it depends only on the
     /// driver's signature.
     fn execute_requests(&mut self, filter: OrderFilter, time: i64) {
+        self.repair_void_requests(time);
         let (mut orders, declined) = (Vec::new(), &self.void_requests.declined);
         let max_count = if self.find_outage().is_none() { MAX_REQUESTS_PER_CONTACT } else { 0 };
         self.node.retain_notices(|state, source, notice| match &notice.kind {
@@ -108,7 +109,10 @@ impl Charger {
             }
         });
         orders.sort_by_key(|(_, order)| (!order.value.is_withdrawal(), order.value.nonce));
-        orders.retain(|(_, order)| {
+        orders.retain(|(entry, order)| {
+            if !order.value.is_withdrawal() && self.precedes_cutoff(*entry) {
+                return false;
+            }
             // Only a new execution uses up the nonce. One under an earlier key does not, so its request is stored too.
             self.take_order(order, time);
             !order.value.is_withdrawal() && !self.is_order_void(&order.value)
@@ -119,6 +123,35 @@ impl Charger {
                 tracing::error!(%error, "cannot save the declined requests");
             }
         }
+    }
+
+    /// Replaces a damaged list of void requests by a cutoff at `time`. After a failed write the node sends nothing more.
+    pub(crate) fn repair_void_requests(&mut self, time: i64) {
+        if self.void_requests.cutoff != RequestCutoff::Required {
+            return;
+        }
+        // The clock may have been set back by the restart.
+        let logged_minute = self.node.get_own_state().map_or(0, |state| state.get_minute());
+        let minute = self.node.get_replica().get_directory().get_roster().count_minutes(time).max(logged_minute);
+        tracing::warn!(minute, "a list of void transfer requests is damaged; declining all requests up to this minute");
+        if let Err(error) = self.node.save_request_cutoff(&mut self.void_requests, minute) {
+            tracing::error!(%error, "cannot save the cutoff of transfer requests");
+        }
+    }
+
+    /// Returns whether a damaged list may have named the request in `entry`. The nonce cannot tell: a retry reuses it.
+    fn precedes_cutoff(&self, EntryId { log, sequence }: EntryId) -> bool {
+        let RequestCutoff::Minute(cutoff_minute) = self.void_requests.cutoff else {
+            return self.void_requests.cutoff == RequestCutoff::Required;
+        };
+        let replica = self.node.get_replica();
+        let compute_entry_minute = || {
+            let state = replica.get_checked_state(log)?;
+            (sequence + 1..state.get_length()).try_fold(state.get_minute(), |minute, later| {
+                Some(minute.wrapping_sub(replica.read_entry(log, later)?.elapsed_minutes as u32))
+            })
+        };
+        compute_entry_minute().is_none_or(|minute| minute <= cutoff_minute)
     }
 
     /// Takes in the transfers that have arrived for debtors, which repays them. They may never come back, so unlike other

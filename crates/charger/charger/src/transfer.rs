@@ -24,6 +24,7 @@ impl Charger {
     /// Executes an order whose source is this charger, or puts it into the log, where its source will find it.
     /// An order that was executed under the driver's earlier key gets the result of that execution.
     pub(crate) fn take_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> OrderResult {
+        self.repair_void_requests(time);
         self.try_order(order, time).unwrap_or(OrderResult::Declined)
     }
 

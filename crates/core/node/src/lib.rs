@@ -32,7 +32,7 @@ pub use identity::Identity;
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
 pub use node::{
     Contact, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox,
-    VoidRequests,
+    RequestCutoff, VoidRequests,
 };
 pub use releases::InstalledBuild;
 pub use replica::{

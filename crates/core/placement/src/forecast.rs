@@ -161,7 +161,8 @@ impl Forecast {
     }
 
     /// Returns the transfers of surplus credit for a purchase at `current_charger`. Call it after
-    /// [`Self::record_visit`] and the payment. Credit that a plan reserves stays where it is.
+    /// [`Self::record_visit`] and the payment. Credit that a plan reserves stays where it is, and credit moves only to
+    /// chargers that the driver has visited or named.
     pub fn propose_transfers(
         &self,
         charger_map: &ChargerMap,
@@ -171,14 +172,16 @@ impl Forecast {
         is_usable: &dyn Fn(ChargerId) -> bool,
     ) -> Vec<Transfer> {
         // One purchase says nothing about the driver's pace, so it is no reason to put credit out of reach for days.
-        if self.visits.iter().map(|visit| visit.count).sum::<f32>() <= 1.0 {
+        if self.interval_s.count == 0.0 {
             return Vec::new();
         }
+        let is_familiar = |charger| self.visits.iter().any(|visit| visit.charger == charger);
         self.predict_demand(charger_map, time, is_usable).propose_transfers(
             charger_map,
             current_charger,
             holdings,
             is_usable,
+            &is_familiar,
         )
     }
 

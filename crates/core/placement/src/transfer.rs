@@ -41,6 +41,7 @@ pub struct Transfer {
 struct Account<'a> {
     candidate: Candidate,
     holding: Holding,
+    is_destination: bool,
     /// The route of an order with this source.
     route: Route,
     /// Demand until the next top-up.
@@ -118,13 +119,14 @@ struct Planner<'a> {
 
 impl Prediction {
     /// Returns at most [`MAX_TRANSFERS`] transfers between distinct usable chargers. Together they
-    /// take no more from a source than its `available_wh`.
+    /// take no more from a source than its `available_wh`. `is_destination` selects the chargers that may receive them.
     pub(crate) fn propose_transfers(
         &self,
         charger_map: &ChargerMap,
         current_charger: ChargerId,
         holdings: &[Holding],
         is_usable: &dyn Fn(ChargerId) -> bool,
+        is_destination: &dyn Fn(ChargerId) -> bool,
     ) -> Vec<Transfer> {
         let balance_wh = sum_usable_wh(holdings, is_usable);
         let horizon_wh = balance_wh * HORIZON_SHARE;
@@ -136,6 +138,7 @@ impl Prediction {
         let accounts = self.candidates.iter().copied().chain(disused).map(|candidate| Account {
             candidate,
             holding: Holding::find(holdings, candidate.charger),
+            is_destination: is_destination(candidate.charger),
             route: match candidate.charger {
                 charger if charger == current_charger => Route::Direct,
                 charger if charger_map.get_valley_id(charger) == charger_map.get_valley_id(current_charger) => {
@@ -166,6 +169,7 @@ impl<'a> Planner<'a> {
     fn find_surplus_move(&mut self) -> Option<Move> {
         self.get_late_wh(Route::Direct)?;
         let mut destinations: Vec<(f64, usize)> = (self.accounts.iter_mut().enumerate())
+            .filter(|(_, account)| account.is_destination)
             .map(|(index, account)| (account.curve.get_marginal_value(account.get_escrow_wh()), index))
             .collect();
         destinations.sort_by(|a, b| b.0.total_cmp(&a.0));

@@ -374,3 +374,18 @@ fn estimated_served_share_rises_with_the_caps() {
     assert!((0.7..0.85).contains(&without), "without={without}");
     assert!(without < with_small_caps && with_small_caps < 0.95 && with_large_caps > 0.98);
 }
+
+#[test]
+fn surplus_moves_only_to_a_familiar_charger_and_not_at_the_first_purchase() {
+    let (charger_map, holdings) = (build_charger_map(), build_holdings(&[(ChargerId(1), 200_000)]));
+    for usual_chargers in [&[ChargerId(1)][..], &[ChargerId(1), ChargerId(2)]] {
+        let mut forecast = Forecast::default();
+        forecast.set_usual_chargers(usual_chargers);
+        for day in 0..2 {
+            forecast.record_visit(day * DAY_S, ChargerId(1), SESSION_WH);
+            let transfers = forecast.propose_transfers(&charger_map, day * DAY_S, ChargerId(1), &holdings, ALL_USABLE);
+            let destinations = Vec::from_iter(transfers.iter().map(|transfer| transfer.destination));
+            assert_eq!(destinations, if day == 0 { &[] } else { &usual_chargers[1..] }, "day={day}");
+        }
+    }
+}

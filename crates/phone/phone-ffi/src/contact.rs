@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use cowbridge_phone::{PhoneContact, PlugIn};
+use cowbridge_phone::{OrderedTransfer, PhoneContact, PlugIn};
 use cowbridge_sync::Peer;
 use parking_lot::Mutex;
 
 use crate::error::WalletError;
-use crate::types::{Outcome, Receipt, StopRequest, name_credits};
+use crate::types::{Outcome, Receipt, StopRequest, Transit, name_credits};
 use crate::wallet::Wallet;
 
 /// The phone's end of a contact. The app moves its bytes over any reliable, ordered stream.
@@ -35,12 +35,13 @@ impl Contact {
 
 #[uniffi::export]
 impl Contact {
-    /// Asks for a report even at a charger where the phone would stay anonymous. Call it before `receive_bytes`.
+    /// Asks for a report even at a charger where the phone would stay anonymous. Without a purchase, the contact then
+    /// moves no credit. Call it before `receive_bytes`.
     pub fn request_report(&self) {
         self.state.lock().contact.request_report();
     }
 
-    /// Asks the charger to stop sessions that this driver has paid for. Call it before `receive_bytes`.
+    /// Asks the charger to stop sessions that this driver has paid for. It implies `request_report`. Call it before `receive_bytes`.
     pub fn request_stop(&self, stop: StopRequest) {
         self.state.lock().contact.request_stop(stop);
     }
@@ -80,6 +81,11 @@ impl Contact {
             _ => None,
         };
         let nearest_credit = charger.map(|charger| phone.find_nearest_credit(charger, self.time)).unwrap_or_default();
+        let name_transfer = |transfer: &OrderedTransfer| Transit {
+            destination: phone.get_directory().format_charger(transfer.destination),
+            amount_wh: transfer.amount_wh,
+            arrival_time: transfer.arrival_time,
+        };
         Outcome {
             charger: charger.map(|charger| phone.get_directory().format_charger(charger)),
             receipt: outcome.sale.as_ref().and_then(|sale| Some(Receipt::new(&phone, sale.as_ref().ok()?))),
@@ -87,6 +93,7 @@ impl Contact {
             nearest_credit: name_credits(&phone, &nearest_credit),
             has_report: outcome.has_report,
             sessions: outcome.sessions.clone(),
+            transfers: outcome.transfers.iter().map(name_transfer).collect(),
             is_synced: outcome.is_synced,
         }
     }

@@ -137,7 +137,9 @@ pub struct Relocation {
     pub source: String,
     pub destination: String,
     pub amount_wh: u32,
-    /// If that contact is now.
+    /// The part of `amount_wh` that waits for a contact with `source`, or for a second charger's report.
+    pub unconfirmed_wh: u32,
+    /// If that contact is now. It does not hold for `unconfirmed_wh`.
     pub arrival_time: i64,
 }
 
@@ -219,6 +221,8 @@ pub struct Outcome {
     pub has_report: bool,
     /// The driver's sessions at this charger that are running or have just ended.
     pub sessions: Vec<SessionStatus>,
+    /// The credit that this contact has set in transit. Tell the driver.
+    pub transfers: Vec<Transit>,
     /// The exchange of updates is complete.
     pub is_synced: bool,
 }

@@ -30,12 +30,21 @@ fn check_amount(amount_wh: u32) -> Result<(), WalletError> {
     (1..=MAX_AMOUNT_WH).contains(&amount_wh).then_some(()).ok_or_else(reject)
 }
 
+fn name_transits(phone: &Phone, transits: &[cowbridge_phone::Transit]) -> Vec<Transit> {
+    let name_transit = |transit: &cowbridge_phone::Transit| Transit {
+        destination: phone.get_directory().format_charger(transit.destination),
+        amount_wh: transit.amount_wh,
+        arrival_time: transit.arrival_time,
+    };
+    transits.iter().map(name_transit).collect()
+}
+
 impl Wallet {
     /// The wallet is built in memory, so that bad input or a crash leaves no wallet behind.
-    fn install_wallet(directory: &str, roster: &RosterFile, backup: Option<&[u8]>) -> Result<Self, WalletError> {
+    fn install_wallet(directory: &str, roster: &RosterFile, backup: Option<&BackupFile>) -> Result<Self, WalletError> {
         let region = Region::new(roster.build_directory()?);
         let mut phone = Phone::create(region, rand::random::<[u8; 32]>().into(), Box::new(MemoryDisk::new()))?;
-        backup.map_or(Ok(()), |backup| phone.restore_wallet(backup)).map_err(WalletError::reject_input)?;
+        backup.map_or(Ok(()), |backup| phone.restore_backup(backup)).map_err(WalletError::reject_input)?;
         let mut disk = FileDisk::open(Path::new(directory))?;
         if Phone::is_installed(&disk)? {
             return Err(WalletError::WalletExists);
@@ -57,7 +66,7 @@ impl Wallet {
     #[uniffi::constructor]
     pub fn restore(directory: String, backup: Vec<u8>) -> Result<Self, WalletError> {
         let backup = BackupFile::decode_file(&backup)?;
-        Self::install_wallet(&directory, &backup.roster, Some(&backup.wallet))
+        Self::install_wallet(&directory, &backup.roster, Some(&backup))
     }
 
     #[uniffi::constructor]
@@ -70,7 +79,7 @@ impl Wallet {
         Ok(Self { phone: Phone::open(region, Box::new(disk))?.into() })
     }
 
-    /// Returns the wallet with its secret key and without its receipts. Whoever holds it can spend the driver's credit.
+    /// Returns the wallet with its secret key and its receipts. Whoever holds it can spend the driver's credit.
     pub fn back_up(&self) -> Vec<u8> {
         BackupFile::new(&self.phone.lock()).encode_file()
     }
@@ -118,14 +127,9 @@ impl Wallet {
     pub fn get_balance(&self, time: i64) -> Balance {
         let phone = self.phone.lock();
         let balance = phone.get_balance(time);
-        let name_transit = |transit: &cowbridge_phone::Transit| Transit {
-            destination: phone.get_directory().format_charger(transit.destination),
-            amount_wh: transit.amount_wh,
-            arrival_time: transit.arrival_time,
-        };
         Balance {
             available: name_credits(&phone, &balance.available),
-            in_transit: balance.in_transit.iter().map(name_transit).collect(),
+            in_transit: name_transits(&phone, &balance.in_transit),
             reserve_wh: balance.reserve_wh,
             debts: name_credits(&phone, &balance.debts),
             total_wh: balance.get_total_wh(),
@@ -183,9 +187,16 @@ impl Wallet {
             source: phone.get_directory().format_charger(relocation.source),
             destination: phone.get_directory().format_charger(relocation.destination),
             amount_wh: relocation.amount_wh,
+            unconfirmed_wh: relocation.unconfirmed_wh,
             arrival_time: relocation.arrival_time,
         };
         phone.list_relocations(time).into_iter().map(name_relocation).collect()
+    }
+
+    /// Returns the credit in transit to former usual chargers. It is relocated once a charger has reported its arrival.
+    pub fn list_awaited_relocations(&self, time: i64) -> Vec<Transit> {
+        let phone = self.phone.lock();
+        name_transits(&phone, &phone.list_awaited_relocations(time))
     }
 
     /// Returns every receipt, oldest first.

@@ -29,8 +29,10 @@ pub(crate) struct ContactRequest {
     expected_charger: Option<ChargerId>,
     purchase: Option<Purchase>,
     stop_sequence: Option<u32>,
-    /// Asks for the credit at this charger even where the wallet would stay anonymous.
+    /// Asks for the credit at this charger even where the wallet would stay anonymous. It implies `omitsOrders`.
     requests_balance: Option<bool>,
+    /// Moves no credit.
+    omits_orders: Option<bool>,
     /// Sends nothing that must be stored first: no payment and no order.
     is_volatile: Option<bool>,
 }
@@ -55,7 +57,7 @@ impl Wallet {
         if request.requests_balance == Some(true) {
             contact.request_report();
         }
-        if is_volatile {
+        if is_volatile || request.omits_orders == Some(true) {
             contact.omit_orders();
         }
         if let Some(sequence) = request.stop_sequence {

@@ -1,6 +1,6 @@
 //! The phone's state, as the app receives it. `app/src/types/wallet.ts` is generated from these types.
 
-use cowbridge_phone::{PLAN_LIFETIME_S, Phone, PhoneError, PlanOutlook, PlannedStop, StoredReceipt};
+use cowbridge_phone::{OrderedTransfer, PLAN_LIFETIME_S, Phone, PhoneError, PlanOutlook, PlannedStop, StoredReceipt};
 use cowbridge_protocol::ChargerId;
 use cowbridge_protocol::codec::encode;
 use cowbridge_sync::{Peer, Refusal};
@@ -57,15 +57,19 @@ fn describe_transit(transit: &cowbridge_phone::Transit) -> Transit {
 
 /// A transfer that the next contact orders, because the usual chargers have changed.
 #[derive(Serialize, TS)]
+#[serde(rename_all = "camelCase")]
 pub(crate) struct Relocation {
     source: ChargerId,
+    /// The part that waits for a contact with `source`, or for a second report. `arrivalTime` does not hold for it.
+    unconfirmed_wh: u32,
     #[serde(flatten)]
     transit: Transit,
 }
 
 fn describe_relocation(relocation: &cowbridge_phone::Relocation) -> Relocation {
-    let cowbridge_phone::Relocation { source, destination: charger, amount_wh, arrival_time } = *relocation;
-    Relocation { source, transit: Transit { charger, amount_wh, arrival_time } }
+    let cowbridge_phone::Relocation { source, destination: charger, amount_wh, unconfirmed_wh, arrival_time } =
+        *relocation;
+    Relocation { source, unconfirmed_wh, transit: Transit { charger, amount_wh, arrival_time } }
 }
 
 #[derive(Serialize, TS)]
@@ -229,6 +233,8 @@ pub(crate) struct WalletSummary {
     max_plan_days: i64,
     usual_chargers: Vec<ChargerId>,
     relocations: Vec<Relocation>,
+    /// In transit to former usual chargers. It is relocated once a charger has reported its arrival.
+    awaited_relocations: Vec<Transit>,
     /// Some of `inTransit` may not have been sent. The next contact repeats those orders.
     has_unanswered_orders: bool,
     /// The most recent ones.
@@ -254,6 +260,7 @@ pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<WalletSummary,
         max_plan_days: PLAN_LIFETIME_S / 86_400,
         usual_chargers: phone.get_usual_chargers().to_vec(),
         relocations: phone.list_relocations(time).iter().map(describe_relocation).collect(),
+        awaited_relocations: phone.list_awaited_relocations(time).iter().map(describe_transit).collect(),
         has_unanswered_orders: phone.has_unanswered_orders(),
         sessions: phone.list_sessions().iter().map(describe_session).collect(),
         report_time: phone.get_report_time(),
@@ -272,6 +279,8 @@ pub(crate) struct Outcome {
     refusal: Option<Refusal>,
     /// The other chargers that hold credit, nearest first.
     nearest_credit: Vec<Credit>,
+    /// The credit that this contact has set in transit.
+    transfers: Vec<Transit>,
     /// False if the charger has refused the key, or is out of use.
     has_report: bool,
     is_sale_done: bool,
@@ -285,11 +294,17 @@ pub(crate) fn describe_outcome(phone: &Phone, outcome: &cowbridge_phone::Outcome
     };
     let refusal = outcome.sale.as_ref().and_then(|sale| sale.as_ref().err()).copied();
     let nearest_credit = refusal.and(charger).map(|charger| phone.find_nearest_credit(charger, time));
+    let describe_transfer = |&OrderedTransfer { destination, amount_wh, arrival_time, .. }| Transit {
+        charger: destination,
+        amount_wh,
+        arrival_time,
+    };
     Outcome {
         charger,
         receipt_sequence: outcome.sale.as_ref().and_then(|sale| Some(sale.as_ref().ok()?.terms.sequence)),
         refusal,
         nearest_credit: describe_credits(&nearest_credit.unwrap_or_default()),
+        transfers: outcome.transfers.iter().map(describe_transfer).collect(),
         has_report: outcome.has_report,
         is_sale_done: outcome.is_sale_done,
         is_synced: outcome.is_synced,

@@ -66,11 +66,13 @@ impl Wallet {
         Ok(self.phone.supersedes(&restored.phone))
     }
 
-    /// Replaces the key and the credit by those of a backup file. The same driver's receipts stay.
+    /// Replaces the key and the credit by those of a backup file. The same driver's receipts stay. Returns the
+    /// `app_data` that the backup was created with.
     #[wasm_bindgen(js_name = restoreBackup)]
-    pub fn restore_backup(&mut self, backup: &[u8]) -> Result<(), JsValue> {
+    pub fn restore_backup(&mut self, backup: &[u8]) -> Result<String, JsValue> {
         let backup = BackupFile::decode_file(backup).with_code(InvalidBackup)?;
-        self.phone.restore_wallet(&backup.wallet).with_code(InvalidBackup)
+        self.phone.restore_backup(&backup).with_code(InvalidBackup)?;
+        Ok(backup.app_data)
     }
 
     #[wasm_bindgen(js_name = getDriver)]
@@ -85,8 +87,10 @@ impl Wallet {
     }
 
     #[wasm_bindgen(js_name = createBackup)]
-    pub fn create_backup(&self) -> Vec<u8> {
-        BackupFile::new(&self.phone).encode_file()
+    pub fn create_backup(&self, app_data: String) -> Vec<u8> {
+        let mut backup = BackupFile::new(&self.phone);
+        backup.app_data = app_data;
+        backup.encode_file()
     }
 
     #[wasm_bindgen(js_name = getSummary)]

@@ -5,9 +5,9 @@ use cowbridge_sync::{
     ContactError, Greeting, Hello, Link, LinkBinding, Message, Offer, Peer, Refusal, SessionStatus, StopRequest,
 };
 
-use crate::Phone;
 use crate::gossip::PhoneGossip;
 use crate::sale::{PhoneSale, Requests};
+use crate::{OrderedTransfer, Phone};
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlugIn {
@@ -30,6 +30,8 @@ pub struct Outcome {
     pub has_report: bool,
     /// The driver's sessions at this charger that are running or have just ended.
     pub sessions: Vec<SessionStatus>,
+    /// The credit that this contact has set in transit.
+    pub transfers: Vec<OrderedTransfer>,
     /// All but `is_synced` is final.
     pub is_sale_done: bool,
     pub is_synced: bool,
@@ -61,17 +63,20 @@ impl PhoneContact {
         ))
     }
 
-    /// Asks for a report even at a charger where the phone would stay anonymous. Call it before [`Self::receive`].
+    /// Asks for a report even at a charger where the phone would stay anonymous. Without a purchase, the contact then
+    /// moves no credit. Call it before [`Self::receive`].
     pub fn request_report(&mut self) {
         self.requests.needs_report = true;
+        self.requests.omits_orders |= self.plug_in.requested_wh == 0;
     }
 
-    /// Asks the charger to stop sessions that this driver has paid for. Call it before [`Self::receive`].
+    /// Asks the charger to stop sessions that this driver has paid for. It implies [`Self::request_report`].
     pub fn request_stop(&mut self, stop: StopRequest) {
-        (self.requests.needs_report, self.requests.stop) = (true, Some(stop));
+        self.request_report();
+        self.requests.stop = Some(stop);
     }
 
-    /// Sends no orders, which must be durable before they leave. Call it before [`Self::receive`].
+    /// Sends no orders, so that the contact moves no credit and needs no write before it sends. Call it before [`Self::receive`].
     pub fn omit_orders(&mut self) {
         self.requests.omits_orders = true;
     }

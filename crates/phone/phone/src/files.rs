@@ -15,7 +15,6 @@ use cowbridge_storage::header::{HeaderError, MAX_HEADER_BYTES, check_header, for
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Phone;
 use crate::wallet::v1;
 
 #[derive(Debug, thiserror::Error)]
@@ -71,13 +70,6 @@ pub struct RequestFile {
     pub top_up: TopUpRequest,
 }
 
-/// All that a new phone needs to continue as this one, the secret key included.
-#[derive(Deserialize, Serialize)]
-pub struct BackupFile {
-    pub roster: RosterFile,
-    pub wallet: Vec<u8>,
-}
-
 impl PortableFile for RosterFile {
     const KIND: &'static str = "roster";
     const VERSION: u16 = 1;
@@ -126,11 +118,6 @@ impl PortableFile for WalletUpdate {
     }
 }
 
-impl PortableFile for BackupFile {
-    const KIND: &'static str = "wallet-backup";
-    const VERSION: u16 = 1;
-}
-
 impl RosterFile {
     /// Verifies the enrolments against the office's key.
     pub fn build_directory(&self) -> Result<Directory, VerifyError> {
@@ -139,13 +126,5 @@ impl RosterFile {
             directory.apply_record(&directory.verify_record(Record::clone(enrolment))?);
         }
         Ok(directory)
-    }
-}
-
-impl BackupFile {
-    pub fn new(phone: &Phone) -> Self {
-        let directory = phone.get_directory();
-        let (roster, enrolments) = (directory.get_roster().clone(), directory.list_public_records().cloned().collect());
-        Self { roster: RosterFile { roster, enrolments }, wallet: phone.back_up_wallet() }
     }
 }

@@ -8,6 +8,19 @@ use crate::account_view::Basis;
 use crate::wallet::{Site, TransferState, Wallet};
 use crate::{Phone, PhoneError};
 
+impl Wallet {
+    /// Makes the next order to each source without an open one take a new nonce. The new key resets the nonce in that
+    /// source's row, so no report could show that it has executed an abandoned order, and it would ignore the reuse.
+    fn consume_abandoned_nonces(&mut self) {
+        let has_open_order = |source, nonce| {
+            let mut open_orders = self.transfers.iter().filter(|it| it.get_entry().is_none()).map(|it| it.order.value);
+            open_orders.any(|order| (order.source, order.nonce) == (source, nonce))
+        };
+        let sites = self.sites.iter().filter(|&(&id, it)| it.order_nonce > 0 && !has_open_order(id, it.order_nonce));
+        self.executed_sources.extend(sites.map(|(&source, _)| source));
+    }
+}
+
 impl Phone {
     /// Applies the office's first answer to `key`. For the same driver, the wallet keeps its plans and what it knows of
     /// payments and transfers, which reach the office only days later. For another driver it starts empty.
@@ -15,6 +28,7 @@ impl Phone {
         let wallet = if self.wallet.driver == Some(update.driver) {
             let mut wallet = Wallet { key, key_record: None, ..self.wallet.clone() };
             wallet.sites.values_mut().for_each(Site::reset_channel);
+            wallet.consume_abandoned_nonces();
             wallet
         } else {
             Wallet::new(self.wallet.network, key)

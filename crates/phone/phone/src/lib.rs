@@ -3,6 +3,7 @@
 
 mod account_view;
 mod allocation;
+mod backup;
 mod balance;
 mod conflicts;
 mod contact;
@@ -40,12 +41,14 @@ mod usual_chargers;
 mod visits;
 mod wallet;
 
+pub use backup::BackupFile;
 pub use balance::{Balance, Credit, Transit};
 pub use contact::{Outcome, PhoneContact, PlugIn};
 pub use cowbridge_placement::PLAN_LIFETIME_S;
 pub use error::PhoneError;
-pub use files::{BackupFile, FileError, PortableFile, RequestFile, RosterFile};
+pub use files::{FileError, PortableFile, RequestFile, RosterFile};
 pub use member_request::{KeyRotation, MemberRequest, TripNeed, TripNeeds};
+pub use orders::OrderedTransfer;
 pub use phone::Phone;
 pub use plans::{MAX_PLAN_COUNT, PlanOutlook, PlannedStop};
 pub use receipts::{Delivery, StoredReceipt, UnansweredPayment};

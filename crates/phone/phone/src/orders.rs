@@ -3,6 +3,7 @@
 use cowbridge_placement::Transfer;
 use cowbridge_protocol::{ChargerId, DriverId, Signed, TransferOrder};
 use cowbridge_sync::OrderResult;
+use serde::Serialize;
 
 use crate::account_view::Basis;
 use crate::positions::{Position, Positions, clamp_amount, list_holdings};
@@ -15,6 +16,15 @@ const MAX_ORDER_COUNT: usize = 8;
 const MAX_REPEATED_ORDER_COUNT: usize = 4;
 /// How long a request for another destination still reuses the nonce of an abandoned one.
 const NONCE_REUSE_TIMEOUT_MINUTES: u32 = 21 * 24 * 60;
+
+/// An order that a charger has executed, or has forwarded to its source.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+pub struct OrderedTransfer {
+    pub source: ChargerId,
+    pub destination: ChargerId,
+    pub amount_wh: u32,
+    pub arrival_time: i64,
+}
 
 /// What the wallet knows at the charger in front of it.
 #[derive(Clone, Copy)]
@@ -208,17 +218,25 @@ impl Phone {
 
     /// Escrow that only the charger's offer shows is deducted from its transfers, until reports include them. Otherwise
     /// it could invent credit at other chargers that no honest report corrects.
+    ///
+    /// Returns the transfers that are now in transit.
     pub(crate) fn apply_order_results(
         &mut self,
         results: impl Iterator<Item = (Signed<TransferOrder>, OrderResult)>,
         stop: Stop,
-    ) {
+    ) -> Vec<OrderedTransfer> {
         let results = Vec::from_iter(results);
         self.wallet.transfers.retain(|transfer| results.iter().all(|(order, _)| *order != transfer.order));
         let position = self.compute_positions(Basis::Confirmed, stop.time).remove(&stop.charger).unwrap_or_default();
         let confirmed_wh = clamp_amount(position.net_wh + position.sum_incoming_wh());
         let mut unconfirmed_wh = stop.escrow_wh.unwrap_or(0).saturating_sub(confirmed_wh);
+        let mut ordered_transfers = Vec::new();
         for (order, mut result) in results {
+            let TransferOrder { source, destination, limit_wh, .. } = order.value;
+            let amount_wh = match result {
+                OrderResult::Executed { amount_wh, .. } => amount_wh.min(limit_wh),
+                _ => limit_wh,
+            };
             if let OrderResult::Executed { amount_wh, .. } = &mut result
                 && order.value.source == stop.charger
             {
@@ -226,11 +244,15 @@ impl Phone {
                 (*amount_wh, unconfirmed_wh) =
                     (executed_wh.saturating_sub(unconfirmed_wh), unconfirmed_wh.saturating_sub(executed_wh));
             }
-            self.apply_order_result(order, result, stop);
+            if let Some(arrival_time) = self.apply_order_result(order, result, stop) {
+                ordered_transfers.push(OrderedTransfer { source, destination, amount_wh, arrival_time });
+            }
         }
+        ordered_transfers
     }
 
-    fn apply_order_result(&mut self, order: Signed<TransferOrder>, result: OrderResult, stop: Stop) {
+    /// Returns the arrival time, if `order` moves credit.
+    fn apply_order_result(&mut self, order: Signed<TransferOrder>, result: OrderResult, stop: Stop) -> Option<i64> {
         let (time, is_source) = (stop.time, order.value.source == stop.charger);
         let arrival_time = time + self.wallet.estimate_transfer_duration_s(time);
         if order.value.is_withdrawal() {
@@ -240,15 +262,16 @@ impl Phone {
             request
                 .into_iter()
                 .for_each(|request| request.is_withdrawn |= is_source || result == OrderResult::Forwarded);
-            return;
+            return None;
         }
         let (state, arrival_time) = match result {
             OrderResult::Executed { sequence, amount_wh } if is_source => {
                 (TransferState::Executed { sequence, amount_wh }, arrival_time)
             }
             OrderResult::Forwarded => (TransferState::Travelling, arrival_time + REQUEST_DURATION_S),
-            _ => return,
+            _ => return None,
         };
         self.wallet.transfers.push(OwnTransfer { order, state, time, arrival_time });
+        Some(arrival_time)
     }
 }

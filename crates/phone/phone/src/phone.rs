@@ -57,14 +57,17 @@ impl Phone {
         phone.save_wallet().map(|()| phone)
     }
 
-    /// Saves a new wallet, which has had no contact, on an empty `disk`. It takes one atomic write.
+    /// Saves a new wallet, which has had no contact, on an empty `disk`. It exists after one atomic write, which
+    /// the receipts of a restored backup follow.
     pub fn install_on(self, disk: Box<dyn Disk>) -> Result<Self, PhoneError> {
         if Self::is_installed(&*disk)? {
             return Err(PhoneError::WalletExists);
         }
+        let archive = self.export_receipts()?;
         let mut phone = Self { disk, ..self };
         phone.watch_stored_receipts()?;
-        phone.save_wallet().map(|()| phone)
+        phone.save_wallet()?;
+        phone.import_receipts(&archive).map(|()| phone)
     }
 
     pub fn open(region: Region, disk: Box<dyn Disk>) -> Result<Self, PhoneError> {
@@ -82,7 +85,7 @@ impl Phone {
         Ok(save_value(&mut *self.disk, WALLET_FILE, WALLET_VERSION, &self.wallet)?)
     }
 
-    /// Returns a copy of the wallet, secret key included. It omits the receipts, which chargers issue again.
+    /// Returns a copy of the wallet, secret key included. A [`crate::BackupFile`] adds the receipts.
     pub fn back_up_wallet(&self) -> Vec<u8> {
         encode(&(WALLET_VERSION, &self.wallet))
     }
@@ -186,12 +189,17 @@ impl Phone {
     fn split_grant(&self, amount_wh: u32, positions: &Positions, forecast_time: i64) -> Vec<(ChargerId, u32)> {
         let time = forecast_time - self.convert_time(0);
         let planned_wh = self.assign_top_up(amount_wh, positions, time);
-        let is_usable = |charger| {
-            self.accepts_credit(charger, positions.get(&charger))
-                && (!self.wallet.usual_chargers.is_removed(charger) || planned_wh.contains_key(&charger))
+        let is_usable = |charger| self.accepts_credit(charger, positions.get(&charger));
+        let is_preferred = |charger| {
+            is_usable(charger) && (!self.wallet.usual_chargers.is_removed(charger) || planned_wh.contains_key(&charger))
         };
-        let forecast = self.build_forecast(planned_wh.clone().into_iter(), time);
-        forecast.split_grant(&self.region.charger_map, forecast_time, amount_wh, &list_holdings(positions), &is_usable)
+        let (forecast, holdings) =
+            (self.build_forecast(planned_wh.clone().into_iter(), time), list_holdings(positions));
+        let split_among = |is_included: &dyn Fn(ChargerId) -> bool| {
+            forecast.split_grant(&self.region.charger_map, forecast_time, amount_wh, &holdings, is_included)
+        };
+        let parts_wh = split_among(&is_preferred);
+        if parts_wh.is_empty() { split_among(&is_usable) } else { parts_wh }
     }
 
     /// Splits a purchase: first among the advances that this wallet has taken, and then among the chargers where the

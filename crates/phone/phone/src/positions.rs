@@ -1,5 +1,6 @@
 //! Combines the reported rows and grants with what the wallet has done since, into one position per charger.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cowbridge_balance::BalanceTerms;
@@ -93,6 +94,16 @@ impl Wallet {
             positions.entry(payment.entry.log).or_default().net_wh -= i64::from(payment.paid_wh);
             *max_debts_wh.entry(payment.entry.log).or_default() += i64::from(payment.advanced_wh);
         }
+        // What the rows have moved out of each charger, although a replacement grant has cancelled it there. A charger
+        // that has not heard of the stop, or hides it, reports such transfers. They count for nothing.
+        let compute_void_wh = |(&charger, &cancelled_wh): (&ChargerId, &i64)| {
+            let total_wh = totals.get_total_wh(charger);
+            let row = rows.get(&charger);
+            let credit_wh = row.map_or(total_wh.into(), |row| row.compute_net_wh(total_wh) + i64::from(row.debt_wh));
+            (charger, clamp_amount(cancelled_wh - credit_wh))
+        };
+        let replaced = totals.cancelled_wh.iter().filter(|&(&charger, &amount_wh)| charger != RESERVE && amount_wh > 0);
+        let mut voids_wh = BTreeMap::from_iter(replaced.map(compute_void_wh));
         let add_transit = |positions: &mut Positions, transit: Transit, has_arrived: bool| {
             let position = positions.entry(transit.destination).or_default();
             match has_arrived || basis == Basis::Confirmed && transit.arrival_time <= time {
@@ -100,19 +111,30 @@ impl Wallet {
                 false => position.incoming.extend((transit.amount_wh > 0).then_some(transit)),
             }
         };
-        for (&destination, row) in rows {
-            // The row of its source still contains the credit of an early transfer.
-            for transfer in row.incoming.iter().filter(|transfer| is_reported(transfer.source)) {
-                let own = self.transfers.iter().find(|own| own.get_entry() == Some(transfer.source));
-                let (destination, arrival_time) = match (transfer.is_final, is_usable(transfer.source.log)) {
-                    (true, _) => (destination, time),
-                    (false, true) => (destination, own.map_or(time + TRANSFER_DURATION_S / 2, |own| own.arrival_time)),
-                    // It will probably never be final, and so be replaced with the rest of the source's escrow.
-                    (false, false) => (transfer.source.log, time),
-                };
-                let transit = Transit { destination, amount_wh: transfer.amount_wh, arrival_time };
-                add_transit(&mut positions, transit, transfer.is_final || !is_usable(transfer.source.log));
+        let incoming =
+            rows.iter().flat_map(|(&destination, row)| row.incoming.iter().map(move |&it| (destination, it)));
+        // The row of its source still contains the credit of an early transfer.
+        let mut incoming = Vec::from_iter(incoming.filter(|(_, transfer)| is_reported(transfer.source)));
+        // A stop voids the latest entries of a log.
+        let mut latest_first = Vec::from_iter(incoming.iter_mut().map(|(_, transfer)| transfer));
+        latest_first.sort_by_key(|transfer| Reverse(transfer.source.sequence));
+        for transfer in latest_first {
+            if let Some(void_wh) = voids_wh.get_mut(&transfer.source.log) {
+                let amount_wh = transfer.amount_wh.min(*void_wh);
+                (transfer.amount_wh, *void_wh) = (transfer.amount_wh - amount_wh, *void_wh - amount_wh);
+                positions.entry(transfer.source.log).or_default().net_wh += i64::from(amount_wh);
             }
+        }
+        for (destination, transfer) in incoming {
+            let own = self.transfers.iter().find(|own| own.get_entry() == Some(transfer.source));
+            let (destination, arrival_time) = match (transfer.is_final, is_usable(transfer.source.log)) {
+                (true, _) => (destination, time),
+                (false, true) => (destination, own.map_or(time + TRANSFER_DURATION_S / 2, |own| own.arrival_time)),
+                // It will probably never be final, and so be replaced with the rest of the source's escrow.
+                (false, false) => (transfer.source.log, time),
+            };
+            let transit = Transit { destination, amount_wh: transfer.amount_wh, arrival_time };
+            add_transit(&mut positions, transit, transfer.is_final || !is_usable(transfer.source.log));
         }
         for (&charger, &estimate_wh) in &self.estimates_wh {
             let position = positions.entry(charger).or_default();
@@ -123,6 +145,9 @@ impl Wallet {
             let source = positions.entry(order.source).or_default();
             let amount_wh = match transfer.state {
                 _ if !is_usable(order.source) || transfer.is_reported(rows) => continue,
+                TransferState::Executed { amount_wh, .. } if voids_wh.contains_key(&order.source) => {
+                    amount_wh.min(clamp_amount(source.net_wh))
+                }
                 TransferState::Executed { amount_wh, .. } => amount_wh,
                 TransferState::Travelling | TransferState::Unanswered => {
                     order.limit_wh.min(clamp_amount(source.net_wh))
@@ -133,7 +158,7 @@ impl Wallet {
             add_transit(&mut positions, Transit { destination, amount_wh, arrival_time }, false);
         }
         for (charger, position) in &mut positions {
-            position.is_stranded = !is_usable(*charger);
+            position.is_stranded = !is_usable(*charger) || voids_wh.contains_key(charger);
             let advanced_wh = max_debts_wh.get(charger).copied().unwrap_or(0);
             // A payment from credit that the wallet had not heard of is no debt.
             let credit_wh = (position.net_wh + advanced_wh).max(0);

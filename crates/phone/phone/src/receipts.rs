@@ -1,6 +1,6 @@
 //! The driver's receipts, and what each session delivered.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use cowbridge_protocol::codec::{Reader, decode, encode};
 use cowbridge_protocol::{ChargerId, DecodeError, EntryId, Receipt};
@@ -73,6 +73,18 @@ impl AwaitedClose {
 /// The time, the receipt and the connector.
 type ReceiptFrame = (i64, Receipt, Option<u16>);
 
+/// One driver's receipts and what their sessions delivered. Their statuses are in the wallet.
+#[derive(Default, Deserialize, Serialize)]
+pub(crate) struct ReceiptArchive {
+    receipts: Vec<ReceiptFrame>,
+    closes: Vec<ReportedClose>,
+    awaited_closes: Vec<AwaitedClose>,
+}
+
+fn collect_payments(receipts: &[ReceiptFrame]) -> HashSet<EntryId> {
+    receipts.iter().map(|(_, receipt, _)| receipt.terms.get_entry_id()).collect()
+}
+
 fn decode_receipt(version: u16, bytes: &[u8]) -> Result<ReceiptFrame, DecodeError> {
     if version == 1 { decode(bytes).map(|(time, receipt)| (time, receipt, None)) } else { decode(bytes) }
 }
@@ -132,6 +144,37 @@ impl Phone {
         let find_connector = |receipt: &Receipt| self.wallet.sessions.find_connector(receipt.terms.get_entry_id());
         let frames = Vec::from_iter(receipts.iter().map(|(time, receipt)| (time, receipt, find_connector(receipt))));
         Ok(self.append_frames(RECEIPTS_FILE, RECEIPT_VERSION, &frames)?)
+    }
+
+    pub(crate) fn export_receipts(&self) -> Result<ReceiptArchive, PhoneError> {
+        let mut receipts = self.read_frames(RECEIPTS_FILE, decode_receipt)?;
+        receipts.retain(|(_, receipt, _)| Some(receipt.terms.driver) == self.wallet.driver);
+        let payments = collect_payments(&receipts);
+        let mut closes: Vec<ReportedClose> = self.read_frames(CLOSES_FILE, |_, bytes| decode(bytes))?;
+        closes.retain(|close| payments.contains(&close.payment));
+        Ok(ReceiptArchive { receipts, closes, awaited_closes: self.wallet.awaited_closes.clone() })
+    }
+
+    /// Stores the receipts of `archive` that the phone lacks. The wallet must already watch those that are not final.
+    pub(crate) fn import_receipts(&mut self, archive: &ReceiptArchive) -> Result<(), PhoneError> {
+        let stored = self.read_frames(RECEIPTS_FILE, decode_receipt)?;
+        // A forked log can have two receipts for one entry.
+        let stored: HashSet<_> = stored.iter().map(|(_, receipt, _)| encode(receipt)).collect();
+        let mut receipts = archive.receipts.clone();
+        receipts.retain(|(_, receipt, _)| !stored.contains(&encode(receipt)));
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        let (payments, awaited_closes) = (collect_payments(&receipts), &mut self.wallet.awaited_closes);
+        for awaited in archive.awaited_closes.iter().filter(|awaited| payments.contains(&awaited.payment)) {
+            if awaited_closes.iter().all(|other| other.payment != awaited.payment) {
+                awaited_closes.push(awaited.clone());
+            }
+        }
+        self.save_wallet()?;
+        let closes = Vec::from_iter(archive.closes.iter().filter(|close| payments.contains(&close.payment)));
+        self.append_frames(CLOSES_FILE, CLOSE_VERSION, &closes)?;
+        Ok(self.append_frames(RECEIPTS_FILE, RECEIPT_VERSION, &receipts)?)
     }
 
     /// Watches the driver's receipts that an earlier wallet has left on the disk. Their statuses were lost with it.

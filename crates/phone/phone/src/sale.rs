@@ -86,9 +86,9 @@ impl PhoneSale {
         let has_business = || {
             is_purchase
                 || requests.needs_report
-                || phone.has_unanswered_orders()
                 || phone.needs_report(charger, time)
-                || !phone.propose_transfers(stop).is_empty()
+                || !requests.omits_orders
+                    && (phone.has_unanswered_orders() || !phone.propose_transfers(stop).is_empty())
         };
         // A phone that only relays signs nothing.
         if !(lacks_receipt || is_usable && has_business()) {
@@ -182,7 +182,7 @@ impl PhoneSale {
             (Phase::Offer | Phase::Receipt { .. }, Message::Refusal(refusal)) => {
                 self.plug_in.refuse_sale(outcome, refusal);
                 self.take_unanswered_payment(phone);
-                self.send_last_requests(phone, link)?;
+                self.send_last_requests(phone, link, outcome)?;
             }
             (Phase::Receipt { amount_wh, payment_end }, Message::Receipt(receipt)) => {
                 if receipt.terms.paid_wh != amount_wh {
@@ -206,7 +206,8 @@ impl PhoneSale {
             }
             (Phase::OrderResults, Message::OrderResults(results)) => {
                 self.phase = Phase::Report;
-                phone.apply_order_results(std::mem::take(&mut self.orders).into_iter().zip(results), self.stop);
+                outcome.transfers =
+                    phone.apply_order_results(std::mem::take(&mut self.orders).into_iter().zip(results), self.stop);
                 // Without the report, a reopened wallet would order the same credit again.
                 phone.save_wallet()?;
             }
@@ -245,7 +246,7 @@ impl PhoneSale {
         if self.is_superseded(phone) {
             self.plug_in.refuse_sale(outcome, Refusal::InvalidPayment);
             self.stop.escrow_wh = None;
-            return self.send_last_requests(phone, link);
+            return self.send_last_requests(phone, link, outcome);
         }
         if let Some((receipt, is_running)) = offer.last_receipt.as_ref().filter(|_| self.lacks_receipt) {
             self.keep_lost_receipt(phone, receipt)?;
@@ -277,7 +278,7 @@ impl PhoneSale {
                 0 => Refusal::NoEscrow,
             };
             self.plug_in.refuse_sale(outcome, refusal);
-            return self.send_last_requests(phone, link);
+            return self.send_last_requests(phone, link, outcome);
         };
         let site = phone.wallet.sites.entry(charger).or_default();
         site.payment_count += 1;
@@ -340,16 +341,23 @@ impl PhoneSale {
         receipt: Receipt,
     ) -> Result<(), ContactError> {
         outcome.sale = Some(Ok(receipt));
-        self.send_last_requests(phone, link)
+        self.send_last_requests(phone, link, outcome)
     }
 
-    fn send_last_requests(&mut self, phone: &mut Phone, link: &mut Link) -> Result<(), ContactError> {
+    fn send_last_requests(
+        &mut self,
+        phone: &mut Phone,
+        link: &mut Link,
+        outcome: &Outcome,
+    ) -> Result<(), ContactError> {
         if !phone.is_usable(self.stop.charger) {
             self.phase = Phase::Done;
             return Ok(());
         }
         self.phase = Phase::Report;
-        if self.stop.escrow_wh.is_some() && !self.omits_orders {
+        // A refused driver may try again, so the credit at this charger stays.
+        let is_refused = matches!(outcome.sale, Some(Err(_)));
+        if !self.omits_orders && self.stop.escrow_wh.is_some_and(|escrow_wh| escrow_wh == 0 || !is_refused) {
             self.orders = phone.prepare_orders(self.stop);
         }
         let stop_request = phone.wallet.sessions.prepare_stop(self.stop.charger, self.stop_request, self.payment_end);

@@ -4,25 +4,27 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_placement::{Forecast, Transfer, round_up_to_step};
+use cowbridge_placement::{Forecast, Transfer, round_down_to_step, round_up_to_step};
 use cowbridge_protocol::{ChargerId, RESERVE};
 
 use crate::account_view::Basis;
 use crate::allocation::{Allocation, ArrivalTimes};
 use crate::orders::Stop;
-use crate::positions::{Positions, clamp_amount};
+use crate::positions::{Position, Positions, clamp_amount};
 use crate::wallet::REQUEST_DURATION_S;
-use crate::{Phone, PlanOutlook, PlannedStop, Relocation};
+use crate::{Phone, PlanOutlook, PlannedStop, Relocation, Transit};
 
 #[derive(Default)]
 pub(crate) struct Schedule {
     pub stops: Vec<PlannedStop>,
     pub relocations: Vec<Relocation>,
+    pub awaited_relocations: Vec<Transit>,
     /// For the stops and the relocations, one per route.
     pub transfers: Vec<Transfer>,
 }
 
 /// Draws transfers from the credit that may move.
+#[derive(Clone)]
 struct Sources {
     movable_wh: BTreeMap<ChargerId, u32>,
     transfers: Vec<Transfer>,
@@ -63,6 +65,18 @@ impl Sources {
     }
 }
 
+/// Sets `unconfirmed_wh` of the `shown` relocations to what the `confirmed` ones do not take from the same source.
+fn mark_unconfirmed(mut shown: Vec<Relocation>, confirmed: &[Relocation]) -> Vec<Relocation> {
+    let mut confirmed_wh = BTreeMap::<ChargerId, u32>::new();
+    confirmed.iter().for_each(|it| *confirmed_wh.entry(it.source).or_default() += it.amount_wh);
+    for relocation in &mut shown {
+        let rest_wh = confirmed_wh.entry(relocation.source).or_default();
+        relocation.unconfirmed_wh = relocation.amount_wh.saturating_sub(*rest_wh);
+        *rest_wh = rest_wh.saturating_sub(relocation.amount_wh);
+    }
+    shown
+}
+
 impl Phone {
     /// Returns what a contact at `time` orders, at the charger of `contact` or else at any. Credit moves only if that is
     /// advisable both with and without the word of any single charger.
@@ -91,18 +105,34 @@ impl Phone {
             let arrival_time = if stop.required_source.is_some() { arrivals.direct } else { arrivals.requested };
             stop.send_deadline = stop.stop_time.map(|stop_time| stop_time - (arrival_time - time));
         }
-        // A source's own offer confirms its credit, so the driver is told of all that is shown.
-        let views = if contact.is_some() { [&shown, &confirmed] } else { [&shown; 2] };
+        let is_removed = |charger| self.wallet.usual_chargers.is_removed(charger);
+        let mut shown_sources = sources.clone();
         for (&charger, amount_wh) in &mut sources.movable_wh {
-            *amount_wh += views[1].get_movable_wh(charger).saturating_sub(confirmed.get_movable_wh(charger));
+            let unconfirmed_wh = shown.get_movable_wh(charger).saturating_sub(confirmed.get_movable_wh(charger));
+            *shown_sources.movable_wh.entry(charger).or_default() += unconfirmed_wh;
+            // One report of its arrival suffices for confirmed credit that is to leave again: a false one moves nothing.
+            let position = confirmed.get_unclaimed().get(&charger).filter(|_| is_removed(charger));
+            let incoming_wh = clamp_amount(position.map_or(0, Position::sum_incoming_wh));
+            *amount_wh += unconfirmed_wh.min(round_down_to_step(incoming_wh));
         }
-        let moves = self.propose_relocations(views.map(Allocation::get_unclaimed), &sources.movable_wh);
-        let relocate = |Transfer { source, destination, amount_wh }| {
+        let mut relocations = self.draw_relocations(&mut sources, [&shown, &confirmed], arrivals.requested);
+        if contact.is_none() {
+            // A source's own offer confirms its credit, so the driver is told of all that is shown.
+            let shown_relocations = self.draw_relocations(&mut shown_sources, [&shown; 2], arrivals.requested);
+            relocations = mark_unconfirmed(shown_relocations, &relocations);
+        }
+        let removed = shown.get_unclaimed().iter().filter(|&(&charger, _)| is_removed(charger));
+        let incoming = removed.flat_map(|(_, position)| &position.incoming).filter(|transit| transit.amount_wh > 0);
+        Schedule { stops, relocations, awaited_relocations: incoming.copied().collect(), transfers: sources.transfers }
+    }
+
+    fn draw_relocations(&self, sources: &mut Sources, views: [&Allocation; 2], arrival_time: i64) -> Vec<Relocation> {
+        let transfers = self.propose_relocations(views.map(Allocation::get_unclaimed), &sources.movable_wh);
+        let draw_relocation = |Transfer { source, destination, amount_wh }| {
             let amount_wh = sources.add_transfer(source, destination, amount_wh);
-            (amount_wh > 0).then_some(Relocation { source, destination, amount_wh, arrival_time: arrivals.requested })
+            (amount_wh > 0).then_some(Relocation { source, destination, amount_wh, unconfirmed_wh: 0, arrival_time })
         };
-        let relocations = moves.into_iter().filter_map(relocate).collect();
-        Schedule { stops, relocations, transfers: sources.transfers }
+        transfers.into_iter().filter_map(draw_relocation).collect()
     }
 
     /// Returns the positions at the chargers that can send or receive credit. A transfer that has become due since the

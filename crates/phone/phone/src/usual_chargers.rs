@@ -7,21 +7,23 @@ use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::positions::{Positions, clamp_amount};
-use crate::{Phone, PhoneError};
+use crate::{Phone, PhoneError, Transit};
 
 /// A smaller part of a charger's credit is not worth an order's bytes.
 const MIN_RELOCATION_WH: u32 = 1_000;
 /// An added charger gets its share of the credit if it holds less than that share divided by this.
 const SHARE_DIVISOR: u32 = 4;
 
-/// A transfer that the next contact orders, because the usual chargers have changed. Credit that only one charger has
-/// reported waits for a contact with `source`, or for a second report.
+/// A transfer that the next contact orders, because the usual chargers have changed.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct Relocation {
     pub source: ChargerId,
     pub destination: ChargerId,
     pub amount_wh: u32,
-    /// If that contact is now.
+    /// The part of `amount_wh` that only one charger has reported. It waits for a contact with `source`, or for a second
+    /// report.
+    pub unconfirmed_wh: u32,
+    /// If that contact is now. It does not hold for `unconfirmed_wh`.
     pub arrival_time: i64,
 }
 
@@ -103,6 +105,12 @@ impl Phone {
 
     pub fn list_relocations(&self, time: i64) -> Vec<Relocation> {
         self.build_schedule(time, None).relocations
+    }
+
+    /// Returns the credit in transit to removed chargers that no planned stop needs. It is relocated once a charger has
+    /// reported its arrival.
+    pub fn list_awaited_relocations(&self, time: i64) -> Vec<Transit> {
+        self.build_schedule(time, None).awaited_relocations
     }
 
     /// Stops treating `charger` as removed, if the driver asks it for energy after its credit has left.

@@ -190,7 +190,8 @@ pub(crate) struct Wallet {
     pub answer_record_end: Option<RecordNumber>,
     /// The first charger that has called a pending receipt final, without corroboration.
     pub finality_witnesses: BTreeMap<EntryId, ChargerId>,
-    /// The sources that have executed the wallet's last order to them. After a change of key, their rows do not show it.
+    /// The sources that have executed the wallet's last order to them, or may have before a change of key. Their rows do
+    /// not show it after that change.
     pub executed_sources: BTreeSet<ChargerId>,
 }
 

@@ -47,12 +47,23 @@ impl Exchange {
 
 /// Runs one contact. The link is cut once `byte_limit` bytes have crossed it.
 pub fn run_contact(phone: &mut Phone, charger: &mut Charger, plug_in: PlugIn, byte_limit: usize) -> Exchange {
+    run_prepared_contact(phone, charger, plug_in, byte_limit, |_| ())
+}
+
+/// Like [`run_contact`]. `prepare` adds the phone's requests.
+pub fn run_prepared_contact(
+    phone: &mut Phone,
+    charger: &mut Charger,
+    plug_in: PlugIn,
+    byte_limit: usize,
+    prepare: fn(&mut PhoneContact),
+) -> Exchange {
     let mut contact = match BlockingContact::connect(charger, plug_in.window_bytes, plug_in.time) {
         Ok(contact) => contact,
         Err(error) => return Exchange { outcome: Outcome::default(), error: Some(error), byte_count: 0 },
     };
     let answer = |bytes: &[u8]| contact.receive(charger, bytes, plug_in.time);
-    let exchange = drive_phone(phone, plug_in, byte_limit, answer);
+    let exchange = drive_phone(phone, plug_in, byte_limit, prepare, answer);
     let disconnect_error = contact.disconnect(charger, plug_in.time).err();
     Exchange { error: exchange.error.or(disconnect_error), ..exchange }
 }
@@ -64,7 +75,7 @@ pub fn complete_contact(phone: &mut Phone, charger: &mut Charger, time: i64, req
 
 /// Like [`complete_contact`], with the office. `answer` returns its reply to the phone's bytes.
 pub fn complete_office_contact(phone: &mut Phone, time: i64, mut answer: impl FnMut(&[u8]) -> Vec<u8>) -> Outcome {
-    drive_phone(phone, build_plug_in(time, 0), usize::MAX, |bytes| Ok(answer(bytes))).expect_success()
+    drive_phone(phone, build_plug_in(time, 0), usize::MAX, |_| (), |bytes| Ok(answer(bytes))).expect_success()
 }
 
 fn build_plug_in(time: i64, requested_wh: u32) -> PlugIn {
@@ -75,9 +86,11 @@ fn drive_phone(
     phone: &mut Phone,
     plug_in: PlugIn,
     byte_limit: usize,
+    prepare: fn(&mut PhoneContact),
     mut answer: impl FnMut(&[u8]) -> Result<Vec<u8>, ContactError>,
 ) -> Exchange {
     let (mut contact, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
+    prepare(&mut contact);
     let (mut byte_count, mut error, mut is_upload) = (0, None, true);
     while !bytes.is_empty() && byte_count < byte_limit {
         bytes.truncate(byte_limit - byte_count);
@@ -166,7 +179,7 @@ impl Cooperative {
         let plug_in = self.plan_plug_in(0);
         let mut contact = OfficeContact::new(&mut self.office, plug_in.window_bytes, plug_in.time).unwrap();
         let answer = |bytes: &[u8]| contact.receive(self.office.commit().unwrap(), bytes, plug_in.time);
-        let exchange = drive_phone(&mut self.courier, plug_in, usize::MAX, answer);
+        let exchange = drive_phone(&mut self.courier, plug_in, usize::MAX, |_| (), answer);
         assert!(exchange.outcome.is_synced, "{exchange:?}");
     }
 

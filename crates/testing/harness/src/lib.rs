@@ -15,6 +15,7 @@ mod statements;
 pub use branch::Branch;
 pub use cooperative::{
     Cooperative, Exchange, complete_contact, complete_office_contact, open_empty_office, run_contact,
+    run_prepared_contact,
 };
 pub use founding::{DRIVER_COUNT, Founding, OPENING_WH, derive_key};
 pub use machine::Machine;

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{bail, ensure};
 use cowbridge_phone::{PLAN_LIFETIME_S, Phone, PlanOutlook, PlannedStop};
+use cowbridge_protocol::ChargerId;
 use cowbridge_runtime::get_unix_time;
 use cowbridge_scenario::DAY_S;
 use serde_json::{Value, json};
@@ -49,9 +50,22 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
             })?;
             ensure!(is_cancelled, "there is no plan for charger={name:?}{}", format_date(stop_time));
             print_plans(&phone, json);
+            if let Some(charger) = charger.filter(|_| !json) {
+                print_remaining_credit(&phone, charger);
+            }
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_remaining_credit(phone: &Phone, charger: ChargerId) {
+    let (balance, name) = (phone.get_balance(get_unix_time()), phone.get_directory().format_charger(charger));
+    if let Some(credit) = balance.available.iter().find(|credit| credit.charger == charger) {
+        println!("{} stays at {name}", format_kwh(credit.amount_wh));
+    }
+    for transit in balance.in_transit.iter().filter(|transit| transit.destination == charger) {
+        println!("{} is in transit, and still arrives at {name}", format_kwh(transit.amount_wh));
+    }
 }
 
 fn format_date(stop_time: Option<i64>) -> String {

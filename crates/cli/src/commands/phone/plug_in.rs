@@ -4,15 +4,15 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use cowbridge_phone::{Credit, Phone, PhoneContact, PlugIn};
+use cowbridge_phone::{Credit, OrderedTransfer, Phone, PhoneContact, PlugIn};
 use cowbridge_runtime::{CONTACT_TIMEOUT, PlugInReport, connect, get_unix_time, run_prepared_plug_in};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, Refusal};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::balance::{describe_credits, format_credit};
 use super::directory::PhoneDirectory;
 use super::receipts::{describe_receipt, format_receipt};
-use crate::units::{format_kwh, parse_kwh};
+use crate::units::{format_kwh, format_time, parse_kwh};
 
 const MAX_SUGGESTION_COUNT: usize = 3;
 
@@ -29,7 +29,7 @@ pub struct Arguments {
     /// The most bytes to exchange, in both directions together
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_WINDOW_BYTES)]
     window_bytes: u32,
-    /// Ask for the balance even at a charger where the driver has no account, and would stay anonymous
+    /// Ask for the balance even at a charger where the driver has no account, and would stay anonymous. Without --kwh, no credit moves
     #[arg(long)]
     refresh: bool,
     /// Print the result as JSON
@@ -124,6 +124,11 @@ fn print_text(phone: &Phone, report: &PlugInReport, requested_wh: u32, nearest_c
             println!("That is {missing} less than requested. {}", format_nearest_credit(phone, nearest_credit));
         }
     }
+    for &OrderedTransfer { source, destination, amount_wh, arrival_time } in &report.outcome.transfers {
+        let [source, destination] = [source, destination].map(|id| phone.get_directory().format_charger(id));
+        let (amount, date) = (format_kwh(amount_wh), format_time(arrival_time));
+        println!("Sent {amount} from {source} to {destination}, where it is expected by {date}");
+    }
     if let Some(peer) = report.outcome.peer.filter(|_| report.outcome.is_synced) {
         let (name, link) = (format_peer(phone, peer), report.link);
         println!(
@@ -138,11 +143,18 @@ fn print_json(phone: &Phone, report: &PlugInReport, nearest_credit: &[Credit]) {
         Some(sale) => (sale.as_ref().ok(), sale.as_ref().err()),
         None => (None, None),
     };
+    let describe_transfer = |transfer: &OrderedTransfer| {
+        let mut report = json!(transfer);
+        report["source"] = phone.get_directory().format_charger(transfer.source).into();
+        report["destination"] = phone.get_directory().format_charger(transfer.destination).into();
+        report
+    };
     let report = json!({
         "peer": report.outcome.peer.map(|peer| format_peer(phone, peer)),
         "receipt": receipt.map(|receipt| describe_receipt(phone, receipt)),
         "refusal": refusal.map(|refusal| json!({ "cause": refusal, "message": refusal.to_string() })),
         "nearest_credit": describe_credits(phone, nearest_credit),
+        "transfers": Value::from_iter(report.outcome.transfers.iter().map(describe_transfer)),
         "is_synced": report.outcome.is_synced,
         "error": report.error.as_ref().map(ToString::to_string),
         "sent_bytes": report.link.sent_bytes,

@@ -53,17 +53,17 @@ pub fn back_up_wallet(directory: &PhoneDirectory, arguments: BackupArguments) ->
     let phone = directory.inspect_phone()?;
     ensure!(!arguments.output.exists(), "{} exists; refusing to overwrite it", arguments.output.display());
     BackupFile::new(&phone).write(&arguments.output)?;
-    println!("Wrote {}. It holds the secret key and no receipts.", arguments.output.display());
+    println!("Wrote {}. It holds the secret key and the receipts.", arguments.output.display());
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn restore_wallet(directory: &PhoneDirectory, arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
     let backup = BackupFile::read(&arguments.backup)?;
     install_wallet(directory, &backup.roster, |phone| {
-        phone.restore_wallet(&backup.wallet).with_context(|| format!("cannot restore {}", arguments.backup.display()))
+        phone.restore_backup(&backup).with_context(|| format!("cannot restore {}", arguments.backup.display()))
     })?;
     println!(
-        "Restored the wallet in {}. The next plug-in corrects its balance, and each charger issues its receipts again.",
+        "Restored the wallet in {}. The next plug-in corrects its balance, and each charger issues its later receipts again.",
         directory.path.display()
     );
     Ok(ExitCode::SUCCESS)

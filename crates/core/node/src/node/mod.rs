@@ -26,7 +26,7 @@ pub use self::missing_data::IncompleteLog;
 pub use self::outbox::{Durable, Outbox};
 use self::reporting::Reporting;
 pub use self::status::{LogStatus, MemberStatus, NodeStatus};
-pub use self::void_requests::VoidRequests;
+pub use self::void_requests::{RequestCutoff, VoidRequests};
 use crate::consensus::{Consensus, Round};
 use crate::evidence::EvidenceStore;
 use crate::gossip::{Gossip, Offer};

@@ -25,6 +25,14 @@ fn request_offer(cooperative: &mut Cooperative, charger: ChargerId) -> (u32, u32
 const ORDER: TransferOrder =
     TransferOrder { driver: DriverId(0), source: ChargerId(0), destination: ChargerId(1), limit_wh: 20_000, nonce: 1 };
 
+/// Adds 30 kWh at the source of `ORDER`.
+fn top_up_source(cooperative: &mut Cooperative) {
+    let request = TopUpRequest { parts_wh: vec![(ORDER.source, 30_000)], ..cooperative.phones[0].request_top_up(1, 0) };
+    cooperative.office.top_up(&request, "a", cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.converge();
+}
+
 #[test]
 fn cloned_wallet_at_six_chargers_spends_no_more_than_its_cap() {
     static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
@@ -128,10 +136,7 @@ fn declined_request_stays_declined_after_a_restart_and_its_repetition_is_execute
     cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
     assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
     cooperative.converge();
-    let request = TopUpRequest { parts_wh: vec![(ChargerId(0), 30_000)], ..cooperative.phones[0].request_top_up(1, 0) };
-    cooperative.office.top_up(&request, "a", cooperative.time).unwrap();
-    cooperative.send_courier_to_office();
-    cooperative.converge();
+    top_up_source(&mut cooperative);
     cooperative.machines[0].restart(1);
     cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
     assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (30_000, 0));
@@ -154,11 +159,7 @@ fn declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory
         }
         assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
         cooperative.converge();
-        let request =
-            TopUpRequest { parts_wh: vec![(ChargerId(0), 30_000)], ..cooperative.phones[0].request_top_up(1, 0) };
-        cooperative.office.top_up(&request, "a", cooperative.time).unwrap();
-        cooperative.send_courier_to_office();
-        cooperative.converge();
+        top_up_source(&mut cooperative);
         cooperative.machines[0].replace_data_disk(MemoryDisk::new());
         cooperative.converge();
         cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
@@ -166,7 +167,32 @@ fn declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory
     }
 }
 
-/// An open bug: no log has a withdrawal that was handed to its source. See `journal/declined-request-after-data-loss.md`.
+#[test]
+fn declined_request_stays_declined_after_damage_to_its_register_and_its_repetition_is_executed() {
+    for loses_data in [false, true] {
+        let mut cooperative = Cooperative::default();
+        cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
+        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        cooperative.converge();
+        top_up_source(&mut cooperative);
+        cooperative.machines[0].secure.flip_bit("declined-requests", 70);
+        if loses_data {
+            cooperative.machines[0].replace_data_disk(MemoryDisk::new());
+        }
+        // The second restart follows the repair of the register.
+        for _ in 0..2 {
+            cooperative.machines[0].restart(1);
+            cooperative.converge();
+            cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
+            assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (30_000, 0), "loses_data={loses_data}");
+        }
+        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        cooperative.converge();
+        assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (10_000, 0), "loses_data={loses_data}");
+    }
+}
+
+/// A documented limit: no log has a withdrawal that was handed to its source. See `journal/declined-request-after-data-loss.md`.
 #[test]
 #[should_panic(expected = "the withdrawn request stays void")]
 fn withdrawal_that_overtakes_its_request_survives_the_loss_of_the_data_directory() {

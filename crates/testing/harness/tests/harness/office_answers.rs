@@ -251,9 +251,7 @@ fn wallet_learns_of_a_retirement_from_a_charger() {
     assert!(is_avoided, "the wallet avoids the charger");
 }
 
-/// An open bug: see `journal/retiring-usual-charger-blocks-top-up.md`.
 #[test]
-#[should_panic(expected = "the top-up is assigned to a usable charger")]
 fn top_up_falls_back_to_a_removed_usual_charger_if_the_only_usual_one_is_retiring() {
     let [control_wh, assigned_wh] = [false, true].map(|has_removed_chargers| {
         let mut cooperative = Cooperative::default();

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 const DAY_S: i64 = 86_400;
 
-fn plan_stop(cooperative: &mut Cooperative, charger: ChargerId, amount_wh: u32, day: i64) -> PlanOutlook {
+pub fn plan_stop(cooperative: &mut Cooperative, charger: ChargerId, amount_wh: u32, day: i64) -> PlanOutlook {
     cooperative.phones[0].plan_stop(charger, amount_wh, Some(day * DAY_S), cooperative.time).unwrap()
 }
 
@@ -21,26 +21,26 @@ fn list_outlooks(cooperative: &Cooperative) -> Vec<PlanOutlook> {
     cooperative.phones[0].list_plans(cooperative.time).iter().map(|plan| plan.outlook).collect()
 }
 
-fn visit_charger(cooperative: &mut Cooperative, charger: ChargerId) {
+pub fn visit_charger(cooperative: &mut Cooperative, charger: ChargerId) {
     assert!(cooperative.plug_in(DriverId(0), charger, 0, usize::MAX).outcome.is_synced);
 }
 
-fn sum_in_transit_wh(cooperative: &Cooperative, destination: ChargerId) -> u32 {
+pub fn sum_in_transit_wh(cooperative: &Cooperative, destination: ChargerId) -> u32 {
     let transits = cooperative.phones[0].get_balance(cooperative.time).in_transit;
     transits.iter().filter(|transit| transit.destination == destination).map(|transit| transit.amount_wh).sum()
 }
 
-fn deliver_transfers(cooperative: &mut Cooperative) {
+pub fn deliver_transfers(cooperative: &mut Cooperative) {
     cooperative.time += 2 * DAY_S;
     cooperative.converge();
 }
 
-fn buy_energy_wh(cooperative: &mut Cooperative, charger: ChargerId, requested_wh: u32) -> u32 {
+pub fn buy_energy_wh(cooperative: &mut Cooperative, charger: ChargerId, requested_wh: u32) -> u32 {
     cooperative.buy_energy(DriverId(0), charger, requested_wh).map_or(0, |receipt| receipt.terms.paid_wh)
 }
 
 /// Driver 0 comes to chargers 0 and 1 several times a day, and has no credit elsewhere.
-fn create_commuter() -> Cooperative {
+pub fn create_commuter() -> Cooperative {
     let mut cooperative = Cooperative::default();
     for charger in ChargerId::range(0..4) {
         buy_energy_wh(&mut cooperative, charger, OPENING_WH);
@@ -551,9 +551,7 @@ fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_unreported_order
     }
 }
 
-/// An open bug: see `journal/overdue-order-before-lock-out.md`.
 #[test]
-#[should_panic(expected = "the second request is executed")]
 fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_overdue_order() {
     let [control_wh, moved_wh] = [false, true].map(|changes_key| {
         let mut cooperative = create_commuter();
