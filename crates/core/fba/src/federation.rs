@@ -80,6 +80,10 @@ impl Federation {
         };
     }
 
+    pub(crate) fn has_fast_quorums(&self) -> bool {
+        self.fast_set.is_some()
+    }
+
     /// Votes on a majority's echoes instead of on sight. It must precede every other change.
     pub(crate) fn set_echo_rule(&mut self, echo_rule: Arc<EchoRule>) {
         self.echo_rule = Some(echo_rule);
@@ -297,7 +301,7 @@ impl Federation {
     }
 
     /// Like [`Self::find_quorum_lengths`], but requires this node only where a set names it.
-    fn find_slice_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+    pub(crate) fn find_slice_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         match self.is_uniform() {
             true => self.find_own_set_lengths(&self.own_set, &get_lengths),
             false => self.find_fixed_point(get_lengths, |_| true),

@@ -8,9 +8,11 @@
 //! - [`EchoRule`] adds a phase before the vote, with which finality usually takes one exchange.
 //! - [`Succession`] combines the federations of successive plans, for logs whose validators change.
 //! - [`Ballot`] is the durable state of one node for one log, and enforces the transitions that are legal.
+//! - [`CertifiedPrefix`] is what a node knows to be final from signed checkpoints, without the entries.
 //! - [`check_one_exchange`] tells whether a configuration may finalize after one exchange instead of two.
 
 mod ballot;
+mod certificate;
 mod echo_rule;
 mod federation;
 mod one_exchange;
@@ -19,6 +21,7 @@ mod quorum_set;
 mod succession;
 
 pub use ballot::{Ballot, Side};
+pub use certificate::CertifiedPrefix;
 /// The nodes of the agreement are the chargers.
 pub use cowbridge_ids::ChargerId as NodeIndex;
 pub use echo_rule::{EchoRule, EchoRuleError};

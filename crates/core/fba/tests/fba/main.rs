@@ -1,6 +1,7 @@
 //! Tests of federated voting. `MODEL_CHECK_LARGE=1` selects larger logs and more seeds (`journal/model-checking.md`).
 
 mod ballot;
+mod certificates;
 mod closures;
 mod echo_rule;
 mod first_plans;

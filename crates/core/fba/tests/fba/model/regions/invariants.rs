@@ -13,14 +13,26 @@ pub const REPLACEMENT: &str = "the office replaces nothing that a final entry sp
 pub const SINGLE_CREDIT: &str = "a final entry cites no transfer that conflicts with a final one";
 pub const CONVERGENCE: &str = "quiescent followers have equal final logs";
 pub const PROGRESS: &str = "a log that has neither forked nor stopped becomes final as far as its citations do";
+pub const CERTIFIED_FINALITY: &str = "a certified head is final at an honest node";
+pub const MONOTONICITY: &str = "a certified prefix never shrinks";
+pub const CONSENT: &str = "a pinned node certifies no entry under a later plan";
+pub const CERTIFICATION: &str = "a quiescent follower has certified what is final everywhere";
 
+/// Includes the certified head.
 fn list_final_heads(state: &State, log: usize) -> impl Iterator<Item = Head> + Clone {
-    state.logs[log].iter().map(|position| position.final_head).filter(|&head| head != Head::EMPTY).dedup()
+    let certified_head = state.certifications.get(log).map(|certification| certification.reported_head);
+    state.logs[log]
+        .iter()
+        .map(|position| position.final_head)
+        .chain(certified_head)
+        .filter(|&head| head != Head::EMPTY)
+        .dedup()
 }
 
 impl RegionModel {
     fn list_followers(&self) -> impl Iterator<Item = usize> + Clone {
-        (0..self.cooperative.honest_count).filter(|&node| Some(node) != self.cooperative.pinned_node)
+        (0..self.cooperative.honest_count)
+            .filter(|&node| Some(node) != self.cooperative.pinned_node && self.holds_entries(node))
     }
 
     fn is_quiescent(&self, state: &State) -> bool {
@@ -48,6 +60,12 @@ impl RegionModel {
         has_unrecoverable_echo || self.list_followers().map(|node| state.logs[log][node].final_head).all_equal()
     }
 
+    fn has_certified_final_prefix(&self, state: &State, log: usize) -> bool {
+        let final_lengths = self.list_followers().map(|node| state.logs[log][node].final_head.get_length());
+        Some(state.certifications[log].head.get_length()) >= final_lengths.min()
+            || self.cooperative.certifying_node == self.cooperative.pinned_node
+    }
+
     fn has_progressed(&self, state: &State, log: usize) -> bool {
         let spec = &self.cooperative.logs[log];
         let is_honest = |node: NodeIndex| node.to_index() < self.cooperative.honest_count;
@@ -62,7 +80,7 @@ impl RegionModel {
     }
 }
 
-pub(super) fn list_invariants() -> [Property<RegionModel>; 5] {
+pub(super) fn list_invariants() -> [Property<RegionModel>; 9] {
     [
         Property::always(AGREEMENT, |_, state: &State| {
             (0..state.logs.len()).all(|log| {
@@ -88,6 +106,25 @@ pub(super) fn list_invariants() -> [Property<RegionModel>; 5] {
         }),
         Property::always(PROGRESS, |model: &RegionModel, state: &State| {
             (0..state.logs.len()).all(|log| model.has_progressed(state, log)) || !model.is_quiescent(state)
+        }),
+        Property::always(CERTIFIED_FINALITY, |_, state: &State| {
+            state.certifications.iter().zip(&state.logs).all(|(certification, positions)| {
+                positions.iter().any(|position| certification.head.is_prefix_of(position.final_head))
+            })
+        }),
+        Property::always(MONOTONICITY, |_, state: &State| {
+            state.certifications.iter().all(|certification| certification.head == certification.reported_head)
+        }),
+        Property::always(CONSENT, |model: &RegionModel, state: &State| {
+            model.cooperative.certifying_node != model.cooperative.pinned_node
+                || state.certifications.iter().zip(&model.cooperative.logs).all(|(certification, spec)| {
+                    let head = certification.head;
+                    spec.list_switches(head).iter().all(|switch| switch.length == head.get_length())
+                })
+        }),
+        Property::always(CERTIFICATION, |model: &RegionModel, state: &State| {
+            (0..state.certifications.len()).all(|log| model.has_certified_final_prefix(state, log))
+                || !model.is_quiescent(state)
         }),
     ]
 }

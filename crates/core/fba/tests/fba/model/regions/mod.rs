@@ -1,10 +1,11 @@
 //! A model of logs with their own validators: transfers between them, plans and their closures, stops, replacement
-//! grants, lost data directories and the start of a log.
+//! grants, lost data directories, the start of a log, certificates and snapshots.
 //!
 //! The rules are monotonic, so a step shows one node all that has ever been claimed for one head, and the Byzantine
 //! nodes back that head. Each rule is a separate step, which covers any delay and any partition. A step also chooses
 //! which records the node holds, as far as its guard allows, which covers their loss.
 
+mod certificates;
 mod invariants;
 mod office;
 mod state;
@@ -17,7 +18,10 @@ use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::invariants::list_invariants;
-pub use self::invariants::{AGREEMENT, CONVERGENCE, PROGRESS, REPLACEMENT, SINGLE_CREDIT};
+pub use self::invariants::{
+    AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, CONVERGENCE, MONOTONICITY, PROGRESS, REPLACEMENT,
+    SINGLE_CREDIT,
+};
 pub use self::state::State;
 use super::Head;
 
@@ -80,6 +84,28 @@ pub enum Defect {
     UndeferredFoundingSet,
     /// A restored office starts a log that the lost one may have started.
     RepeatedStart,
+    /// This many validators are a certificate at every node.
+    CertificateThreshold(usize),
+    /// A set that blocks the node's own set is a certificate.
+    OwnBlockingCertificate,
+    /// Signs a checkpoint that is only accepted.
+    SignedAccept,
+    /// A validator whose set does not require the planned one signs checkpoints.
+    WeakSigner,
+    /// Signs the entries of a later plan under an earlier one.
+    UnboundedCheckpoint,
+    /// Signs under a plan only once that plan has decided an entry.
+    NoRecertification,
+    /// Takes certificates under a closed plan.
+    ClosedPlanCertificate,
+    /// Takes certificates under a plan that the certified prefix has left.
+    UnguardedNextPlan,
+    /// The certificate that arrives last holds.
+    LatestCertificate,
+    /// The certified prefixes are lost with the data directory.
+    UnguardedCertificate,
+    /// Starts from a snapshot that is longer than the guarded accept.
+    NewerSnapshot,
     /// These rules need one claim fewer on that side.
     LoweredThreshold(&'static [Rule], Side),
 }
@@ -121,6 +147,8 @@ pub struct Cooperative {
     pub byzantine_nodes: Vec<NodeIndex>,
     /// Silent until every honest node has learned of a closure, and Byzantine from then on.
     pub compromised_nodes: Vec<NodeIndex>,
+    /// Makes them Byzantine once the certifying node has certified the first switch entry of log 0 instead.
+    pub is_compromised_after_switch: bool,
     pub logs: Vec<LogSpec>,
     /// In the order in which the office signs them. Every node eventually holds the last of these.
     pub records: Vec<Records>,
@@ -133,6 +161,10 @@ pub struct Cooperative {
     pub weak_nodes: Vec<(NodeIndex, Head)>,
     /// A node that may lose its data directory.
     pub unreliable_node: Option<usize>,
+    /// A node that takes certificates.
+    pub certifying_node: Option<usize>,
+    /// Whether that node holds no entries.
+    pub has_only_certificates: bool,
     /// Whether the office replaces the credit at log 0.
     pub has_replacements: bool,
     /// The plans under which the office may start log 0. Without any, that log needs no start.
@@ -193,8 +225,10 @@ impl Cooperative {
     }
 
     fn build_model(self, properties: Vec<Property<RegionModel>>) -> RegionModel {
-        let build_node =
-            |spec, node| (0..self.records.len()).map(|index| self.build_succession(spec, node, index)).collect();
+        let build_node = |spec, node: usize| {
+            let own_node = (node < self.honest_count).then_some(NodeIndex::from_index(node));
+            (0..self.records.len()).map(|index| self.build_succession(spec, own_node, index)).collect()
+        };
         let successions =
             self.logs.iter().map(|spec| (0..=self.honest_count).map(|node| build_node(spec, node)).collect()).collect();
         RegionModel { successions, cooperative: self, properties }
@@ -211,14 +245,15 @@ impl Cooperative {
         }
     }
 
-    fn build_succession(&self, spec: &LogSpec, node: usize, records_index: usize) -> Succession {
-        let records = if self.pinned_node == Some(node) { Records::NONE } else { self.records[records_index] };
+    /// `own_node` is `None` for the office.
+    fn build_succession(&self, spec: &LogSpec, own_node: Option<NodeIndex>, records_index: usize) -> Succession {
+        let is_pinned = own_node.is_some_and(|node| self.pinned_node == Some(node.to_index()));
+        let records = if is_pinned { Records::NONE } else { self.records[records_index] };
         let newest_plan = records.newest_plan.min(spec.plans.len() - 1);
         let first_index = if self.defect == Some(Defect::SingleRatifier) { records_index } else { 0 };
         let build_plan = |(index, PlanSpec { set, has_echo_rule }): (usize, &PlanSpec)| {
             let create_rule =
                 || EchoRule::new(set.clone(), EchoRule::find_max_fault_count(set).unwrap()).unwrap().into();
-            let own_node = (node < self.honest_count).then_some(NodeIndex::from_index(node));
             let own_set = own_node.map_or_else(|| set.clone(), |node| self.build_declared_set(node, set));
             let mut federation =
                 QuorumRule::new(own_set).build_plan_federation(own_node, has_echo_rule.then(create_rule));
@@ -246,6 +281,10 @@ impl RegionModel {
         self.cooperative.defect == Some(defect)
     }
 
+    fn holds_entries(&self, node: usize) -> bool {
+        !(self.cooperative.has_only_certificates && self.cooperative.certifying_node == Some(node))
+    }
+
     /// Returns the first plan of `log` at a node that holds every record.
     fn get_first_plan(&self, state: &State, log: usize) -> PlanId {
         self.list_first_plans(state, log, false)[0]
@@ -267,6 +306,7 @@ impl RegionModel {
         self.list_rule_states(state, is_adversarial)
             .chain(self.list_office_states(state, is_adversarial))
             .chain(self.list_start_states(state, is_adversarial))
+            .chain(self.list_certified_states(state, is_adversarial))
             .chain(fault_states)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_fba::Side;
+use cowbridge_fba::{CertifiedPrefix, PlanId, Side};
 
 use super::Cooperative;
 use crate::model::Head;
@@ -20,6 +20,30 @@ pub struct Position {
     pub is_sealed: bool,
     /// Indexed by side: the guard has only the claim's fingerprint.
     pub is_lost: [bool; Side::COUNT],
+    /// The node has the hashes only of the heads that extend this one.
+    pub snapshot_head: Head,
+}
+
+/// What the certifying node has certified of one log.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct Certification {
+    pub head: Head,
+    pub prefix: CertifiedPrefix,
+    /// The longest head that it has ever certified. No rule reads this.
+    pub reported_head: Head,
+}
+
+impl Certification {
+    pub const NONE: Self = Self {
+        head: Head::EMPTY,
+        prefix: CertifiedPrefix { length: 0, next_plan: PlanId::Founding },
+        reported_head: Head::EMPTY,
+    };
+
+    pub fn certify_head(&mut self, head: Head, prefix: CertifiedPrefix) {
+        (self.head, self.prefix) = (head, prefix);
+        self.reported_head = std::cmp::max_by_key(head, self.reported_head, |head| head.get_length());
+    }
 }
 
 impl Position {
@@ -27,11 +51,15 @@ impl Position {
         self.claims[side as usize]
     }
 
+    pub fn can_claim(&self, side: Side) -> bool {
+        !self.is_lost[side as usize] && !self.is_lost[Side::Accepted as usize]
+    }
+
     /// Returns what a receiver of the node's next statement counts on `side`.
     pub fn get_published_claim(&self, side: Side) -> Head {
         let (claim, accepted) = (self.get_claim(side), self.get_claim(Side::Accepted));
         let is_omitted = side == Side::Echoed && self.is_stopped && claim.is_prefix_of(accepted);
-        if is_omitted || self.is_lost[side as usize] { Head::EMPTY } else { claim }
+        if is_omitted || !self.can_claim(side) { Head::EMPTY } else { claim }
     }
 
     pub fn accept(&mut self, head: Head, releases_votes: bool) {
@@ -67,6 +95,8 @@ pub struct State {
     pub seal: Option<HeadSet>,
     /// The plans under which any copy of the office has started log 0.
     pub start_plans: BTreeSet<usize>,
+    /// Indexed by log. Empty without a certifying node.
+    pub certifications: Vec<Certification>,
 }
 
 impl State {
@@ -79,6 +109,7 @@ impl State {
             is_stopped: false,
             is_sealed: false,
             is_lost: [false; _],
+            snapshot_head: Head::EMPTY,
         };
         let mut logs = vec![vec![empty; honest_count]; logs.len()];
         if let Some(head) = initial_head {
@@ -88,6 +119,7 @@ impl State {
         }
         let first_open_plan = records[0].first_open_plan;
         Self {
+            certifications: cooperative.certifying_node.map_or(Vec::new(), |_| vec![Certification::NONE; logs.len()]),
             logs,
             first_open_plans: vec![first_open_plan; honest_count],
             office_first_open_plan: first_open_plan,
@@ -100,6 +132,10 @@ impl State {
     /// Returns whether `length` entries of `log` are final at every honest node.
     pub fn is_final_everywhere(&self, log: usize, length: u32) -> bool {
         self.logs[log].iter().all(|position| position.final_head.get_length() == length)
+    }
+
+    pub fn is_final_at(&self, log: usize, node: usize, length: u32) -> bool {
+        self.logs[log][node].final_head.get_length() == length
     }
 
     pub fn with_change(&self, change: impl FnOnce(&mut Self)) -> Self {

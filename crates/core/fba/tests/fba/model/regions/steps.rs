@@ -21,8 +21,12 @@ struct Step {
 
 impl RegionModel {
     pub(super) fn is_byzantine(&self, state: &State, node: NodeIndex) -> bool {
+        let is_compromised = || match self.cooperative.is_compromised_after_switch {
+            true => self.describe_prefix(state, 0, state.certifications[0].reported_head).next_plan > PlanId::Founding,
+            false => !state.first_open_plans.contains(&0),
+        };
         self.cooperative.byzantine_nodes.contains(&node)
-            || (self.cooperative.compromised_nodes.contains(&node) && !state.first_open_plans.contains(&0))
+            || (self.cooperative.compromised_nodes.contains(&node) && is_compromised())
     }
 
     /// Returns whether `holds` is true, given a node whose claim a lowered threshold of `rule` does without.
@@ -35,12 +39,14 @@ impl RegionModel {
         }
     }
 
-    /// Returns whether every transfer that `head` of `log` cites is final at `node`.
+    /// Returns whether every transfer that `head` of `log` cites is final or certified at `node`.
     pub(super) fn has_citations(&self, state: &State, log: usize, node: usize, head: Head) -> bool {
         self.cooperative.logs[log].citations.iter().all(|&(citing, source_log, cited)| {
             let source = &state.logs[source_log][node];
             !citing.is_prefix_of(head)
                 || cited.is_prefix_of(source.final_head)
+                || (self.cooperative.certifying_node == Some(node)
+                    && cited.is_prefix_of(state.certifications[source_log].head))
                 || (self.has_defect(Defect::UnfinalCitation) && cited.is_prefix_of(source.get_claim(Side::Echoed)))
         })
     }
@@ -134,13 +140,15 @@ impl RegionModel {
         let (mut position, head) = (state.logs[step.log][step.node], step.head);
         let accepted = position.get_claim(Side::Accepted);
         let Rule::Back(side) = rule else {
-            let is_final = head.is_prefix_of(accepted) && self.is_justified(state, step, rule);
+            let is_final = head.is_prefix_of(accepted)
+                && position.can_claim(Side::Accepted)
+                && self.is_justified(state, step, rule);
             return is_final.then_some(Position { final_head: head, ..position });
         };
         let is_extended = |claim: Head| claim != head && claim.is_prefix_of(head);
         let is_allowed = is_extended(accepted)
             && is_extended(position.get_claim(side))
-            && !position.is_lost[side as usize]
+            && position.can_claim(side)
             && self.successions[step.log][step.node][step.records_index].uses_side(side)
             && (side != Side::Echoed || self.may_echo(state, step))
             && (side != Side::Ratified || self.may_ratify(state, step))
@@ -172,7 +180,10 @@ impl RegionModel {
             })
             .filter(|&step| {
                 let is_behind_guard = records[step.records_index].first_open_plan < state.first_open_plans[step.node];
-                !step.head.is_prefix_of(state.logs[step.log][step.node].final_head)
+                let position = &state.logs[step.log][step.node];
+                self.holds_entries(step.node)
+                    && position.snapshot_head.is_prefix_of(step.head)
+                    && !step.head.is_prefix_of(position.final_head)
                     && (!is_behind_guard || self.has_defect(Defect::UnguardedClosure))
                     && self.can_validate(state, step)
             });
@@ -196,6 +207,7 @@ impl RegionModel {
                 positions[node].get_claim(side).is_prefix_of(other.get_published_claim(other_side))
             };
             positions[node].is_lost[side as usize]
+                && positions[node].snapshot_head.is_prefix_of(positions[node].get_claim(side))
                 && (!is_forked
                     || (!self.has_defect(Defect::UnrecoveredClaim) && iproduct!(positions, Side::ALL).any(holds_claim)))
         };
@@ -218,14 +230,18 @@ impl RegionModel {
                 states.push(state.with_change(|state| state.learn_closure(node, records.first_open_plan)));
             }
         }
-        states.extend(self.cooperative.unreliable_node.map(|node| {
-            state.with_change(|state| {
+        if let Some(node) = self.cooperative.unreliable_node {
+            let emptied_state = state.with_change(|state| {
                 for position in state.logs.iter_mut().map(|positions| &mut positions[node]) {
                     position.is_lost =
                         position.claims.map(|claim| !claim.is_prefix_of(position.get_claim(Side::Accepted)));
+                    position.snapshot_head = Head::EMPTY;
                 }
-            })
-        }));
+                self.lose_certificates(state, node);
+            });
+            states.extend(self.start_from_snapshot(&emptied_state, node).filter(|_| self.holds_entries(node)));
+            states.push(emptied_state);
+        }
         states.retain(|other| other != state);
         states
     }
