@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{Hash, LedgerKey, Record, SecretKey};
+use cowbridge_protocol::{ChargerId, Hash, LedgerKey, Record, SecretKey};
 use cowbridge_sync::Peer;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,14 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// Returns `None` at the office.
+    pub(crate) fn get_own_log(&self) -> Option<ChargerId> {
+        match self.peer {
+            Peer::Charger(charger) => Some(charger),
+            Peer::Office => None,
+        }
+    }
+
     pub(crate) fn compute_fingerprint(&self, hash: &Hash) -> Fingerprint {
         self.secret_key.derive("guard", hash)
     }

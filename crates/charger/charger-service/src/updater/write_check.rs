@@ -12,7 +12,7 @@ use std::path::Path;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_node::{Disks, Network, StoreCheck};
+use cowbridge_node::{Disks, Identity, Network, StoreCheck, load_identity};
 use cowbridge_runtime::check_quorum_change;
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 
@@ -21,6 +21,7 @@ use crate::{ChargerConfig, Meter};
 
 pub(super) struct WriteCheck {
     network: Network,
+    identity: Identity,
     policy: QuorumPolicy,
     meter: Meter,
     /// The registers of the secure directory, after all approved writes.
@@ -39,11 +40,11 @@ impl WriteCheck {
             }
         }
         let data = Box::new(FileDisk::open_read_only(&config.data_directory)?);
-        Ok(Self { network, policy, meter: config.meter.clone(), secure, data })
+        Ok(Self { network, identity: load_identity(&secure)?, policy, meter: config.meter.clone(), secure, data })
     }
 
     pub fn check_write(&mut self, write: &WriteRequest, bytes: &[u8]) -> anyhow::Result<()> {
-        let (file, store_check) = (&*write.file, StoreCheck::new(&self.network.directory));
+        let (file, store_check) = (&*write.file, StoreCheck::new(&self.network.directory, &self.identity));
         let mut written = match write.directory {
             StoreDirectory::Secure => self.secure.copy_contents(),
             StoreDirectory::Data | StoreDirectory::Stations => MemoryDisk::new(),

@@ -64,18 +64,14 @@ impl Node {
         for rule in policy.list_rules() {
             Statement::check_quorum_set(&rule.quorum_set).map_err(NodeError::QuorumSet)?;
         }
-        let own_log = match identity.peer {
-            Peer::Charger(charger) => Some(charger),
-            Peer::Office => None,
-        };
         let mut store = Store::open(identity.network, disks.secure)?;
-        let mut replica = Replica::new(network, (&identity, store.load_key_guard()?), own_log, disks.data);
+        let mut replica = Replica::new(network, &identity, store.load_key_guard()?, disks.data);
         replica.extend_logs(replica.get_directory().count_logs().max(store.count_guarded_logs()));
         if let Some(enrolment) = &identity.enrolment {
             replica.apply_public_record(enrolment);
         }
         let mut evidence = EvidenceStore::open(store.load_data(&mut replica)?, replica.get_data_disk())?;
-        if own_log.is_some() {
+        if identity.get_own_log().is_some() {
             replica.hold_installed_records();
             store.restore_cited_records(&mut replica);
             store.restore_closures(&mut replica);

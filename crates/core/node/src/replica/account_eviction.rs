@@ -4,7 +4,7 @@
 //! journal names. The own log is exempt, so that a sale reads no page.
 
 use cowbridge_ledger::PageReference;
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, LedgerFormat};
 use cowbridge_storage::StorageError;
 
 use super::archive::{Damage, Location};
@@ -83,14 +83,21 @@ impl<'a> AccountEvictor<'a> {
     ) -> Result<Option<ChargerId>, StorageError> {
         let (mut batch, mut states, own_log) = (self.replica.archive.begin_batch()?, Vec::new(), self.replica.own_log);
         let mut ids = ChargerId::range(first_log.0..self.replica.count_logs()).filter(|&id| Some(id) != own_log);
+        // Release 0.4.0, to which the node may still fall back, would recompute every encrypted page.
+        let cipher =
+            self.replica.directory.can_write_format(LedgerFormat::VERSION_4).then_some(&self.replica.store_cipher);
         while batch.count_bytes() < max_bytes
             && let Some(id) = ids.next()
         {
             let state = self.replica.logs[id].accounts.get_state();
             if state.count_resident_accounts() > 0 {
-                states.push(state.evict_accounts(self.replica, |payload| PageReference {
-                    location: batch.push_frame(payload).to_bytes(),
-                    digest: compute_digest(payload),
+                states.push(state.evict_accounts(self.replica, |payload| {
+                    PageReference {
+                        location: batch
+                            .push_frame(cipher.map(|cipher| cipher.encrypt(payload)).as_deref().unwrap_or(payload))
+                            .to_bytes(),
+                        digest: compute_digest(payload),
+                    }
                 }));
             }
         }
@@ -111,7 +118,11 @@ impl Replica {
     }
 
     pub(crate) fn read_evicted_accounts(&self, log: ChargerId, page: PageReference) -> Option<Vec<u8>> {
-        let check_digest = |payload: &[u8]| (compute_digest(payload) == page.digest).then(|| payload.to_vec());
+        // A page from before ledger format 4 is not encrypted.
+        let check_digest = |payload: &[u8]| {
+            let plaintext = self.store_cipher.decrypt(payload).unwrap_or_else(|| payload.to_vec());
+            (compute_digest(&plaintext) == page.digest).then_some(plaintext)
+        };
         self.archive.read_item(Some(Location::from_bytes(page.location)), Damage::Accounts(log), check_digest)
     }
 }

@@ -23,6 +23,7 @@ mod notices;
 mod out_of_order;
 mod records;
 mod scrub;
+mod store_cipher;
 mod validation;
 
 use std::borrow::Cow;
@@ -61,6 +62,7 @@ use self::out_of_order::OutOfOrderBlocks;
 use self::records::Records;
 pub(crate) use self::records::{HORIZON_S, RecordIndex};
 pub use self::scrub::ScrubCursor;
+pub(crate) use self::store_cipher::StoreCipher;
 pub use self::validation::AppliedEntry;
 pub(crate) use self::validation::Replayer;
 use crate::Identity;
@@ -77,6 +79,7 @@ pub struct Replica {
     openings: Arc<Openings>,
     keyring: Keyring,
     own_log: Option<ChargerId>,
+    store_cipher: StoreCipher,
     /// At least one per charger in the directory.
     logs: Vec<Log>,
     records: Records,
@@ -91,15 +94,16 @@ pub struct Replica {
 impl Replica {
     pub(crate) fn new(
         mut network: Network,
-        (identity, key_guard): (&Identity, KeyGuard),
-        own_log: Option<ChargerId>,
+        identity: &Identity,
+        key_guard: KeyGuard,
         data_disk: Box<dyn Disk>,
     ) -> Self {
         Self {
             keyring: Keyring::open(identity, key_guard, &mut network.directory),
             directory: network.directory,
             openings: network.openings,
-            own_log,
+            own_log: identity.get_own_log(),
+            store_cipher: StoreCipher::new(identity),
             logs: Vec::new(),
             records: Records::default(),
             archive: Archive::new(data_disk),
@@ -113,6 +117,10 @@ impl Replica {
     /// Returns `None` at the office.
     pub(crate) fn get_own_log(&self) -> Option<ChargerId> {
         self.own_log
+    }
+
+    pub(crate) fn get_store_cipher(&self) -> &StoreCipher {
+        &self.store_cipher
     }
 
     pub(crate) fn get_data_disk(&self) -> &dyn Disk {

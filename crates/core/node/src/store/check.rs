@@ -5,9 +5,10 @@ use cowbridge_storage::frames::read_next_frame;
 use cowbridge_storage::{Disk, StorageError};
 
 use super::guard_files::{BlockGuard, GuardFile, OwnGuard};
-use super::journal::{JOURNAL_FILE, SNAPSHOT_FILE, decode_journal_chains, decode_snapshot_chains};
+use super::journal::{JOURNAL_FILE, decode_journal_chains};
+use super::snapshot::{SNAPSHOT_FILE, decode_snapshot_chains};
 use super::vote_guard_file::{GuardedBallot, VoteGuard};
-use crate::NodeError;
+use crate::{Identity, NodeError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreCheckError {
@@ -19,11 +20,12 @@ pub enum StoreCheckError {
 
 pub struct StoreCheck<'a> {
     directory: &'a Directory,
+    identity: &'a Identity,
 }
 
 impl<'a> StoreCheck<'a> {
-    pub fn new(directory: &'a Directory) -> Self {
-        Self { directory }
+    pub fn new(directory: &'a Directory, identity: &'a Identity) -> Self {
+        Self { directory, identity }
     }
 
     /// Checks that the guard on `new` is readable, and still covers all that the guard on `old` has permitted to sign.
@@ -56,13 +58,13 @@ impl<'a> StoreCheck<'a> {
             return Ok(());
         }
         let size = disk.get_size(source).map_err(|error| StorageError::from_io(source, error))?;
-        let (mut offset, mut snapshot_version) = (0, None);
+        let (mut offset, mut snapshot_codec) = (0, None);
         while offset < size {
             let payload = read_next_frame(disk, source, &mut offset)?;
             let payload = payload.ok_or_else(|| StorageError::Corrupt { file: file.into() })?;
             let chains = match file {
                 JOURNAL_FILE => decode_journal_chains(&payload)?,
-                _ => decode_snapshot_chains(&payload, &mut snapshot_version)?,
+                _ => decode_snapshot_chains(&payload, self.identity, &mut snapshot_codec)?,
             };
             chains.iter().try_for_each(|chain| self.decode_segments(file, chain).map(drop))?;
         }

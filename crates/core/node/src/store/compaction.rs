@@ -11,9 +11,9 @@
 use cowbridge_protocol::ChargerId;
 use cowbridge_storage::StorageError;
 
-use super::journal::{
-    JOURNAL_FILE, Journal, LOGS_PER_FRAME, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, encode_snapshot_group, name_journal,
-};
+use super::journal::{JOURNAL_FILE, Journal, name_journal};
+use super::snapshot::{LOGS_PER_FRAME, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, SnapshotCodec};
+use super::store_version::select_store_version;
 use super::{Convictions, Store};
 use crate::replica::{AccountEvictor, Archiver};
 use crate::{NodeError, Replica};
@@ -41,12 +41,11 @@ pub(super) enum Compaction {
     },
     ArchiveRecords,
     StageSnapshot(StagedSnapshot),
-    InstallSnapshot {
-        journal_offset: u64,
-    },
+    InstallSnapshot(StagedSnapshot),
 }
 
 pub(super) struct StagedSnapshot {
+    codec: SnapshotCodec,
     /// The size of the journal when the header was encoded.
     journal_offset: u64,
     /// The logs that the header counts and that are not yet encoded.
@@ -107,10 +106,11 @@ impl Compactor<'_> {
         let is_journal_full = (self.store.journal.journal_bytes.checked_sub(max_journal_bytes))
             .is_some_and(|excess_bytes| excess_bytes >= self.store.measure_unreplicated_entries(self.replica));
         let journal = &mut self.store.journal;
+        let is_outdated = journal.snapshot_version.is_some_and(|version| version < select_store_version(self.replica));
         // Only a snapshot makes such a change durable, so the commit cannot return without one. It supersedes a
         // compaction in progress, whose frames may predate the change.
         let is_forced = std::mem::take(&mut journal.is_snapshot_due) || has_evicted;
-        let is_snapshot = is_forced || is_journal_full;
+        let is_snapshot = is_forced || is_journal_full || is_outdated;
         let is_due = is_snapshot
             || journal.journal_bytes >= journal.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT;
         if is_forced || is_due && journal.compaction.is_none() {
@@ -138,7 +138,7 @@ impl Compactor<'_> {
             }
             Compaction::ArchiveRecords => Some(self.archive_next_records(max_bytes, time)?),
             Compaction::StageSnapshot(snapshot) => Some(self.stage_snapshot(snapshot, max_bytes)?),
-            Compaction::InstallSnapshot { journal_offset } => self.install_snapshot(journal_offset).map(|()| None)?,
+            Compaction::InstallSnapshot(snapshot) => self.install_snapshot(&snapshot).map(|()| None)?,
         };
         Ok(())
     }
@@ -171,16 +171,18 @@ impl Compactor<'_> {
         }
         self.replica.get_data_disk_mut().truncate(STAGED_SNAPSHOT_FILE, 0).map_err(name_staged_snapshot)?;
         self.store.journal_unreplicated_entries(self.replica);
+        let (codec, frame) = SnapshotCodec::encode_header(self.replica, self.convictions);
         Ok(Compaction::StageSnapshot(StagedSnapshot {
+            codec,
             journal_offset: self.store.journal.journal_bytes,
             remaining_logs: 0..self.replica.list_logs().len(),
-            frame: self.store.encode_snapshot_header(self.replica, self.convictions),
+            frame,
             written_byte_count: 0,
         }))
     }
 
     fn stage_snapshot(&mut self, mut snapshot: StagedSnapshot, mut max_bytes: usize) -> Result<Compaction, NodeError> {
-        let StagedSnapshot { journal_offset, remaining_logs, frame, written_byte_count } = &mut snapshot;
+        let StagedSnapshot { codec, remaining_logs, frame, written_byte_count, .. } = &mut snapshot;
         while max_bytes > 0 && *written_byte_count < frame.len() {
             let bytes = &frame[*written_byte_count..][..max_bytes.min(frame.len() - *written_byte_count)];
             self.replica.get_data_disk_mut().append(STAGED_SNAPSHOT_FILE, bytes).map_err(name_staged_snapshot)?;
@@ -189,19 +191,20 @@ impl Compactor<'_> {
             if *written_byte_count == frame.len() && remaining_logs.start < remaining_logs.end {
                 let group = remaining_logs.start..remaining_logs.end.min(remaining_logs.start + LOGS_PER_FRAME);
                 remaining_logs.start = group.end;
-                (*frame, *written_byte_count) = (encode_snapshot_group(self.replica, group), 0);
+                (*frame, *written_byte_count) = (codec.encode_group(self.replica, group), 0);
             }
         }
         // Each step syncs its own bytes. Otherwise the last one, or a sale's sync, would wait for all of them.
         self.replica.get_data_disk_mut().sync(STAGED_SNAPSHOT_FILE).map_err(name_staged_snapshot)?;
         Ok(match *written_byte_count == frame.len() {
-            true => Compaction::InstallSnapshot { journal_offset: *journal_offset },
+            true => Compaction::InstallSnapshot(snapshot),
             false => Compaction::StageSnapshot(snapshot),
         })
     }
 
-    /// Replaces the snapshot with the staged one, and drops the journal before `journal_offset`.
-    fn install_snapshot(&mut self, journal_offset: u64) -> Result<(), NodeError> {
+    /// Replaces the snapshot with the staged one, and drops the journal before its header.
+    fn install_snapshot(&mut self, snapshot: &StagedSnapshot) -> Result<(), NodeError> {
+        let journal_offset = snapshot.journal_offset;
         let (disk, journal_bytes) =
             (self.replica.get_data_disk_mut(), self.store.journal.journal_bytes - journal_offset);
         let snapshot_bytes = disk.get_size(STAGED_SNAPSHOT_FILE).map_err(name_staged_snapshot)?;
@@ -213,7 +216,7 @@ impl Compactor<'_> {
         disk.replace(JOURNAL_FILE, &suffix).map_err(name_journal)?;
         // A change since the last commit may be missing from this snapshot.
         let is_snapshot_due = self.store.journal.is_snapshot_due;
-        self.store.journal = Journal::new(snapshot_bytes, journal_bytes);
+        self.store.journal = Journal::new(snapshot_bytes, Some(snapshot.codec.version), journal_bytes);
         self.store.journal.is_snapshot_due = is_snapshot_due;
         Ok(())
     }

@@ -1,9 +1,16 @@
 //! Accounts that have moved from memory to the archive.
 
-use cowbridge_harness::{Cooperative, DRIVER_COUNT, Machine};
+use std::sync::LazyLock;
+
+use cowbridge_harness::{Cooperative, DRIVER_COUNT, Founding, Machine};
 use cowbridge_ledger::{Account, Authorizations, Violation};
-use cowbridge_protocol::{ChargerId, DriverId, Entry, Operation};
+use cowbridge_node::{ARCHIVE_FILE, SNAPSHOT_FILE};
+use cowbridge_office::FormatActivation;
+use cowbridge_phone::Region;
+use cowbridge_protocol::{ChargerId, Directory, DriverId, Entry, LedgerFormat, Operation, PublicRecord, Record, codec};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
+
+use crate::disks::sign_filler_records;
 
 const SELLER: ChargerId = ChargerId(0);
 const EVICTING_CHARGER: usize = 1;
@@ -148,4 +155,66 @@ fn damaged_pages_make_no_wallet_forget_a_payment() {
     for round in 0..3 {
         assert_eq!(read_totals_wh(&mut cooperative), [199_000; 3], "round={round}");
     }
+}
+
+/// Returns whether `file` of the evicting charger has the balance of the seller's first account in plaintext.
+fn shows_balance(cooperative: &Cooperative, file: &str) -> bool {
+    let contents = cooperative.machines[EVICTING_CHARGER].data.read(file).unwrap();
+    let escrow_wh = read_accounts(&cooperative.machines[SELLER])[0].escrow_wh;
+    assert!(!contents.is_empty(), "file={file} is empty");
+    let encodings = [codec::encode(&escrow_wh), escrow_wh.to_le_bytes().into()];
+    encodings.iter().any(|bytes| contents.windows(bytes.len()).any(|window| window == bytes))
+}
+
+/// Returns a cooperative that release 0.4.0 has founded.
+fn found_at_format_3() -> Cooperative {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
+        let mut founding = Founding::new(4);
+        let mut directory = Directory::new(founding.get_directory().get_roster().clone());
+        let office_key = &founding.office_identity.secret_key;
+        let mut activation = Record::sign_founding_records(directory.get_network(), office_key, &[])[0].value.clone();
+        activation.body = codec::encode(&PublicRecord::ActivateFormat { format: LedgerFormat::VERSION_3 });
+        directory.apply_record(&Record::sign(activation, directory.get_network(), office_key).into());
+        (founding.region, founding.network.directory) = (Region::new(directory.clone()), directory);
+        founding
+    });
+    Cooperative::new(&FOUNDING)
+}
+
+fn activate_format(cooperative: &mut Cooperative) {
+    assert!(FormatActivation::new(&mut cooperative.office).activate_format(true, 0).unwrap());
+    cooperative.send_courier_to_office();
+    cooperative.converge();
+}
+
+#[test]
+fn activation_replaces_the_snapshot_by_an_encrypted_one() {
+    let mut cooperative = found_at_format_3();
+    cooperative.buy_energy(DriverId(0), SELLER, 12_345).unwrap();
+    sell_to_every_driver(&mut cooperative);
+    cooperative.machines[EVICTING_CHARGER].restart(0);
+    let node = cooperative.machines[EVICTING_CHARGER].charger.get_node_mut();
+    node.receive_records(sign_filler_records(cooperative.founding), cooperative.time).unwrap();
+    node.commit(cooperative.time).unwrap();
+    assert!(shows_balance(&cooperative, SNAPSHOT_FILE));
+
+    activate_format(&mut cooperative);
+    assert!(!shows_balance(&cooperative, SNAPSHOT_FILE));
+    cooperative.machines[EVICTING_CHARGER].restart(0);
+    assert_same_accounts(&cooperative);
+}
+
+#[test]
+fn activation_encrypts_later_pages_and_keeps_the_earlier_ones_readable() {
+    let mut cooperative = found_at_format_3();
+    cooperative.machines[EVICTING_CHARGER].charger.tuning.max_resident_account_count = 0;
+    sell_to_every_driver(&mut cooperative);
+    assert!(shows_balance(&cooperative, ARCHIVE_FILE));
+    activate_format(&mut cooperative);
+    cooperative.buy_energy(DriverId(0), SELLER, 12_345).unwrap();
+    cooperative.converge();
+    cooperative.machines[EVICTING_CHARGER].restart(0);
+    assert_eq!(cooperative.machines[EVICTING_CHARGER].get_node().get_replica().count_resident_accounts(), 0);
+    assert!(!shows_balance(&cooperative, ARCHIVE_FILE));
+    assert_same_accounts(&cooperative);
 }

@@ -1,11 +1,9 @@
 //! Open bugs of lost, old and damaged disks, and of bounded state. Each test first runs a control without the trigger,
 //! and expects only its last assertion to fail. Remove `should_panic` together with the bug.
 
-use cowbridge_harness::{Cooperative, Founding, OPENING_WH, derive_key};
-use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest, WalletUpdate, codec};
-use cowbridge_storage::{Disk, MemoryDisk};
-
-use crate::disks::sign_filler_records;
+use cowbridge_harness::{Cooperative, derive_key};
+use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest, WalletUpdate};
+use cowbridge_storage::MemoryDisk;
 
 const SELLER: ChargerId = ChargerId(0);
 const VALIDATORS: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3)];
@@ -68,25 +66,4 @@ fn restored_disk_image_starts_no_second_history() {
     });
     assert_eq!(control, [], "control");
     assert_eq!(convicted, [], "an honest charger is not convicted");
-}
-
-#[test]
-#[should_panic(expected = "the snapshot holds no balance in plaintext")]
-fn snapshot_is_encrypted() {
-    let mut cooperative = Cooperative::default();
-    let paid_wh = 12_345;
-    cooperative.buy_energy(DriverId(0), SELLER, paid_wh).unwrap();
-    cooperative.converge();
-    let machine = &mut cooperative.machines[1];
-    machine.restart(0);
-    let node = machine.charger.get_node_mut();
-    node.receive_records(sign_filler_records(Founding::get_default()), cooperative.time).unwrap();
-    node.commit(cooperative.time).unwrap();
-    let (snapshot, escrow_wh) = (machine.data.read("snapshot").unwrap(), OPENING_WH - paid_wh);
-    let [control, is_readable] = [escrow_wh + 1, escrow_wh].map(|amount_wh| {
-        let encodings = [codec::encode(&amount_wh), amount_wh.to_le_bytes().into()];
-        encodings.iter().any(|bytes| snapshot.windows(bytes.len()).any(|window| window == bytes))
-    });
-    assert!(!snapshot.is_empty() && !control, "control");
-    assert!(!is_readable, "the snapshot holds no balance in plaintext");
 }

@@ -18,6 +18,7 @@ pub fn create_write_check(cooperative: &Cooperative) -> WriteCheck {
     let machine = &cooperative.machines[CHARGER];
     WriteCheck {
         network: cooperative.founding.network.clone(),
+        identity: machine.get_node().get_identity().clone(),
         policy: machine.policy.clone(),
         meter: Meter::Full { session_duration_s: 0 },
         secure: machine.secure.copy_contents(),

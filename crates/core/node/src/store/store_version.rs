@@ -1,0 +1,39 @@
+//! The versions of the journal and the snapshot.
+
+use cowbridge_protocol::LedgerFormat;
+use cowbridge_protocol::codec::Reader;
+use cowbridge_storage::{StorageError, decode_migrated};
+use serde::de::DeserializeOwned;
+
+use crate::Replica;
+
+/// It rises with each release that decodes a new kind of record, so that an upgrade applies the archived ones.
+const STORE_VERSION: u16 = 4;
+/// The last version whose snapshot is not encrypted.
+pub(super) const PLAINTEXT_STORE_VERSION: u16 = 3;
+
+/// Returns the version that the node writes. Until ledger format 4 is active, and during a trial, it may still fall back
+/// to release 0.4.0.
+pub(super) fn select_store_version(replica: &Replica) -> u16 {
+    match replica.get_directory().can_write_format(LedgerFormat::VERSION_4) {
+        true => STORE_VERSION,
+        false => PLAINTEXT_STORE_VERSION,
+    }
+}
+
+/// Returns the version that `payload` starts with, if this release reads it.
+pub(super) fn read_version(file: &str, payload: &[u8]) -> Result<u16, StorageError> {
+    match Reader::new(payload).read_value().map_err(|_| StorageError::Corrupt { file: file.into() })? {
+        version @ 1..=STORE_VERSION => Ok(version),
+        found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: STORE_VERSION }),
+    }
+}
+
+/// Later versions only add variants to the types of version 2.
+pub(super) fn decode_frame_payload<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
+    file: &str,
+    version: u16,
+    payload: &[u8],
+) -> Result<T, StorageError> {
+    decode_migrated::<T, V1>(file, version.min(2), payload)
+}
