@@ -1,0 +1,40 @@
+# Certificates: the rules, and their model
+
+**Decision.** A node takes a checkpoint as final on `max(2t - n, n - t + 1)` signers if it has fast quorums under an echo rule, and on a whole quorum otherwise. The rules are in `crates/core/fba/src/certificate.rs`, and the model of plans and closures drives them. No charger signs or carries a checkpoint yet.
+
+**Problem.** A charger can finalize only what it holds, so its cost is the cooperative's size times its age. Reviews on paper of a design with signed checkpoints named four traps for safety. They had to be checked before any format depends on them.
+
+## The rules
+
+| Rule | Without it | Invariant that the variant violates |
+| --- | --- | --- |
+| The threshold is a splitting and a blocking set | With only the blocking size, the two liars that 4 of 5 tolerates certify any head. With only the splitting size, so does one liar in 3 of 5 | A certified head is final at an honest node |
+| An owner with another set needs a whole quorum | A required liar blocks that owner alone; or a split plan overrules the honest node that the owner requires | The same; agreement |
+| A node signs only what it has finalized | A head is certified before it is final anywhere. That alone showed no conflict | A certified head is final |
+| A validator with a weaker set signs nothing | It and one liar are a certificate in 3 of 4 | A certified head is final |
+| A signature under a plan ends at the switch to a later one | An owner who refuses the later plan gets its entries | Consent |
+| Closed plans certify nothing | Their compromised validators certify any head | A certified head is final |
+| The guard holds the plan after each certified prefix, and earlier plans have no say | The same while the old plan is open for other logs | A certified head is final |
+| Each log keeps its own maximum, in the guard | An older checkpoint, or a lost data directory, reverses finality | Monotonicity |
+| Idle logs are certified again under each plan | A node that learns the closure first never certifies them | Certification |
+| A node restarts a log from a snapshot only up to its guarded accept, or with an empty ballot | It cannot check its fingerprint, and never votes on the log again | Progress |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Signers declare their sets in the certificate | Rejected. A weaker validator simply does not sign, so the short certificate needs no declaration. The whole quorum still uses those from statements |
+| The short certificate under every published plan | Narrowed to plans with an echo rule. Only there do all nodes know one planned set, and know which members require it. A set without one is small: 5 of 7 needs five signers instead of three |
+| No certificates under the founding plan | Not needed. A founding echo rule fixes the planned set like a published one, and the model's first plan is the founding one. A log that starts under a later plan has that as its `final_plan` |
+| Sign all terms of each log | The next plan is enough: an honest signer has applied `limit_accepts` |
+| Raise the ballot from a certificate | Not done, and not modelled. An accept promises the entries, which such a node may lack |
+
+## The model
+
+`model/regions/certificates.rs` adds one certifying node to the [model of regions](model-checking.md). It either holds entries and votes, or holds only certificates. Signatures need no state, since an honest node may have signed any prefix of its final head. Byzantine signers also sign a head that the origin never did. Agreement, single credit and the replacement of credit now count certified heads too, and a certified transfer can be cited.
+
+No invariant failed, and each of the eleven defects violates one. The exhaustive cases have 11 to 10,179 states. Random runs combine two logs, three plans, two closures, a fork, a stop, a stricter owner and a lost data directory: 720 by default. `cargo test -p cowbridge-fba certificates` takes 22 s on a busy machine.
+
+**Wrong guess.** The splitting size seemed to be needed for agreement. Under an echo rule, two liars in 4 of 5 already exceed the fast path's tolerance. What the size adds there is that they cannot forge an honest log.
+
+**Not covered.** Proposers and periods, encodings, the transfers that a checkpoint lists, the contents of a snapshot, and pruning.
