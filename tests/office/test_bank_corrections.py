@@ -45,29 +45,22 @@ def test_reversal_cancels_a_repayment(cooperative: Cooperative, command: str, is
     if is_written:
         create_payment_file(cooperative, "refund.xml")
     assert import_entries(cooperative, format_entry("B2", "-40", details, is_reversal=True)) == {"charged_back": -4_000}
-    assert list_owed_amounts(cooperative) == ([-4_000] if is_written else [])
+    debt_minor = cooperative.run_office("statement", "M1")["closing"]["debt_minor"]
+    expected = ([], 0) if not is_written else ([-4_000], 0) if command == "bank return" else ([], 4_000)
+    assert (list_owed_amounts(cooperative), debt_minor) == expected
     for row in cooperative.run_office("bank", "files")["rows"]:
         cooperative.run_office("bank", "reject", row["file_id"], "--reason=withdrawn")
     assert (list_owed_amounts(cooperative), get_balances(cooperative)) == ([], {})
 
 
-class UnrepaidChargebackError(Exception):
-    """The only exception that counts as the expected failure."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=UnrepaidChargebackError, reason="the debt is a negative payable, which only transfers repay"
-)
 def test_next_payment_repays_the_chargeback_of_a_paid_refund(cooperative: Cooperative) -> None:
     import_entries(cooperative, format_entry("B1", "40", format_details("M1", iban=PAYER_IBAN)))
     cooperative.run_office("refund-payment", format_id("B1"))
     cooperative.run_office("mark-paid", "1", "--reference=ORDER")
     cooperative.run_office("charge-back", format_id("B1"))
+    assert cooperative.run_office("statement", "M1")["closing"]["debt_minor"] == 4_000
     import_entries(cooperative, format_entry("B2", "50", format_details("M1")))
-    uncollected_minor = get_uncollected_minor(cooperative)
-    if uncollected_minor == [5_000, 0]:
-        raise UnrepaidChargebackError
-    assert uncollected_minor == [1_000, 0]
+    assert get_uncollected_minor(cooperative) == [1_000, 0]
 
 
 def test_possible_reversal_holds_a_refund(cooperative: Cooperative) -> None:

@@ -1,5 +1,7 @@
 //! Energy that keeps the price at which it was bought. Lots are spent first in, first out.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::scale_rounded;
@@ -9,7 +11,7 @@ use crate::scale_rounded;
 pub struct Lot {
     pub energy_wh: i64,
     pub value_minor: i64,
-    /// For display. Costs are shares of `value_minor`, so that they add up to it exactly.
+    /// Rounded. Costs are differences of the value that is left, so that they add up to `value_minor` exactly.
     price_minor_per_kwh: i64,
     /// Given at the cooperative's cost, and so never refunded.
     pub is_gift: bool,
@@ -28,10 +30,29 @@ impl Lot {
         (self.price_minor_per_kwh, self.is_gift) == (other.price_minor_per_kwh, other.is_gift)
     }
 
+    /// Returns the value of the last `rest_wh`. At a whole price it is the same for the lot and for each of its rests, so
+    /// a wallet that knows only a rest rounds like the books.
+    fn compute_rest_minor(&self, rest_wh: i64) -> i64 {
+        if rest_wh == self.energy_wh {
+            self.value_minor
+        } else if (1_000 * self.value_minor - self.energy_wh * self.price_minor_per_kwh).abs() <= 500 {
+            ((rest_wh * self.price_minor_per_kwh + 499) / 1_000).min(self.value_minor)
+        } else {
+            self.value_minor - scale_rounded(self.value_minor, self.energy_wh - rest_wh, self.energy_wh)
+        }
+    }
+
+    /// Returns the part that lies within `range_wh`, which counts from the start of the lot.
+    fn slice(&self, range_wh: Range<i64>) -> Self {
+        let start_wh = range_wh.start.clamp(0, self.energy_wh);
+        let end_wh = range_wh.end.clamp(start_wh, self.energy_wh);
+        let [start_minor, end_minor] = [start_wh, end_wh].map(|wh| self.compute_rest_minor(self.energy_wh - wh));
+        Self { energy_wh: end_wh - start_wh, value_minor: start_minor - end_minor, ..*self }
+    }
+
     /// Removes up to `max_wh`, with its share of the value.
     pub fn split_off(&mut self, max_wh: i64) -> Self {
-        let energy_wh = max_wh.min(self.energy_wh);
-        let part = Self { energy_wh, value_minor: scale_rounded(self.value_minor, energy_wh, self.energy_wh), ..*self };
+        let part = self.slice(0..max_wh);
         self.energy_wh -= part.energy_wh;
         self.value_minor -= part.value_minor;
         part
@@ -60,6 +81,19 @@ impl Lots {
 
     pub fn has_one_price(&self) -> bool {
         self.0.windows(2).all(|pair| pair[0].price_minor_per_kwh == pair[1].price_minor_per_kwh)
+    }
+
+    /// Returns the energy within `range_wh`, which counts from the start of the oldest lot. The values of adjacent
+    /// ranges add up to that of their union.
+    pub fn slice(&self, range_wh: Range<i64>) -> Self {
+        let (mut parts, mut offset_wh) = (Vec::new(), 0);
+        for lot in &self.0 {
+            if range_wh.start.max(offset_wh) < range_wh.end.min(offset_wh + lot.energy_wh) {
+                parts.push(lot.slice(range_wh.start - offset_wh..range_wh.end - offset_wh));
+            }
+            offset_wh += lot.energy_wh;
+        }
+        Self(parts)
     }
 
     /// Removes up to `max_wh`.
@@ -93,19 +127,6 @@ impl Lots {
                 _ => self.0.push(lot),
             }
         }
-    }
-
-    /// Gives what is left of the lot `old` the price of `new`, which has the same energy. Returns the change in value.
-    pub fn revalue(&mut self, old: Lot, mut new: Lot) -> i64 {
-        let previous_minor = self.sum_value_minor();
-        if old != new
-            && let Some(index) = self.0.iter().rposition(|lot| lot.has_same_terms(&old))
-        {
-            let part = new.split_off(self.0[index].split_off(old.energy_wh).energy_wh);
-            self.0.insert(index + 1, part);
-            self.0.retain(|lot| lot.energy_wh > 0);
-        }
-        self.sum_value_minor() - previous_minor
     }
 
     /// Adds lots that are spent first.
@@ -158,5 +179,16 @@ mod tests {
         let costs_minor = Vec::from_iter((0..4_000).map(|_| lots.take_oldest(11).sum_value_minor()));
         assert_eq!((costs_minor.iter().sum::<i64>(), lots), (2_000, Lots::default()));
         assert!(costs_minor.iter().all(|cost_minor| (0..=1).contains(cost_minor)));
+    }
+
+    #[test]
+    fn spending_the_rest_of_the_lots_costs_as_much_as_slicing_all_of_them() {
+        let lots = Lots(vec![Lot::new(27_027, 1_000, false), Lot::new(22_222, 1_000, false)]);
+        for step_wh in [7, 500, 1_013, 30_000] {
+            let mut rest = lots.slice(step_wh..i64::MAX);
+            for start_wh in (1..100).map(|index| index * step_wh) {
+                assert_eq!(rest.take_oldest(step_wh), lots.slice(start_wh..start_wh + step_wh), "step_wh={step_wh}");
+            }
+        }
     }
 }

@@ -265,20 +265,16 @@ impl<'a> CreditPositions<'a> {
         position
     }
 
-    /// Returns the drivers with credit that they have got twice, and its amount. Either two copies of the office have
+    /// Returns the credit that each driver has got twice from each charger. Either two copies of the office have
     /// moved the same credit, or a late sale has spent replaced or compensated credit.
-    pub fn list_surplus_credit(self) -> BTreeMap<DriverId, i64> {
+    pub fn list_surplus_credit(self) -> BTreeMap<(DriverId, ChargerId), i64> {
         let members = self.office.registry.members.iter();
         let replaced = members.flat_map(|(&driver, member)| member.replaced_wh.keys().map(move |&id| (driver, id)));
         let sold = self.office.books.accepted_sales.keys().chain(self.office.books.late_debt_changes.keys()).copied();
         let sold = sold.filter(|(driver, _)| self.office.registry.members.contains_key(driver));
-        let mut surplus_wh = BTreeMap::new();
-        for (driver, charger) in BTreeSet::from_iter(replaced.chain(sold)) {
-            if let amount_wh @ 1.. = self.get_position(driver, charger).surplus_wh {
-                *surplus_wh.entry(driver).or_default() += amount_wh;
-            }
-        }
-        surplus_wh
+        let accounts = BTreeSet::from_iter(replaced.chain(sold)).into_iter();
+        let surpluses_wh = accounts.map(|account| (account, self.get_position(account.0, account.1).surplus_wh));
+        surpluses_wh.filter(|&(_, surplus_wh)| surplus_wh > 0).collect()
     }
 
     /// Returns the drivers whose grants for forgiven advances include energy that closes have returned since, and that

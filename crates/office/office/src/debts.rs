@@ -161,6 +161,15 @@ fn sum_earlier_grants_wh(member: &Member, charger: ChargerId, record: RecordNumb
     member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh)) - later_wh
 }
 
+/// Returns whether a deposit at `charger` may be credit that the member has bought after a thief's advance there under
+/// `key_record`. That needs a decision on the key, and a grant after its revocation.
+pub(crate) fn has_grant_after_theft(member: &Member, charger: ChargerId, key_record: Option<RecordNumber>) -> bool {
+    let total_wh = member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh));
+    let is_followed_by_grant = |(revocation, _)| sum_earlier_grants_wh(member, charger, revocation) < total_wh;
+    member.find_decision(key_record).is_some()
+        && member.list_revocations(key_record).next().is_some_and(is_followed_by_grant)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Debts<'a> {
     office: &'a Office,

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Deserialize;
 
+use crate::debts::has_grant_after_theft;
 use crate::stopped_log::StoppedLog;
 use crate::{
     CreditPositions, DebtChange, Debts, Office, OfficeError, PendingClose, PendingEntries, PendingSales, PendingSession,
@@ -136,16 +137,23 @@ pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: Charg
     };
     let final_debt_wh = i64::from(state.get_advances().get_debt_wh(driver));
     let changes = changes.iter().filter(|change| change.sequence >= state.get_length()).filter(is_accepted);
-    // Only a final repayment of a forgiven advance is returned to the member, so late ones repay only the rest.
+    // Only a final repayment of a forgiven advance is returned to the member, so late ones repay only the rest,
+    // and the member's own late advances.
     let mut repayable_wh = match Debts::new(office).may_owe_revoked_advance(driver, member, charger) {
         true => (final_debt_wh - Debts::new(office).sum_forgiven_advances_wh(driver)).max(0),
         false => i64::MAX,
     };
+    let mut own_sequences = Vec::new();
     let apply_change = |debt_wh: i64, change: &DebtChange| {
         let mut change_wh = change.change_wh.max(-debt_wh);
+        if change_wh > 0 && !has_grant_after_theft(member, charger, change.key_record) {
+            own_sequences.push(change.sequence);
+        }
         if change.payment_sequence.is_none() {
             change_wh = change_wh.max(-repayable_wh);
-            repayable_wh = repayable_wh.saturating_add(change_wh);
+        }
+        if change.payment_sequence.is_none_or(|sequence| own_sequences.contains(&sequence)) {
+            repayable_wh = repayable_wh.saturating_add(change_wh).max(0);
         }
         debt_wh + change_wh
     };

@@ -1,7 +1,7 @@
 //! Payments and closes that have reached the office and are not final yet.
 
-use cowbridge_ledger::{Posting, PostingKind};
-use cowbridge_protocol::{ChargerId, Claim, DriverId};
+use cowbridge_ledger::{LogState, Posting, PostingKind};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::Office;
@@ -39,6 +39,8 @@ pub struct DebtChange {
     pub change_wh: i64,
     /// The session of an advance or a close.
     pub payment_sequence: Option<u32>,
+    /// The key that the account is bound to. `None` is the founding one.
+    pub key_record: Option<RecordNumber>,
 }
 
 /// What the held entries of one log add to its final ones.
@@ -73,7 +75,7 @@ impl<'a> PendingEntries<'a> {
         };
         let mut debt_changes = Vec::new();
         self.office.node.replay_claim(state, Claim { length, hash }, |entry| {
-            debt_changes.extend(list_debt_changes(entry.sequence, entry.postings));
+            debt_changes.extend(list_debt_changes(entry.sequence, entry.postings, entry.state));
             for &Posting { driver, ref kind } in entry.postings {
                 match *kind {
                     PostingKind::Payment { amount_wh } => sessions.push(PendingSession {
@@ -126,7 +128,7 @@ impl<'a> PendingEntries<'a> {
 }
 
 /// A close stands for its repayment, whose amount depends on which of the earlier entries are booked.
-fn list_debt_changes(sequence: u32, postings: &[Posting]) -> impl Iterator<Item = DebtChange> {
+fn list_debt_changes(sequence: u32, postings: &[Posting], state: &LogState) -> impl Iterator<Item = DebtChange> {
     postings.iter().enumerate().filter_map(move |(index, posting)| {
         let follows_close = index > 0 && matches!(postings[index - 1].kind, PostingKind::Close { .. });
         let (change_wh, payment_sequence) = match posting.kind {
@@ -137,6 +139,8 @@ fn list_debt_changes(sequence: u32, postings: &[Posting]) -> impl Iterator<Item 
             PostingKind::Repayment { amount_wh } if !follows_close => (-i64::from(amount_wh), None),
             _ => return None,
         };
-        Some(DebtChange { sequence, driver: posting.driver, change_wh, payment_sequence })
+        let account = state.find_account(posting.driver).and_then(|index| state.get_resident_account(index));
+        let key_record = account.and_then(|account| account.get_key_record());
+        Some(DebtChange { sequence, driver: posting.driver, change_wh, payment_sequence, key_record })
     })
 }

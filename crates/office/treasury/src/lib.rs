@@ -17,11 +17,9 @@ mod recovery;
 mod reports;
 
 pub use accounting::compensations::{Compensations, MakeGoodOutcome, format_doubt_reference};
-pub use accounting::credit::Credits;
 pub use accounting::delivery::{COLLECTION_TIMEOUT_S, Deliveries};
-pub use accounting::disputes::{Dispute, DisputeError, Disputes, SessionKey};
-pub use accounting::forgiven_debts::ForgivenDebt;
-use accounting::forgiven_debts::ForgivenDebts;
+pub use accounting::disputes::{Dispute, DisputeError, DisputedForgiveness, Disputes, SessionKey};
+pub use accounting::forgiven_debts::{ForgivenDebt, ForgivenDebts};
 pub use accounting::grants::{Grant, Grants};
 pub use accounting::host_statement::{HostStatement, HostStatements, Organization, PayoutCorrection, StatementSummary};
 pub use accounting::hosts::HostChange;
@@ -34,6 +32,7 @@ pub use accounting::payments::{
 };
 pub use accounting::payouts::{Payable, PayableKind, Payout, Payouts};
 pub use accounting::periods::Periods;
+pub use accounting::positions::Positions;
 pub use accounting::projection::Projections;
 pub use accounting::reversals::{Reversal, Reversals};
 use accounting::sales::Sales;

@@ -1,5 +1,7 @@
 //! `cowbridge office late-sales`.
 
+use std::collections::BTreeSet;
+
 use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
 use cowbridge_treasury::LateSaleRow;
 
@@ -20,7 +22,7 @@ pub struct Arguments {
 enum Decision {
     /// Bill the members and pay the host. A member whose credit was replaced owes its value. This cannot be undone
     Accept(Selection),
-    /// Bill nobody and pay no host
+    /// Bill nobody and pay no host. Late closes of final payments lower the bill, so they are booked, unless you name one
     Reject(Selection),
 }
 
@@ -35,6 +37,7 @@ struct Selection {
 pub fn run_command(client: &Client, Arguments { decision, csv }: Arguments) -> anyhow::Result<Output> {
     let decide_sales =
         |Selection { charger, sequence }, is_accepted| client.call(DecideLateSales { charger, sequence, is_accepted });
+    let is_decision = decision.is_some();
     let sales = match decision {
         None => client.call(ListLateSales)?,
         Some(Decision::Accept(selection)) => decide_sales(selection, true)?,
@@ -51,9 +54,25 @@ pub fn run_command(client: &Client, Arguments { decision, csv }: Arguments) -> a
             sale.delivered_wh.map(format_energy).unwrap_or_default(),
             if sale.is_authorized { "yes" } else { "unknown" }.into(),
             sale.state.get_name().into(),
+            sale.get_kind_name().into(),
         ]
     };
-    let columns =
-        &["charger_id", "sequence", "driver", "member_id", "time", "paid_kwh", "delivered_kwh", "authorized", "state"];
-    Ok(Output::new(&sales, csv.emit_table(&Table { columns, rows: sales.iter().map(describe_sale).collect() })?))
+    let columns = &[
+        "charger_id",
+        "sequence",
+        "driver",
+        "member_id",
+        "time",
+        "paid_kwh",
+        "delivered_kwh",
+        "authorized",
+        "state",
+        "kind",
+    ];
+    let mut text = csv.emit_table(&Table { columns, rows: sales.iter().map(describe_sale).collect() })?;
+    if is_decision {
+        let consequences = BTreeSet::from_iter(sales.iter().filter_map(LateSaleRow::describe_decision));
+        text.extend(consequences.into_iter().map(|consequence| format!("\n{consequence}")));
+    }
+    Ok(Output::new(&sales, text))
 }

@@ -7,7 +7,7 @@ use cowbridge_office_service::inspection::ListPendingSessions;
 use cowbridge_office_service::lookup::GetCharger;
 use cowbridge_office_service::money::{CorrectPayout, ReleasePayout};
 use cowbridge_office_service::reports::GetCurrency;
-use cowbridge_office_service::retirement::{CancelRetirement, DecideLateSales, ScheduleRetirement};
+use cowbridge_office_service::retirement::{CancelRetirement, DecideLateSales, ListLateSales, ScheduleRetirement};
 use cowbridge_office_service::{MemberCredit, RetirementCause, RetirementNotice};
 use cowbridge_protocol::LedgerFormat;
 use cowbridge_treasury::{DEFAULT_WAITING_DAYS, ImportSummary, Role, Standing};
@@ -228,7 +228,13 @@ pub const DECIDE_LATE_SALE: Operation = Operation {
     role: Role::Treasurer,
     has_preview: true,
     render_form: |view| {
-        let choice = render_checkbox(view, "is_rejected", "Reject it: bill nobody and pay no host");
+        let key = (view.fields.require_text("charger")?, view.fields.parse_value::<u32>("sequence")?);
+        let sales = view.query(ListLateSales)?;
+        let label = match sales.into_iter().any(|sale| sale.is_close && (sale.charger, sale.sequence) == key) {
+            true => "Reject this close of a final payment: the whole payment stays billed",
+            false => "Reject it: bill nobody and pay no host",
+        };
+        let choice = render_checkbox(view, "is_rejected", label);
         render_charger_form(view, html! { (render_hidden_input(view, "sequence")?) (choice) })
     },
     run: |view| {
@@ -238,13 +244,11 @@ pub const DECIDE_LATE_SALE: Operation = Operation {
         let body = html! {
             @for sale in sales {
                 (render_facts! {
-                    "Member" => sale.member_id.unwrap_or_else(|| format!("#{}", sale.driver)),
+                    "Member" => sale.member_id.clone().unwrap_or_else(|| format!("#{}", sale.driver)),
                     "Energy" => format_kwh(sale.delivered_wh.unwrap_or(sale.paid_wh)),
                     "Decision" => sale.state.get_name(),
                 })
-            }
-            @if is_accepted {
-                p { "The member is billed, and the host is paid. If the credit was replaced, the member owes its value." }
+                p { (sale.describe_decision().unwrap_or_default()) }
             }
         };
         create_charger_outcome(view, body)

@@ -192,6 +192,7 @@ fn render_late_sales(view: &View, charger: &str) -> anyhow::Result<Markup> {
             render_member_link(&member, None),
             format_date(sale.start_time),
             format_kwh(sale.delivered_wh.unwrap_or(sale.paid_wh)),
+            sale.get_kind_name(),
             if sale.is_authorized { "yes" } else { "unknown" },
             sale.state.get_name(),
             html! { @if sale.state != LateSaleState::Accepted { (DECIDE_LATE_SALE.render_button(view, &parameters)) } }
@@ -199,7 +200,7 @@ fn render_late_sales(view: &View, charger: &str) -> anyhow::Result<Markup> {
     };
     let rows =
         Vec::from_iter(view.query(ListLateSales)?.iter().filter(|sale| sale.charger == charger).map(describe_sale));
-    let columns = ["Member", "Date", ">Energy", "Authorized by the member", "State", ""];
+    let columns = ["Member", "Date", ">Energy", "Kind", "Authorized by the member", "State", ""];
     Ok(html! { @if !rows.is_empty() { h3 { "Late sales" } (render_table(columns, rows, "")) } })
 }
 

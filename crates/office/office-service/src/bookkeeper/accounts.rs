@@ -3,8 +3,8 @@
 use cowbridge_office::{AccountKeys, OfficeError, PendingEntries, RecordStatus};
 use cowbridge_protocol::{DriverId, PublicKey};
 use cowbridge_treasury::{
-    Credits, DAY_S, Grants, InvitationRow, Invitations, LateSaleIndex, LateSaleState, Members, NetworkReports,
-    PhoneLinks, RestoreHold, Result, TreasuryError,
+    DAY_S, Grants, InvitationRow, Invitations, LateSaleIndex, LateSaleState, Members, NetworkReports, PhoneLinks,
+    Positions, RestoreHold, Result, TreasuryError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,7 @@ impl Bookkeeper {
     pub fn describe_account(&mut self, member: &str, time: i64) -> Result<AccountChange> {
         self.refresh_if_complete(time)?;
         let driver = Members::new(&self.treasury).get_driver(member)?;
-        let (credit_wh, credit_minor) = Credits::new(&self.treasury).sum_unspent_credit(driver)?;
+        let (credit_wh, credit_minor) = Positions::new(&self.treasury).sum_unspent_credit(driver)?;
         Ok(AccountChange {
             driver,
             name: Members::new(&self.treasury).get_member(member)?.name,

@@ -102,6 +102,7 @@ impl Bookkeeper {
             let value = result?;
             books.store_records(time)?;
             ReturnedGrants::new(&books.treasury).match_returned_grants(&books.office, false, time)?;
+            books.update_positions(time)?;
             Ok(value)
         });
         if !self.treasury.is_in_transaction() {
@@ -181,7 +182,8 @@ impl Bookkeeper {
             self.run_atomically(false, |books| {
                 books.audit_unstored_records(time)?;
                 books.store_records(time)?;
-                TopUps::new(books, time).complete_desk_top_up()
+                TopUps::new(books, time).complete_desk_top_up()?;
+                books.update_positions(time)
             })?;
         }
         Ok(())

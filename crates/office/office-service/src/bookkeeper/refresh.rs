@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
 use cowbridge_treasury::{
-    BalanceIndex, ChargerIndex, Disputes, LateSaleIndex, LedgerClock, LostHostChanges, MissingCredit, Payouts, Result,
-    Retirements, Reversals, SessionIndex, SurplusCredit, TreasuryError,
+    BalanceIndex, ChargerIndex, Disputes, ForgivenDebts, LateSaleIndex, LedgerClock, LostHostChanges, MissingCredit,
+    Payouts, Positions, Result, Retirements, SessionIndex, SurplusCredit, TreasuryError,
 };
 
 use super::Bookkeeper;
@@ -26,13 +26,13 @@ impl Bookkeeper {
             books.load_retirements()?;
             books.load_compensations()?;
             books.refresh_balances(time)?;
-            // The balances may forgive a late sale's advance, which must be spent before it is returned.
             SessionIndex::new(&books.treasury).book_late_sales(time)?;
             books.refresh_sessions(time)?;
             SessionIndex::new(&books.treasury)
                 .book_late_debts(LateSales::new(&mut books.office).list_late_debts_wh(), time)?;
-            books.book_disputed_forgiveness(time)?;
-            Reversals::new(&books.treasury, time).revise_dispute_refunds()?;
+            books.refresh_surplus_credit()?;
+            ForgivenDebts::new(&books.treasury).book_forgiven_debts(time)?;
+            books.update_positions(time)?;
             LateSaleIndex::new(&books.treasury).delete_final_sales()?;
             BalanceIndex::new(&books.treasury).store_refresh_time(time)
         });
@@ -58,8 +58,6 @@ impl Bookkeeper {
     }
 
     fn refresh_balances(&mut self, time: i64) -> Result<()> {
-        // During a hold, a grant or a transfer that has not come back yet looks like a surplus.
-        let is_held = self.require_all_records().is_err();
         let Self { office, treasury, .. } = self;
         let run_reads = office.get_read_runner();
         let rows = office.lend_to_reads(|| BalanceIndex::new(treasury).list_stored_balances())?;
@@ -73,33 +71,28 @@ impl Bookkeeper {
             }
             BalanceIndex::new(treasury).store_balance(balance)?;
         }
-        if !is_held {
-            let positions = CreditPositions::new(office);
-            SurplusCredit::new(treasury).book_surplus_credit(
-                positions.list_surplus_credit(),
-                positions.list_excess_forgiveness(),
-                time,
-            )?;
-        }
         MissingCredit::new(treasury).store_missing_credit(office, time)?;
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)
     }
 
     /// Follows the booking of sessions, because a debt is attributed to the driver's last ones.
-    fn book_disputed_forgiveness(&mut self, time: i64) -> Result<()> {
+    fn refresh_surplus_credit(&mut self) -> Result<()> {
+        // During a hold, a grant or a transfer that has not come back yet looks like a surplus.
         if self.require_all_records().is_err() {
             return Ok(());
         }
         let Self { office, treasury, .. } = self;
         let assess_forgiveness = |driver, charger| Ok(Balances::new(office).assess_forgiveness(driver, charger)?);
-        if Disputes::new(treasury).store_disputed_forgiveness(assess_forgiveness)? {
-            // What lapses of a refunded make-good is no surplus.
-            Reversals::new(treasury, time).revise_dispute_refunds()?;
-            let (positions, surplus) = (CreditPositions::new(office), SurplusCredit::new(treasury));
-            surplus.book_surplus_credit(positions.list_surplus_credit(), positions.list_excess_forgiveness(), time)?;
-            surplus.book_changed_forgiveness(time)?;
-        }
-        Ok(())
+        let disputed = Disputes::new(treasury).list_disputed_forgiveness(assess_forgiveness)?;
+        let positions = CreditPositions::new(office);
+        let (replaced_wh, excess_grants_wh) = (positions.list_surplus_credit(), positions.list_excess_forgiveness());
+        SurplusCredit::new(treasury).store_surplus_credit(replaced_wh, excess_grants_wh, disputed)
+    }
+
+    /// See [`Positions::update_positions`].
+    pub(super) fn update_positions(&mut self, time: i64) -> Result<()> {
+        let Self { office, treasury, .. } = self;
+        office.lend_to_reads(|| Positions::new(treasury).update_positions(time))
     }
 
     fn refresh_sessions(&mut self, time: i64) -> Result<()> {

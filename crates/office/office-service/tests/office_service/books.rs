@@ -192,7 +192,7 @@ fn closed_account_is_refunded_once_at_its_purchase_price_and_takes_no_payment() 
     let ids = cooperative.call(ListPayables).iter().map(|payable| payable.id).collect();
     assert_eq!(cooperative.call(MarkPaid { ids, reference: "ORDER".into() }), 1_600);
     cooperative.spread_updates();
-    assert_eq!(cooperative.get_balances_minor([RefundsOwed, MakeGoods, Losses, PrepaidCredit]), [0, 0, 90, 0]);
+    assert_eq!(cooperative.get_balances_minor([RefundsOwed, MakeGoods, Losses, PrepaidCredit]), [0, 0, 40, 0]);
 }
 
 #[test]
@@ -211,5 +211,7 @@ fn advance_beyond_all_credit_is_repaid_by_the_next_payment() {
     assert_eq!(cooperative.get_balances_minor([Overdrafts, PrepaidCredit, OwedToHosts]), [240, 0, -480]);
     cooperative.call(build_price(50, 30));
     cooperative.buy_credit(0, ChargerId(0), "B", "5.00");
-    assert_eq!(cooperative.get_balances_minor([Overdrafts, PrepaidCredit, Losses]), [0, -200, -60]);
+    assert_eq!(cooperative.get_balances_minor([Overdrafts, PrepaidCredit, Losses]), [0, -200, 0]);
+    // The 6 kWh cost what was paid for them, as if the payment had come first.
+    assert_eq!(cooperative.get_statement(0, None).vat_lines[0].gross_minor, 400 + 300);
 }

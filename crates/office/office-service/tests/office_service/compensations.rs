@@ -525,10 +525,8 @@ fn session_that_arrives_after_the_refund_of_a_dispute_lowers_it() {
     assert_eq!(refund_minor, 0, "the dispute refunds nothing");
 }
 
-/// As [`session_that_arrives_after_the_refund_of_a_dispute_lowers_it`]. An open account goes on charging, and the books
-/// do not know which of its later entries preceded the refund.
+/// As [`session_that_arrives_after_the_refund_of_a_dispute_lowers_it`]. The session has started before the decision.
 #[test]
-#[should_panic(expected = "the dispute refunds nothing")]
 fn session_that_arrives_after_the_refund_of_an_open_accounts_dispute_lowers_it() {
     let [control, refund_minor] = [false, true].map(|is_late| {
         let mut cooperative = create_cooperative();
@@ -656,9 +654,7 @@ fn dispute_finds_a_charger_by_another_unicode_form_of_its_name() {
     assert_eq!(cooperative.call(ResolveDispute { session, made_good_wh: 10_000, resolution: "true".into() }), 400);
 }
 
-/// See `journal/price-change-after-dispute.md`.
 #[test]
-#[should_panic(expected = "the price change alters no refund")]
 fn price_change_before_a_retirement_alters_no_refund_of_a_disputed_advance() {
     let [control_minor, refund_minor] = [false, true].map(|has_price_change| {
         let mut cooperative = create_lending_cooperative();

@@ -559,10 +559,9 @@ fn block_undoes_only_the_forgiven_part_of_a_late_repayment() {
     }
 }
 
-/// An open bug: see `journal/late-deposit-and-late-advance.md`. The retirement of C5 overtakes both the member's own
+/// The retirement of C5 overtakes both the member's own
 /// advance of 30 kWh and the deposit that repays it.
 #[test]
-#[should_panic(expected = "the deposit repays the advance")]
 fn late_deposit_repays_an_own_late_advance_after_a_replaced_phone() {
     let [control_wh, forgiven_wh] = [false, true].map(|is_phone_replaced| {
         let mut cooperative = create_cooperative(&[20_000]);

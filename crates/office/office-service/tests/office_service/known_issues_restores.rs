@@ -139,9 +139,8 @@ fn restore_on_a_former_machine_within_an_hour_credits_no_payment_twice() {
     assert_eq!(granted_wh, 10_000, "the payment is not credited again");
 }
 
-/// An unmatched grant has the price of the day on which it returns, and a booked session keeps its cost.
+/// An unmatched grant has the price of the day on which it returns, until its payment is matched.
 #[test]
-#[should_panic(expected = "the session costs the purchase price")]
 fn session_that_is_booked_before_its_payment_is_matched_costs_the_purchase_price() {
     let [control, cost_minor] = [true, false].map(|is_imported_first| {
         let mut cooperative = Cooperative::new(1);

@@ -299,11 +299,12 @@ fn accepted_sale_books_the_close_that_precedes_it() {
     for (buyer, spent_wh) in [(0, 51_000), (1, 1_000)] {
         let (mut cooperative, _) = create_late_sale_after_close(buyer);
         cooperative.call(build_price(20, 15));
-        let sequence = cooperative.call(build_decision(None, false))[0].sequence;
+        let sequence = cooperative.call(ListLateSales)[0].sequence;
+        cooperative.call(build_decision(Some(sequence), false));
         assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 100_000);
         cooperative.call(build_decision(Some(sequence), true));
         for _ in 0..2 {
-            let debt_minor = if buyer == 0 { 0 } else { 1_000 };
+            let debt_minor = if buyer == 0 { 0 } else { 2_000 };
             assert_eq!(cooperative.get_balances_minor([Chargebacks, Overdrafts, Losses]), [debt_minor, 0, 0]);
             let balance = cooperative.get_statement(0, None).balance;
             assert_eq!((balance.spent_wh, balance.written_off_wh), (spent_wh, 100_000 - spent_wh));
@@ -312,6 +313,17 @@ fn accepted_sale_books_the_close_that_precedes_it() {
             cooperative.spread_updates_among(0..5);
         }
     }
+}
+
+#[test]
+fn rejecting_all_late_entries_bills_neither_the_sale_nor_the_undelivered_energy() {
+    let (cooperative, sequence) = create_late_sale_after_close(1);
+    let rows = cooperative.call(build_decision(None, false));
+    let decisions = Vec::from_iter(rows.iter().map(|row| (row.is_close, row.sequence == sequence, row.state)));
+    assert_eq!(decisions, [(false, false, LateSaleState::Rejected), (true, true, LateSaleState::Accepted)]);
+    assert_eq!([0, 1].map(|member| cooperative.get_statement(member, None).balance.spent_wh), [1_000, 0]);
+    assert_eq!(sum_payouts_minor(&cooperative), 30);
+    cooperative.call(ClosePeriod::default());
 }
 
 #[test]
@@ -396,7 +408,8 @@ fn late_close_without_a_later_sale_waits_for_the_treasurer() {
     let [sale] = &cooperative.call(ListLateSales)[..] else { panic!("one late close is listed") };
     assert_eq!((sale.sequence, sale.paid_wh, sale.delivered_wh), (sequence, 80_000, Some(1_000)));
     cooperative.assert_refusal(ClosePeriod::default(), "office late-sales");
-    cooperative.call(build_decision(None, false));
+    let decision = cooperative.call(build_decision(Some(sequence), false))[0].describe_decision();
+    assert!(decision.unwrap().contains("the whole final payment stays billed"));
     assert_eq!((cooperative.call(ListStrandedCredit)[0].unclosed_wh, sum_payouts_minor(&cooperative)), (80_000, 2_400));
     cooperative.call(ClosePeriod::default());
     cooperative.call(build_decision(Some(sequence), true));

@@ -1,4 +1,5 @@
 mod allowance_plan;
+mod arrival_orders;
 mod audit_log;
 mod balances;
 mod bank_histories;

@@ -43,6 +43,8 @@ struct History {
     /// The charger, sequence number and payment.
     open_sessions: Vec<(usize, u32, u32)>,
     closed_periods: Vec<String>,
+    /// Follows a closure by one step.
+    due_refund: Option<RefundAccount>,
 }
 
 /// A random request may break a rule, but must not fail in any other way.
@@ -58,7 +60,8 @@ impl History {
     }
 
     fn run_step(&mut self, step: u32) {
-        let Self { cooperative, random, bank, .. } = self;
+        let Self { cooperative, random, bank, due_refund, .. } = self;
+        due_refund.take().and_then(|refund| allow_refusal(cooperative.try_call(refund)));
         let (member, reference, amount_wh) =
             (random.random_range(0..MEMBER_COUNT), format!("R{step}"), random.random_range(1_000..40_000));
         let charger = if random.random_bool(0.8) { member } else { random.random_range(0..CHARGER_COUNT) };
@@ -115,7 +118,7 @@ impl History {
             72..75 if step > STEP_COUNT / 2 => {
                 allow_refusal(cooperative.try_call(Block { member: member_id.clone() }));
                 allow_refusal(cooperative.try_call(CloseAccount { member: member_id.clone(), waiting_days: 0 }));
-                allow_refusal(cooperative.try_call(RefundAccount { member: member_id, is_forfeited: random.random() }));
+                *due_refund = Some(RefundAccount { member: member_id, is_forfeited: random.random() });
             }
             75..77 => {
                 allow_refusal(cooperative.try_collect(FORKED_CHARGER, ChargerId(0)));
@@ -199,9 +202,9 @@ fn check_history(seed: u64) -> BTreeSet<&'static str> {
         });
     }
     cooperative.back_up_office();
-    let (bank, open_sessions, closed_periods) = Default::default();
+    let (bank, open_sessions, closed_periods, due_refund) = Default::default();
     let (mut history, mut used_accounts) =
-        (History { cooperative, random, has_mirror, bank, open_sessions, closed_periods }, BTreeSet::new());
+        (History { cooperative, random, has_mirror, bank, open_sessions, closed_periods, due_refund }, BTreeSet::new());
     for step in 0..STEP_COUNT {
         history.run_step(step);
         let (books, bank) = (history.cooperative.reconcile_books(), &history.bank);

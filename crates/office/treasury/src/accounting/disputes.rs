@@ -68,6 +68,16 @@ pub struct Dispute {
     pub is_voided: bool,
 }
 
+/// What a driver's disputes have returned of advances that are forgiven too.
+pub struct DisputedForgiveness {
+    pub(crate) driver: DriverId,
+    pub(crate) energy_wh: i64,
+    /// All that write-offs and grants forgive the driver.
+    pub(crate) forgiven_wh: i64,
+    /// That of the first disputed advance.
+    pub(crate) tariff: u32,
+}
+
 struct BilledSession {
     driver: DriverId,
     charger: ChargerId,
@@ -211,42 +221,44 @@ impl<'a> Disputes<'a> {
         Ok(returnable_wh.max(0))
     }
 
-    /// Stores what each driver's disputes have returned of advances that were forgiven afterwards: the part that
-    /// [`Self::make_good`] would now refuse. `assess_forgiveness` is that of [`Self::resolve_dispute`], for a charger.
-    /// Returns whether anything has changed.
-    pub fn store_disputed_forgiveness(
+    /// Returns the part of each driver's granted disputes that [`Self::make_good`] would now refuse.
+    /// `assess_forgiveness` is that of [`Self::resolve_dispute`], for a charger.
+    pub fn list_disputed_forgiveness(
         self,
         mut assess_forgiveness: impl FnMut(DriverId, ChargerId) -> Result<(i64, LimitedAdvances)>,
-    ) -> Result<bool> {
-        let sql = "SELECT driver, charger, sequence, billed_wh, made_good_wh, standing != 'good'
-                   FROM granted_disputes JOIN chargers USING (charger) WHERE driver IN (SELECT driver FROM forgiven_debts)";
+    ) -> Result<Vec<DisputedForgiveness>> {
+        let sql = "SELECT * FROM (
+                       SELECT granted.driver, charger, sequence, billed_wh, made_good_wh, standing != 'good', tariff,
+                              forgiven_wh + (SELECT coalesce(sum(amount_wh), 0) FROM grants
+                                             WHERE driver = granted.driver AND kind = 'forgiveness') AS total_wh
+                       FROM granted_disputes AS granted CROSS JOIN chargers USING (charger)
+                       CROSS JOIN sessions USING (charger, sequence) CROSS JOIN balances ON balances.driver = granted.driver
+                       ORDER BY start_time, charger, sequence)
+                   WHERE total_wh > 0";
         // Per driver: what was returned of debts at stopped chargers, and what is left of the part that the member bears.
-        let mut sums_wh = BTreeMap::<DriverId, (i64, i64)>::new();
-        for (driver, charger, sequence, billed_wh, made_good_wh, is_stopped) in
-            self.treasury.query_rows::<(_, _, _, i64, i64, bool)>(sql, [])?
+        let mut sums = BTreeMap::<DriverId, (DisputedForgiveness, i64)>::new();
+        for (driver, charger, sequence, billed_wh, made_good_wh, is_stopped, tariff, forgiven_wh) in
+            self.treasury.query_rows::<(_, _, _, i64, i64, bool, _, _)>(sql, [])?
         {
-            let (forgiven_wh, advances) = assess_forgiveness(driver, charger)?;
+            let (debt_wh, advances) = assess_forgiveness(driver, charger)?;
             let session = BilledSession { driver, charger, sequence, billed_wh };
             // Which charger in good standing gets a write-off is arbitrary, so only the driver's total counts there.
-            let forgiven_wh = self.compute_advanced_wh(&session, u32::MAX, if is_stopped { forgiven_wh } else { 0 })?;
-            let overlap_wh = (made_good_wh - (billed_wh - forgiven_wh)).max(0);
+            let advanced_wh = self.compute_advanced_wh(&session, u32::MAX, if is_stopped { debt_wh } else { 0 })?;
+            let overlap_wh = (made_good_wh - (billed_wh - advanced_wh)).max(0);
             let own_wh = billed_wh - self.sum_limited_wh(&session, &advances)?;
-            let (stopped_wh, returnable_wh) = sums_wh.entry(driver).or_insert((0, advances.unforgiven_wh));
-            *stopped_wh += overlap_wh;
-            *returnable_wh -= (made_good_wh - overlap_wh - own_wh).max(0);
+            let limited_wh = (made_good_wh - overlap_wh - own_wh).max(0);
+            if overlap_wh + limited_wh > 0 {
+                let first = DisputedForgiveness { driver, energy_wh: 0, forgiven_wh, tariff };
+                let (disputed, returnable_wh) = sums.entry(driver).or_insert((first, advances.unforgiven_wh));
+                disputed.energy_wh += overlap_wh;
+                *returnable_wh -= limited_wh;
+            }
         }
-        let mut energies_wh = Vec::from_iter(
-            (sums_wh.into_iter())
-                .map(|(driver, (stopped_wh, returnable_wh))| (driver, stopped_wh - returnable_wh.min(0))),
-        );
-        energies_wh.retain(|&(_, energy_wh)| energy_wh > 0);
-        let sql = "SELECT * FROM disputed_forgiveness ORDER BY driver";
-        if energies_wh == self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {
-            return Ok(false);
-        }
-        self.treasury.execute("DELETE FROM disputed_forgiveness", [])?;
-        let sql = "INSERT INTO disputed_forgiveness VALUES (?, ?)";
-        energies_wh.into_iter().try_for_each(|row| self.treasury.execute(sql, row).map(drop)).map(|()| true)
+        let add_excess = |(disputed, returnable_wh): (DisputedForgiveness, i64)| DisputedForgiveness {
+            energy_wh: disputed.energy_wh - returnable_wh.min(0),
+            ..disputed
+        };
+        Ok(sums.into_values().map(add_excess).collect())
     }
 
     /// Returns the make-good, and the energy that the session is billed with.
@@ -292,7 +304,7 @@ impl<'a> Disputes<'a> {
         let resolution = "This receipt is not billed: another session has become final under its number.";
         self.treasury.execute(sql, (resolution, &key.charger, key.sequence))?;
         let row = (&key.charger, key.sequence, driver, time, complaint);
-        self.treasury.execute("INSERT INTO disputes VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, NULL, 0)", row).map(drop)
+        self.treasury.execute("INSERT INTO disputes VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, NULL)", row).map(drop)
     }
 
     /// Converts the disputes of schema version 3, which found their make-goods by reference.

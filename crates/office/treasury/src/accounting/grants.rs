@@ -1,13 +1,13 @@
 //! Books grants. The signed records are the truth about credit: a payment is collected when a grant holds the hash of
 //! its reference, whichever of the two reaches the database first.
 
-use cowbridge_balance::Lot;
 use cowbridge_office::{FORGIVENESS_GRANT, IssuedGrant, Office};
 use cowbridge_protocol::{DriverId, GrantKind, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::{Payment, PaymentKind, compute_match_key};
-use crate::{Account, Credits, Journal, LostRepayments, Prices, Result, ReturnedGrants, Treasury};
+use crate::recovery::missing_credit::MISSING_RECORD;
+use crate::{Account, Journal, LostRepayments, Prices, Result, ReturnedGrants, Treasury};
 
 /// A top-up.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -118,24 +118,25 @@ impl<'a> Grants<'a> {
         }
     }
 
-    fn add_lot(self, grant: &Grant, lot: Lot, source: Account, time: i64) -> Result<()> {
+    fn add_lot(self, grant: &Grant, value_minor: i64, source: Account, time: i64) -> Result<()> {
         let reference = format!("record {}", grant.record);
         let entry = Journal::new(self.treasury)
             .begin_entry("top-up", time)
             .with_driver(grant.driver)?
             .with_reference(&reference);
-        entry.with_energy(lot.energy_wh).post(source, Account::PrepaidCredit, lot.value_minor)?;
-        Credits::new(self.treasury).change_credit(grant.driver, time, |credit| credit.lots.append([lot]))
+        // The position decides which payments for lost records count, and moves their value on.
+        let account = if grant.record == MISSING_RECORD { Account::MakeGoods } else { Account::PrepaidCredit };
+        entry.with_energy(grant.amount_wh).post(source, account, value_minor)
     }
 
     pub(crate) fn credit_payment(self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
-        self.add_lot(grant, build_lot(grant, payment), Account::UncollectedCredit, time)
+        self.add_lot(grant, payment.value_minor, Account::UncollectedCredit, time)
     }
 
     /// Returns the grant with its provisional value.
     pub(crate) fn credit_unmatched_grant(self, grant: Grant, time: i64) -> Result<Grant> {
         let value_minor = Prices::new(self.treasury).load_tariffs()?.get_at(time).compute_value_minor(grant.amount_wh);
-        self.add_lot(&grant, Lot::new(grant.amount_wh, value_minor, false), Account::UnmatchedGrants, time)?;
+        self.add_lot(&grant, value_minor, Account::UnmatchedGrants, time)?;
         self.mark_unmatched(grant, value_minor)
     }
 
@@ -154,12 +155,8 @@ impl<'a> Grants<'a> {
             .begin_entry("surplus grant", time)
             .with_driver(grant.driver)?
             .with_reference(&reference);
-        LostRepayments::new(self.treasury).change_debt(
-            grant.driver,
-            (&entry, Account::UnmatchedGrants),
-            value_minor,
-            time,
-        )
+        self.treasury.execute("INSERT INTO surplus_grants VALUES (?, ?)", (grant.record, value_minor))?;
+        entry.post(Account::Chargebacks, Account::UnmatchedGrants, value_minor)
     }
 
     pub(crate) fn mark_collected(self, payment: &Payment, record: RecordNumber) -> Result<()> {
@@ -168,7 +165,7 @@ impl<'a> Grants<'a> {
         self.treasury.execute(sql, (record, payment.id)).map(drop)
     }
 
-    /// What is left of an unmatched grant's provisional lot gets the payment's price. Booked sessions keep their cost.
+    /// An unmatched grant gets the payment's value instead of its provisional one.
     pub(crate) fn match_grant(self, grant: &Grant, payment: &Payment, time: i64) -> Result<()> {
         self.mark_collected(payment, grant.record)?;
         if payment.kind == PaymentKind::Bank && payment.amount_wh != grant.amount_wh {
@@ -176,25 +173,11 @@ impl<'a> Grants<'a> {
         }
         let Some(provisional_minor) = grant.unmatched_minor else { return self.credit_payment(grant, payment, time) };
         self.treasury.execute("UPDATE grants SET unmatched_minor = NULL WHERE record = ?", [grant.record])?;
-        let provisional = Lot::new(grant.amount_wh, provisional_minor, false);
-        let lot = build_lot(grant, payment);
-        let gain_minor = Credits::new(self.treasury)
-            .change_credit(grant.driver, time, |credit| credit.lots.revalue(provisional, lot))?;
         let entry = Journal::new(self.treasury)
             .begin_entry("grant matched", time)
             .with_driver(grant.driver)?
             .with_reference(&payment.reference);
-        entry.post(Account::UncollectedCredit, Account::UnmatchedGrants, provisional.value_minor)?;
-        entry.post(Account::UncollectedCredit, Account::PrepaidCredit, gain_minor)?;
-        entry.post(
-            Account::UncollectedCredit,
-            Account::Losses,
-            payment.value_minor - provisional.value_minor - gain_minor,
-        )
+        entry.post(Account::UncollectedCredit, Account::UnmatchedGrants, provisional_minor)?;
+        entry.post(Account::UncollectedCredit, Account::PrepaidCredit, payment.value_minor - provisional_minor)
     }
-}
-
-/// The grant's energy stands: after a restore, a payment may have been imported again at another price.
-pub(crate) fn build_lot(grant: &Grant, payment: &Payment) -> Lot {
-    Lot::new(grant.amount_wh, payment.value_minor, payment.kind == PaymentKind::MakeGood)
 }

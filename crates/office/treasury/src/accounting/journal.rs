@@ -73,6 +73,10 @@ pub(crate) struct EntryBuilder<'a> {
 }
 
 impl<'a> EntryBuilder<'a> {
+    pub fn with_kind(self, kind: &'a str) -> Self {
+        Self { kind, ..self }
+    }
+
     pub fn with_energy(self, energy_wh: i64) -> Self {
         Self { energy_wh, ..self }
     }

@@ -1,7 +1,8 @@
 //! The books in money: the journal, and all that is booked in it.
 
+#[cfg(test)]
+mod arrival_orders;
 pub(crate) mod compensations;
-pub(crate) mod credit;
 pub(crate) mod delivery;
 pub(crate) mod disputes;
 pub(crate) mod forgiven_debts;
@@ -15,6 +16,9 @@ pub(crate) mod payment_import;
 pub(crate) mod payments;
 pub(crate) mod payouts;
 pub(crate) mod periods;
+pub(crate) mod position;
+pub(crate) mod position_inputs;
+pub(crate) mod positions;
 pub(crate) mod projection;
 pub(crate) mod reversals;
 pub(crate) mod sales;

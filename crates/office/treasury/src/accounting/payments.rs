@@ -7,10 +7,9 @@ use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
-use crate::accounting::journal::EntryBuilder;
 use crate::reports::cdr::format_time;
 use crate::{
-    Account, Compensations, Credits, DAY_S, Grant, Grants, Journal, MakeGoodOutcome, MemberRow, Members, Prices,
+    Account, Compensations, DAY_S, Grant, Grants, Journal, MakeGoodOutcome, MemberRow, Members, Positions, Prices,
     Result, Treasury, TreasuryError,
 };
 
@@ -239,9 +238,7 @@ impl<'a> Payments<'a> {
         if !(1..=MAX_AMOUNT_WH.into()).contains(&(amount_minor.saturating_mul(1_000) / price)) {
             return Err(TreasuryError::AmountOutOfRange { amount_minor });
         }
-        let debt_minor = owner.driver.map_or(Ok(0), |driver| {
-            Credits::new(self.treasury).load_credit(driver).map(|credit| credit.chargeback_minor)
-        })?;
+        let debt_minor = Positions::new(self.treasury).compute_receivable_minor(&owner, time)?;
         let remainder_minor = amount_minor - debt_minor.clamp(0, amount_minor);
         let amount_wh = remainder_minor * 1_000 / price;
         let payment = Payment {
@@ -304,27 +301,8 @@ impl<'a> Payments<'a> {
             .begin_entry(kind, time)
             .with_party(&payment.format_owner())
             .with_reference(&payment.reference);
-        self.add_chargeback_debt(payment, (&entry, source), -payment.compute_repaid_minor(), time)?;
+        entry.post(source, Account::Chargebacks, payment.compute_repaid_minor())?;
         entry.with_energy(payment.amount_wh).post(source, Account::UncollectedCredit, payment.value_minor)
-    }
-
-    /// Changes what the payment's owner owes, against `account`.
-    pub(crate) fn add_chargeback_debt(
-        self,
-        payment: &Payment,
-        (entry, account): (&EntryBuilder, Account),
-        amount_minor: i64,
-        time: i64,
-    ) -> Result<()> {
-        if amount_minor == 0 {
-            return Ok(());
-        }
-        // After a restore, a member may have collected a payment with a phone that is not linked to them.
-        let collector = self.treasury.find_row("SELECT driver FROM grants WHERE record = ?", [payment.record])?;
-        let driver =
-            Members::new(self.treasury).get_driver(&payment.format_owner()).or_else(|error| collector.ok_or(error))?;
-        Credits::new(self.treasury).change_credit(driver, time, |credit| credit.chargeback_minor += amount_minor)?;
-        entry.post(Account::Chargebacks, account, amount_minor)
     }
 
     /// Records credit at the cooperative's cost, once per `reference` unless that is void. It first compensates the

@@ -63,7 +63,7 @@ pub(super) const PAYABLES_SQL: &str =
 pub(crate) struct Repayment {
     kind: &'static str,
     member: Option<String>,
-    reference: Option<String>,
+    pub reference: Option<String>,
 }
 
 impl Repayment {
@@ -71,12 +71,17 @@ impl Repayment {
         Self { kind: "refund", member: Some(member), reference: None }
     }
 
-    pub fn for_payment(payment: &Payment) -> Self {
-        Self { reference: Some(payment.reference.clone()), ..Self::for_account(payment.format_owner()) }
+    pub fn for_reference(member: String, reference: String) -> Self {
+        Self { reference: Some(reference), ..Self::for_account(member) }
     }
 
-    pub fn for_surplus(member: String) -> Self {
-        Self { reference: Some("surplus credit".into()), ..Self::for_account(member) }
+    pub fn for_payment(payment: &Payment) -> Self {
+        Self::for_reference(payment.format_owner(), payment.reference.clone())
+    }
+
+    /// What a member has repaid beyond their debt.
+    pub fn for_overpayment(member: String) -> Self {
+        Self::for_reference(member, "surplus credit".into())
     }
 
     pub fn for_transaction(id: &str) -> Self {

@@ -4,7 +4,7 @@ use cowbridge_office::{PendingClose, PendingSales, PendingSession};
 use cowbridge_protocol::{ChargerId, DriverId};
 
 use crate::accounting::sales::Session;
-use crate::{Credits, Prices, Result, Sales, Statement, Statements, Treasury};
+use crate::{Positions, Prices, Result, Sales, Statement, Statements, Treasury};
 
 #[derive(Clone, Copy)]
 pub struct Projections<'a> {
@@ -55,7 +55,8 @@ impl<'a> Projections<'a> {
         if sessions.is_empty() && late_closes.is_empty() {
             Ok(())
         } else {
-            Sales::new(self.treasury).book_sales(&sessions, &late_closes, time)
+            Sales::new(self.treasury).book_sales(&sessions, &late_closes, time)?;
+            Positions::new(self.treasury).update_positions(time)
         }
     }
 
@@ -77,7 +78,6 @@ impl<'a> Projections<'a> {
         self.run_and_roll_back(|| {
             self.book_pending_sales(sales, time)?;
             self.treasury.execute("UPDATE balances SET is_closed = 1 WHERE driver = ?", [driver])?;
-            Credits::new(self.treasury).book_write_offs(time)?;
             Ok(crate::Reversals::new(self.treasury, time).refund_account(&format!("#{driver}"), false)?.amount_minor)
         })
     }

@@ -1,16 +1,18 @@
 //! Values sessions from their drivers' credit. The journal gets the totals of each batch.
+//!
+//! The sessions of the open period spend credit in the order of their start, charger and sequence number, whatever the
+//! order in which they become final. A closed period keeps its costs and its VAT.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
-use cowbridge_balance::Lots;
+use cowbridge_balance::{Lot, Lots};
 use cowbridge_protocol::{ChargerId, DriverId};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use crate::accounting::credit::DriverCredit;
 use crate::accounting::hosts::Hosts;
-use crate::accounting::money::Tariffs;
-use crate::{Account, Credits, ForgivenDebts, Journal, Payouts, Periods, Prices, Result, Treasury};
+use crate::accounting::position::PositionInputs;
+use crate::accounting::position_inputs::InputReader;
+use crate::{Account, Journal, Payouts, Positions, Result, Treasury};
 
 /// A payment, with its close if that is final.
 #[derive(Clone, Copy, Deserialize)]
@@ -25,8 +27,14 @@ pub(crate) struct Session {
     pub duration_minutes: Option<u32>,
 }
 
-/// What a session has cost so far.
-#[derive(Clone, Default, Deserialize)]
+impl Session {
+    fn compute_delivered_wh(&self) -> i64 {
+        i64::from(self.paid_wh) - i64::from(self.returned_wh.unwrap_or(0))
+    }
+}
+
+/// What a session costs.
+#[derive(Clone, Default, Deserialize, PartialEq)]
 struct Valuation {
     price_minor_per_kwh: Option<i64>,
     cost_minor: i64,
@@ -35,76 +43,186 @@ struct Valuation {
     lots: Option<String>,
 }
 
-#[derive(Default)]
-struct DriverSales {
-    credit: DriverCredit,
+#[derive(Deserialize)]
+struct ValuedSession {
+    #[serde(flatten)]
+    session: Session,
+    #[serde(flatten)]
+    valuation: Valuation,
+}
+
+/// Identifies the credit from which sessions were valued. Lots that follow it change no cost, unless it was overdrawn.
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct SupplyDigest {
+    lot_count: usize,
+    hash: u64,
+}
+
+impl SupplyDigest {
+    fn new(lots: &[Lot], closed_forgiven_wh: i64) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        let numbers = lots.iter().flat_map(|lot| [lot.energy_wh, lot.value_minor, lot.is_gift.into()]);
+        hasher.update(&Vec::from_iter(numbers.chain([closed_forgiven_wh]).flat_map(i64::to_le_bytes)));
+        let hash = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        Self { lot_count: lots.len(), hash }
+    }
+
+    pub fn for_inputs(inputs: &PositionInputs) -> Self {
+        Self::new(&inputs.supply.lots.0, inputs.closed_forgiven_wh)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct SalesTotal {
     delivered_wh: i64,
     cost_minor: i64,
     vat_minor: i64,
-    overdrawn_minor: i64,
 }
 
-struct Batch<'a> {
+impl SalesTotal {
+    fn add_change(&mut self, delivered_wh: i64, cost_minor: i64, vat_minor: i64) {
+        self.delivered_wh += delivered_wh;
+        self.cost_minor += cost_minor;
+        self.vat_minor += vat_minor;
+    }
+}
+
+pub(crate) struct Batch<'a> {
     treasury: &'a Treasury,
-    tariffs: Tariffs,
-    period: u32,
-    drivers: BTreeMap<DriverId, DriverSales>,
+    reader: &'a InputReader<'a>,
+    total: SalesTotal,
 }
 
-impl Batch<'_> {
-    fn get_sales_mut(&mut self, driver: DriverId) -> Result<&mut DriverSales> {
-        Ok(match self.drivers.entry(driver) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry
-                .insert(DriverSales { credit: Credits::new(self.treasury).load_credit(driver)?, ..Default::default() }),
-        })
+impl<'a> Batch<'a> {
+    pub fn new(treasury: &'a Treasury, reader: &'a InputReader<'a>) -> Self {
+        Self { treasury, reader, total: SalesTotal::default() }
     }
 
-    /// Gives back the part of the payment that was taken last, at the value at which it was taken.
-    fn book_late_close(&mut self, session: &Session) -> Result<()> {
-        let &Session { charger, sequence, returned_wh, duration_minutes, .. } = session;
-        let booked: Valuation = self
-            .treasury
-            .query_row("SELECT * FROM sessions WHERE charger = ? AND sequence = ?", (charger, sequence))?;
-        let paid: Lots = serde_json::from_str(booked.lots.as_deref().unwrap_or_default())?;
-        let (paid_wh, paid_minor) = (paid.sum_energy_wh(), paid.sum_value_minor());
-        let tariff = self.tariffs.get_by_id(session.tariff);
-        let sales = self.get_sales_mut(session.driver)?;
-        let spent = sales.credit.lots.close_session(paid, paid_wh - i64::from(returned_wh.unwrap_or(0)));
-        let returned_minor = paid_minor - spent.sum_value_minor();
-        let returned_vat_minor = (booked.vat_minor - tariff.compute_vat_minor(spent.sum_value_minor())).max(0);
-        sales.delivered_wh -= paid_wh - spent.sum_energy_wh();
-        sales.cost_minor -= returned_minor;
-        sales.vat_minor -= returned_vat_minor;
-        self.treasury.execute(
-            "UPDATE sessions SET (returned_wh, duration_minutes, close_period, returned_minor, returned_vat_minor,
-                                  closed_price_minor_per_kwh, lots) = (?, ?, ?, ?, ?, ?, NULL) WHERE charger = ? AND sequence = ?",
-            (returned_wh, duration_minutes, self.period, returned_minor, returned_vat_minor, spent.compute_price(), charger, sequence),
-        )?;
+    fn add_driver_total(&mut self, driver: DriverId, change: SalesTotal) -> Result<()> {
+        if change != SalesTotal::default() {
+            let SalesTotal { delivered_wh, cost_minor, vat_minor } = change;
+            self.total.add_change(delivered_wh, cost_minor, vat_minor);
+            self.treasury.execute(
+                "INSERT INTO driver_totals VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE
+                 SET delivered_wh = delivered_wh + ?3, cost_minor = cost_minor + ?4, vat_minor = vat_minor + ?5",
+                (self.reader.period, driver, delivered_wh, cost_minor, vat_minor),
+            )?;
+        }
         Ok(())
     }
 
-    fn value_session(&mut self, session: &Session) -> Result<Valuation> {
-        let (tariff, energy_wh) =
-            (self.tariffs.get_by_id(session.tariff), session.paid_wh - session.returned_wh.unwrap_or(0));
-        let sales = self.get_sales_mut(session.driver)?;
-        let (lots, overdrawn_minor) = sales.credit.spend(energy_wh.into(), tariff);
-        let cost_minor = lots.sum_value_minor();
-        let vat_minor = tariff.compute_vat_minor(cost_minor);
-        sales.delivered_wh += i64::from(energy_wh);
-        sales.cost_minor += cost_minor;
-        sales.vat_minor += vat_minor;
-        sales.overdrawn_minor += overdrawn_minor;
-        let json = session.returned_wh.is_none().then(|| serde_json::to_string(&lots)).transpose()?;
-        Ok(Valuation { price_minor_per_kwh: lots.compute_price(), cost_minor, vat_minor, lots: json })
+    /// Stores the close of a payment that is booked. Returns the start of the first session whose cost it can change.
+    ///
+    /// If the payment's period is closed, the close gives back the last of the lots that it took, at their value.
+    fn store_late_close(&mut self, session: &Session) -> Result<i64> {
+        let &Session { charger, sequence, driver, returned_wh, duration_minutes, .. } = session;
+        let sql = "SELECT period, vat_minor, lots FROM sessions WHERE charger = ? AND sequence = ?";
+        let (period, vat_minor, json): (u32, i64, Option<String>) =
+            self.treasury.query_row(sql, (charger, sequence))?;
+        let mut change = SalesTotal { delivered_wh: -i64::from(returned_wh.unwrap_or(0)), ..SalesTotal::default() };
+        let mut price_minor_per_kwh = None;
+        if period < self.reader.period {
+            let mut returned: Lots = serde_json::from_str(json.as_deref().unwrap_or_default())?;
+            let spent = returned.take_oldest(session.compute_delivered_wh());
+            let tariff = self.reader.tariffs.get_by_id(session.tariff);
+            change.cost_minor = -returned.sum_value_minor();
+            change.vat_minor = (tariff.compute_vat_minor(spent.sum_value_minor()) - vat_minor).min(0);
+            price_minor_per_kwh = spent.compute_price();
+        }
+        self.treasury.execute(
+            "UPDATE sessions SET (returned_wh, duration_minutes, close_period, returned_minor, returned_vat_minor,
+                                  closed_price_minor_per_kwh, lots) = (?, ?, ?, ?, ?, ?, NULL) WHERE charger = ? AND sequence = ?",
+            (returned_wh, duration_minutes, self.reader.period, -change.cost_minor, -change.vat_minor, price_minor_per_kwh, charger, sequence),
+        )?;
+        self.add_driver_total(driver, change)?;
+        Ok(if period < self.reader.period { i64::MIN } else { session.start_time })
     }
 
-    fn store_session(&self, session: &Session, valuation: Valuation) -> Result<()> {
+    /// `offset_wh` of `supply` is spent before the session. What `supply` lacks costs the price of the session's time.
+    fn value_session(&self, session: &Session, supply: &Lots, offset_wh: i64) -> Result<Valuation> {
+        let (tariff, energy_wh) = (self.reader.tariffs.get_by_id(session.tariff), session.compute_delivered_wh());
+        let mut lots = supply.slice(offset_wh..offset_wh + energy_wh);
+        lots.append([Lot::from_price(energy_wh - lots.sum_energy_wh(), tariff.price_minor_per_kwh)]);
+        let cost_minor = lots.sum_value_minor();
+        Ok(Valuation {
+            price_minor_per_kwh: lots.compute_price(),
+            cost_minor,
+            vat_minor: tariff.compute_vat_minor(cost_minor),
+            lots: session.returned_wh.is_none().then(|| serde_json::to_string(&lots)).transpose()?,
+        })
+    }
+
+    /// Values the driver's `new_sessions`, and again those of the open period from `start_time` on. All stored sessions
+    /// end at `end_wh` of `supply`. Returns the valuations of `new_sessions`, and the change of all costs.
+    fn value_sessions(
+        &mut self,
+        driver: DriverId,
+        (supply, end_wh): (&Lots, i64),
+        start_time: i64,
+        new_sessions: &[Session],
+    ) -> Result<(Vec<Valuation>, i64)> {
+        let sql = "SELECT charger, sequence, driver, start_time, paid_wh, tariff, returned_wh, duration_minutes, lots,
+                          coalesce(closed_price_minor_per_kwh, price_minor_per_kwh) AS price_minor_per_kwh,
+                          cost_minor - returned_minor AS cost_minor, vat_minor - returned_vat_minor AS vat_minor
+                   FROM sessions WHERE period = ? AND driver = ? AND start_time >= ?";
+        let stored: Vec<ValuedSession> = self.treasury.query_rows(sql, (self.reader.period, driver, start_time))?;
+        let mut offset_wh = end_wh - stored.iter().map(|row| row.session.compute_delivered_wh()).sum::<i64>();
+        let mut ordered = Vec::from_iter(new_sessions.iter().chain(stored.iter().map(|row| &row.session)).enumerate());
+        ordered.sort_by_key(|(_, session)| (session.start_time, session.charger, session.sequence));
+        let (mut valuations, mut change) = (vec![Valuation::default(); new_sessions.len()], SalesTotal::default());
+        for (index, session) in ordered {
+            let valuation = self.value_session(session, supply, offset_wh)?;
+            offset_wh += session.compute_delivered_wh();
+            let Valuation { price_minor_per_kwh: price, cost_minor, vat_minor, ref lots } = valuation;
+            match index.checked_sub(new_sessions.len()).map(|index| &stored[index].valuation) {
+                None => {
+                    change.add_change(session.compute_delivered_wh(), cost_minor, vat_minor);
+                    valuations[index] = valuation;
+                }
+                Some(old) if *old == valuation => {}
+                Some(old) => {
+                    change.add_change(0, cost_minor - old.cost_minor, vat_minor - old.vat_minor);
+                    self.treasury.execute(
+                        "UPDATE sessions SET (price_minor_per_kwh, cost_minor, vat_minor, lots, returned_minor,
+                             returned_vat_minor, closed_price_minor_per_kwh) = (?, ?, ?, ?, 0, 0, NULL)
+                         WHERE charger = ? AND sequence = ?",
+                        (price, cost_minor, vat_minor, lots, session.charger, session.sequence),
+                    )?;
+                }
+            }
+        }
+        self.add_driver_total(driver, change)?;
+        Ok((valuations, change.cost_minor))
+    }
+
+    /// Values the driver's sessions of the open period again, unless `digest` shows that their credit is unchanged.
+    /// Returns the new digest.
+    pub fn revalue_sessions(
+        &mut self,
+        driver: DriverId,
+        inputs: &mut PositionInputs,
+        digest: Option<SupplyDigest>,
+    ) -> Result<SupplyDigest> {
+        let (lots, end_wh) = (&inputs.supply.lots, inputs.delivered_wh - inputs.closed_forgiven_wh);
+        let is_unchanged = |digest: SupplyDigest| {
+            lots.0.get(..digest.lot_count).is_some_and(|known| {
+                let is_covered = known.len() == lots.0.len() || end_wh <= known.iter().map(|lot| lot.energy_wh).sum();
+                is_covered && SupplyDigest::new(known, inputs.closed_forgiven_wh) == digest
+            })
+        };
+        if !digest.is_some_and(is_unchanged) {
+            inputs.billed_minor += self.value_sessions(driver, (lots, end_wh), i64::MIN, &[])?.1;
+        }
+        Ok(SupplyDigest::for_inputs(inputs))
+    }
+
+    fn insert_session(&self, session: &Session, valuation: Valuation) -> Result<()> {
         let &Session { charger, sequence, driver, start_time, paid_wh, tariff, returned_wh, duration_minutes } =
             session;
-        let (Valuation { price_minor_per_kwh: price, cost_minor, vat_minor, lots }, period) = (valuation, self.period);
+        let (Valuation { price_minor_per_kwh: price, cost_minor, vat_minor, lots }, period) =
+            (valuation, self.reader.period);
         self.treasury.execute(
-            "REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?, NULL)",
+            "INSERT INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?, NULL)",
             (
                 charger,
                 sequence,
@@ -125,26 +243,11 @@ impl Batch<'_> {
         Ok(())
     }
 
-    fn post_totals(self, time: i64) -> Result<()> {
-        let sum = |get_term: fn(&DriverSales) -> i64| self.drivers.values().map(get_term).sum();
+    pub fn post_totals(self, time: i64) -> Result<()> {
+        let SalesTotal { delivered_wh, cost_minor, vat_minor } = self.total;
         let entry = Journal::new(self.treasury).begin_entry("sessions", time);
-        let prepaid_minor = sum(|sales| sales.cost_minor - sales.overdrawn_minor);
-        entry.clone().with_energy(sum(|sales| sales.delivered_wh)).post(
-            Account::PrepaidCredit,
-            Account::Revenue,
-            prepaid_minor,
-        )?;
-        entry.post(Account::Overdrafts, Account::Revenue, sum(|sales| sales.overdrawn_minor))?;
-        entry.post(Account::Revenue, Account::Vat, sum(|sales| sales.vat_minor))?;
-        for (driver, sales) in self.drivers {
-            self.treasury.execute(
-                "INSERT INTO driver_totals VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE
-                 SET delivered_wh = delivered_wh + ?3, cost_minor = cost_minor + ?4, vat_minor = vat_minor + ?5",
-                (self.period, driver, sales.delivered_wh, sales.cost_minor, sales.vat_minor),
-            )?;
-            Credits::new(self.treasury).store_credit(driver, sales.credit, time)?;
-        }
-        Ok(())
+        entry.clone().with_energy(delivered_wh).post(Account::PrepaidCredit, Account::Revenue, cost_minor)?;
+        entry.post(Account::Revenue, Account::Vat, vat_minor)
     }
 }
 
@@ -162,26 +265,38 @@ impl<'a> Sales<'a> {
     pub fn book_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
         Hosts::new(self.treasury).resolve_recent_changes(sessions, time)?;
         Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
-        self.value_sales(sessions, late_closes, time)
+        self.value_sales(sessions, late_closes, time)?;
+        Payouts::new(self.treasury).accrue_payouts(time)
     }
 
-    /// Like [`Self::book_sales`], for sales that are attributed to their hosts already.
-    pub fn value_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
-        let (tariffs, period) =
-            (Prices::new(self.treasury).load_tariffs()?, Periods::new(self.treasury).resolve_period(None)?);
-        let mut batch = Batch { treasury: self.treasury, tariffs, period, drivers: BTreeMap::new() };
-        late_closes.iter().try_for_each(|session| batch.book_late_close(session))?;
-        // Credit is spent in the order of time, and rows are written in the order of their keys.
-        let mut indexes = Vec::from_iter(0..sessions.len());
-        indexes.sort_by_key(|&index| sessions[index].start_time);
-        let mut valuations = vec![Valuation::default(); sessions.len()];
-        for index in indexes {
-            valuations[index] = batch.value_session(&sessions[index])?;
+    pub(super) fn value_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
+        let reader = InputReader::new(self.treasury)?;
+        let mut batch = Batch::new(self.treasury, &reader);
+        // Per driver: the earliest start that is affected, and the indexes of their new sessions.
+        let mut changes = BTreeMap::<DriverId, (i64, Vec<usize>)>::new();
+        let mut add_change = |driver, start_time: i64, index: Option<usize>| {
+            let change = changes.entry(driver).or_insert((start_time, Vec::new()));
+            change.0 = change.0.min(start_time);
+            change.1.extend(index);
+        };
+        for session in late_closes {
+            add_change(session.driver, batch.store_late_close(session)?, None);
         }
-        sessions.iter().zip(valuations).try_for_each(|(session, valuation)| batch.store_session(session, valuation))?;
-        batch.post_totals(time)?;
-        Payouts::new(self.treasury).accrue_payouts(time)?;
-        ForgivenDebts::new(self.treasury).book_forgiven_debts(time)?;
-        Credits::new(self.treasury).book_write_offs(time)
+        sessions.iter().enumerate().for_each(|(index, it)| add_change(it.driver, it.start_time, Some(index)));
+        let mut valuations = vec![Valuation::default(); sessions.len()];
+        for (driver, (start_time, indexes)) in changes {
+            let (supply, usage) = (reader.read_supply(driver)?, reader.read_usage(driver)?);
+            let new_sessions = Vec::from_iter(indexes.iter().map(|&index| sessions[index]));
+            let credit = (&supply.lots, usage.delivered_wh - usage.closed_forgiven_wh);
+            let (new_valuations, _) = batch.value_sessions(driver, credit, start_time, &new_sessions)?;
+            indexes.into_iter().zip(new_valuations).for_each(|(index, valuation)| valuations[index] = valuation);
+            Positions::new(self.treasury).mark_driver(driver)?;
+        }
+        // Rows are written in the order of their keys.
+        sessions
+            .iter()
+            .zip(valuations)
+            .try_for_each(|(session, valuation)| batch.insert_session(session, valuation))?;
+        batch.post_totals(time)
     }
 }

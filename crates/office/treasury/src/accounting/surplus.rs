@@ -1,14 +1,13 @@
 //! Credit that a member has got twice. A signed grant stays spendable, so they owe its value, as after a chargeback.
+//!
+//! Its price is that of its cause, and so does not depend on when the office learns of it.
 
 use std::collections::BTreeMap;
 
 use cowbridge_balance::{Lot, Lots};
-use cowbridge_protocol::DriverId;
+use cowbridge_protocol::{ChargerId, DriverId};
 
-use crate::accounting::payouts::Repayment;
-use crate::{Account, Credits, ForgivenDebts, Journal, Members, Prices, Result, Treasury};
-
-pub(crate) const REVERSAL_KIND: &str = "surplus reversed";
+use crate::{DisputedForgiveness, ForgivenDebts, Positions, Prices, Result, Treasury};
 
 #[derive(Clone, Copy)]
 pub struct SurplusCredit<'a> {
@@ -20,110 +19,82 @@ impl<'a> SurplusCredit<'a> {
         Self { treasury }
     }
 
-    /// Books the changes that make each driver's surplus equal `surplus_wh`. It falls if a close or a transfer arrives.
+    /// Returns the tariff of the driver's last session at `charger`.
+    fn find_last_tariff(self, driver: DriverId, charger: ChargerId) -> Result<Option<u32>> {
+        let sql = "SELECT tariff FROM sessions INDEXED BY sessions_by_driver
+                   WHERE period IN (SELECT period FROM all_periods) AND driver = ? AND charger = ? ORDER BY sequence DESC LIMIT 1";
+        self.treasury.find_row(sql, (driver, charger))
+    }
+
+    /// Returns the price of the driver's last purchase before their first grant of `kind` that is for `charger` or for
+    /// none.
+    fn find_purchase_price(self, driver: DriverId, kind: &str, charger: Option<ChargerId>) -> Result<Option<u32>> {
+        let sql = "SELECT (1000 * value_minor + grants.amount_wh / 2) / grants.amount_wh FROM grants JOIN payments USING (record)
+                   WHERE grants.driver = ?1 AND payments.kind != 'make_good' AND record < (
+                       SELECT min(record) FROM grants WHERE driver = ?1 AND (kind = ?2 OR stranded_at = ?3))
+                   ORDER BY record DESC LIMIT 1";
+        self.treasury.find_row(sql, (driver, kind, charger))
+    }
+
+    /// Replaces each driver's surplus credit. It has three causes:
     ///
-    /// `excess_forgiveness_wh` adds to it, and so do forgiven advances that disputes have returned too. That energy stays
-    /// with the driver, so its forgiveness is withdrawn instead.
-    pub fn book_surplus_credit(
+    /// - `replaced_wh`: replacements, settlements and late sales have taken more than there was at a charger.
+    /// - `excess_grants_wh`: closes have returned what a grant has forgiven.
+    /// - `disputed`: disputes have returned what is forgiven.
+    ///
+    /// The energy of the last two no longer counts as forgiven.
+    pub fn store_surplus_credit(
         self,
-        mut surplus_wh: BTreeMap<DriverId, i64>,
-        mut excess_forgiveness_wh: BTreeMap<DriverId, i64>,
-        time: i64,
+        replaced_wh: BTreeMap<(DriverId, ChargerId), i64>,
+        mut excess_grants_wh: BTreeMap<DriverId, i64>,
+        disputed: Vec<DisputedForgiveness>,
     ) -> Result<()> {
-        ForgivenDebts::new(self.treasury).add_disputed_forgiveness(&mut excess_forgiveness_wh)?;
-        ForgivenDebts::new(self.treasury).store_excess_forgiveness(&excess_forgiveness_wh)?;
-        for (driver, excess_wh) in excess_forgiveness_wh {
-            *surplus_wh.entry(driver).or_default() += excess_wh;
+        let tariffs = Prices::new(self.treasury).load_tariffs()?;
+        let get_price = |tariff| tariffs.get_by_id(tariff).price_minor_per_kwh;
+        let mut surpluses = BTreeMap::<DriverId, Lots>::new();
+        let mut add_surplus = |driver, energy_wh, price: Option<u32>| {
+            surpluses.entry(driver).or_default().append([Lot::from_price(energy_wh, price.unwrap_or(get_price(1)))]);
+        };
+        for ((driver, charger), energy_wh) in replaced_wh {
+            let price = match self.find_last_tariff(driver, charger)? {
+                Some(tariff) => Some(get_price(tariff)),
+                None => self.find_purchase_price(driver, "settlement", Some(charger))?,
+            };
+            add_surplus(driver, energy_wh, price);
         }
-        let rows = self.treasury.query_rows::<(DriverId, String)>("SELECT * FROM surplus_credit", [])?;
-        let mut booked = BTreeMap::<DriverId, Lots>::new();
-        for (driver, json) in rows {
-            booked.insert(driver, serde_json::from_str(&json)?);
-            surplus_wh.entry(driver).or_default();
+        for (&driver, &energy_wh) in &excess_grants_wh {
+            add_surplus(driver, energy_wh, self.find_purchase_price(driver, "forgiveness", None)?);
         }
-        for (driver, energy_wh) in surplus_wh {
-            let mut lots = booked.remove(&driver).unwrap_or_default();
-            match energy_wh - lots.sum_energy_wh() {
-                0 => continue,
-                added_wh @ 1.. => lots.append([self.charge_surplus(driver, added_wh, time)?]),
-                change_wh => self.reverse_surplus(driver, &lots.take_newest(-change_wh), time)?,
+        for DisputedForgiveness { driver, energy_wh, forgiven_wh, tariff } in disputed {
+            let excess_wh = excess_grants_wh.entry(driver).or_default();
+            let energy_wh = energy_wh.min(forgiven_wh - *excess_wh).max(0);
+            *excess_wh += energy_wh;
+            add_surplus(driver, energy_wh, Some(get_price(tariff)));
+        }
+        ForgivenDebts::new(self.treasury).store_excess_forgiveness(&excess_grants_wh)?;
+        self.store_lots(surpluses)
+    }
+
+    fn store_lots(self, mut surpluses: BTreeMap<DriverId, Lots>) -> Result<()> {
+        let mut stored = BTreeMap::new();
+        for (driver, json, upgraded_json) in
+            self.treasury.query_rows::<(DriverId, String, String)>("SELECT * FROM surplus_credit", [])?
+        {
+            let lots = surpluses.entry(driver).or_default();
+            let upgraded = serde_json::from_str::<Lots>(&upgraded_json)?.take_oldest(lots.sum_energy_wh());
+            lots.take_oldest(upgraded.sum_energy_wh());
+            lots.prepend(upgraded);
+            stored.insert(driver, json);
+        }
+        for (driver, lots) in surpluses {
+            let json = serde_json::to_string(&lots)?;
+            if stored.get(&driver) != Some(&json) {
+                let sql =
+                    "INSERT INTO surplus_credit (driver, lots) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET lots = ?2";
+                self.treasury.execute(sql, (driver, json))?;
+                Positions::new(self.treasury).mark_driver(driver)?;
             }
-            self.treasury
-                .execute("REPLACE INTO surplus_credit VALUES (?, ?)", (driver, serde_json::to_string(&lots)?))?;
         }
         Ok(())
     }
-
-    /// Completes a call of [`Self::book_surplus_credit`] that no booking of sessions follows.
-    pub fn book_changed_forgiveness(self, time: i64) -> Result<()> {
-        ForgivenDebts::new(self.treasury).book_forgiven_debts(time)?;
-        Credits::new(self.treasury).book_write_offs(time)
-    }
-
-    fn charge_surplus(self, driver: DriverId, energy_wh: i64, time: i64) -> Result<Lot> {
-        let value_minor = Prices::new(self.treasury).load_tariffs()?.get_at(time).compute_value_minor(energy_wh);
-        let entry = Journal::new(self.treasury).begin_entry("surplus credit", time).with_driver(driver)?;
-        entry.with_energy(energy_wh).post(Account::Chargebacks, Account::PrepaidCredit, value_minor)?;
-        let lot = Lot::new(energy_wh, value_minor, false);
-        Credits::new(self.treasury).change_credit(driver, time, |credit| {
-            credit.lots.append([lot]);
-            credit.chargeback_minor += value_minor;
-            lot
-        })
-    }
-
-    /// Removes `surplus` from the driver's lots of the same price, so that their other credit keeps its value. Only the
-    /// part that is spent comes from the oldest lots.
-    fn remove_surplus(self, driver: DriverId, surplus: &Lots, time: i64) -> Result<()> {
-        let mut missing = surplus.clone();
-        let (unspent, written_off) = Credits::new(self.treasury).change_credit(driver, time, |credit| {
-            (
-                take_matching_lots(&mut credit.lots, &mut missing),
-                take_matching_lots(&mut credit.written_off, &mut missing),
-            )
-        })?;
-        let entry = Journal::new(self.treasury).begin_entry(REVERSAL_KIND, time).with_driver(driver)?;
-        for (lots, account) in [(unspent, Account::PrepaidCredit), (written_off, Account::WrittenOffCredit)] {
-            entry.clone().with_energy(lots.sum_energy_wh()).post(account, Account::Losses, lots.sum_value_minor())?;
-        }
-        Credits::new(self.treasury).remove_credit(driver, missing.sum_energy_wh(), REVERSAL_KIND, Account::Losses, time)
-    }
-
-    /// What the member has already repaid of the value of `surplus` is refunded, but not a debt that was written off.
-    fn reverse_surplus(self, driver: DriverId, surplus: &Lots, time: i64) -> Result<()> {
-        self.remove_surplus(driver, surplus, time)?;
-        let value_minor = surplus.sum_value_minor();
-        let owed_minor = Credits::new(self.treasury).change_credit(driver, time, |credit| {
-            let owed_minor = credit.chargeback_minor.clamp(0, value_minor);
-            credit.chargeback_minor -= owed_minor;
-            owed_minor
-        })?;
-        let entry = Journal::new(self.treasury).begin_entry(REVERSAL_KIND, time).with_driver(driver)?;
-        let owner = Members::new(self.treasury).get_owner(driver)?.format_key();
-        let lost_minor = Credits::new(self.treasury).sum_lost_chargebacks_minor(&owner)?;
-        let recovered_minor = lost_minor.clamp(0, value_minor - owed_minor);
-        entry.post(Account::Chargebacks, Account::Losses, recovered_minor)?;
-        entry.post(Account::Losses, Account::Chargebacks, owed_minor + recovered_minor)?;
-        entry.post(Account::Losses, Account::RefundsOwed, value_minor - owed_minor - recovered_minor)?;
-        Repayment::for_surplus(owner).add_amount(self.treasury, value_minor - owed_minor - recovered_minor)
-    }
-}
-
-/// Removes from both `lots` and `requested` the energy that they hold at the same price, and returns that of `lots`,
-/// in the order of `requested`. A gift matches only a gift.
-pub(crate) fn take_matching_lots(lots: &mut Lots, requested: &mut Lots) -> Lots {
-    let mut taken = Lots::default();
-    for request in &mut requested.0 {
-        for lot in lots.0.iter_mut().rev() {
-            if let energy_wh @ 1.. = lot.energy_wh.min(request.energy_wh)
-                && lot.is_gift == request.is_gift
-                && Lots(vec![*lot, *request]).has_one_price()
-            {
-                request.split_off(energy_wh);
-                taken.append([lot.split_off(energy_wh)]);
-            }
-        }
-    }
-    [lots, requested].into_iter().for_each(|lots| lots.0.retain(|lot| lot.energy_wh > 0));
-    taken
 }

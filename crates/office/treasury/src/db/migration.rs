@@ -13,7 +13,7 @@ const CONVERSIONS: &[(u32, Conversion)] = &[
     (3, crate::banking::convert_version_2),
     (4, |treasury| Hosts::new(treasury).reattribute_all_sales()),
     (4, |treasury| Disputes::new(treasury).link_make_goods()),
-    (4, |treasury| OpeningBalances::new(treasury).book_skipped_chargebacks()),
+    (5, |treasury| OpeningBalances::new(treasury).convert_positions()),
 ];
 
 #[derive(Clone, Copy)]
@@ -117,11 +117,13 @@ mod tests {
     use cowbridge_protocol::DriverId;
 
     use super::*;
-    use crate::Credits;
+    use crate::{Members, Positions};
 
     /// Both desk payments of 100 kWh are charged back: D1 before the first price of 0.40, and D2 after it.
     const CHARGEBACK_ROWS_SQL: &str = r#"
         INSERT INTO members (member_id, name, driver) VALUES ('M0', 'Name', 0);
+        INSERT INTO balances (driver, granted_wh, escrow_wh) VALUES (0, 200000, 200000);
+        INSERT INTO credit VALUES (0, 100000, 4000, 0, 0, 0, 4000, 100000, '{}');
         INSERT INTO tariffs VALUES (1, 'CHF', 2, 40, 30, NULL, 0);
         INSERT INTO grants VALUES (1, 0, 100000, NULL, 'top-up', 1, 1, NULL), (2, 0, 100000, NULL, 'top-up', 1, 2, NULL);
         INSERT INTO payments
@@ -147,9 +149,9 @@ mod tests {
                 let accounts =
                     [Account::Cash, Account::UncollectedCredit, Account::PrepaidCredit, Account::Chargebacks];
                 assert_eq!(accounts.map(|account| balances[account as usize].closing_minor), [0, 0, -8_000, 8_000]);
-                // The fixture has no row in `credit`, so this is what the migration has added.
-                let credit = Credits::new(&treasury).load_credit(DriverId(0)).unwrap();
-                assert_eq!((credit.lots.sum_energy_wh(), credit.chargeback_minor), (100_000, 4_000));
+                let (positions, owner) = (Positions::new(&treasury), Members::new(&treasury).get_member("M0").unwrap());
+                assert_eq!(positions.load_position(Some(DriverId(0))).unwrap().lots.sum_energy_wh(), 200_000);
+                assert_eq!(positions.load_receivable_minor(&owner).unwrap(), 8_000);
             }
         }
     }

@@ -20,7 +20,7 @@ impl<'a> BalanceIndex<'a> {
         let member = office.get_member(driver)?;
         let opening_wh = CreditPositions::new(office).sum_granted_wh(driver)
             - (member.sum_top_ups_wh() + member.sum_missing_wh()) as i64;
-        let sql = "INSERT OR IGNORE INTO balances (driver, granted_wh, escrow_wh) VALUES (?1, ?2, ?2)";
+        let sql = "INSERT OR IGNORE INTO balances (driver, granted_wh, escrow_wh, opening_wh) VALUES (?1, ?2, ?2, ?2)";
         if self.treasury.execute(sql, (driver, opening_wh))? > 0 {
             OpeningBalances::new(self.treasury).book_opening_balance(driver, opening_wh, time)?;
         }

@@ -52,6 +52,31 @@ pub struct LateSaleRow {
     /// Whether the office has checked the driver's authorization.
     pub is_authorized: bool,
     pub state: LateSaleState,
+    /// Whether the payment is final and billed, so that only its close is decided.
+    pub is_close: bool,
+}
+
+impl LateSaleRow {
+    pub fn get_kind_name(&self) -> &'static str {
+        if self.is_close { "close" } else { "sale" }
+    }
+
+    /// Returns what the decision means for the member and the host, or `None` while it is open.
+    pub fn describe_decision(&self) -> Option<&'static str> {
+        match (self.state, self.is_close) {
+            (LateSaleState::Open, _) => None,
+            (LateSaleState::Accepted, false) => Some(
+                "The member is billed, and the host is paid. If the credit was replaced, the member owes its value.",
+            ),
+            (LateSaleState::Rejected, false) => Some("Nobody is billed, and no host is paid."),
+            (LateSaleState::Accepted, true) => {
+                Some("The close is booked: only the delivered energy of the final payment is billed and paid out.")
+            }
+            (LateSaleState::Rejected, true) => {
+                Some("The close is discarded: the whole final payment stays billed, and the host is paid for it.")
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -69,8 +94,17 @@ impl<'a> LateSaleIndex<'a> {
         let entries = debt_changes.chunk_by(|left, right| (left.0, left.1.sequence) == (right.0, right.1.sequence));
         for (position, &(charger, change)) in entries.flat_map(|changes| (0_u32..).zip(changes)) {
             self.treasury.execute(
-                "INSERT OR IGNORE INTO late_debt_changes VALUES (?, ?, ?, ?, ?, ?)",
-                (charger, change.sequence, position, change.driver, change.change_wh, change.payment_sequence),
+                "INSERT INTO late_debt_changes VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
+                 ON CONFLICT DO UPDATE SET key_record = ?7 WHERE key_record IS NULL AND ?7 NOT NULL AND driver = ?4",
+                (
+                    charger,
+                    change.sequence,
+                    position,
+                    change.driver,
+                    change.change_wh,
+                    change.payment_sequence,
+                    change.key_record,
+                ),
             )?;
         }
         for LateSale { charger, session, is_authorized } in sales {
@@ -110,10 +144,10 @@ impl<'a> LateSaleIndex<'a> {
 
     /// Returns them in the order of their postings.
     pub fn list_debt_changes(self) -> Result<Vec<(ChargerId, DebtChange)>> {
-        let sql = "SELECT charger, sequence, driver, change_wh, payment_sequence FROM late_debt_changes
+        let sql = "SELECT charger, sequence, driver, change_wh, payment_sequence, key_record FROM late_debt_changes
                    ORDER BY charger, sequence, position";
-        let build_change = |(charger, sequence, driver, change_wh, payment_sequence)| {
-            (charger, DebtChange { sequence, driver, change_wh, payment_sequence })
+        let build_change = |(charger, sequence, driver, change_wh, payment_sequence, key_record)| {
+            (charger, DebtChange { sequence, driver, change_wh, payment_sequence, key_record })
         };
         Ok(self.treasury.query_rows(sql, [])?.into_iter().map(build_change).collect())
     }
@@ -125,7 +159,8 @@ impl<'a> LateSaleIndex<'a> {
     pub fn list_late_sales(self) -> Result<Vec<LateSaleRow>> {
         self.treasury.query_rows(
             "SELECT chargers.name AS charger, sequence, driver, member_id, start_time, paid_wh,
-                    paid_wh - returned_wh AS delivered_wh, is_authorized, state
+                    paid_wh - returned_wh AS delivered_wh, is_authorized, state,
+                    (charger, sequence) NOT IN (SELECT charger, sequence FROM late_sales) AS is_close
              FROM late_decisions JOIN chargers USING (charger) LEFT JOIN members USING (driver)
              ORDER BY chargers.name, sequence",
             [],
@@ -139,6 +174,8 @@ impl<'a> LateSaleIndex<'a> {
 
     /// Decides the sale at `sequence`, or else all open ones of `charger`, and returns them. A rejected sale can still be
     /// accepted by its sequence number. The next refresh books the accepted ones.
+    ///
+    /// Rejecting a close bills its whole payment, so that needs `sequence`. Without it, closes are always accepted.
     pub fn decide_sales(
         self,
         charger: ChargerId,
@@ -159,7 +196,10 @@ impl<'a> LateSaleIndex<'a> {
                 self.list_late_sales()?.into_iter().filter(|row| row.charger == name && is_selected(row)),
             ))
         };
-        let mut rows = self.store_decisions(charger, list_selected()?, is_accepted)?;
+        // A convicted charger's entries are never booked.
+        let accepts_closes = is_accepted || sequence.is_none() && !is_convicted;
+        let decide_selected = || self.store_decisions(charger, list_selected()?, is_accepted, accepts_closes);
+        let mut rows = decide_selected()?;
         if rows.is_empty() {
             return Err(match sequence {
                 Some(sequence) => LateSaleError::NotDecidable { charger: name, sequence },
@@ -169,7 +209,7 @@ impl<'a> LateSaleIndex<'a> {
         }
         // The closes before a rejected sale now need decisions of their own.
         if sequence.is_none() {
-            rows.extend(self.store_decisions(charger, list_selected()?, is_accepted)?);
+            rows.extend(decide_selected()?);
         }
         Ok(rows)
     }
@@ -178,9 +218,11 @@ impl<'a> LateSaleIndex<'a> {
         self,
         charger: ChargerId,
         mut rows: Vec<LateSaleRow>,
-        is_accepted: bool,
+        accepts_sales: bool,
+        accepts_closes: bool,
     ) -> Result<Vec<LateSaleRow>> {
         for row in &mut rows {
+            let is_accepted = if row.is_close { accepts_closes } else { accepts_sales };
             row.state = if is_accepted { LateSaleState::Accepted } else { LateSaleState::Rejected };
             for sql in [
                 "UPDATE late_sales SET state = ? WHERE charger = ? AND sequence = ?",

@@ -1,16 +1,12 @@
 //! Which part of a payment has repaid a chargeback. A restored office learns of payments, debts and grants in another
 //! order than the lost one, so a returned grant decides: what has not bought its energy has repaid a debt.
 
-use cowbridge_balance::Lot;
 use cowbridge_office::Office;
 use cowbridge_protocol::DriverId;
 
-use crate::accounting::grants::build_lot;
-use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
-use crate::accounting::payouts::Repayment;
 use crate::recovery::hold::GRANT_RETURN_TIMEOUT_S;
-use crate::{Account, Credits, Grant, Journal, Members, Payments, Prices, RestoreHold, Result, Treasury};
+use crate::{Account, Grant, Journal, Members, Payments, Positions, Prices, RestoreHold, Result, Treasury};
 
 const ENTRY_KIND: &str = "repayment corrected";
 
@@ -20,9 +16,8 @@ const CORRECTABLE_PAYMENTS_SQL: &str = "
         SELECT id, EXISTS (SELECT 1 FROM payments AS other WHERE other.member_id = payments.member_id
                 AND other.id > backup_payment_id AND other.id != payments.id AND other.kind = 'bank'
                 AND other.void_kind IS NULL AND other.amount_minor > other.value_minor) AS has_other_repayment,
-            chargeback_minor > 0 OR amount_minor > value_minor AS has_debt
-        FROM status, mismatched_payments CROSS JOIN payments USING (id) CROSS JOIN grants USING (record)
-            CROSS JOIN credit ON credit.driver = grants.driver)
+            member_id IN (SELECT member FROM receivables) OR amount_minor > value_minor AS has_debt
+        FROM status, mismatched_payments CROSS JOIN payments USING (id) CROSS JOIN grants USING (record))
     WHERE has_other_repayment OR has_debt";
 
 #[derive(serde::Deserialize)]
@@ -72,6 +67,7 @@ impl<'a> LostRepayments<'a> {
     /// Gives each mismatched payment the value of its grant, against its member's debt. One that has repaid more waits
     /// until that debt is booked again, because a lost price also makes a grant smaller.
     pub fn correct_repayments(self, office: &Office, time: i64) -> Result<()> {
+        Positions::new(self.treasury).update_positions(time)?;
         let mut changes = Vec::new();
         for row in self.treasury.query_rows::<CorrectablePayment>(CORRECTABLE_PAYMENTS_SQL, [])? {
             let payment: Payment = self.treasury.query_row("SELECT * FROM payments WHERE id = ?", [row.id])?;
@@ -82,7 +78,7 @@ impl<'a> LostRepayments<'a> {
         // The debts that rise come first, so that the others can lower them.
         changes.sort_by_key(|change| -change.0);
         for (required_minor, has_other_repayment, grant, payment) in changes {
-            let debt_minor = Credits::new(self.treasury).load_credit(grant.driver)?.chargeback_minor.max(0);
+            let debt_minor = self.compute_debt_minor(grant.driver, time)?;
             let change_minor = if has_other_repayment { required_minor } else { required_minor.max(-debt_minor) };
             if change_minor != 0 {
                 self.change_value(&grant, &payment, change_minor, time)?;
@@ -96,51 +92,25 @@ impl<'a> LostRepayments<'a> {
     }
 
     fn change_value(self, grant: &Grant, payment: &Payment, change_minor: i64, time: i64) -> Result<()> {
-        let new_lot = Lot::new(grant.amount_wh, payment.value_minor + change_minor, false);
-        self.treasury.execute("UPDATE payments SET value_minor = ? WHERE id = ?", (new_lot.value_minor, payment.id))?;
-        let gain_minor = Credits::new(self.treasury)
-            .change_credit(grant.driver, time, |credit| credit.lots.revalue(build_lot(grant, payment), new_lot))?;
+        let value_minor = payment.value_minor + change_minor;
+        self.treasury.execute("UPDATE payments SET value_minor = ? WHERE id = ?", (value_minor, payment.id))?;
         let entry = Journal::new(self.treasury).begin_entry(ENTRY_KIND, time).with_driver(grant.driver)?;
-        let entry = entry.with_reference(&payment.reference);
-        entry.post(Account::UncollectedCredit, Account::PrepaidCredit, gain_minor)?;
-        entry.post(Account::UncollectedCredit, Account::Losses, change_minor - gain_minor)?;
-        self.change_debt(grant.driver, (&entry, Account::UncollectedCredit), change_minor, time)
+        entry.with_reference(&payment.reference).post(Account::Chargebacks, Account::PrepaidCredit, change_minor)
     }
 
-    /// Changes what the driver owes, against `account`. What they have repaid beyond their debt is refunded, and a new
-    /// debt first cancels that refund if it is unpaid.
-    pub fn change_debt(
-        self,
-        driver: DriverId,
-        (entry, account): (&EntryBuilder, Account),
-        change_minor: i64,
-        time: i64,
-    ) -> Result<()> {
-        let refund = Repayment::for_surplus(Members::new(self.treasury).get_owner(driver)?.format_key());
-        let unpaid_minor = refund.sum_amounts(self.treasury)?.1.max(0);
-        let debt_change_minor = Credits::new(self.treasury).change_credit(driver, time, |credit| {
-            let debt_change_minor = match change_minor {
-                0.. => change_minor - unpaid_minor.min(change_minor),
-                _ => change_minor.max(-credit.chargeback_minor.max(0)),
-            };
-            credit.chargeback_minor += debt_change_minor;
-            debt_change_minor
-        })?;
-        entry.post(Account::Chargebacks, account, debt_change_minor)?;
-        entry.post(Account::RefundsOwed, account, change_minor - debt_change_minor)?;
-        refund.add_amount(self.treasury, debt_change_minor - change_minor)
+    fn compute_debt_minor(self, driver: DriverId, time: i64) -> Result<i64> {
+        Positions::new(self.treasury).compute_receivable_minor(&Members::new(self.treasury).get_owner(driver)?, time)
     }
 
     /// Lets the uncollected bank payments that were imported during the hold repay the debts that were booked after them.
     /// It skips the drivers for whom `is_skipped` is true.
     pub fn repay_debts(self, is_skipped: impl Fn(DriverId) -> Result<bool>, time: i64) -> Result<()> {
         let sql = "SELECT id, members.driver FROM uncollected_payments JOIN members USING (member_id)
-                   JOIN credit ON credit.driver = members.driver
-                   WHERE kind = 'bank' AND id > (SELECT held_payment_id FROM status) AND chargeback_minor > 0
+                   WHERE kind = 'bank' AND id > (SELECT held_payment_id FROM status) AND members.driver NOT NULL
                    ORDER BY uncollected_payments.time, id";
         for (id, driver) in self.treasury.query_rows::<(i64, DriverId)>(sql, [])? {
             let payment: Payment = self.treasury.query_row("SELECT * FROM payments WHERE id = ?", [id])?;
-            let debt_minor = Credits::new(self.treasury).load_credit(driver)?.chargeback_minor;
+            let debt_minor = self.compute_debt_minor(driver, time)?;
             if debt_minor <= 0 || is_skipped(driver)? {
                 continue;
             }
@@ -151,7 +121,7 @@ impl<'a> LostRepayments<'a> {
             self.treasury.execute(sql, (value_minor, amount_wh, id))?;
             let entry = Journal::new(self.treasury).begin_entry(ENTRY_KIND, time).with_driver(driver)?;
             let (entry, change_minor) = (entry.with_reference(&payment.reference), value_minor - payment.value_minor);
-            self.change_debt(driver, (&entry, Account::UncollectedCredit), change_minor, time)?;
+            entry.post(Account::Chargebacks, Account::UncollectedCredit, change_minor)?;
             let entry = entry.with_energy(amount_wh - payment.amount_wh);
             entry.post(Account::UncollectedCredit, Account::UncollectedCredit, 0)?;
         }

@@ -7,8 +7,7 @@ use cowbridge_protocol::DriverId;
 use crate::accounting::grants::hash_references;
 use crate::accounting::payments::Payment;
 use crate::{
-    Account, Correction, Credits, Grant, Grants, Journal, Members, Payments, Result, ReturnedGrants, Treasury,
-    TreasuryError,
+    Account, Correction, Grant, Grants, Journal, Members, Payments, Result, ReturnedGrants, Treasury, TreasuryError,
 };
 
 /// No record has this number.
@@ -37,15 +36,8 @@ impl<'a> MissingCredit<'a> {
                 self.treasury.execute(sql, (driver, missing_wh))?;
             }
         }
-        let sql = "SELECT driver, made_good_wh - missing_wh FROM missing_credit WHERE made_good_wh > missing_wh";
-        for (driver, energy_wh) in self.treasury.query_rows(sql, [])? {
-            Credits::new(self.treasury).remove_credit(
-                driver,
-                energy_wh,
-                "make-good reversed",
-                Account::MakeGoods,
-                time,
-            )?;
+        let sql = "SELECT driver FROM missing_credit WHERE made_good_wh > missing_wh";
+        for driver in self.treasury.query_rows(sql, [])? {
             self.reopen_payments(office, driver, time)?;
         }
         self.treasury.execute_batch(
@@ -98,13 +90,6 @@ impl<'a> MissingCredit<'a> {
         if self.sum_written_off_missing_wh(grant.driver)? < grant.amount_wh {
             return Err(TreasuryError::UnknownGrant(MISSING_RECORD));
         }
-        Credits::new(self.treasury).remove_credit(
-            grant.driver,
-            grant.amount_wh,
-            "make-good reversed",
-            Account::MakeGoods,
-            time,
-        )?;
         Grants::new(self.treasury).match_grant(&grant, payment, time).map(|()| grant)
     }
 

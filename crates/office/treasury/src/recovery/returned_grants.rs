@@ -2,17 +2,16 @@
 
 use std::collections::HashMap;
 
-use cowbridge_balance::Lot;
 use cowbridge_office::Office;
 use cowbridge_protocol::{DriverId, RecordNumber};
 
-use crate::accounting::grants::{build_lot, hash_references};
+use crate::accounting::grants::hash_references;
 use crate::accounting::payments::{Payment, PaymentKind};
 use crate::recovery::hold::GRANT_RETURN_TIMEOUT_S;
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{
-    Account, Correction, Credits, Grant, Grants, HeldPayments, Journal, LostRepayments, Members, MissingCredit,
-    Payments, PhoneLinks, RestoreHold, Result, Treasury, TreasuryError,
+    Account, Correction, Grant, Grants, HeldPayments, Journal, LostRepayments, Members, MissingCredit, Payments,
+    PhoneLinks, RestoreHold, Result, Treasury, TreasuryError,
 };
 
 /// Stored as the make-good's reason, by which [`WRITE_OFFS_SQL`] finds it.
@@ -251,12 +250,8 @@ impl<'a> ReturnedGrants<'a> {
     /// Replaces the provisional value of an unmatched grant.
     fn revalue_grant(self, grant: Grant, value_minor: i64, time: i64) -> Result<Grant> {
         let provisional_minor = grant.unmatched_minor.expect("the grant is unmatched");
-        let [old_lot, new_lot] = [provisional_minor, value_minor].map(|minor| Lot::new(grant.amount_wh, minor, false));
-        let gain_minor = Credits::new(self.treasury)
-            .change_credit(grant.driver, time, |credit| credit.lots.revalue(old_lot, new_lot))?;
         let entry = Journal::new(self.treasury).begin_entry("grant matched", time).with_driver(grant.driver)?;
-        entry.post(Account::UnmatchedGrants, Account::PrepaidCredit, gain_minor)?;
-        entry.post(Account::UnmatchedGrants, Account::Losses, value_minor - provisional_minor - gain_minor)?;
+        entry.post(Account::UnmatchedGrants, Account::PrepaidCredit, value_minor - provisional_minor)?;
         Grants::new(self.treasury).mark_unmatched(grant, value_minor)
     }
 
@@ -265,12 +260,7 @@ impl<'a> ReturnedGrants<'a> {
         let repaid_minor = payment.compute_repaid_minor();
         let entry = Journal::new(self.treasury).begin_entry("payment moved", time).with_reference(&payment.reference);
         let debt_entry = entry.clone().with_party(&payment.format_owner());
-        Payments::new(self.treasury).add_chargeback_debt(
-            &payment,
-            (&debt_entry, Account::UncollectedCredit),
-            repaid_minor,
-            time,
-        )?;
+        debt_entry.post(Account::Chargebacks, Account::UncollectedCredit, repaid_minor)?;
         let entry = entry.with_party(member_id).with_energy(payment.amount_wh);
         entry.post(Account::UncollectedCredit, Account::UncollectedCredit, payment.value_minor)?;
         let sql = "DELETE FROM payer_accounts WHERE (iban, member_id) IN
@@ -304,12 +294,8 @@ impl<'a> ReturnedGrants<'a> {
             "UPDATE payments SET record = NULL, void_kind = 'void', void_period = (SELECT period FROM open_period)
                    WHERE id = ?";
         self.treasury.execute(sql, [make_good.id])?;
-        let lots = (build_lot(&grant, &make_good), Lot::new(grant.amount_wh, make_good.value_minor, false));
-        let gain_minor = Credits::new(self.treasury)
-            .change_credit(grant.driver, time, |credit| credit.lots.revalue(lots.0, lots.1))?;
         let entry = Journal::new(self.treasury).begin_entry("make-good reversed", time).with_driver(grant.driver)?;
         let entry = entry.with_reference(&make_good.reference);
-        entry.post(Account::Losses, Account::PrepaidCredit, gain_minor)?;
         entry.post(Account::UnmatchedGrants, Account::MakeGoods, make_good.value_minor)?;
         Grants::new(self.treasury).mark_unmatched(grant, make_good.value_minor)
     }

@@ -5,11 +5,11 @@ use cowbridge_protocol::{ChargerId, DriverId, Hash, RecordNumber};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use crate::accounting::credit::DriverCredit;
 use crate::accounting::payments::INSTANT_SQL;
+use crate::accounting::positions::StoredPosition;
 use crate::banking::BankAccounts;
 use crate::{
-    Credits, ForgivenDebt, ForgivenDebts, HeldPayments, HostStatements, Members, Prices, Result, Tariff, Treasury,
+    ForgivenDebt, ForgivenDebts, HeldPayments, HostStatements, Members, Positions, Prices, Result, Tariff, Treasury,
 };
 
 /// A final payment.
@@ -157,11 +157,12 @@ impl<'a> MemberAccounts<'a> {
         let (member_id, price_minor_per_kwh) =
             (owner.format_key(), Prices::new(self.treasury).get_tariff_at(time)?.price_minor_per_kwh);
         let instructions = BankAccounts::new(self.treasury).get_payment_instructions(&member_id)?;
-        let DriverCredit { lots, overdraft, chargeback_minor, .. } = Credits::new(self.treasury).load_credit(driver)?;
+        let StoredPosition { lots, overdraft, .. } = Positions::new(self.treasury).load_position(Some(driver))?;
+        let chargeback_minor = Positions::new(self.treasury).load_receivable_minor(&owner)?;
         let credit_price_minor_per_kwh = match lots.0.len() {
             0 => price_minor_per_kwh.into(),
             // The rest of a lot has a rounded value, which must not distort its price.
-            1 => lots.compute_price().unwrap_or(0) as f64,
+            _ if lots.has_one_price() => lots.compute_price().unwrap_or(0) as f64,
             _ => 1e3 * lots.sum_value_minor() as f64 / lots.sum_energy_wh() as f64,
         };
         Ok(MemberAccount {

@@ -24,7 +24,7 @@ const SUBLEDGERS: [(Account, &str); 12] = [
     ),
     (Account::PaymentsInTransit, "SELECT -sum(amount_minor) FROM bank_transfers WHERE state = 'written'"),
     (Account::Overdrafts, "SELECT sum(overdraft_minor) FROM credit"),
-    (Account::Chargebacks, "SELECT sum(chargeback_minor) FROM credit"),
+    (Account::Chargebacks, "SELECT sum(amount_minor) FROM receivables"),
     (Account::UnmatchedGrants, "SELECT sum(unmatched_minor) FROM grants WHERE unmatched_minor IS NOT NULL"),
     (
         Account::Suspense,
