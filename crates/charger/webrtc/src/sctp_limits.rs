@@ -28,6 +28,8 @@ const HEARTBEAT: u8 = 4;
 const COOKIE_ACK: u8 = 11;
 const SHUTDOWN_COMPLETE: u8 = 14;
 const RE_CONFIG: u8 = 130;
+/// RFC 4820. It enlarges a probe of the path MTU, and leaves no state behind.
+const PAD: u8 = 132;
 const ENDING_FLAG: u8 = 1;
 const BEGINNING_FLAG: u8 = 2;
 const UNORDERED_FLAG: u8 = 4;
@@ -84,7 +86,7 @@ impl SctpLimits {
         let mut latest_offset = None;
         visit_chunks(packet, |chunk| match chunk.kind {
             DATA => self.check_data(&chunk).map(|offset| latest_offset = latest_offset.max(offset)),
-            SACK => Ok(()),
+            SACK | PAD => Ok(()),
             INIT | HEARTBEAT..=COOKIE_ACK | SHUTDOWN_COMPLETE | RE_CONFIG => {
                 if chunk.kind == INIT {
                     self.acknowledged_tsn.get_or_insert(u32::from_be_bytes(chunk.read_field(12)?).wrapping_sub(1));
@@ -231,6 +233,13 @@ mod tests {
             |offset: &u16| (0..2).all(|_| limits.check_received_packet(&encode_data(*offset)).is_ok());
         let accepted_count = (501..1_000).take_while(is_accepted_twice).count();
         assert_eq!(accepted_count, MAX_UNACKNOWLEDGED_BYTES / encode_data(0).len());
+    }
+
+    #[test]
+    fn padded_heartbeat_passes() {
+        let padding = encode_packet(PAD, 0, &[0; 1_100]);
+        let probe = [&encode_packet(HEARTBEAT, 0, &[0; 8]), &padding[COMMON_HEADER_BYTES..]].concat();
+        assert_eq!(start_association().check_received_packet(&probe), Ok(()));
     }
 
     #[test]
