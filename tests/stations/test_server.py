@@ -108,9 +108,19 @@ def test_malformed_and_oversized_frames_lose_no_session(central: CentralProcess,
     assert isinstance(response, CallError)
     assert response.error_code == "NotImplemented"
     with pytest.raises((ConnectionClosed, ConnectionError)):
-        station.send_frame(json.dumps([2, "id", "Heartbeat", {"padding": "x" * 2**20}]))
+        station.send_frame(json.dumps([2, "id", "Heartbeat", {"padding": "x" * 2**26}]))
     station.connect()
     station.send_stop(transaction, 1300)
+    assert central.wait_for_billed_wh() == 300
+
+
+@pytest.mark.parametrize("version", ["1.6"])
+def test_stop_with_a_day_of_samples_is_billed(central: CentralProcess, station: Station) -> None:
+    transaction = central.start_session(station)
+    samples = [{"value": "1100"}] + [{"value": "230", "measurand": "Voltage", "unit": "V"}] * 9
+    history = [{"timestamp": station.get_timestamp(), "sampledValue": samples}] * 8640
+    stop = {"transactionId": transaction.id, "meterStop": 1300, "timestamp": station.get_timestamp()}
+    station.send_call("StopTransaction", stop | {"transactionData": history}, validate_request=False)
     assert central.wait_for_billed_wh() == 300
 
 

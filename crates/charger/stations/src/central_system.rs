@@ -106,7 +106,7 @@ impl CentralSystem {
         let now = self.convert_time(now);
         self.handle_disconnect(station_id);
         if let Some(station) = self.config.find_station(station_id) {
-            let link = Link::new(version, list_setup_commands(&self.config, station, version), now);
+            let link = Link::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
             self.links.insert(station.id.clone(), link);
         }
     }
@@ -207,7 +207,7 @@ impl CentralSystem {
         match Frame::parse(text)? {
             Frame::Response { id, payload } => link.handle_response(&mut self.state, &id, &payload, now),
             Frame::Call { id, action, payload } => {
-                let message = Message::parse(link.version, &action, &payload)?;
+                let message = Message::parse(link.version, &action, &payload, &mut link.register_streams)?;
                 let response = encode_result(&id, &self.handle_message(station_id, message, now));
                 self.frames.push((station_id.to_owned(), response));
             }
@@ -224,7 +224,7 @@ impl CentralSystem {
         let link = self.links.get_mut(station_id).expect("the caller found the link");
         let version = link.version;
         if matches!(message, Message::Boot) {
-            *link = Link::new(version, list_setup_commands(&self.config, station, version), now);
+            *link = Link::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
             link.has_booted = true;
             self.state.apply_boot(station);
             station.connectors.iter().for_each(|connector| self.suspensions.record_boot(connector.number, now.unix_s));
@@ -275,17 +275,19 @@ impl CentralSystem {
                 let session = self.state.find_named_session(station, &Report { tag, ..Report::default() });
                 encode_authorization(version, session.is_some())
             }
-            Message::Status(report) => {
-                let is_faulted = report.state >= ConnectorState::Unavailable;
-                if let Some(connector) = station.find_connector(report.ocpp_id) {
-                    link.record_status(connector, &report, now);
-                }
-                if report.ocpp_id == Some(0) {
-                    link.is_faulted = is_faulted;
-                } else if self.state.apply_status(context, &report) {
-                    // Some stations never report the end of a fault on connector 0.
-                    link.is_faulted &= is_faulted;
-                    link.record_status_change();
+            Message::Statuses(reports) => {
+                for report in reports {
+                    let is_faulted = report.state >= ConnectorState::Unavailable;
+                    if let Some(connector) = station.find_connector(report.ocpp_id) {
+                        link.record_status(connector, &report, now);
+                    }
+                    if report.ocpp_id == Some(0) {
+                        link.is_faulted = is_faulted;
+                    } else if self.state.apply_status(context, &report) {
+                        // Some stations never report the end of a fault on connector 0.
+                        link.is_faulted &= is_faulted;
+                        link.record_status_change();
+                    }
                 }
                 json!({})
             }
@@ -391,9 +393,12 @@ impl CentralSystem {
             let is_sample_awaited = connected_s <= sample_timeout_s
                 || connected_s <= 2 * u64::from(self.config.report_timeout_s)
                     && (link.has_discarded_sample(&transaction.id, since) || transaction.assumed_at >= Some(since));
-            let is_frozen = bound.unverified_s > remaining_s.max(rating.sample_timeout_s) && !is_sample_awaited;
+            let is_unverified = bound.unverified_s > remaining_s.max(rating.sample_timeout_s) && !is_sample_awaited;
+            // A silent station may be collecting a batch of samples, so its stop reading decides whether it is frozen.
+            let is_frozen = is_unverified && transaction.meter.get_silence_s(now) < rating.sample_timeout_s;
             let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
-            self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_frozen;
+            self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_unverified;
+            self.state.transactions[index].is_stopped_unverified = is_unverified;
             if is_frozen {
                 self.state.add_flag(sequence, Flag::MeterFrozen);
             }

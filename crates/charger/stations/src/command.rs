@@ -1,9 +1,12 @@
 //! Calls to a station, and their encoding in each version.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::frame::Version;
+use crate::state::State;
 
 /// Half of the connection's idle timeout, for stations that stop answering pings.
 pub(crate) const HEARTBEAT_INTERVAL_S: u32 = 30;
@@ -17,6 +20,8 @@ pub(crate) enum Command {
     },
     TriggerStatus {
         ocpp_id: u32,
+        /// OCPP 2.0.1 reports one socket of the EVSE per request.
+        socket_id: u8,
     },
     TriggerSample {
         ocpp_id: u32,
@@ -53,12 +58,18 @@ pub(crate) struct Profile {
 }
 
 /// Returns the commands that prepare a station. Each setting has its own call, so a rejection affects no other.
-pub(crate) fn list_setup_commands(config: &Config, station: &StationConfig, version: Version) -> Vec<Command> {
+pub(crate) fn list_setup_commands(
+    config: &Config,
+    station: &StationConfig,
+    state: &State,
+    version: Version,
+) -> Vec<Command> {
     const REGISTER: &str = "Energy.Active.Import.Register";
     let sample_interval = config.sample_interval_s.to_string();
     // The station abandons a remote start before the session's timeout returns the payment.
     let plug_timeout = config.get_plug_timeout_s().to_string();
     let heartbeat_interval = HEARTBEAT_INTERVAL_S.to_string();
+    let no_history = if version == Version::V16 { "" } else { "0" };
     // OCPP 1.6 key, OCPP 2.0.1 component, OCPP 2.0.1 variable, value.
     let settings = [
         (Some("MeterValueSampleInterval"), "SampledDataCtrlr", "TxUpdatedInterval", sample_interval.as_str()),
@@ -74,19 +85,39 @@ pub(crate) fn list_setup_commands(config: &Config, station: &StationConfig, vers
         (Some("StopTransactionOnEVSideDisconnect"), "TxCtrlr", "StopTxOnEVSideDisconnect", "true"),
         (Some("HeartbeatInterval"), "OCPPCommCtrlr", "HeartbeatInterval", heartbeat_interval.as_str()),
         (Some("ConnectionTimeOut"), "TxCtrlr", "EVConnectionTimeOut", plug_timeout.as_str()),
+        // A stop need not repeat the samples of its transaction.
+        (Some("StopTxnSampledData"), "SampledDataCtrlr", "TxEndedInterval", no_history),
     ];
     let configure = settings.into_iter().filter_map(|(key, component, variable, value)| {
         let (component, name) = if version == Version::V16 { ("", key?) } else { (component, variable) };
         Some(Command::Configure { component, name, value: value.to_owned() })
     });
-    let whole_station = (version == Version::V16).then_some(0);
-    let ocpp_ids = station.connectors.iter().map(|connector| connector.ocpp_id).chain(whole_station);
-    configure.chain(ocpp_ids.map(|ocpp_id| Command::TriggerStatus { ocpp_id })).collect()
+    let triggers = station.connectors.iter().flat_map(|connector| list_status_triggers(connector, state, version));
+    let whole_station = (version == Version::V16).then_some(Command::TriggerStatus { ocpp_id: 0, socket_id: 1 });
+    configure.chain(triggers).chain(whole_station).collect()
+}
+
+/// Returns a request for each known socket of `connector`. In OCPP 2.0.1 one more asks for the first unknown socket,
+/// which a station that has not booted may never have reported.
+pub(crate) fn list_status_triggers(connector: &ConnectorConfig, state: &State, version: Version) -> Vec<Command> {
+    let mut socket_ids = BTreeSet::from([1]);
+    if let Some(record) = state.connectors.get(&connector.number).filter(|_| version == Version::V201) {
+        socket_ids.extend(record.sockets.keys());
+        socket_ids.extend((1..=u8::MAX).find(|socket_id| !record.sockets.contains_key(socket_id)));
+    }
+    socket_ids.into_iter().map(|socket_id| Command::TriggerStatus { ocpp_id: connector.ocpp_id, socket_id }).collect()
 }
 
 /// Returns true if the response to any command reports success.
 pub(crate) fn is_accepted(payload: &Value) -> bool {
     payload["status"] == "Accepted" || payload["setVariableResult"][0]["attributeStatus"] == "Accepted"
+}
+
+/// Returns true if the response to a remote start reports an error. libocpp accepts the start if only its profile has one.
+pub(crate) fn has_error_code(payload: &Value) -> bool {
+    let is_benign =
+        |code: &str| ["NoError", "TxInProgress", "TxStarted"].iter().any(|it| it.eq_ignore_ascii_case(code));
+    payload["statusInfo"]["reasonCode"].as_str().is_some_and(|code| !is_benign(code))
 }
 
 impl Command {
@@ -105,7 +136,7 @@ impl Command {
     fn encode_v16(&self) -> (&'static str, Value) {
         match self {
             Self::Configure { name, value, .. } => ("ChangeConfiguration", json!({"key": name, "value": value})),
-            Self::TriggerStatus { ocpp_id } => {
+            Self::TriggerStatus { ocpp_id, .. } => {
                 ("TriggerMessage", json!({"requestedMessage": "StatusNotification", "connectorId": ocpp_id}))
             }
             Self::TriggerSample { ocpp_id, .. } => {
@@ -137,9 +168,9 @@ impl Command {
                 }
                 ("SetVariables", json!({"setVariableData": [data]}))
             }
-            Self::TriggerStatus { ocpp_id } => (
+            Self::TriggerStatus { ocpp_id, socket_id } => (
                 "TriggerMessage",
-                json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": 1}}),
+                json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": socket_id}}),
             ),
             Self::TriggerSample { ocpp_id, .. } => {
                 ("TriggerMessage", json!({"requestedMessage": "TransactionEvent", "evse": {"id": ocpp_id}}))
@@ -163,7 +194,13 @@ impl Profile {
     fn encode(&self, version: Version) -> Value {
         let ConnectorConfig { ocpp_id, maximum_power_w, maximum_current_a, .. } = self.connector;
         let (unit, limit) = maximum_current_a.map_or(("W", maximum_power_w), |current_a| ("A", current_a));
-        let periods = json!([{"startPeriod": 0, "limit": limit}, {"startPeriod": self.cutoff_s, "limit": 0}]);
+        let periods = [(0, limit), (self.cutoff_s, 0)].map(|(start_s, limit)| {
+            let mut period = json!({"startPeriod": start_s, "limit": limit});
+            if let Some(phase_count) = self.connector.get_phase_count() {
+                period["numberPhases"] = json!(phase_count);
+            }
+            period
+        });
         let mut schedule = json!({"chargingRateUnit": unit, "chargingSchedulePeriod": periods});
         let mut profile =
             json!({"stackLevel": 0, "chargingProfilePurpose": "TxProfile", "chargingProfileKind": "Relative"});

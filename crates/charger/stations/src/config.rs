@@ -10,6 +10,8 @@ use serde::Deserialize;
 use crate::meter::Rating;
 
 const POWER_RANGE_W: RangeInclusive<u32> = 1_000..=4_000_000;
+/// 32 A at 240 V.
+const MAXIMUM_SINGLE_PHASE_POWER_W: u32 = 7_680;
 /// The length of `BasicAuthPassword` in OCPP 2.0.1.
 const PASSWORD_LENGTH_RANGE: RangeInclusive<usize> = 16..=40;
 /// The size of `AuthorizationKey` in OCPP 1.6, which is entered in hexadecimal.
@@ -53,6 +55,8 @@ pub struct ConnectorConfig {
     pub maximum_power_w: u32,
     /// If set, charging profiles are in amperes per phase, for stations that accept no limit in watts.
     pub maximum_current_a: Option<u32>,
+    /// `numberPhases` of the charging profiles. See [`Self::get_phase_count`].
+    pub phase_count: Option<u32>,
 }
 
 /// A station's password, which `Debug` does not print.
@@ -141,8 +145,20 @@ impl StationConfig {
             if let Some(current_a) = connector.maximum_current_a {
                 check_range(&format_field("maximum_current_a"), current_a, 6..=3_000)?;
             }
+            if let Some(phase_count) = connector.phase_count {
+                check_range(&format_field("phase_count"), phase_count, 1..=3)?;
+            }
         }
         Ok(())
+    }
+}
+
+impl ConnectorConfig {
+    /// Without `numberPhases`, a station divides a limit in watts among three phases. A DC station rejects the field, so
+    /// it is omitted by default unless one phase can carry `maximum_power_w`.
+    pub(crate) fn get_phase_count(&self) -> Option<u32> {
+        let is_single_phase = self.maximum_current_a.is_none() && self.maximum_power_w <= MAXIMUM_SINGLE_PHASE_POWER_W;
+        self.phase_count.or(is_single_phase.then_some(1))
     }
 }
 

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde_json::Value;
 
 use crate::central_system::Time;
-use crate::command::{Command, Profile, is_accepted};
+use crate::command::{Command, Profile, has_error_code, is_accepted, list_status_triggers};
 use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::connectors::ConnectorState;
 use crate::frame::{Version, encode_call};
 use crate::message::{Activity, Report, StatusReport, parse_time};
 use crate::meter::CLOCK_TOLERANCE_S;
 use crate::queue_probe::QueueProbe;
+use crate::readings::RegisterStreams;
 use crate::state::{Flag, Phase, State, Transaction};
 use crate::station_clock::StationClock;
 
@@ -24,6 +25,8 @@ const BLOCKING_CALL_TIMEOUT_S: u64 = 2;
 /// For starts, stops and probes.
 const RETRY_INTERVAL_S: u64 = 10;
 const UNANSWERED_PROFILE_RETRY_INTERVAL_S: u64 = 60;
+/// The longest pause between requests for a sample that time out. Each one delays all renewals by `CALL_TIMEOUT_S`.
+const MAXIMUM_SAMPLE_BACKOFF_S: u64 = 640;
 /// How often a connector that cannot sell is asked for its status, in case a notification was lost.
 const STATUS_POLL_INTERVAL_S: u64 = 60;
 /// A booting station ignores calls until its `BootNotification` is accepted. One that is silent for this long is
@@ -49,10 +52,11 @@ pub(crate) struct Link {
     pub has_booted: bool,
     pub queue_probe: QueueProbe,
     pub clock: StationClock,
-    /// When a sample was last requested for its timestamp.
-    clock_requested_at: u64,
-    /// True once a request for a sample has timed out. Each one delays all renewals by `CALL_TIMEOUT_S`.
-    ignores_sample_requests: bool,
+    pub register_streams: RegisterStreams,
+    /// The pause after the last request for a sample. It doubles with each timeout, and is 0 after a response.
+    sample_backoff_s: u64,
+    /// The end of that pause.
+    next_sample_request_at: u64,
     /// By OCPP connector ID, for the connectors whose status this connection has reported.
     statuses: BTreeMap<u32, StatusRecord>,
     has_unanswered_call: bool,
@@ -110,6 +114,8 @@ struct Monitor {
     /// True once this connection has sent a reading since `connected_at`, or has shown that none is queued.
     is_reported: bool,
     sample_requested_at: Option<u64>,
+    /// When a sample was last requested because the transaction was silent.
+    polled_at: u64,
     /// When a sample was last discarded, unless a reading has followed.
     sample_discarded_at: Option<u64>,
     /// The last cutoff that was sent, plus the start time of an absolute profile.
@@ -130,8 +136,9 @@ impl Link {
             transaction_reported_at: now.monotonic_s,
             is_queue_quiet: false,
             clock: StationClock::new(now),
-            clock_requested_at: 0,
-            ignores_sample_requests: false,
+            register_streams: RegisterStreams::default(),
+            sample_backoff_s: 0,
+            next_sample_request_at: 0,
             statuses: BTreeMap::new(),
             available_time: None,
             last_call_at: None,
@@ -225,6 +232,12 @@ impl Link {
                 Command::ProbeQueue => payload["messagesInQueue"] != true,
                 _ => is_accepted(payload),
             };
+            if let Command::Start { sequence, profile: Some(_), .. } = call.command
+                && is_accepted
+                && has_error_code(payload)
+            {
+                state.add_flag(Some(sequence), Flag::ProfileRejected);
+            }
             let result = if is_accepted { CallResult::Accepted } else { CallResult::Rejected };
             self.complete_call(state, call.command, result, now.monotonic_s);
         }
@@ -289,7 +302,11 @@ impl Link {
             Command::Configure { name, .. } if !is_accepted => {
                 self.rejected_settings.insert(name);
             }
-            Command::TriggerSample { .. } => self.ignores_sample_requests |= result == CallResult::TimedOut,
+            Command::TriggerSample { .. } => {
+                let backoff_s = (2 * self.sample_backoff_s).clamp(8 * CALL_TIMEOUT_S, MAXIMUM_SAMPLE_BACKOFF_S);
+                self.sample_backoff_s = if result == CallResult::TimedOut { backoff_s } else { 0 };
+                self.next_sample_request_at = now + self.sample_backoff_s;
+            }
             Command::ProbeQueue if is_accepted => self.queue_probe.record_success(),
             Command::ProbeQueue => self.queue_probe.record_failure(now + RETRY_INTERVAL_S),
             // A rejection does not close the session: an earlier copy of the start may have succeeded.
@@ -313,10 +330,10 @@ impl Link {
             }
             Command::RenewProfile { sequence, transaction_id, .. } if !is_accepted => {
                 state.add_flag(Some(sequence), Flag::ProfileRejected);
-                if result == CallResult::TimedOut {
-                    let monitor = self.monitors.entry(transaction_id).or_default();
-                    (monitor.cutoff_s, monitor.next_profile_at) = (None, now + UNANSWERED_PROFILE_RETRY_INTERVAL_S);
-                }
+                let delay_s =
+                    if result == CallResult::TimedOut { UNANSWERED_PROFILE_RETRY_INTERVAL_S } else { RETRY_INTERVAL_S };
+                let monitor = self.monitors.entry(transaction_id).or_default();
+                (monitor.cutoff_s, monitor.next_profile_at) = (None, now + delay_s);
             }
             _ => {}
         }
@@ -331,9 +348,10 @@ impl Link {
             state.find_active_session(connector.number).is_none()
                 && !state.get_connector_state(&station.id, connector).can_start()
         });
-        let whole_station = (self.is_faulted && self.version == Version::V16).then_some(0);
-        let ocpp_ids = blocked_connectors.map(|connector| connector.ocpp_id).chain(whole_station);
-        self.setup_commands.extend(ocpp_ids.map(|ocpp_id| Command::TriggerStatus { ocpp_id }));
+        let triggers = blocked_connectors.flat_map(|connector| list_status_triggers(connector, state, self.version));
+        let is_station_blocked = self.is_faulted && self.version == Version::V16;
+        let whole_station = is_station_blocked.then_some(Command::TriggerStatus { ocpp_id: 0, socket_id: 1 });
+        self.setup_commands.extend(triggers.chain(whole_station));
     }
 
     fn find_due_stop(&self, station: &StationConfig, state: &State, now: u64) -> Option<String> {
@@ -404,7 +422,7 @@ impl Link {
 
     /// Moves the cutoff after a reading, so that a car that draws less than the maximum power still gets its energy.
     fn poll_profile(&mut self, config: &Config, station: &StationConfig, state: &State, now: u64) -> Option<Command> {
-        let mut paused_ocpp_id = None;
+        let mut silent_transaction = None;
         let command = list_running(state, station).find_map(|transaction| {
             let session = state.find_paying_session(transaction)?;
             let (_, connector) = config.find_connector(session.connector)?;
@@ -434,10 +452,25 @@ impl Link {
                 (monitor.is_reported, monitor.sample_requested_at) = (true, Some(now));
                 return Some(Command::TriggerSample { ocpp_id: connector.ocpp_id, is_first: true });
             }
-            if is_absolute && !(is_charging || is_outdated || transaction.is_stop_due || transaction.is_in_doubt) {
-                paused_ocpp_id = Some(connector.ocpp_id);
+            // A charging transaction is stopped without a reading. In a pause, only a timestamp shows a step of the
+            // station's clock, which moves an absolute cutoff.
+            let timeout_s = config.get_sample_timeout_s();
+            let is_silent = if is_charging {
+                transaction.meter.get_silence_s(now).min(now - self.connected_at.max(transaction.started_at))
+                    >= timeout_s
+            } else {
+                is_absolute && now - self.clock.received_at > timeout_s
+            };
+            if is_silent
+                && now - monitor.polled_at > timeout_s
+                && !(is_outdated || transaction.is_stop_due || transaction.is_in_doubt)
+            {
+                silent_transaction = Some((transaction.id.clone(), connector.ocpp_id));
             }
-            let is_current = std::mem::take(&mut monitor.has_new_reading) || !is_charging && monitor.is_reported;
+            // A station may have accepted the remote start without its profile, so the first renewal needs no reading.
+            let is_unconfirmed = monitor.cutoff_s.is_none() && transaction.started_at >= self.connected_at;
+            let is_current =
+                std::mem::take(&mut monitor.has_new_reading) || !is_charging && monitor.is_reported || is_unconfirmed;
             if !is_current || transaction.is_stop_due || now < monitor.next_profile_at {
                 return None;
             }
@@ -460,17 +493,11 @@ impl Link {
                 profile: Profile { connector: connector.clone(), cutoff_s, start_time },
             })
         });
-        command.or_else(|| self.poll_clock_request(config, paused_ocpp_id?, now))
-    }
-
-    /// Only a timestamp shows a step of the station's clock, which moves an absolute cutoff.
-    fn poll_clock_request(&mut self, config: &Config, ocpp_id: u32, now: u64) -> Option<Command> {
-        let checked_at = self.clock.received_at.max(self.clock_requested_at);
-        if self.ignores_sample_requests || now - checked_at <= config.get_sample_timeout_s() {
-            return None;
-        }
-        self.clock_requested_at = now;
-        Some(Command::TriggerSample { ocpp_id, is_first: false })
+        command.or_else(|| {
+            let (transaction_id, ocpp_id) = silent_transaction.filter(|_| now >= self.next_sample_request_at)?;
+            self.monitors.entry(transaction_id).or_default().polled_at = now;
+            Some(Command::TriggerSample { ocpp_id, is_first: false })
+        })
     }
 }
 

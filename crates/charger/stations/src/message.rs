@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::connectors::ConnectorState;
 use crate::frame::{FrameError, Version};
-use crate::readings::{Readings, parse_register_wh};
+use crate::readings::{Location, Readings, RegisterStreams, parse_register_wh};
 
 /// Longer than every identifier that the schemas allow. It bounds the persisted state.
 const MAXIMUM_TEXT_LENGTH: usize = 40;
@@ -18,7 +18,8 @@ pub(crate) enum Message {
     Authorize {
         tag: Option<String>,
     },
-    Status(StatusReport),
+    /// `StatusNotification`, or the connector states in an OCPP 2.0.1 `NotifyEvent`.
+    Statuses(Vec<StatusReport>),
     /// OCPP 1.6 `StartTransaction`.
     Start(Report),
     /// `MeterValues`.
@@ -81,33 +82,45 @@ pub(crate) struct Report {
 }
 
 impl Message {
-    pub fn parse(version: Version, action: &str, payload: &Value) -> Result<Self, FrameError> {
+    pub fn parse(
+        version: Version,
+        action: &str,
+        payload: &Value,
+        streams: &mut RegisterStreams,
+    ) -> Result<Self, FrameError> {
         Ok(match (version, action) {
             (_, "BootNotification") => Self::Boot,
             (_, "Heartbeat") => Self::Heartbeat,
             (_, "Authorize") => Self::Authorize { tag: parse_tag(payload) },
             (_, "DataTransfer") => Self::DataTransfer,
             (Version::V16, "StatusNotification") => {
-                Self::Status(parse_status(&payload["connectorId"], 1, &payload["status"], payload))
+                Self::Statuses(vec![parse_status(&payload["connectorId"], &Value::Null, &payload["status"], payload)])
             }
             (Version::V201, "StatusNotification") => {
-                let socket_id = parse_integer(&payload["connectorId"]).and_then(|id| id.try_into().ok()).unwrap_or(1);
-                Self::Status(parse_status(&payload["evseId"], socket_id, &payload["connectorStatus"], payload))
+                let status = &payload["connectorStatus"];
+                Self::Statuses(vec![parse_status(&payload["evseId"], &payload["connectorId"], status, payload)])
             }
+            (Version::V201, "NotifyEvent") => Self::Statuses(parse_status_events(payload)),
             (Version::V16, "StartTransaction") => {
                 let begin_wh = parse_register_wh(&payload["meterStart"]);
                 Self::Start(parse_report(payload, Readings { begin_wh, ..Readings::default() }))
             }
             (_, "MeterValues") => {
-                let report = parse_report(payload, parse_samples(&payload["meterValue"]));
-                Self::Sample(Report { ocpp_id: report.ocpp_id.or(parse_integer(&payload["evseId"])), ..report })
+                let report = parse_report(payload, Readings::default());
+                let ocpp_id = report.ocpp_id.or(parse_integer(&payload["evseId"]));
+                let key = (report.transaction_id.clone(), ocpp_id);
+                let readings = convert_end_to_sample(streams.parse_readings(key, &payload["meterValue"], false));
+                Self::Sample(Report { ocpp_id, readings, ..report })
             }
             (Version::V16, "StopTransaction") => {
-                let mut readings = Readings::parse_outlet(&payload["transactionData"]);
+                // `meterStop` is a value of the outlet, so it cannot continue those of another location.
+                let history =
+                    RegisterStreams::default().parse_readings((None, None), &payload["transactionData"], true);
+                let mut readings = if history.location == Location::Outlet { history } else { Readings::default() };
                 readings.end_wh = parse_register_wh(&payload["meterStop"]).or(readings.end_wh);
                 Self::Stop(parse_last_report(payload, readings))
             }
-            (Version::V201, "TransactionEvent") => Self::Event(parse_event(payload)),
+            (Version::V201, "TransactionEvent") => Self::Event(parse_event(payload, streams)),
             (
                 _,
                 "DiagnosticsStatusNotification"
@@ -115,7 +128,6 @@ impl Message {
                 | "LogStatusNotification"
                 | "NotifyChargingLimit"
                 | "ClearedChargingLimit"
-                | "NotifyEvent"
                 | "NotifyReport"
                 | "NotifyCustomerInformation"
                 | "NotifyDisplayMessages"
@@ -140,7 +152,8 @@ impl Message {
 }
 
 fn parse_report(payload: &Value, readings: Readings) -> Report {
-    let last_sample = payload["meterValue"].as_array().and_then(|values| values.last());
+    let meter_values = payload["meterValue"].as_array().into_iter().flatten();
+    let last_sample = meter_values.max_by_key(|value| value["timestamp"].as_str().and_then(parse_time));
     Report {
         transaction_id: parse_integer(&payload["transactionId"]).map(|id| id.to_string()),
         ocpp_id: parse_integer(&payload["connectorId"]),
@@ -159,17 +172,20 @@ fn parse_last_report(payload: &Value, mut readings: Readings) -> Report {
     Report { is_last: true, ..parse_report(payload, readings) }
 }
 
-/// Parses the readings of a message that does not end its transaction.
-fn parse_samples(meter_values: &Value) -> Readings {
-    let mut readings = Readings::parse(meter_values);
+/// For the readings of a message that does not end its transaction.
+fn convert_end_to_sample(mut readings: Readings) -> Readings {
     readings.samples_wh.extend(readings.end_wh.take());
     readings
 }
 
-fn parse_event(payload: &Value) -> Report {
-    let mut report = match payload["eventType"].as_str() {
-        Some("Ended") => parse_last_report(payload, Readings::parse(&payload["meterValue"])),
-        _ => parse_report(payload, parse_samples(&payload["meterValue"])),
+fn parse_event(payload: &Value, streams: &mut RegisterStreams) -> Report {
+    let information = &payload["transactionInfo"];
+    let (transaction_id, is_last) = (parse_text(&information["transactionId"]), payload["eventType"] == "Ended");
+    let readings = streams.parse_readings((transaction_id.clone(), None), &payload["meterValue"], is_last);
+    let mut report = if is_last {
+        parse_last_report(payload, readings)
+    } else {
+        parse_report(payload, convert_end_to_sample(readings))
     };
     if payload["eventType"] == "Started" {
         let readings = &mut report.readings;
@@ -177,9 +193,8 @@ fn parse_event(payload: &Value) -> Report {
         readings.samples_wh.retain(|&sample_wh| Some(sample_wh) != readings.begin_wh);
         report.is_first = true;
     }
-    let information = &payload["transactionInfo"];
     Report {
-        transaction_id: parse_text(&information["transactionId"]),
+        transaction_id,
         ocpp_id: parse_integer(&payload["evse"]["id"]),
         remote_start_id: parse_integer(&information["remoteStartId"]),
         event_number: parse_integer(&payload["seqNo"]),
@@ -196,7 +211,22 @@ fn parse_event(payload: &Value) -> Report {
     }
 }
 
-fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value, payload: &Value) -> StatusReport {
+/// Component and variable names are case-insensitive.
+fn parse_status_events(payload: &Value) -> Vec<StatusReport> {
+    let has_name = |object: &Value, name| object["name"].as_str().is_some_and(|it| it.eq_ignore_ascii_case(name));
+    let events = payload["eventData"].as_array().into_iter().flatten();
+    let events = events.filter(|event| {
+        has_name(&event["component"], "Connector") && has_name(&event["variable"], "AvailabilityState")
+    });
+    let mut reports = Vec::from_iter(events.map(|event| {
+        let evse = &event["component"]["evse"];
+        parse_status(&evse["id"], &evse["connectorId"], &event["actualValue"], event)
+    }));
+    reports.sort_by_key(|report| report.time);
+    reports
+}
+
+fn parse_status(ocpp_id: &Value, socket_id: &Value, status: &Value, payload: &Value) -> StatusReport {
     let (state, activity) = match status.as_str() {
         // What these imply depends on the other sockets of the EVSE.
         Some("Available") => (ConnectorState::Available, None),
@@ -211,7 +241,7 @@ fn parse_status(ocpp_id: &Value, socket_id: u8, status: &Value, payload: &Value)
     let time = payload["timestamp"].as_str().and_then(parse_time);
     StatusReport {
         ocpp_id: parse_integer(ocpp_id),
-        socket_id,
+        socket_id: parse_integer(socket_id).and_then(|id| id.try_into().ok()).unwrap_or(1),
         state,
         activity,
         is_preparing: status == "Preparing",

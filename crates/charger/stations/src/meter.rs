@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::readings::Readings;
+use crate::readings::{Location, Readings};
 use crate::state::Flag;
 
 /// Consecutive readings that establish a new series.
@@ -66,6 +66,9 @@ pub(crate) struct Meter {
     #[serde(skip)]
     pub rejected_registers_wh: Vec<u64>,
     has_outlet_sample: bool,
+    /// The preferred location so far, of a sample or of an indirect start reading.
+    #[serde(skip)]
+    location: Option<Location>,
     received_at: u64,
     /// Until this time, readings may come from the station's offline queue.
     backlog_until: u64,
@@ -82,6 +85,7 @@ struct Origin {
     start_wh: u64,
     /// False while `start_wh` is only the first sample.
     is_exact: bool,
+    /// True if `start_wh` was not measured at the outlet.
     is_indirect: bool,
     latest: Point,
     /// The lowest value that the register reached by an impossible jump. Values from there on include that jump.
@@ -152,6 +156,7 @@ impl Meter {
             candidate: None,
             rejected_registers_wh: Vec::new(),
             has_outlet_sample: false,
+            location: None,
             received_at: started_after,
             backlog_until: 0,
             charging_s: 0,
@@ -175,6 +180,16 @@ impl Meter {
     /// Returns the last reading that was accepted.
     pub fn get_register_wh(&self) -> Option<u64> {
         self.active.map(|series| series.latest.register_wh)
+    }
+
+    /// Returns the location of [`Self::get_register_wh`].
+    pub fn get_location(&self) -> Location {
+        self.location.unwrap_or_default()
+    }
+
+    /// Returns the time since the last reading.
+    pub fn get_silence_s(&self, now: u64) -> u64 {
+        now - self.received_at
     }
 
     pub fn get_billable_wh(&self) -> u64 {
@@ -256,18 +271,21 @@ impl Meter {
     pub fn apply_readings(&mut self, readings: &Readings, now: u64) -> BTreeSet<Flag> {
         let mut flags = BTreeSet::new();
         let Some(first_wh) = readings.get_first_wh() else { return flags };
-        if readings.is_indirect && self.origin.is_some_and(|origin| !origin.is_indirect) {
-            // A station with one meter may label it as the inlet's. Its values then continue the start reading.
-            let mut values_wh = readings.samples_wh.iter().chain(&readings.end_wh).chain([&first_wh]);
-            let is_same_meter =
-                |&value_wh| self.active.is_some_and(|series| self.is_continued_by(&series, value_wh, now));
-            if self.has_outlet_sample || !values_wh.all(is_same_meter) {
-                return flags;
-            }
+        let is_indirect = readings.location != Location::Outlet;
+        let is_preferred = readings.location < self.location.unwrap_or(Location::Cable)
+            && (readings.begin_wh.is_some() || readings.end_wh.is_none());
+        let origin = self.origin.filter(|origin| {
+            let is_superseded = readings.superseded_wh == Some(origin.start_wh) && self.get_billable_wh() == 0;
+            !(is_superseded || origin.is_indirect && is_preferred)
+        });
+        if self.is_other_register(readings, origin, now) {
+            return flags;
         }
         self.record_arrival(now);
-        self.has_outlet_sample |= !readings.is_indirect && !readings.samples_wh.is_empty();
-        match (self.origin.filter(|origin| readings.is_indirect || !origin.is_indirect), readings.begin_wh) {
+        if !readings.samples_wh.is_empty() || origin.is_none() && is_indirect {
+            (self.location, self.has_outlet_sample) = (Some(readings.location), !is_indirect);
+        }
+        match (origin, readings.begin_wh) {
             (None, _) => self.start_origin(first_wh, readings, now),
             (Some(origin), Some(begin_wh)) if !origin.is_exact => self.apply_late_begin(begin_wh, now),
             // A second start reading, from a meter that was not ready for the first.
@@ -284,7 +302,24 @@ impl Meter {
             flags.extend(self.apply_sample(sample_wh, CONFIRMATION_COUNT, now));
         }
         flags.extend(readings.end_wh.and_then(|end_wh| self.apply_end(end_wh, now)));
+        // The register of another location need not continue the outlet's start reading.
+        if is_indirect && origin.is_some_and(|origin| !origin.is_indirect) {
+            flags.clear();
+        }
         flags
+    }
+
+    /// Returns whether `readings` are those of a less preferred location, of other loads, or of only some phases.
+    fn is_other_register(&self, readings: &Readings, origin: Option<Origin>, now: u64) -> bool {
+        let location = if self.has_outlet_sample { Some(Location::Outlet) } else { self.location };
+        // A station with one meter may label it as the inlet's. Its values then continue the start reading.
+        let mut values_wh = readings.begin_wh.iter().chain(&readings.samples_wh).chain(&readings.end_wh);
+        let is_same_meter = |&value_wh| self.active.is_some_and(|series| self.is_continued_by(&series, value_wh, now));
+        location.is_some_and(|location| readings.location > location)
+            || readings.may_lack_phase && origin.is_some() && readings.get_first_wh() < self.get_register_wh()
+            || readings.location.is_shared()
+                && origin.is_some_and(|origin| !origin.is_indirect)
+                && !values_wh.all(is_same_meter)
     }
 
     /// Returns the energy since the previous call, so that each Wh is accounted for once.
@@ -317,7 +352,8 @@ impl Meter {
         let unmetered_s = if is_exact { 0 } else { self.get_charging_s(now) };
         let base = Estimate { maximum_wh: self.rating.compute_energy_wh(unmetered_s), ..Estimate::default() };
         let latest = self.create_point(start_wh, self.started_after, now);
-        let is_indirect = readings.is_indirect;
+        let is_indirect = readings.location != Location::Outlet;
+        self.location = self.location.filter(|&location| location == readings.location);
         self.origin = Some(Origin { start_wh, is_exact, is_indirect, latest, ceiling_wh: u64::MAX });
         (self.active, self.candidate) = (Some(Series { is_origin: true, ..Series::new(latest, base) }), None);
     }

@@ -124,6 +124,9 @@ pub(crate) struct Transaction {
     pub is_in_doubt: bool,
     /// True if it must end. Remote stops are sent until it does.
     pub is_stop_due: bool,
+    /// True if the stop is due because the payment may be used up without a reading that shows it.
+    #[serde(skip)]
+    pub is_stopped_unverified: bool,
     pub has_departed: bool,
     pub is_deauthorized: bool,
     pub meter: Meter,
@@ -201,12 +204,14 @@ impl State {
         let is_standby = transaction.is_standby();
         let Settlement { billable_wh, disputed_wh } = transaction.meter.settle_energy();
         let unverified_s = transaction.meter.get_bound(now.monotonic_s).unverified_s;
-        let is_frozen = phase == Phase::Stopped && unverified_s > 2 * transaction.meter.get_rating().sample_timeout_s;
+        let timeout_s = transaction.meter.get_rating().sample_timeout_s;
+        let is_frozen = transaction.is_stopped_unverified && unverified_s > timeout_s
+            || phase == Phase::Stopped && billable_wh == 0 && unverified_s > 2 * timeout_s;
         transaction.phase = phase;
         self.unattributed_wh += disputed_wh;
         match transaction.sequence {
             Some(sequence) if is_paid => {
-                if is_frozen && billable_wh == 0 {
+                if is_frozen {
                     self.add_flag(Some(sequence), Flag::MeterFrozen);
                 }
                 self.close_session(sequence, billable_wh, now.unix_s);
@@ -275,6 +280,7 @@ impl Transaction {
             assumed_at: None,
             is_in_doubt: false,
             is_stop_due: false,
+            is_stopped_unverified: false,
             has_departed: false,
             is_deauthorized: false,
             meter,

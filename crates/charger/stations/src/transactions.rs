@@ -356,10 +356,13 @@ impl State {
         paid.meter.set_charging(!is_suspended, now);
         // The driver does not pay for energy drawn before the authorization.
         if let Some(register_wh) = unpaid.meter.get_register_wh() {
-            let is_current = !report.is_last && !report.readings.is_indirect;
-            let begin_wh = report.readings.samples_wh.first().copied().filter(|_| is_current).unwrap_or(register_wh);
-            unpaid.meter.apply_readings(&Readings { end_wh: Some(begin_wh), ..Readings::default() }, now);
-            paid.meter.apply_readings(&Readings { begin_wh: Some(begin_wh), ..Readings::default() }, now);
+            let is_current = !report.is_last && report.readings.location <= unpaid.meter.get_location();
+            let (begin_wh, location) = match report.readings.samples_wh.first().filter(|_| is_current) {
+                Some(&sample_wh) => (sample_wh, report.readings.location),
+                None => (register_wh, unpaid.meter.get_location()),
+            };
+            unpaid.meter.apply_readings(&Readings { end_wh: Some(begin_wh), location, ..Readings::default() }, now);
+            paid.meter.apply_readings(&Readings { begin_wh: Some(begin_wh), location, ..Readings::default() }, now);
             self.unattributed_wh += unpaid.meter.settle_energy().billable_wh;
         }
         *unpaid = paid;

@@ -19,8 +19,9 @@ use tungstenite::{Message, WebSocket};
 use crate::config::Config;
 use crate::frame::Version;
 
-/// A stop may carry every sample of its transaction.
-const MAXIMUM_MESSAGE_BYTES: usize = 1 << 20;
+/// A stop may carry every sample of its transaction, and is sent until it is answered. This holds 12 days of four
+/// measurands at the default `sample_interval_s`.
+const MAXIMUM_MESSAGE_BYTES: usize = 64 << 20;
 /// A connection is established once its station has authenticated.
 const CONNECTION_LIMITS: ConnectionLimits =
     ConnectionLimits { max_count: 128, max_opening_count: 128, max_established_count: Some(96) };

@@ -7,6 +7,7 @@ fn errors_name_the_field_and_value() {
     let second_connector = |fields| format!("36000 }}, {{ {fields}, maximum_power_w = 7000 }}");
     for (old, new, expected) in [
         ("36000", "22", "connector 7: maximum_power_w=22 is outside"),
+        ("36000", "36000, phase_count = 4", "connector 7: phase_count=4 is outside"),
         ("ocpp_id = 1", "ocpp_id = 0", "connector 7: ocpp_id=0 is outside"),
         ("36000 }", &second_connector("number = 7, ocpp_id = 2"), "connector number=7 occurs more than once"),
         ("36000 }", &second_connector("number = 8, ocpp_id = 1"), "station north: ocpp_id=1 occurs more than once"),

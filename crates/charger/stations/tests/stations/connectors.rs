@@ -137,6 +137,50 @@ fn connector_that_cannot_sell_is_asked_for_its_status() {
 }
 
 #[test]
+fn each_socket_of_an_evse_is_asked_for_its_status() {
+    for (reported_ids, expected_ids) in [(&[1][..], &[1, 2][..]), (&[1, 2], &[1, 2, 3]), (&[1, 3], &[1, 2, 3])] {
+        let mut harness = Harness::new(Version::V201, 5_000);
+        harness.open_sessions.clear();
+        for socket_id in reported_ids {
+            let status = json!({"evseId": 1, "connectorId": socket_id, "connectorStatus": "Faulted"});
+            harness.send_call("StatusNotification", status);
+        }
+        harness.connect();
+        // The requests of a new connection, and then those of the next minute.
+        for duration_s in [2, 60] {
+            let request_count = harness.list_calls("Trigger").len();
+            harness.advance_time(duration_s);
+            let requests = harness.list_calls("Trigger").split_off(request_count);
+            assert_eq!(Vec::from_iter(requests.iter().map(|it| it["evse"]["connectorId"].clone())), expected_ids);
+        }
+    }
+}
+
+#[test]
+fn availability_events_count_as_statuses() {
+    let create_event = |component, variable, socket_id, value| {
+        let component = json!({"name": component, "evse": {"id": 1, "connectorId": socket_id}});
+        json!({"component": component, "variable": {"name": variable}, "actualValue": value})
+    };
+    let mut harness = Harness::new(Version::V201, 5_000);
+    harness.open_sessions.clear();
+    for (events, is_selling) in [
+        (vec![create_event("Connector", "Problem", 1, "true"), create_event("EVSE", "Power", 1, "0")], true),
+        (vec![create_event("Connector", "AvailabilityState", 1, "Faulted")], false),
+        (
+            vec![
+                create_event("Connector", "AvailabilityState", 1, "Unavailable"),
+                create_event("connector", "availabilityState", 2, "Occupied"),
+            ],
+            true,
+        ),
+    ] {
+        assert_eq!(harness.send_call("NotifyEvent", json!({"eventData": events})), json!({}));
+        assert_eq!(harness.is_selling(), is_selling, "events={events:?}");
+    }
+}
+
+#[test]
 fn unanswered_profile_delays_a_stop_by_at_most_two_seconds() {
     for version in VERSIONS {
         let mut harness = Harness::new(version, 160);

@@ -32,6 +32,9 @@ pub struct Harness {
     /// If true, calls are answered only by [`Self::send_deferred_responses`].
     pub defers_responses: bool,
     pub event_count: u32,
+    /// The `statusInfo` of each response.
+    pub status_info: Option<Value>,
+    config: Config,
     checkpoint: Checkpoint,
     /// Action, payload and response.
     deferred_calls: Vec<(String, Value, String)>,
@@ -42,9 +45,16 @@ pub struct Harness {
 impl Harness {
     /// Returns a connected station with an open payment of `paid_wh` that has not been polled yet.
     pub fn new(version: Version, paid_wh: u32) -> Self {
+        Self::new_configured(version, paid_wh, CONFIG)
+    }
+
+    pub fn new_configured(version: Version, paid_wh: u32, config: &str) -> Self {
+        let config: Config = toml::from_str(config).unwrap();
         let (disk, epoch_s) = (MemoryDisk::default(), 1_800_000_000);
         let mut harness = Self {
-            system: create_system(&disk, epoch_s),
+            system: create_system(&disk, &config, epoch_s),
+            config,
+            status_info: None,
             version,
             open_sessions: Vec::new(),
             closes: Vec::new(),
@@ -92,7 +102,7 @@ impl Harness {
     }
 
     pub fn restart(&mut self) {
-        self.system = create_system(&self.disk, self.get_time().unix_s);
+        self.system = create_system(&self.disk, &self.config, self.get_time().unix_s);
         self.system.restore_checkpoint(self.checkpoint.clone(), &self.open_sessions);
         self.connect();
     }
@@ -269,7 +279,7 @@ impl Harness {
                 }
                 let action = frame[2].as_str().unwrap();
                 let status = if (self.rejects_call)(action, &frame[3]) { "Rejected" } else { "Accepted" };
-                let response = json!([3, frame[1], {"status": status}]).to_string();
+                let response = json!([3, frame[1], {"status": status, "statusInfo": self.status_info}]).to_string();
                 if self.defers_responses {
                     self.deferred_calls.push((action.to_owned(), frame[3].clone(), response));
                 } else if !(self.ignores_call)(action, &frame[3]) {
@@ -304,8 +314,6 @@ pub fn parse_schedule(request: &Value) -> Option<(Option<i64>, u64)> {
     Some((start_time, period["startPeriod"].as_u64().unwrap()))
 }
 
-fn create_system(disk: &MemoryDisk, unix_s: i64) -> CentralSystem {
-    let config: Config = toml::from_str(CONFIG).unwrap();
-    let state = State::load(disk, &config, unix_s).unwrap();
-    CentralSystem::new(config, state).unwrap()
+fn create_system(disk: &MemoryDisk, config: &Config, unix_s: i64) -> CentralSystem {
+    CentralSystem::new(config.clone(), State::load(disk, config, unix_s).unwrap()).unwrap()
 }

@@ -15,6 +15,7 @@ mod profiles;
 mod progress;
 mod random_faults;
 mod random_outages;
+mod reading_forms;
 mod readings;
 mod restarts;
 mod sessions;

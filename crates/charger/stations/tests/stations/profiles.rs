@@ -1,9 +1,9 @@
 //! The cutoff follows the payment, whichever origin the station gives a relative profile and however old its messages are.
 
-use cowbridge_stations::Version;
+use cowbridge_stations::{Flag, Version};
 use serde_json::json;
 
-use crate::harness::{Harness, VERSIONS, is_sample_request};
+use crate::harness::{CONFIG, Harness, VERSIONS, is_sample_request};
 
 /// Returns a station that has delivered 500 of 5,000 Wh in 100 s.
 fn create_charging_station(version: Version, clock_error_s: i64, rejects_absolute_profile: bool) -> Harness {
@@ -165,20 +165,22 @@ fn power_returns_after_a_step_of_the_stations_clock_that_no_status_shows() {
 }
 
 #[test]
-fn request_for_a_timestamp_is_not_repeated_after_a_timeout() {
+fn unanswered_requests_for_a_sample_are_repeated_with_backoff() {
     for version in VERSIONS {
         let mut harness = create_charging_station(version, 0, false);
         harness.ignores_call = |action, _| action == "TriggerMessage";
         harness.send_charging_state("SuspendedEV");
-        harness.advance_time(100);
-        let request_count = harness.list_calls("Trigger").iter().filter(|it| is_sample_request(version, it)).count();
-        assert_eq!(request_count, 1, "version={version:?}");
+        let request_times = Vec::from_iter((1..=2_000).filter(|_| {
+            let request_count = harness.list_calls("Trigger").len();
+            harness.advance_time(1);
+            harness.list_calls("Trigger").len() > request_count
+        }));
+        // Each pause follows a timeout of 10 s.
+        assert_eq!(request_times, [21, 111, 281, 611, 1_261, 1_911], "version={version:?}");
     }
 }
 
-/// An open bug: see `journal/one-timeout-ends-sample-requests.md`.
 #[test]
-#[should_panic(expected = "the cutoff follows the clock step")]
 fn power_returns_after_a_clock_step_that_follows_one_unanswered_sample_request() {
     let [control_s, remaining_s] = [false, true].map(|has_timeout| {
         let mut harness = create_charging_station(Version::V16, 0, false);
@@ -199,6 +201,47 @@ fn power_returns_after_a_clock_step_that_follows_one_unanswered_sample_request()
     });
     assert!(control_s.abs_diff(450 + 20) < 10, "control: remaining_s={control_s}");
     assert!(remaining_s.abs_diff(450 + 20) < 10, "the cutoff follows the clock step: remaining_s={remaining_s}");
+}
+
+#[test]
+fn profile_is_confirmed_without_a_reading_and_repeated_after_a_rejection() {
+    let mut harness = Harness::new(Version::V201, 5_000);
+    harness.rejects_call = |action, _| action == "SetChargingProfile";
+    harness.advance_time(1);
+    harness.send_event("Started", json!([]), json!({"evse": {"id": 1}, "transactionInfo": {"remoteStartId": 5}}));
+    assert_eq!(
+        (harness.list_calls("SetChargingProfile").len(), harness.list_flags()),
+        (1, vec![Flag::ProfileRejected])
+    );
+    harness.rejects_call = |_, _| false;
+    harness.advance_time(60);
+    assert_eq!((harness.list_calls("SetChargingProfile").len(), harness.get_cutoff_s()), (2, 520));
+}
+
+#[test]
+fn remote_start_that_is_accepted_with_an_error_is_flagged() {
+    for (reason_code, expected) in [("UnsupportedRateUnit", &[Flag::ProfileRejected][..]), ("TxStarted", &[])] {
+        let mut harness = Harness::new(Version::V201, 5_000);
+        harness.status_info = Some(json!({"reasonCode": reason_code}));
+        harness.advance_time(1);
+        assert_eq!(harness.list_flags(), expected);
+    }
+}
+
+#[test]
+fn profile_names_the_phases_of_a_single_phase_connector() {
+    for (rating, expected) in [
+        ("7400", json!(1)),
+        ("11000", json!(null)),
+        ("11500, phase_count = 1", json!(1)),
+        ("6900, phase_count = 3", json!(3)),
+        ("6900, maximum_current_a = 10", json!(null)),
+    ] {
+        let mut harness = Harness::new_configured(Version::V16, 5_000, &CONFIG.replace("36000", rating));
+        harness.advance_time(1);
+        let periods = &harness.list_calls("Start")[0]["chargingProfile"]["chargingSchedule"]["chargingSchedulePeriod"];
+        assert_eq!([&periods[0]["numberPhases"], &periods[1]["numberPhases"]], [&expected; 2], "rating={rating}");
+    }
 }
 
 #[test]
