@@ -13,10 +13,11 @@ use crate::ledger::{Close, OpenSession};
 use crate::link::Link;
 use crate::message::{Message, Report, parse_time};
 use crate::report_timer::ReportTimer;
-use crate::state::{Flag, Phase, Session, State};
+use crate::reports::{Context, Outcome};
+use crate::state::{Flag, Session, State};
 use crate::status::{SessionProgress, Status};
 use crate::suspensions::Suspensions;
-use crate::transactions::{Context, Outcome};
+use crate::transaction::Phase;
 
 const MAXIMUM_POLL_INTERVAL_S: u64 = 10;
 
@@ -367,16 +368,19 @@ impl CentralSystem {
         }
     }
 
-    /// Marks each transaction that must end: it is unpaid, its driver asked, or it may exceed its payment.
+    /// Marks each transaction that must end: it is unpaid, its driver asked, it may exceed its payment, or it has paused
+    /// for longer than `maximum_pause_s`.
     fn schedule_stops(&mut self, now: u64) {
         for index in 0..self.state.transactions.len() {
             let transaction = &self.state.transactions[index];
             let Some(link) = self.links.get(&transaction.station_id) else { continue };
-            if transaction.phase != Phase::Running || transaction.is_stop_due {
+            if transaction.phase != Phase::Running || transaction.status.is_stop_due() {
                 continue;
             }
             let Some(session) = self.state.find_paying_session(transaction) else {
-                self.state.transactions[index].is_stop_due = !transaction.is_standby();
+                if !transaction.is_standby() {
+                    self.state.transactions[index].status.request_stop();
+                }
                 continue;
             };
             let (rating, bound) = (transaction.meter.get_rating(), transaction.meter.get_bound(now));
@@ -387,20 +391,27 @@ impl CentralSystem {
             // The payment may be used up without a reading that shows it. A new connection first gets time for a sample.
             // After an outage, one that names no transaction counts only once the queue has been quiet for as long.
             let sample_timeout_s =
-                rating.sample_timeout_s * if link.connected_at > transaction.started_at { 2 } else { 1 };
+                rating.sample_timeout_s * if link.connected_at > transaction.start_time.at { 2 } else { 1 };
             // Messages of other connectors postpone that, and a long queue postpones the status that shows a pause.
             let (connected_s, since) = (now - link.connected_at, now.saturating_sub(rating.sample_timeout_s));
             let is_sample_awaited = connected_s <= sample_timeout_s
                 || connected_s <= 2 * u64::from(self.config.report_timeout_s)
-                    && (link.has_discarded_sample(&transaction.id, since) || transaction.assumed_at >= Some(since));
+                    && (link.has_discarded_sample(&transaction.id, since) || link.clock.is_catching_up(since));
             let is_unverified = bound.unverified_s > remaining_s.max(rating.sample_timeout_s) && !is_sample_awaited;
             // A silent station may be collecting a batch of samples, so its stop reading decides whether it is frozen.
-            let is_frozen = is_unverified && transaction.meter.get_silence_s(now) < rating.sample_timeout_s;
-            let (sequence, is_stop_requested) = (transaction.sequence, session.is_stop_requested);
-            self.state.transactions[index].is_stop_due = is_stop_requested || is_exhausted || is_unverified;
-            self.state.transactions[index].is_stopped_unverified = is_unverified;
+            let is_frozen = is_unverified && transaction.meter.clock.get_silence_s(now) < rating.sample_timeout_s;
+            // The age excludes a downtime that the station has not confirmed.
+            let pause_s = transaction.meter.get_pause_s(now).min(now - transaction.start_time.at);
+            let is_pause_exceeded = pause_s > self.config.maximum_pause_s.into() && !is_sample_awaited;
+            let sequence = transaction.sequence;
+            if session.is_stop_requested || is_exhausted || is_unverified || is_pause_exceeded {
+                self.state.transactions[index].status.request_stop();
+                self.state.transactions[index].is_stopped_unverified = is_unverified;
+            }
             if is_frozen {
                 self.state.add_flag(sequence, Flag::MeterFrozen);
+            } else if is_pause_exceeded {
+                self.state.add_flag(sequence, Flag::PauseExceeded);
             }
         }
     }
@@ -414,10 +425,10 @@ impl CentralSystem {
                 continue;
             }
             let key = (transaction.station_id.clone(), transaction.id.clone());
-            let is_stop_expected = transaction.is_stop_due || transaction.is_in_doubt;
+            let is_stop_expected = transaction.status.is_stop_expected();
             let link = self.links.get_mut(&transaction.station_id);
             // Some stations send only heartbeats while the car pauses.
-            let is_paused = !is_stop_expected && !transaction.meter.is_charging();
+            let is_paused = !is_stop_expected && !transaction.meter.clock.is_charging();
             let paused_until = link.as_ref().and_then(|link| link.last_call_at).filter(|_| is_paused);
             let timer = previous_timers
                 .get(&key)
@@ -428,7 +439,7 @@ impl CentralSystem {
             let timer = self.transaction_timers.entry(key).or_insert(timer);
             let mut timeout_s = u64::from(self.config.report_timeout_s);
             // The station has reported the end of charging, so only the last sample is awaited.
-            if transaction.is_deauthorized {
+            if transaction.status.is_deauthorized() {
                 timeout_s = timeout_s.min(u64::from(self.config.stop_latency_s) + self.config.get_sample_timeout_s());
             }
             if timer.report.poll_overdue(link.filter(|_| is_stop_expected), timeout_s, &self.config, now.monotonic_s) {

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::OpenSession;
-use crate::state::{Phase, Session, State, Transaction};
+use crate::state::{Session, State};
+use crate::transaction::{Phase, Transaction};
 
 /// It changes with the first remote start of a session, with its start, and with a start reading that comes later.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]

@@ -25,8 +25,6 @@ pub(crate) enum Command {
     },
     TriggerSample {
         ocpp_id: u32,
-        /// True for the first request of a connection, which follows the station's queue.
-        is_first: bool,
     },
     /// A call without any effect. See [`QueueProbe`](crate::queue_probe::QueueProbe).
     ProbeQueue,
@@ -55,6 +53,9 @@ pub(crate) struct Profile {
     /// That start by the station's clock, which makes the profile absolute. Stations count a relative profile from the
     /// transaction's start, from its authorization or from the profile's receipt.
     pub start_time: Option<jiff::Timestamp>,
+    /// For a renewal: a part of the schedule that has already passed, and the time in which full power delivers the
+    /// payment. A station that counts from the receipt runs that part again, so its limit allows at most one payment.
+    pub elapsed: Option<(u64, u64)>,
 }
 
 /// Returns the commands that prepare a station. Each setting has its own call, so a rejection affects no other.
@@ -139,7 +140,7 @@ impl Command {
             Self::TriggerStatus { ocpp_id, .. } => {
                 ("TriggerMessage", json!({"requestedMessage": "StatusNotification", "connectorId": ocpp_id}))
             }
-            Self::TriggerSample { ocpp_id, .. } => {
+            Self::TriggerSample { ocpp_id } => {
                 ("TriggerMessage", json!({"requestedMessage": "MeterValues", "connectorId": ocpp_id}))
             }
             Self::ProbeQueue => ("GetConfiguration", json!({"key": ["HeartbeatInterval"]})),
@@ -172,7 +173,7 @@ impl Command {
                 "TriggerMessage",
                 json!({"requestedMessage": "StatusNotification", "evse": {"id": ocpp_id, "connectorId": socket_id}}),
             ),
-            Self::TriggerSample { ocpp_id, .. } => {
+            Self::TriggerSample { ocpp_id } => {
                 ("TriggerMessage", json!({"requestedMessage": "TransactionEvent", "evse": {"id": ocpp_id}}))
             }
             Self::ProbeQueue => ("GetTransactionStatus", json!({})),
@@ -194,14 +195,21 @@ impl Profile {
     fn encode(&self, version: Version) -> Value {
         let ConnectorConfig { ocpp_id, maximum_power_w, maximum_current_a, .. } = self.connector;
         let (unit, limit) = maximum_current_a.map_or(("W", maximum_power_w), |current_a| ("A", current_a));
-        let periods = [(0, limit), (self.cutoff_s, 0)].map(|(start_s, limit)| {
+        let limits = match self.elapsed.filter(|(elapsed_s, paid_s)| elapsed_s > paid_s && self.start_time.is_none()) {
+            Some((elapsed_s, paid_s)) => {
+                let elapsed_limit = (u64::from(limit) * paid_s / elapsed_s).max(1) as u32;
+                vec![(0, elapsed_limit), (elapsed_s, limit), (self.cutoff_s, 0)]
+            }
+            None => vec![(0, limit), (self.cutoff_s, 0)],
+        };
+        let periods = limits.into_iter().map(|(start_s, limit)| {
             let mut period = json!({"startPeriod": start_s, "limit": limit});
             if let Some(phase_count) = self.connector.get_phase_count() {
                 period["numberPhases"] = json!(phase_count);
             }
             period
         });
-        let mut schedule = json!({"chargingRateUnit": unit, "chargingSchedulePeriod": periods});
+        let mut schedule = json!({"chargingRateUnit": unit, "chargingSchedulePeriod": Vec::from_iter(periods)});
         let mut profile =
             json!({"stackLevel": 0, "chargingProfilePurpose": "TxProfile", "chargingProfileKind": "Relative"});
         if let Some(start_time) = self.start_time {

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use serde::Deserialize;
 
-use crate::meter::Rating;
+use crate::rating::Rating;
 
 const POWER_RANGE_W: RangeInclusive<u32> = 1_000..=4_000_000;
 /// 32 A at 240 V.
@@ -33,6 +33,9 @@ pub struct Config {
     /// Time without a message about a session after which it is closed at its last reading.
     #[serde(default = "get_default::<86_400>")]
     pub offline_timeout_s: u32,
+    /// Time that a transaction may pause without new energy. It limits the loss if the station reports a false pause.
+    #[serde(default = "get_default::<7_200>")]
+    pub maximum_pause_s: u32,
     pub stations: Vec<StationConfig>,
 }
 
@@ -83,6 +86,7 @@ impl Config {
         check_range("stop_latency_s", self.stop_latency_s, 0..=300)?;
         check_range("report_timeout_s", self.report_timeout_s, self.sample_interval_s + 1..=3_600)?;
         check_range("offline_timeout_s", self.offline_timeout_s, self.report_timeout_s..=u32::MAX)?;
+        check_range("maximum_pause_s", self.maximum_pause_s, 60..=604_800)?;
         check_range("number of stations", self.stations.len() as u32, 0..=32)?;
         check_unique("station id", self.stations.iter().map(|station| &station.id))?;
         check_unique("connector number", self.list_connectors().map(|(_, connector)| connector.number))?;

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::central_system::Time;
 use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::message::{Activity, StatusReport};
-use crate::state::{Flag, Phase, State, Transaction};
-use crate::transactions::Context;
+use crate::reports::Context;
+use crate::state::{Flag, State};
+use crate::transaction::{Phase, Presence, Transaction};
 
 /// Ordered from the most to the least usable.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -46,7 +47,7 @@ impl State {
         let mut transactions = self.transactions.iter();
         let last =
             transactions.rfind(|other| other.station_id == station_id && other.ocpp_id == Some(connector.ocpp_id))?;
-        let is_open = last.phase == Phase::Running || last.phase == Phase::Expired && last.is_deauthorized;
+        let is_open = last.phase == Phase::Running || last.phase == Phase::Expired && last.status.is_deauthorized();
         let is_plugged = self.get_reported_state(connector.number) == ConnectorState::Plugged;
         (is_open && is_plugged && last.event_number.is_some()).then_some(last)
     }
@@ -54,7 +55,7 @@ impl State {
     /// A booted station may have lost its transactions, and reports each of its sockets, which may be fewer than before.
     pub(crate) fn apply_boot(&mut self, station: &StationConfig) {
         let transactions = self.transactions.iter_mut();
-        transactions.filter(|other| other.station_id == station.id).for_each(Transaction::mark_in_doubt);
+        transactions.filter(|other| other.station_id == station.id).for_each(|other| other.status.mark_in_doubt());
         for connector in &station.connectors {
             let is_idle = self.find_active_session(connector.number).is_none();
             let record = self.connectors.get_mut(&connector.number);
@@ -91,20 +92,28 @@ impl State {
             if activity == Some(Activity::Suspended) {
                 let (timeout_s, now) = (context.config.offline_timeout_s, context.now.monotonic_s);
                 let transaction = &mut self.transactions[index];
-                transaction.apply_station_time(report.time, timeout_s, now);
-                // The queue that has preceded this status does not show when the pause began.
-                transaction.meter.remove_unverified_time(std::mem::take(&mut transaction.assumed_charging_s), now);
+                let missed_s = transaction.apply_station_time(report.time, timeout_s, now);
+                // After an outage, the pause dates from the last rise in the queue. Without one, the outage has counted.
+                let has_queued_rise = context.may_have_queued(transaction.start_time.at)
+                    && transaction.meter.has_risen_since(context.connected_at);
+                match (context.is_clock_current, has_queued_rise) {
+                    (true, _) => {}
+                    (false, true) => transaction.meter.remove_unverified_time(u64::MAX, now),
+                    (false, false) => transaction.meter.clock.add_missed_time(missed_s),
+                }
             }
             let transaction = &self.transactions[index];
             // After an outage the status overtakes the queue, which may still hold the stop.
-            if has_car && transaction.has_departed && !context.may_have_queued(transaction.started_at) {
+            if has_car && transaction.status.has_departed() && !context.may_have_queued(transaction.start_time.at) {
                 self.expire_transaction(index, context.config, context.now);
             } else if let Some(activity) =
-                activity.filter(|&activity| activity != Activity::Departed || !transaction.has_departed)
+                activity.filter(|&activity| activity != Activity::Departed || !transaction.status.has_departed())
             {
                 self.apply_activity(index, context, activity);
                 // The transaction's own events have yet to confirm the departure.
-                self.transactions[index].is_in_doubt |= activity == Activity::Departed;
+                if activity == Activity::Departed {
+                    self.transactions[index].status.set_presence(Presence::DepartureReported);
+                }
             }
         }
         previous != current
@@ -114,29 +123,32 @@ impl State {
         let transaction = &mut self.transactions[index];
         match activity {
             // Another car must not charge on this payment.
-            Activity::Charging if transaction.has_departed && transaction.phase == Phase::Running => {
+            Activity::Charging if transaction.status.has_departed() && transaction.phase == Phase::Running => {
                 self.expire_transaction(index, context.config, context.now);
             }
             Activity::Charging | Activity::Suspended => {
-                transaction.is_in_doubt = false;
-                transaction.meter.set_charging(activity == Activity::Charging, context.now.monotonic_s);
+                transaction.status.record_activity();
+                transaction.meter.clock.set_charging(activity == Activity::Charging, context.now.monotonic_s);
             }
             Activity::NoCar if transaction.meter.get_billable_wh() == 0 => {
-                transaction.is_in_doubt = true;
-                transaction.meter.set_charging(false, context.now.monotonic_s);
+                let has_departed = transaction.status.has_departed();
+                transaction.status.set_presence(if has_departed {
+                    Presence::DepartureReported
+                } else {
+                    Presence::InDoubt
+                });
+                transaction.meter.clock.set_charging(false, context.now.monotonic_s);
             }
-            Activity::NoTransaction => transaction.mark_in_doubt(),
-            Activity::Deauthorized => (transaction.is_stop_due, transaction.is_deauthorized) = (true, true),
-            Activity::NoCar | Activity::Departed => {
-                (transaction.is_stop_due, transaction.has_departed, transaction.is_in_doubt) = (true, true, false);
-            }
+            Activity::NoTransaction => transaction.status.mark_in_doubt(),
+            Activity::Deauthorized => transaction.status.record_deauthorization(),
+            Activity::NoCar | Activity::Departed => transaction.status.set_presence(Presence::Departed),
         }
     }
 
     /// Settles a transaction whose stop has not arrived, at its last reading.
     pub(crate) fn expire_transaction(&mut self, index: usize, config: &Config, now: Time) {
         let transaction = &self.transactions[index];
-        if !transaction.is_deauthorized {
+        if !transaction.status.is_deauthorized() {
             self.add_flag(transaction.sequence, Flag::StopMissing);
         }
         self.settle_transaction(index, Phase::Expired, now);

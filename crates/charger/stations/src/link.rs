@@ -13,11 +13,13 @@ use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::connectors::ConnectorState;
 use crate::frame::{Version, encode_call};
 use crate::message::{Activity, Report, StatusReport, parse_time};
-use crate::meter::CLOCK_TOLERANCE_S;
 use crate::queue_probe::QueueProbe;
+use crate::rating::CLOCK_TOLERANCE_S;
 use crate::readings::RegisterStreams;
-use crate::state::{Flag, Phase, State, Transaction};
+use crate::state::{Flag, State};
 use crate::station_clock::StationClock;
+use crate::timing::Confidence;
+use crate::transaction::{Phase, Transaction};
 
 const CALL_TIMEOUT_S: u64 = 10;
 /// The timeout of a call that delays a stop or a start.
@@ -73,11 +75,8 @@ pub(crate) struct Link {
 #[derive(Default)]
 struct StatusRecord {
     is_preparing: bool,
-    is_available: bool,
     /// The first status that excluded a transaction.
     first_idle: Option<IdleStatus>,
-    /// True if a car has arrived after a status `Available`.
-    has_new_car: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -167,10 +166,7 @@ impl Link {
     pub fn record_status(&mut self, connector: &ConnectorConfig, report: &StatusReport, now: Time) {
         let record = self.statuses.entry(connector.ocpp_id).or_default();
         record.is_preparing = report.is_preparing;
-        record.has_new_car |=
-            record.is_available && matches!(report.state, ConnectorState::Plugged | ConnectorState::Busy);
-        record.is_available = report.state == ConnectorState::Available;
-        if record.is_available || report.activity == Some(Activity::NoTransaction) {
+        if report.state == ConnectorState::Available || report.activity == Some(Activity::NoTransaction) {
             record.first_idle.get_or_insert(IdleStatus { station_time: report.time, received_at: now.monotonic_s });
         }
         if report.state == ConnectorState::Available {
@@ -179,7 +175,7 @@ impl Link {
         self.clock.record_timestamp(report.time, now);
     }
 
-    /// Returns true if `report` is newer than a status without a transaction, so that it was not queued in an outage.
+    /// Returns true if `report` may be newer than a status without a transaction, and so not queued in an outage.
     /// `requested_at` is the time of the remote start.
     pub fn follows_idle_status(
         &self,
@@ -194,13 +190,11 @@ impl Link {
             return start_time > idle.station_time;
         }
         // The timestamp of a status is optional in OCPP 1.6. Heartbeats set the station's clock, so the charger's dates
-        // the start, unless the result is impossible. Then only the order of the statuses remains.
+        // the start, unless the result is impossible. Then it may be that of another car.
         let possible_times =
             requested_at.unwrap_or(0).saturating_sub(CLOCK_TOLERANCE_S)..=now.monotonic_s + CLOCK_TOLERANCE_S;
         let started_at = start_time.and_then(|time| now.monotonic_s.checked_add_signed(time - now.unix_s));
-        started_at
-            .filter(|time| possible_times.contains(time))
-            .map_or(record.has_new_car, |time| time > idle.received_at)
+        started_at.filter(|time| possible_times.contains(time)).is_none_or(|time| time > idle.received_at)
     }
 
     pub fn record_reading(&mut self, transaction_id: &str) {
@@ -268,16 +262,6 @@ impl Link {
             .or_else(|| self.poll_profile(config, station, state, now))
             .or_else(|| self.queue_probe.poll_probe(config.report_timeout_s, now).then_some(Command::ProbeQueue))
             .or_else(|| self.setup_commands.pop_front())?;
-        // A paused transaction that has queued no sample did not charge during the outage.
-        if let Command::TriggerSample { ocpp_id, is_first: true } = command {
-            for transaction in state
-                .transactions
-                .iter_mut()
-                .filter(|other| other.is_running_on(&station.id, Some(ocpp_id)) && !other.meter.is_charging())
-            {
-                transaction.meter.remove_silent_time(state.restarted_at, self.connected_at, now);
-            }
-        }
         let (action, payload) = command.encode(self.version);
         let frame = encode_call(&id, action, &payload);
         self.pending_call = Some(PendingCall { id, command, sent_at: now });
@@ -356,7 +340,7 @@ impl Link {
 
     fn find_due_stop(&self, station: &StationConfig, state: &State, now: u64) -> Option<String> {
         let transaction = list_running(state, station).find(|transaction| {
-            transaction.is_stop_due
+            transaction.status.is_stop_due()
                 && self.monitors.get(&transaction.id).is_none_or(|monitor| now >= monitor.next_stop_at)
         })?;
         Some(transaction.id.clone())
@@ -404,7 +388,7 @@ impl Link {
 
     fn poll_start(&self, config: &Config, station: &StationConfig, state: &mut State, now: u64) -> Option<Command> {
         let (sequence, connector) = self.find_due_start(config, station, state, now)?;
-        let started_at = state.find_plugged_transaction(&station.id, connector).map(|plugged| plugged.started_at);
+        let started_at = state.find_plugged_transaction(&station.id, connector).map(|plugged| plugged.start_time.at);
         let session = state.sessions.get_mut(&sequence)?;
         session.requested_at.get_or_insert(now);
         let rating = config.get_rating(&station.id, Some(connector.ocpp_id));
@@ -416,7 +400,12 @@ impl Link {
             sequence,
             ocpp_id: connector.ocpp_id,
             tag: station.password.derive_tag(sequence),
-            profile: (!omits_profile).then(|| Profile { connector: connector.clone(), cutoff_s, start_time }),
+            profile: (!omits_profile).then(|| Profile {
+                connector: connector.clone(),
+                cutoff_s,
+                start_time,
+                elapsed: None,
+            }),
         })
     }
 
@@ -427,22 +416,22 @@ impl Link {
             let session = state.find_paying_session(transaction)?;
             let (_, connector) = config.find_connector(session.connector)?;
             let predates_payment =
-                transaction.event_number.is_some() && Some(transaction.started_at) < session.requested_at;
-            let is_age_uncertain = transaction.spans_restart || transaction.is_backdated;
+                transaction.event_number.is_some() && Some(transaction.start_time.at) < session.requested_at;
+            let is_age_uncertain = transaction.start_time.confidence > Confidence::Observed;
             // A station may count a relative profile from its receipt. One whose clock differs may also write local time
             // as UTC, and would misread an absolute profile.
             let tolerance_s = CLOCK_TOLERANCE_S.max(config.sample_interval_s.into());
-            let is_charging = transaction.meter.is_charging();
+            let is_charging = transaction.meter.clock.is_charging();
             let needs_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp();
             let monitor = self.monitors.entry(transaction.id.clone()).or_default();
             let is_absolute = !monitor.has_rejected_absolute_profile
                 && (needs_absolute || self.clock.is_synchronized(is_charging, tolerance_s));
-            let start_time = self.clock.convert_time(transaction.started_at, is_charging).filter(|_| is_absolute);
+            let start_time = self.clock.convert_time(transaction.start_time.at, is_charging).filter(|_| is_absolute);
             // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause, and
             // only a requested sample is sure to show their present time.
             // In OCPP 2.0.1 it also shows a pause that a lost state file has recorded.
             let is_unasked =
-                self.connected_at > transaction.started_at && monitor.sample_requested_at < Some(self.connected_at);
+                self.connected_at > transaction.start_time.at && monitor.sample_requested_at < Some(self.connected_at);
             let is_outdated =
                 if is_charging { is_unasked && !monitor.is_reported } else { is_unasked || !monitor.is_reported };
             if is_outdated
@@ -450,34 +439,37 @@ impl Link {
                 && self.queue_probe.poll_drained(self.connected_at, now)
             {
                 (monitor.is_reported, monitor.sample_requested_at) = (true, Some(now));
-                return Some(Command::TriggerSample { ocpp_id: connector.ocpp_id, is_first: true });
+                return Some(Command::TriggerSample { ocpp_id: connector.ocpp_id });
             }
             // A charging transaction is stopped without a reading. In a pause, only a timestamp shows a step of the
             // station's clock, which moves an absolute cutoff.
             let timeout_s = config.get_sample_timeout_s();
             let is_silent = if is_charging {
-                transaction.meter.get_silence_s(now).min(now - self.connected_at.max(transaction.started_at))
+                transaction.meter.clock.get_silence_s(now).min(now - self.connected_at.max(transaction.start_time.at))
                     >= timeout_s
             } else {
                 is_absolute && now - self.clock.received_at > timeout_s
             };
             if is_silent
                 && now - monitor.polled_at > timeout_s
-                && !(is_outdated || transaction.is_stop_due || transaction.is_in_doubt)
+                && !(is_outdated || transaction.status.is_stop_expected())
             {
                 silent_transaction = Some((transaction.id.clone(), connector.ocpp_id));
             }
             // A station may have accepted the remote start without its profile, so the first renewal needs no reading.
-            let is_unconfirmed = monitor.cutoff_s.is_none() && transaction.started_at >= self.connected_at;
+            let is_unconfirmed = monitor.cutoff_s.is_none() && transaction.start_time.at >= self.connected_at;
             let is_current =
                 std::mem::take(&mut monitor.has_new_reading) || !is_charging && monitor.is_reported || is_unconfirmed;
-            if !is_current || transaction.is_stop_due || now < monitor.next_profile_at {
+            if !is_current || transaction.status.is_stop_due() || now < monitor.next_profile_at {
                 return None;
             }
             let (rating, bound) = (transaction.meter.get_rating(), transaction.meter.get_bound(now));
-            let mut verified_s = (now - transaction.started_at).saturating_sub(bound.unverified_s);
+            let mut verified_s = (now - transaction.start_time.at).saturating_sub(bound.unverified_s);
             // Without timestamps, only the energy shows time that the charger has missed.
-            if !self.clock.has_timestamp() && (transaction.spans_restart || transaction.unconfirmed_age_s > 0) {
+            if !self.clock.has_timestamp()
+                && (transaction.start_time.confidence == Confidence::SpansRestart
+                    || transaction.start_time.uncertainty_s > 0)
+            {
                 verified_s = verified_s.max(rating.compute_duration_s(bound.energy_wh.min(session.paid_wh.into())));
             }
             let remaining_s = rating.compute_duration_s(u64::from(session.paid_wh).saturating_sub(bound.energy_wh));
@@ -487,16 +479,18 @@ impl Link {
                 return None;
             }
             monitor.cutoff_s = Some(end_s);
+            let paid_s = rating.compute_duration_s(session.paid_wh.into());
+            let elapsed = Some((verified_s.saturating_sub(rating.sample_timeout_s), paid_s));
             Some(Command::RenewProfile {
                 sequence: transaction.sequence?,
                 transaction_id: transaction.id.clone(),
-                profile: Profile { connector: connector.clone(), cutoff_s, start_time },
+                profile: Profile { connector: connector.clone(), cutoff_s, start_time, elapsed },
             })
         });
         command.or_else(|| {
             let (transaction_id, ocpp_id) = silent_transaction.filter(|_| now >= self.next_sample_request_at)?;
             self.monitors.entry(transaction_id).or_default().polled_at = now;
-            Some(Command::TriggerSample { ocpp_id, is_first: false })
+            Some(Command::TriggerSample { ocpp_id })
         })
     }
 }

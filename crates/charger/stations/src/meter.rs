@@ -5,38 +5,25 @@
 //! replaces it after [`CONFIRMATION_COUNT`] consecutive readings. A spike or another meter's value is thus dropped, and
 //! a reset or an offset costs only the step at which it happened. A plausible stop reading overrides all samples.
 //!
+//! Any small wrong value can continue a count from zero. Unless such a count is the start reading's and nothing has
+//! contradicted it, each of its rises is therefore billed only once a further rise confirms it.
+//!
 //! The model errs low for the bill ([`Meter::get_billable_wh`]) and high for the remote stop ([`Meter::get_bound`]).
 //! Times are arrival times in seconds.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::rating::{RESOLUTION_WH, Rating};
 use crate::readings::{Location, Readings};
 use crate::state::Flag;
+use crate::timing::MeterClock;
 
 /// Consecutive readings that establish a new series.
 const CONFIRMATION_COUNT: u8 = 3;
-/// Covers mains voltage 10% above nominal, and meter error.
-const POWER_TOLERANCE_PERCENT: u64 = 120;
-/// Both ends of a duration are truncated to whole seconds.
-pub(crate) const CLOCK_TOLERANCE_S: u64 = 2;
-/// Many registers count in steps of 0.1 kWh.
-const RESOLUTION_WH: u64 = 100;
-/// In kWh, a smaller register is within the resolution of zero.
-const MINIMUM_LIFETIME_REGISTER_WH: u64 = 1_000 * RESOLUTION_WH;
-const REJECTED_REGISTER_COUNT: usize = 16;
 /// A register that rises slower than the maximum power divided by this is frozen, or reports kWh as Wh.
 const MAXIMUM_POWER_RATIO: u64 = 500;
-
-/// The physical limits of one connector.
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
-pub(crate) struct Rating {
-    pub maximum_power_w: u32,
-    /// The time within which the next sample is expected.
-    pub sample_timeout_s: u64,
-}
 
 /// At most `energy_wh`, plus `unverified_s` at the maximum power, has been delivered.
 #[derive(Clone, Copy)]
@@ -61,21 +48,11 @@ pub(crate) struct Meter {
     origin: Option<Origin>,
     active: Option<Series>,
     candidate: Option<Series>,
-    /// The latest readings that a count from zero has rejected, and that can be the lifetime register. Oldest first.
-    /// The store has a file of their own for them.
-    #[serde(skip)]
-    pub rejected_registers_wh: Vec<u64>,
     has_outlet_sample: bool,
     /// The preferred location so far, of a sample or of an indirect start reading.
     #[serde(skip)]
     location: Option<Location>,
-    received_at: u64,
-    /// Until this time, readings may come from the station's offline queue.
-    backlog_until: u64,
-    /// Charging time before `charging_since`.
-    charging_s: u64,
-    /// `None` while the station reports that no power flows.
-    charging_since: Option<u64>,
+    pub clock: MeterClock,
     settled_wh: u64,
 }
 
@@ -87,6 +64,9 @@ struct Origin {
     is_exact: bool,
     /// True if `start_wh` was not measured at the outlet.
     is_indirect: bool,
+    /// See [`Readings::may_lack_phase`].
+    #[serde(skip)]
+    may_lack_phase: bool,
     latest: Point,
     /// The lowest value that the register reached by an impossible jump. Values from there on include that jump.
     ceiling_wh: u64,
@@ -105,9 +85,10 @@ struct Series {
     reading_count: u8,
     previous: Point,
     latest: Point,
-    /// True if `latest` followed a sample interval with only rejected readings, and nothing has confirmed it yet.
+    /// True if `latest` followed a sample interval with only rejected readings, or a stall of a count from zero,
+    /// and nothing has confirmed it yet.
     is_isolated: bool,
-    /// `latest.register_wh`, or a later reading that contradicts it.
+    /// The register up to which the series is billed: `latest.register_wh`, unless that is contradicted or unconfirmed.
     undisputed_wh: u64,
 }
 
@@ -130,22 +111,6 @@ struct Point {
     verified_s: u64,
 }
 
-impl Rating {
-    /// Returns the time in which the connector delivers `energy_wh` at its maximum power.
-    pub fn compute_duration_s(self, energy_wh: u64) -> u64 {
-        energy_wh.saturating_mul(3_600).div_ceil(self.maximum_power_w.into())
-    }
-
-    fn compute_energy_wh(self, duration_s: u64) -> u64 {
-        duration_s.saturating_mul(self.maximum_power_w.into()) / 3_600
-    }
-
-    /// Returns the largest plausible rise of the register in `duration_s`.
-    fn compute_limit_wh(self, duration_s: u64) -> u64 {
-        self.compute_energy_wh(duration_s + CLOCK_TOLERANCE_S) * POWER_TOLERANCE_PERCENT / 100 + RESOLUTION_WH
-    }
-}
-
 impl Meter {
     pub fn new(rating: Rating, started_after: u64, now: u64) -> Self {
         Self {
@@ -154,13 +119,9 @@ impl Meter {
             origin: None,
             active: None,
             candidate: None,
-            rejected_registers_wh: Vec::new(),
             has_outlet_sample: false,
             location: None,
-            received_at: started_after,
-            backlog_until: 0,
-            charging_s: 0,
-            charging_since: Some(now),
+            clock: MeterClock::new(started_after, now),
             settled_wh: 0,
         }
     }
@@ -187,23 +148,18 @@ impl Meter {
         self.location.unwrap_or_default()
     }
 
-    /// Returns the time since the last reading.
-    pub fn get_silence_s(&self, now: u64) -> u64 {
-        now - self.received_at
-    }
-
     pub fn get_billable_wh(&self) -> u64 {
         self.get_estimate().billable_wh
     }
 
     pub fn get_bound(&self, now: u64) -> Bound {
         let verified_s = self.active.map_or(0, |series| series.latest.verified_s);
-        Bound { energy_wh: self.get_estimate().maximum_wh, unverified_s: self.get_charging_s(now) - verified_s }
+        Bound { energy_wh: self.get_estimate().maximum_wh, unverified_s: self.clock.get_charging_s(now) - verified_s }
     }
 
     /// Returns the mean power between the last two register values, or `None` if those are missing or outdated.
     pub fn get_power_w(&self, now: u64) -> Option<u32> {
-        if !self.is_charging() {
+        if !self.clock.is_charging() {
             return Some(0);
         }
         let Series { previous, latest, .. } = self.active?;
@@ -221,23 +177,16 @@ impl Meter {
         })
     }
 
-    pub fn is_charging(&self) -> bool {
-        self.charging_since.is_some()
+    /// Returns whether the register has changed at `time` or later.
+    pub fn has_risen_since(&self, time: u64) -> bool {
+        self.active
+            .is_some_and(|Series { first_wh, latest, .. }| latest.received_at >= time && latest.verified_wh > first_wh)
     }
 
-    pub fn set_charging(&mut self, is_charging: bool, now: u64) {
-        self.charging_s = self.get_charging_s(now);
-        self.charging_since = is_charging.then_some(now);
-    }
-
-    /// Excludes the last `duration_s` from the charging time. No input may have arrived in it.
-    pub fn skip_charging_time(&mut self, duration_s: u64) {
-        self.charging_since = self.charging_since.map(|since| since + duration_s);
-    }
-
-    /// Adds time that has passed since the last reading.
-    pub fn add_charging_time(&mut self, duration_s: u64) {
-        self.charging_s += duration_s;
+    /// Returns the time in pauses since the register last changed, or 0 while the transaction is charging.
+    pub fn get_pause_s(&self, now: u64) -> u64 {
+        let changed_at = self.active.map_or(self.started_after, |series| series.latest.received_at);
+        if self.clock.is_charging() { 0 } else { (now - changed_at).saturating_sub(self.get_bound(now).unverified_s) }
     }
 
     /// Excludes up to `duration_s` from the charging time since the register last showed progress.
@@ -245,15 +194,6 @@ impl Meter {
         let duration_s = duration_s.min(self.get_bound(now).unverified_s);
         if let Some(series) = &mut self.active {
             series.latest.verified_s += duration_s;
-        }
-    }
-
-    /// Excludes a silence that began at `since` or later and lasted until `until` from the charging time, except for one
-    /// sample timeout. It does nothing for a station that sends no samples while it charges either.
-    pub fn remove_silent_time(&mut self, since: u64, until: u64, now: u64) {
-        if self.has_outlet_sample {
-            let silence_s = until.saturating_sub(self.received_at.max(since));
-            self.remove_unverified_time(silence_s.saturating_sub(self.rating.sample_timeout_s), now);
         }
     }
 
@@ -275,13 +215,14 @@ impl Meter {
         let is_preferred = readings.location < self.location.unwrap_or(Location::Cable)
             && (readings.begin_wh.is_some() || readings.end_wh.is_none());
         let origin = self.origin.filter(|origin| {
-            let is_superseded = readings.superseded_wh == Some(origin.start_wh) && self.get_billable_wh() == 0;
+            let is_superseded =
+                origin.may_lack_phase && readings.superseded_wh == Some(origin.start_wh) && self.get_billable_wh() == 0;
             !(is_superseded || origin.is_indirect && is_preferred)
         });
         if self.is_other_register(readings, origin, now) {
             return flags;
         }
-        self.record_arrival(now);
+        self.clock.record_arrival(self.rating.sample_timeout_s, now);
         if !readings.samples_wh.is_empty() || origin.is_none() && is_indirect {
             (self.location, self.has_outlet_sample) = (Some(readings.location), !is_indirect);
         }
@@ -292,16 +233,16 @@ impl Meter {
             (Some(origin), Some(begin_wh))
                 if begin_wh != origin.start_wh && readings.samples_wh.is_empty() && readings.end_wh.is_none() =>
             {
-                flags.extend(self.apply_sample(begin_wh, CONFIRMATION_COUNT, now));
+                flags.extend(self.apply_sample(begin_wh, readings.location, CONFIRMATION_COUNT, now));
             }
             _ => {}
         }
         // A stop may repeat every sample of its transaction.
         let repeated_wh = readings.end_wh.and(self.get_register_wh());
         for &sample_wh in readings.samples_wh.iter().filter(|&&sample_wh| Some(sample_wh) > repeated_wh) {
-            flags.extend(self.apply_sample(sample_wh, CONFIRMATION_COUNT, now));
+            flags.extend(self.apply_sample(sample_wh, readings.location, CONFIRMATION_COUNT, now));
         }
-        flags.extend(readings.end_wh.and_then(|end_wh| self.apply_end(end_wh, now)));
+        flags.extend(readings.end_wh.and_then(|end_wh| self.apply_end(end_wh, readings.location, now)));
         // The register of another location need not continue the outlet's start reading.
         if is_indirect && origin.is_some_and(|origin| !origin.is_indirect) {
             flags.clear();
@@ -335,26 +276,21 @@ impl Meter {
         self.active.as_ref().map(Series::get_estimate).unwrap_or_default()
     }
 
-    fn get_charging_s(&self, now: u64) -> u64 {
-        self.charging_s + self.charging_since.map_or(0, |since| now - since)
-    }
-
-    /// After a silence, the station is given as long again to send what it queued.
-    fn record_arrival(&mut self, now: u64) {
-        let silence_s = now - std::mem::replace(&mut self.received_at, now);
-        if silence_s > self.rating.sample_timeout_s {
-            self.backlog_until = self.backlog_until.max(now) + silence_s;
-        }
-    }
-
     fn start_origin(&mut self, start_wh: u64, readings: &Readings, now: u64) {
         let is_exact = readings.begin_wh.is_some();
-        let unmetered_s = if is_exact { 0 } else { self.get_charging_s(now) };
+        let unmetered_s = if is_exact { 0 } else { self.clock.get_charging_s(now) };
         let base = Estimate { maximum_wh: self.rating.compute_energy_wh(unmetered_s), ..Estimate::default() };
         let latest = self.create_point(start_wh, self.started_after, now);
         let is_indirect = readings.location != Location::Outlet;
         self.location = self.location.filter(|&location| location == readings.location);
-        self.origin = Some(Origin { start_wh, is_exact, is_indirect, latest, ceiling_wh: u64::MAX });
+        self.origin = Some(Origin {
+            start_wh,
+            is_exact,
+            is_indirect,
+            may_lack_phase: readings.may_lack_phase,
+            latest,
+            ceiling_wh: u64::MAX,
+        });
         (self.active, self.candidate) = (Some(Series { is_origin: true, ..Series::new(latest, base) }), None);
     }
 
@@ -370,12 +306,8 @@ impl Meter {
     }
 
     /// A candidate series with `required_count` readings becomes the active one.
-    fn apply_sample(&mut self, value_wh: u64, required_count: u8, now: u64) -> Option<Flag> {
+    fn apply_sample(&mut self, value_wh: u64, location: Location, required_count: u8, now: u64) -> Option<Flag> {
         let mut active = self.active?;
-        if self.is_register_in_kwh(value_wh, now) {
-            (self.active, self.candidate) = (Some(Series { reading_count: 0, ..active }), None);
-            return Some(Flag::ReadingImplausible);
-        }
         let fall_wh = active.latest.register_wh.saturating_sub(value_wh);
         let step_limit_wh = self.rating.compute_limit_wh(2 * self.rating.sample_timeout_s);
         let candidate = self.candidate.take().filter(|candidate| self.is_continued_by(candidate, value_wh, now));
@@ -389,24 +321,29 @@ impl Meter {
             self.activate_series(self.extend_series(active, value_wh, now));
             return (fall_wh > RESOLUTION_WH).then_some(Flag::ReadingImplausible);
         }
-        self.active = Some(Series { reading_count: 0, ..active });
-        // A meter that is not ready reads 0, and one that was reset reads little more in kWh. No series counts from such
-        // a value: the next true reading would continue it, and add the earlier energy again.
-        if self.compute_range_kwh(0, now).contains(&value_wh) {
-            return Some(Flag::MeterReset);
-        }
-        // A multiple of 1,000 is more likely a value in the wrong unit itself.
-        if continuation.is_none()
-            && active.first_wh == 0
-            && value_wh >= MINIMUM_LIFETIME_REGISTER_WH
-            && !value_wh.is_multiple_of(1_000)
+        // A meter that is not ready reads 0. A jump shows that the start reading may have been such a value.
+        if let Some(origin) = self.origin.as_mut().filter(|origin| origin.start_wh == 0 && active.is_origin)
+            && continuation.is_none()
+            && fall_wh == 0
+            && (origin.is_indirect || location == Location::Outlet)
         {
-            self.rejected_registers_wh.push(value_wh);
-            self.rejected_registers_wh
-                .drain(..self.rejected_registers_wh.len().saturating_sub(REJECTED_REGISTER_COUNT));
+            (origin.ceiling_wh, active.is_origin) = (0, false);
+            active.undisputed_wh = active.undisputed_wh.min(active.previous.register_wh);
+        }
+        self.active = Some(Series { reading_count: 0, ..active });
+        // No series counts from 0: the next true reading would continue it, and add the earlier energy again.
+        if value_wh == 0 {
+            return Some(Flag::MeterReset);
         }
         let candidate = candidate.filter(|series| continuation.is_none() || series.first_wh == active.first_wh);
         let candidate = match candidate.or(continuation) {
+            // The stalled value may have been another register's, so the count begins here.
+            Some(series)
+                if continuation.is_none() && self.is_stalled(&series, now) && value_wh > series.latest.register_wh =>
+            {
+                let reading_count = self.extend_series(series, value_wh, now).reading_count;
+                Series { reading_count, ..self.create_series(&active, value_wh, now) }
+            }
             Some(series) => self.extend_series(series, value_wh, now),
             None => self.create_series(&active, value_wh, now),
         };
@@ -417,12 +354,12 @@ impl Meter {
         Some(if fall_wh > 0 { Flag::MeterReset } else { Flag::ReadingImplausible })
     }
 
-    fn apply_end(&mut self, end_wh: u64, now: u64) -> Option<Flag> {
+    fn apply_end(&mut self, end_wh: u64, location: Location, now: u64) -> Option<Flag> {
         if end_wh == 0 {
             return (self.get_register_wh() > Some(0)).then_some(Flag::MeterReset);
         }
         // No further reading can confirm a candidate, so one sample that agrees with the stop suffices.
-        let flag = self.apply_sample(end_wh, 2, now);
+        let flag = self.apply_sample(end_wh, location, 2, now);
         let active = self.active.as_mut()?;
         if let Some(candidate) = self.candidate {
             // The rise of a register that was reset just before the stop is recorded, but not billed.
@@ -444,46 +381,20 @@ impl Meter {
         let origin = self.origin?;
         let energy_wh = value_wh.checked_sub(origin.start_wh)?;
         let is_plausible = (1..origin.ceiling_wh).contains(&value_wh)
-            && !self.is_register_in_kwh(value_wh, now)
             && self.is_reachable(&origin.latest, value_wh, now)
             && energy_wh <= self.compute_total_limit_wh(now);
         is_plausible.then_some(energy_wh)
     }
 
-    /// Returns whether `value_wh` can be the lifetime register in kWh. Such a value is small enough to pass for a count
-    /// from zero, which in turn crosses this range within a few Wh.
-    fn is_register_in_kwh(&self, value_wh: u64, now: u64) -> bool {
-        let registers_wh = self.origin.iter().flat_map(|origin| [origin.start_wh, origin.ceiling_wh]);
-        // A rejected reading may be foreign, so it must not keep a lower value from contradicting a spike.
-        let rejected_wh = self.rejected_registers_wh.iter().filter(|_| Some(value_wh) > self.get_register_wh());
-        registers_wh
-            .chain(rejected_wh.copied())
-            .filter(|register_wh| (MINIMUM_LIFETIME_REGISTER_WH..u64::MAX).contains(register_wh))
-            .any(|register_wh| self.compute_range_kwh(register_wh, now).contains(&value_wh))
+    /// Returns whether `series` can be a count from zero that the start reading does not vouch for.
+    fn is_unanchored(&self, series: &Series, now: u64) -> bool {
+        !series.is_origin && series.first_wh <= self.compute_total_limit_wh(now)
     }
 
-    /// Returns the values in kWh that a register can show from `register_wh` on, within this transaction.
-    fn compute_range_kwh(&self, register_wh: u64, now: u64) -> RangeInclusive<u64> {
-        register_wh / 1_000..=(register_wh + self.compute_total_limit_wh(now)).div_ceil(1_000)
-    }
-
-    /// Returns the billable energy of `series`, without any last readings that are `register_wh` in kWh.
-    fn compute_billable_wh(&self, series: &Series, register_wh: u64, now: u64) -> u64 {
-        let range_kwh = self.compute_range_kwh(register_wh.saturating_sub(self.compute_total_limit_wh(now)), now);
-        let billable_wh = series.get_estimate().billable_wh;
-        // A multiple of 1,000 is more likely the value in the wrong unit itself.
-        if register_wh < MINIMUM_LIFETIME_REGISTER_WH
-            || register_wh.is_multiple_of(1_000)
-            || !range_kwh.contains(&series.latest.register_wh)
-        {
-            return billable_wh;
-        }
-        match [series.previous.register_wh, series.first_wh].into_iter().find(|value_wh| !range_kwh.contains(value_wh))
-        {
-            Some(value_wh) => billable_wh.min(series.base.billable_wh + (value_wh - series.first_wh)),
-            None if series.is_origin => 0,
-            None => series.base.billable_wh,
-        }
+    /// Returns whether `series` is unanchored, and has shown no progress for a sample timeout of charging.
+    fn is_stalled(&self, series: &Series, now: u64) -> bool {
+        let unverified_s = self.clock.get_charging_s(now) - series.latest.verified_s;
+        self.is_unanchored(series, now) && unverified_s > self.rating.sample_timeout_s
     }
 
     fn compute_total_limit_wh(&self, now: u64) -> u64 {
@@ -503,20 +414,21 @@ impl Meter {
 
     /// `measured_after` is that of the preceding reading.
     fn create_point(&self, register_wh: u64, measured_after: u64, now: u64) -> Point {
-        let sent_after = if now < self.backlog_until { 0 } else { now.saturating_sub(self.rating.sample_timeout_s) };
+        let sent_after = self.clock.estimate_measurement_time(self.rating.sample_timeout_s, now);
         Point {
             register_wh,
             received_at: now,
             measured_after: measured_after.max(sent_after),
             verified_wh: register_wh,
-            verified_s: self.get_charging_s(now),
+            verified_s: self.clock.get_charging_s(now),
         }
     }
 
     fn extend_series(&self, mut series: Series, value_wh: u64, now: u64) -> Series {
         let latest = series.latest;
+        let (is_unanchored, is_stalled) = (self.is_unanchored(&series, now), self.is_stalled(&series, now));
         let is_isolated = value_wh > latest.register_wh
-            && series.reading_count == 0
+            && (series.reading_count == 0 || is_stalled && latest.register_wh == latest.verified_wh)
             && now - latest.received_at >= self.rating.sample_timeout_s;
         if value_wh > latest.register_wh {
             let mut point = self.create_point(value_wh, latest.measured_after, now);
@@ -527,12 +439,21 @@ impl Meter {
                 (point.verified_wh, point.verified_s) = (latest.verified_wh, latest.verified_s);
             }
             (series.previous, series.latest) = (latest, point);
-        } else if !series.is_origin && (value_wh < RESOLUTION_WH || !self.is_charging()) {
+        } else if !series.is_origin && (value_wh < RESOLUTION_WH || !self.clock.is_charging()) {
             // A register that is stuck near zero may recover to a value that includes the energy before this series.
             // One that rests in a pause may be in any unit, and has nothing to catch up on.
             series.latest.measured_after = self.create_point(value_wh, latest.measured_after, now).measured_after;
         }
-        Series { is_isolated, undisputed_wh: value_wh, reading_count: series.reading_count.saturating_add(1), ..series }
+        let has_progress = series.latest.verified_wh > latest.verified_wh;
+        let undisputed_wh = match (is_unanchored, has_progress) {
+            (false, _) => value_wh,
+            (true, true) => latest.verified_wh,
+            (true, false) => series.undisputed_wh,
+        };
+        // A repeated value confirms no count from zero.
+        let is_confirmation = !is_unanchored || has_progress;
+        let reading_count = series.reading_count.saturating_add(is_confirmation.into()).max(1);
+        Series { is_isolated, undisputed_wh, reading_count, ..series }
     }
 
     /// Returns the series that follows `active` if `value_wh` is confirmed.
@@ -547,7 +468,7 @@ impl Meter {
         base.maximum_wh += if is_relative { unmetered_wh.min(value_wh) } else { unmetered_wh };
         base.reported_wh += if is_reset { value_wh } else { 0 };
         let origin_wh = self.measure_from_origin(value_wh, now);
-        base.billable_wh = origin_wh.unwrap_or_else(|| self.compute_billable_wh(active, value_wh, now));
+        base.billable_wh = origin_wh.unwrap_or(base.billable_wh);
         base.reported_wh = base.reported_wh.max(base.billable_wh);
         base.maximum_wh = base.maximum_wh.max(base.billable_wh);
         Series {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::Value;
 
 use crate::message::parse_time;
-use crate::meter::CLOCK_TOLERANCE_S;
+use crate::rating::CLOCK_TOLERANCE_S;
 
 /// Bounds [`RegisterStreams`]. A cleared stream costs at most one sample.
 const MAXIMUM_STREAM_COUNT: usize = 1_024;

@@ -3,19 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::central_system::Time;
 use crate::connectors::ConnectorState;
 use crate::ledger::Close;
-use crate::message::parse_time;
-use crate::meter::{CLOCK_TOLERANCE_S, Meter, Settlement};
+use crate::meter::{Meter, Settlement};
+use crate::transaction::{Phase, Presence, Transaction};
 
 /// Number of finished sessions, and of unbilled transactions, that are kept to detect duplicates.
 const HISTORY_LENGTH: usize = 128;
-
-/// A transaction without a tag is a plugged-in cable (OCPP 2.0.1) until it has drawn this much.
-pub(crate) const STANDBY_WH: u64 = 100;
 
 /// Everything that must survive a restart. Its times are seconds of a monotonic clock that continues across restarts.
 /// The fields that are not serialized describe the present process.
@@ -26,9 +23,6 @@ pub struct State {
     /// When this process began. Every time that an earlier one stored is lower.
     #[serde(skip)]
     pub(crate) restarted_at: u64,
-    /// True if the charger's clock has stood still or gone back across the restart.
-    #[serde(skip)]
-    pub(crate) is_downtime_unmeasured: bool,
     pub(crate) last_transaction_id: u32,
     /// By sequence number.
     pub(crate) sessions: BTreeMap<u32, Session>,
@@ -65,6 +59,8 @@ pub enum Flag {
     ProfileRejected,
     ExcessEnergy,
     MeterFrozen,
+    /// It is not stored.
+    PauseExceeded,
 }
 
 /// A payment. Invariant: at most one transaction is ever bound to it, and `close` never changes once set.
@@ -78,68 +74,13 @@ pub(crate) struct Session {
     /// True if the driver asked to end the session early.
     pub is_stop_requested: bool,
     pub close: Option<Close>,
+    #[serde(serialize_with = "serialize_flags")]
     pub flags: BTreeSet<Flag>,
     #[serde(skip)]
     pub predates_restart: bool,
     /// `None` until its first poll.
     #[serde(skip)]
     pub paid_at: Option<u64>,
-}
-
-/// A station's transaction, paid or not.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
-pub(crate) struct Transaction {
-    pub station_id: String,
-    pub id: String,
-    pub ocpp_id: Option<u32>,
-    pub tag: Option<String>,
-    /// The session that it is bound to.
-    pub sequence: Option<u32>,
-    /// The start reading and the timestamp of its first message, which identify a copy of that.
-    pub start: Option<(Option<u64>, String)>,
-    /// Highest `seqNo` received.
-    pub event_number: Option<u32>,
-    /// The origin of its charging profile.
-    pub started_at: u64,
-    /// It may have begun this much earlier than `started_at`, by the charger's clock. `meter` allows for that.
-    #[serde(skip)]
-    pub unconfirmed_age_s: u64,
-    /// True if it may have run during a downtime, which the charger's clock can show as too short or too long.
-    #[serde(skip)]
-    pub spans_restart: bool,
-    /// True if `started_at` is an estimate, because its start may have been queued or delayed.
-    #[serde(skip)]
-    pub is_backdated: bool,
-    /// True if its latest charging state shows a car, so that `Idle` means a departure.
-    #[serde(skip)]
-    pub has_car: bool,
-    /// Missed time without new energy that counts as charging time, unless a status shows that the car has paused.
-    #[serde(skip)]
-    pub assumed_charging_s: u64,
-    /// When `assumed_charging_s` last grew.
-    #[serde(skip)]
-    pub assumed_at: Option<u64>,
-    /// True if a boot or a status suggests that the station has discarded it. With `has_departed`, true while none of its
-    /// own events has confirmed that departure.
-    pub is_in_doubt: bool,
-    /// True if it must end. Remote stops are sent until it does.
-    pub is_stop_due: bool,
-    /// True if the stop is due because the payment may be used up without a reading that shows it.
-    #[serde(skip)]
-    pub is_stopped_unverified: bool,
-    pub has_departed: bool,
-    pub is_deauthorized: bool,
-    pub meter: Meter,
-    pub phase: Phase,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
-pub(crate) enum Phase {
-    Running,
-    /// Settled after a timeout. Later energy resumes it, but its session stays closed.
-    Expired,
-    /// The station reported the stop. This phase is terminal.
-    Stopped,
 }
 
 /// Writes the name that the JSON status and the documentation use.
@@ -155,7 +96,6 @@ impl State {
         Self {
             saved_at: 0,
             restarted_at: 0,
-            is_downtime_unmeasured: false,
             last_transaction_id: unix_s.rem_euclid(1 << 30) as u32,
             sessions: BTreeMap::new(),
             transactions: Vec::new(),
@@ -170,13 +110,12 @@ impl State {
     /// readings plausible, but moves no cutoff until the station confirms it.
     pub(crate) fn record_restart(&mut self, now: u64) {
         let downtime_s = now - self.saved_at;
-        (self.restarted_at, self.is_downtime_unmeasured) = (now, downtime_s == 1);
+        self.restarted_at = now;
         for transaction in self.transactions.iter_mut().filter(|transaction| transaction.phase != Phase::Stopped) {
-            transaction.started_at += downtime_s - 1;
-            (transaction.unconfirmed_age_s, transaction.spans_restart) = (downtime_s - 1, true);
-            transaction.meter.skip_charging_time(downtime_s);
+            transaction.start_time.record_restart(downtime_s - 1);
+            transaction.meter.clock.skip_time(downtime_s);
             // A transaction that waits for its car is in doubt.
-            transaction.has_car = transaction.has_departed || !transaction.is_in_doubt;
+            transaction.has_car = transaction.status.get_presence() != Presence::InDoubt;
         }
     }
 
@@ -261,81 +200,7 @@ impl State {
     }
 }
 
-impl Transaction {
-    pub fn new(station_id: String, id: String, started_at: u64, meter: Meter) -> Self {
-        Self {
-            station_id,
-            id,
-            ocpp_id: None,
-            tag: None,
-            sequence: None,
-            start: None,
-            event_number: None,
-            started_at,
-            unconfirmed_age_s: 0,
-            spans_restart: false,
-            is_backdated: false,
-            has_car: false,
-            assumed_charging_s: 0,
-            assumed_at: None,
-            is_in_doubt: false,
-            is_stop_due: false,
-            is_stopped_unverified: false,
-            has_departed: false,
-            is_deauthorized: false,
-            meter,
-            phase: Phase::Running,
-        }
-    }
-
-    /// Adds the age that `station_time` shows and the charger has missed, in a downtime or while the start was delayed.
-    /// A difference above `offline_timeout_s` is a step of the station's clock. Returns the added seconds.
-    pub fn apply_station_time(&mut self, station_time: Option<i64>, offline_timeout_s: u32, now: u64) -> u64 {
-        let Some(age_s) = self.compute_station_age_s(station_time) else { return 0 };
-        let missed_s = age_s.saturating_sub(now - self.started_at);
-        let limit_s = if self.spans_restart { self.started_at } else { self.unconfirmed_age_s };
-        if missed_s > offline_timeout_s.into() || missed_s.min(limit_s) <= CLOCK_TOLERANCE_S {
-            return 0;
-        }
-        let missed_s = missed_s.min(limit_s);
-        self.meter.backdate_readings(missed_s.saturating_sub(self.unconfirmed_age_s));
-        self.unconfirmed_age_s = self.unconfirmed_age_s.saturating_sub(missed_s);
-        (self.started_at, self.is_backdated) = (self.started_at - missed_s, true);
-        missed_s
-    }
-
-    /// If the station's clock cannot measure a downtime either, the energy of `offline_timeout_s` is plausible once.
-    pub fn allow_unmeasured_downtime(&mut self, station_time: Option<i64>, offline_timeout_s: u32) {
-        // Until energy has flowed, a message can be from the second of the start, and a register of 0 can mean "not ready".
-        let start_time = self.start.as_ref().and_then(|(_, timestamp)| parse_time(timestamp));
-        let is_at_start = self.meter.get_billable_wh() == 0
-            && (station_time.is_some() && station_time == start_time || self.meter.get_register_wh() == Some(0));
-        if self.spans_restart && !is_at_start && self.compute_station_age_s(station_time).is_none() {
-            let missed_s = u64::from(offline_timeout_s).saturating_sub(self.unconfirmed_age_s);
-            self.meter.backdate_readings(missed_s);
-            self.unconfirmed_age_s += missed_s;
-        }
-    }
-
-    /// Returns `None` unless the station's clock has advanced since the first message.
-    fn compute_station_age_s(&self, station_time: Option<i64>) -> Option<u64> {
-        let start_time = parse_time(&self.start.as_ref()?.1)?;
-        u64::try_from(station_time? - start_time).ok().filter(|&age_s| age_s > 0)
-    }
-
-    pub fn mark_in_doubt(&mut self) {
-        self.is_in_doubt |= !self.has_departed;
-    }
-
-    pub fn is_running_on(&self, station_id: &str, ocpp_id: Option<u32>) -> bool {
-        self.phase == Phase::Running && self.station_id == station_id && self.ocpp_id == ocpp_id
-    }
-
-    /// Returns true for an OCPP 2.0.1 transaction that began at plug-in and is waiting for authorization.
-    pub fn is_standby(&self) -> bool {
-        self.event_number.is_some()
-            && self.tag.is_none()
-            && self.sequence.is_none()
-            && self.meter.get_billable_wh() <= STANDBY_WH
-    }
+/// Omits the flag that the previous release cannot read. See [`crate::store`].
+fn serialize_flags<S: Serializer>(flags: &BTreeSet<Flag>, serializer: S) -> Result<S::Ok, S::Error> {
+    Vec::from_iter(flags.iter().filter(|&&flag| flag != Flag::PauseExceeded)).serialize(serializer)
 }

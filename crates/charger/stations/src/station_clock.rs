@@ -1,7 +1,7 @@
 //! Estimates a station's clock from the timestamps of one connection, for absolute profiles.
 
 use crate::central_system::Time;
-use crate::meter::CLOCK_TOLERANCE_S;
+use crate::rating::CLOCK_TOLERANCE_S;
 
 /// An offset is a clock's time, less the monotonic one. A message may have been queued, so its offset is a lower bound.
 pub(crate) struct StationClock {
@@ -64,6 +64,16 @@ impl StationClock {
     /// Returns how long the latest transaction message was queued, as far as newer timestamps show.
     pub fn get_report_age_s(&self) -> u64 {
         self.present_offset_s.zip(self.latest_offset_s).map_or(0, |(present_s, latest_s)| present_s.abs_diff(latest_s))
+    }
+
+    /// Returns how far the station's clock is ahead of the charger's, once its messages have caught up with the present.
+    pub fn get_error_s(&self) -> Option<i64> {
+        self.present_offset_s.filter(|_| self.is_current).map(|offset_s| offset_s - self.wall_offset_s)
+    }
+
+    /// Returns true if the station may still be sending its queue, with a message at `since` or later.
+    pub fn is_catching_up(&self, since: u64) -> bool {
+        !self.is_current && self.reference.is_some_and(|(_, received_at)| received_at >= since)
     }
 
     pub fn has_timestamp(&self) -> bool {

@@ -12,6 +12,9 @@ use crate::meter::Meter;
 use crate::state::{Flag, State};
 use crate::suspensions::Suspensions;
 
+/// Above the delay of a message, and below every time zone's offset.
+const MAXIMUM_CLOCK_ERROR_S: u64 = 60;
+
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Status {
     pub stations: Vec<StationStatus>,
@@ -32,6 +35,8 @@ pub struct StationStatus {
     pub version: Option<Version>,
     /// Settings that the station rejected, left unanswered or applies only after a reboot.
     pub rejected_settings: Vec<String>,
+    /// How far its timestamps are ahead of the charger's clock. `None` until this connection has sent two samples.
+    pub clock_error_s: Option<i64>,
     pub connectors: Vec<ConnectorStatus>,
 }
 
@@ -83,8 +88,8 @@ impl SessionProgress {
         let transaction = state.transactions.iter().find(|transaction| transaction.sequence == Some(sequence));
         let phase = match transaction {
             _ if session.is_stop_requested => SessionPhase::Stopping,
-            Some(transaction) if transaction.is_stop_due => SessionPhase::Stopping,
-            Some(transaction) if transaction.meter.is_charging() => SessionPhase::Charging,
+            Some(transaction) if transaction.status.is_stop_due() => SessionPhase::Stopping,
+            Some(transaction) if transaction.meter.clock.is_charging() => SessionPhase::Charging,
             _ => SessionPhase::WaitingForCar,
         };
         let Some(transaction) = transaction else { return Self { phase, delivered_wh: 0, power_w: Some(0) } };
@@ -98,13 +103,17 @@ impl Status {
         self.stations.iter().flat_map(|station| &station.connectors).any(|connector| connector.is_available)
     }
 
-    /// Counts the connectors that are out of service, and the recent sessions in which a station misbehaved. A session
-    /// that only never started is no fault, because the driver may have left.
+    /// Counts the connectors that are out of service, the stations with a wrong clock, and the recent sessions in which a
+    /// station misbehaved. A session that only never started or paused is no fault: its car may have left, or be full.
     pub fn count_faults(&self) -> u32 {
         let connectors = self.stations.iter().flat_map(|station| &station.connectors);
         let connector_count = connectors.filter(|connector| connector.state >= ConnectorState::Unavailable).count();
-        let has_fault = |session: &&SessionStatus| session.flags.iter().any(|&flag| flag != Flag::NeverStarted);
-        (connector_count + self.sessions.iter().filter(has_fault).count()) as u32
+        let clock_errors_s = self.stations.iter().filter_map(|station| station.clock_error_s);
+        let clock_count = clock_errors_s.filter(|error_s| error_s.unsigned_abs() > MAXIMUM_CLOCK_ERROR_S).count();
+        let has_fault = |session: &&SessionStatus| {
+            session.flags.iter().any(|flag| !matches!(flag, Flag::NeverStarted | Flag::PauseExceeded))
+        };
+        (connector_count + clock_count + self.sessions.iter().filter(has_fault).count()) as u32
     }
 
     /// Returns false for a connector that is not configured, offline, faulted or busy.
@@ -136,6 +145,7 @@ impl Status {
             StationStatus {
                 id: station.id.clone(),
                 version: link.map(|link| link.version),
+                clock_error_s: link.and_then(|link| link.clock.get_error_s()),
                 rejected_settings: rejected_settings.map(|name| (*name).to_owned()).collect(),
                 connectors: connectors.collect(),
             }

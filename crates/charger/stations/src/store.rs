@@ -1,4 +1,7 @@
 //! The state's file, and the migration of its earlier format.
+//!
+//! During the trial of a release, the previous one must be able to read each write, and the checkpoint in the secure
+//! directory shares these types. A field that is new must therefore be volatile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,38 +13,22 @@ use crate::connectors::ConnectorState;
 use crate::ledger::Close;
 use crate::meter::Meter;
 use crate::readings::Readings;
-use crate::state::{Connector, Flag, Phase, Session, State, Transaction};
+use crate::state::{Connector, Flag, Session, State};
+use crate::transaction::{Phase, Transaction, TransactionStatus};
 
 const STATE_FILE: &str = "stations";
 const STATE_VERSION: u16 = 2;
-/// Holds [`Meter::rejected_registers_wh`] by sequence number. Release 0.3.0 would refuse another field in [`STATE_FILE`].
-const REJECTED_REGISTERS_FILE: &str = "rejected-registers";
-const REJECTED_REGISTERS_VERSION: u16 = 1;
 
 impl State {
     /// Returns a new state if `disk` holds none, or a damaged one.
     pub fn load(disk: &dyn Disk, config: &Config, unix_s: i64) -> Result<Self, StorageError> {
-        let mut state = match Self::load_intact(disk, config, unix_s) {
+        match Self::load_intact(disk, config, unix_s) {
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "starting without the stations' earlier transactions and meter readings");
-                Self::new(unix_s)
+                Ok(Self::new(unix_s))
             }
-            result => result?,
-        };
-        if let Err(error) = state.load_rejected_registers(disk) {
-            tracing::warn!(%error, "starting without the rejected meter readings");
+            result => result,
         }
-        Ok(state)
-    }
-
-    fn load_rejected_registers(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
-        let mut registers_wh: BTreeMap<u32, Vec<u64>> =
-            load_value(disk, REJECTED_REGISTERS_FILE, REJECTED_REGISTERS_VERSION)?.unwrap_or_default();
-        for transaction in &mut self.transactions {
-            transaction.meter.rejected_registers_wh =
-                transaction.sequence.and_then(|sequence| registers_wh.remove(&sequence)).unwrap_or_default();
-        }
-        Ok(())
     }
 
     /// Like [`Self::load`], but damage is an error.
@@ -56,15 +43,6 @@ impl State {
     }
 
     pub fn save(&self, disk: &mut dyn Disk) -> Result<(), StorageError> {
-        let registers_wh: BTreeMap<_, _> = self
-            .transactions
-            .iter()
-            .filter(|other| !other.meter.rejected_registers_wh.is_empty() && self.find_paying_session(other).is_some())
-            .filter_map(|transaction| Some((transaction.sequence?, &transaction.meter.rejected_registers_wh)))
-            .collect();
-        if !registers_wh.is_empty() {
-            save_value(disk, REJECTED_REGISTERS_FILE, REJECTED_REGISTERS_VERSION, &registers_wh)?;
-        }
         save_value(disk, STATE_FILE, STATE_VERSION, self)
     }
 }
@@ -118,7 +96,6 @@ impl StateV1 {
         State {
             saved_at: now,
             restarted_at: 0,
-            is_downtime_unmeasured: false,
             last_transaction_id: self.last_transaction_id,
             transactions: transactions.collect(),
             sessions,
@@ -148,13 +125,17 @@ impl TransactionV1 {
         let mut meter = Meter::new(config.get_rating(&self.station_id, ocpp_id), started_at, now);
         let samples_wh = self.start_wh.map(|_| self.last_wh).into_iter().collect();
         meter.apply_readings(&Readings { begin_wh: self.start_wh, samples_wh, ..Readings::default() }, now);
+        let mut status = TransactionStatus::default();
+        if self.is_unplugged {
+            status.mark_in_doubt();
+        }
         Transaction {
             ocpp_id,
             tag,
             sequence,
             start,
             event_number,
-            is_in_doubt: self.is_unplugged,
+            status,
             phase,
             ..Transaction::new(self.station_id, self.id, started_at, meter)
         }

@@ -15,6 +15,7 @@ fn errors_name_the_field_and_value() {
         ("0123456789abcdef", &"p".repeat(41), "has 41 characters, expected 16 to 40"),
         ("north", "north:1", "id=\"north:1\""),
         ("listen", "sample_interval_s = 0\nlisten", "sample_interval_s=0"),
+        ("listen", "maximum_pause_s = 5\nlisten", "maximum_pause_s=5 is outside"),
         ("listen", "sample_interval = 5\nlisten", "unknown field `sample_interval`"),
     ] {
         let message = match toml::from_str::<Config>(&CONFIG.replace(old, new)) {

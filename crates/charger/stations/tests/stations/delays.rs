@@ -3,7 +3,7 @@
 use cowbridge_stations::Version;
 use serde_json::json;
 
-use crate::harness::{Harness, VERSIONS};
+use crate::harness::{CONFIG, Harness, VERSIONS};
 
 /// Returns a station whose messages have timestamps, and that has accepted the remote start.
 fn create_waiting_station(version: Version) -> Harness {
@@ -137,8 +137,8 @@ fn lapsed_payment_refuses_a_later_car_without_a_timestamp_in_the_status() {
         (0, 10, true, "Accepted"),
         (-7_200, 0, true, "Invalid"),
         (7_200, 0, true, "Invalid"),
-        (-7_200, 10, false, "Accepted"),
-        (7_200, 10, false, "Accepted"),
+        (-7_200, 10, false, "Invalid"),
+        (7_200, 10, false, "Invalid"),
     ] {
         for (is_stop_requested, outage_s) in [(true, 10), (false, 200)] {
             let mut harness = Harness::new(Version::V16, 5_000);
@@ -209,7 +209,9 @@ fn station_that_keeps_reconnecting_releases_its_connector() {
 
 #[test]
 fn heartbeats_keep_a_paused_session_open() {
-    let mut harness = Harness::new_started(Version::V16, 5_000);
+    let mut harness = Harness::new_configured(Version::V16, 5_000, &format!("maximum_pause_s = 100000{CONFIG}"));
+    harness.advance_time(1);
+    harness.send_start(1_000);
     harness.send_status("SuspendedEV");
     for _ in 0..25 {
         harness.advance_time(3_600);

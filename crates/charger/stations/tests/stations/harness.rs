@@ -309,7 +309,7 @@ pub fn parse_schedule(request: &Value) -> Option<(Option<i64>, u64)> {
     let schedule = schedule.get(0).unwrap_or(schedule);
     let start_time =
         schedule["startSchedule"].as_str().map(|text| text.parse::<jiff::Timestamp>().unwrap().as_second());
-    let period = &schedule["chargingSchedulePeriod"][1];
+    let period = schedule["chargingSchedulePeriod"].as_array()?.last()?;
     assert_eq!(period["limit"], 0);
     Some((start_time, period["startPeriod"].as_u64().unwrap()))
 }

@@ -28,7 +28,7 @@ fn lifetime_register_after_a_start_reading_of_zero_is_not_billed() {
     assert_session(&[0, 120_000, 120_000], 0, 0, &[Flag::ReadingImplausible]);
     // By the time of the stop, the connector could have delivered all of the register.
     let registers_wh: Vec<_> = [0].into_iter().chain((3_000..=4_000).step_by(10)).collect();
-    assert_session(&registers_wh, 1_000, 0, &[Flag::ReadingImplausible]);
+    assert_session(&registers_wh, 990, 10, &[Flag::ReadingImplausible]);
 }
 
 /// The start reading is 0, the only sample is the lifetime register, and the stop reading is that in Wh or in kWh.
@@ -69,7 +69,7 @@ fn samples_in_the_wrong_unit_do_not_affect_the_bill() {
 
 #[test]
 fn energy_on_both_sides_of_a_reset_is_counted() {
-    assert_session(&[90_000, 90_100, 90_200, 40, 140, 240, 340], 500, 40, &[Flag::MeterReset]);
+    assert_session(&[90_000, 90_100, 90_200, 40, 140, 240, 340], 400, 140, &[Flag::MeterReset]);
     assert_session(&[90_000, 90_100, 90_200, 40], 200, 40, &[Flag::MeterReset]);
     assert_session(&[0, 100, 200, 300, 40, 140, 240], 240, 300, &[Flag::MeterReset]);
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use crate::harness::{CONFIG, Harness, VERSIONS, is_sample_request};
 
 /// Returns a station that has delivered 500 of 5,000 Wh in 100 s.
-fn create_charging_station(version: Version, clock_error_s: i64, rejects_absolute_profile: bool) -> Harness {
+pub fn create_charging_station(version: Version, clock_error_s: i64, rejects_absolute_profile: bool) -> Harness {
     let mut harness = Harness::new(version, 5_000);
     harness.station_epoch_s = Some(harness.epoch_s + clock_error_s);
     if rejects_absolute_profile {
@@ -54,7 +54,7 @@ fn get_remaining_s(harness: &Harness, start_time: i64) -> i64 {
 }
 
 /// Calls `send` with timestamps that are `age_s` old.
-fn send_queued(harness: &mut Harness, age_s: i64, send: impl FnOnce(&mut Harness)) {
+pub fn send_queued(harness: &mut Harness, age_s: i64, send: impl FnOnce(&mut Harness)) {
     let epoch_s = harness.station_epoch_s;
     harness.station_epoch_s = epoch_s.map(|epoch_s| epoch_s - age_s);
     send(harness);
@@ -122,12 +122,12 @@ fn cutoff_of_a_paused_car_follows_a_clock_that_is_set_back() {
     assert_eq!(get_remaining_s(&harness, 0), 450 + 20);
 }
 
-fn send_undated_status(harness: &mut Harness, status: &str) {
+pub fn send_undated_status(harness: &mut Harness, status: &str) {
     harness.send_call("StatusNotification", json!({"connectorId": 1, "status": status, "timestamp": null}));
 }
 
 /// Advances the time at a station that sends a sample of 1,500 Wh only on request, and only if `answers_requests`.
-fn advance_silent_pause(harness: &mut Harness, duration_s: u64, answers_requests: bool) {
+pub fn advance_silent_pause(harness: &mut Harness, duration_s: u64, answers_requests: bool) {
     let count_requests = |harness: &Harness| {
         harness.list_calls("Trigger").iter().filter(|it| is_sample_request(harness.version, it)).count()
     };
@@ -141,16 +141,16 @@ fn advance_silent_pause(harness: &mut Harness, duration_s: u64, answers_requests
 }
 
 /// Returns whether the cutoff follows a step of the station's clock, after `earlier_pause_s` without power.
-pub fn is_clock_step_followed(has_restart: bool, answers_requests: bool, earlier_pause_s: u64) -> bool {
+fn is_clock_step_followed(has_restart: bool, earlier_pause_s: u64) -> bool {
     let mut harness = create_charging_station(Version::V16, 0, false);
     if has_restart {
         harness.restart();
         harness.send_reading(1_500);
     }
     send_undated_status(&mut harness, "SuspendedEVSE");
-    advance_silent_pause(&mut harness, earlier_pause_s, answers_requests);
+    advance_silent_pause(&mut harness, earlier_pause_s, true);
     harness.station_epoch_s = Some(harness.epoch_s + 3_600);
-    advance_silent_pause(&mut harness, 60, answers_requests);
+    advance_silent_pause(&mut harness, 60, true);
     get_remaining_s(&harness, harness.epoch_s + 3_600 + 1).abs_diff(450 + 20) < 10
 }
 
@@ -158,7 +158,7 @@ pub fn is_clock_step_followed(has_restart: bool, answers_requests: bool, earlier
 fn power_returns_after_a_step_of_the_stations_clock_that_no_status_shows() {
     for (has_restart, earlier_pause_s) in [(false, 0), (false, 300), (true, 0), (true, 300)] {
         assert!(
-            is_clock_step_followed(has_restart, true, earlier_pause_s),
+            is_clock_step_followed(has_restart, earlier_pause_s),
             "has_restart={has_restart}, earlier_pause_s={earlier_pause_s}"
         );
     }
@@ -310,20 +310,6 @@ fn frozen_register_gains_no_time_from_an_outage_at_a_station_that_sends_samples_
             );
         }
     }
-}
-
-/// Returns whether a car is stopped after an outage of 600 s, at a station that sends no samples in an outage or a pause.
-pub fn is_stopped_after_silent_outage(status: &str, has_repeated_sample: bool) -> bool {
-    let mut harness = create_charging_station(Version::V16, 0, false);
-    harness.system.handle_disconnect("north");
-    harness.advance_time(600);
-    harness.connect();
-    harness.send_status(status);
-    if has_repeated_sample {
-        send_queued(&mut harness, 600, |harness| harness.send_reading(1_500));
-    }
-    advance_silent_pause(&mut harness, 100, true);
-    harness.has_remote_stop()
 }
 
 #[test]

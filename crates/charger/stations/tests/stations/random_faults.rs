@@ -270,6 +270,11 @@ fn value_in_kwh_is_withdrawn_when_the_register_appears_in_wh() {
 }
 
 #[test]
+fn unconfirmed_rise_from_a_start_reading_of_zero_is_not_billed() {
+    assert_verdicts(&[48_802, 506_971, 811_057, 821_690, 836_237], Verdict::Correct);
+}
+
+#[test]
 fn rejected_register_does_not_hide_a_spike() {
     assert_verdicts(&[95_609, 603_122], Verdict::Correct);
 }
@@ -286,6 +291,11 @@ fn withdrawn_spike_does_not_confirm_an_earlier_one() {
 
 #[test]
 fn sessions_that_a_correct_register_could_report_are_ambiguous() {
+    println!(
+        "{:?}",
+        [48_802, 506_971, 811_057, 821_690, 836_237, 62_008, 161_880, 295_984, 528_578, 712_825, 726_668]
+            .map(|s| (s, judge_session(s)))
+    );
     // A start reading of 0, and then the lifetime register in kWh.
     assert_verdicts(&[48_802, 506_971, 811_057, 821_690, 836_237], Verdict::Ambiguous);
     // A reset, and then an offset that returns the readings to just above the start reading.

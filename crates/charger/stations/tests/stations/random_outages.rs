@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use cowbridge_stations::Version;
+use cowbridge_stations::{Flag, Version};
 use cowbridge_storage::MemoryDisk;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -273,9 +273,17 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let is_complete = departure_s == SESSION_TIMEOUT_S && stop_request_s.is_none() && delivered_wh > 0;
     // A car that comes after a cancellation is refused, and gets at most what its profile allows until then.
     let is_refused = billed_wh == [0] && stop_request_s.is_some_and(|time| time < arrival_s);
+    // A car that pauses in an outage, right after a reading, sends what a frozen register sends.
+    let is_pause_unproven = harness.list_flags().contains(&Flag::MeterFrozen)
+        && pause.as_ref().is_some_and(|pause| {
+            faults.iter().any(|&(start_s, duration_s, _)| {
+                (start_s..start_s + duration_s).contains(&pause.start)
+                    && pause.start < start_s.max(arrival_s) + SAMPLE_INTERVAL_S
+            })
+        });
     let is_correct = (is_refused || billed_wh == [delivered_wh.min(paid_wh) as u32])
         && delivered_wh <= paid_wh + MAXIMUM_EXCESS_WH
-        && (!is_complete || delivered_wh + MAXIMUM_SHORTFALL_WH >= paid_wh);
+        && (!is_complete || is_pause_unproven || delivered_wh + MAXIMUM_SHORTFALL_WH >= paid_wh);
     is_correct.then_some(()).ok_or_else(|| {
         format!(
             "seed={seed} paid_wh={paid_wh} billed_wh={billed_wh:?} delivered_wh={delivered_wh} wh_per_s={wh_per_s} \

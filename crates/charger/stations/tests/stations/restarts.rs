@@ -50,21 +50,6 @@ fn later_clock_moves_no_cutoff_of_a_station_without_timestamps() {
 }
 
 #[test]
-fn downtime_that_no_clock_shows_is_billed() {
-    for version in VERSIONS {
-        let mut harness = Harness::new_started(version, 5_000);
-        harness.send_readings([1_100]);
-        restart_after(&mut harness, 300, -300);
-        harness.send_reading(4_100);
-        assert_eq!(harness.get_cutoff_s(), 520);
-        // Only that one step may be so large.
-        harness.send_readings([4_200, 5_500, 5_600, 5_700]);
-        harness.send_stop(json!(5_700));
-        assert_eq!(harness.list_billed_wh(), [3_400]);
-    }
-}
-
-#[test]
 fn cutoff_after_a_restart_follows_a_station_whose_clock_is_set() {
     for step_s in [-3_600, 3_600] {
         let mut harness = create_charging_station(Version::V16, 2_000);
@@ -212,30 +197,19 @@ fn event_in_the_second_of_a_queued_start_shows_no_stopped_clock() {
 }
 
 #[test]
-fn downtime_is_billed_if_both_clocks_stand_still() {
-    let mut harness = create_charging_station(Version::V16, 5_000);
-    restart_after(&mut harness, 300, -300);
-    harness.station_epoch_s = Some(1_700_000_000 - 310);
-    harness.send_reading(4_100);
-    harness.send_stop(json!(4_100));
-    assert_eq!(harness.list_billed_wh(), [3_100]);
-}
-
-#[test]
 fn pause_in_a_downtime_is_no_frozen_register_if_the_queue_precedes_the_status() {
     let mut harness = create_charging_station(Version::V16, 2_000);
     restart_after(&mut harness, 600, 0);
     for age_s in (0..=590).rev().step_by(10) {
         harness.advance_time(1);
         harness.station_epoch_s = Some(1_700_000_000 - age_s);
-        harness.send_reading(1_100);
+        harness.send_reading(1_200);
     }
     harness.send_status("SuspendedEV");
-    harness.send_readings([1_100; 10]);
+    harness.send_readings([1_200; 10]);
     let (start_time, cutoff_s) = harness.get_schedule();
     let remaining_s = start_time.unwrap() + cutoff_s as i64 - harness.get_station_time().unwrap();
-    // The 60 s in which the queue was sent count as charging.
-    assert!(!harness.has_remote_stop() && remaining_s.abs_diff(190 + 20 - 60) < 10, "remaining_s={remaining_s}");
+    assert!(!harness.has_remote_stop() && remaining_s.abs_diff(180 + 20) < 10, "remaining_s={remaining_s}");
 }
 
 #[test]

@@ -6,7 +6,9 @@ use crate::connectors::ConnectorState;
 use crate::message::{Activity, Report, parse_time};
 use crate::meter::Meter;
 use crate::readings::Readings;
-use crate::state::{Flag, Phase, STANDBY_WH, State, Transaction};
+use crate::state::{Flag, State};
+use crate::timing::{Confidence, StartTime};
+use crate::transaction::{Phase, Presence, STANDBY_WH, Transaction};
 
 /// Above the consumption of an idle station, and below the 1.4 kW of the slowest charging.
 const STANDBY_POWER_W: u64 = 500;
@@ -63,12 +65,15 @@ impl Context<'_> {
         let started_at = if is_late { earliest_at.max(queued_at - 1) } else { now };
         let delay_limit_s = if is_late || sequence.is_some() { now } else { rating.sample_timeout_s };
         let started_after = earliest_at.max(now.saturating_sub(delay_limit_s));
+        let confidence = match is_late {
+            false => Confidence::Observed,
+            true if earliest_at < self.restarted_at => Confidence::SpansRestart,
+            true => Confidence::Estimated,
+        };
         Transaction {
             ocpp_id,
             sequence,
-            unconfirmed_age_s: started_at - started_after,
-            is_backdated: is_late,
-            spans_restart: is_late && earliest_at < self.restarted_at,
+            start_time: StartTime { at: started_at, uncertainty_s: started_at - started_after, confidence },
             ..Transaction::new(self.station.id.clone(), id, started_at, Meter::new(rating, started_after, now))
         }
     }
@@ -113,12 +118,12 @@ impl State {
         let index = match (self.find_named_transaction(station, report), running_index) {
             (Some(index), _) => index,
             (None, Some(index)) if !self.has_successor(index) => {
-                let Transaction { started_at, is_in_doubt, has_departed, .. } = self.transactions[index];
-                if is_in_doubt || has_departed {
+                let Transaction { start_time, status, .. } = self.transactions[index];
+                if status.get_presence() != Presence::Confirmed {
                     return None;
                 }
                 // After an outage, a sample can overtake the queue, which may hold another car's start.
-                if context.connected_at > started_at && !context.is_queue_quiet {
+                if context.connected_at > start_time.at && !context.is_queue_quiet {
                     return Some(Outcome { is_sample_discarded: true, ..self.create_outcome(index) });
                 }
                 index
@@ -133,8 +138,8 @@ impl State {
     /// Returns the transaction that a sample names, unless it has ended without a stop and another has followed.
     pub(crate) fn find_named_transaction(&self, station: &StationConfig, report: &Report) -> Option<usize> {
         self.find_transaction_by_id(station, report).filter(|&index| {
-            let Transaction { phase, is_in_doubt, has_departed, .. } = self.transactions[index];
-            !((phase == Phase::Expired || phase == Phase::Running && (is_in_doubt || has_departed))
+            let Transaction { phase, status, .. } = self.transactions[index];
+            !((phase == Phase::Expired || phase == Phase::Running && status.get_presence() != Presence::Confirmed)
                 && self.has_successor(index))
         })
     }
@@ -191,7 +196,8 @@ impl State {
     /// specification, some stations count their IDs from 1 after each boot.
     fn is_id_reused(&self, index: usize, station: &StationConfig, report: &Report) -> bool {
         let known = &self.transactions[index];
-        let is_interrupted = known.phase == Phase::Expired || known.phase == Phase::Running && known.is_in_doubt;
+        let is_interrupted =
+            known.phase == Phase::Expired || known.phase == Phase::Running && known.status.is_unconfirmed();
         if self.find_named_session(station, report).is_some_and(|sequence| !self.sessions[&sequence].is_started) {
             let is_restarted = report.is_first || report.event_number <= known.event_number;
             if known.phase == Phase::Stopped || is_restarted && (is_interrupted || known.sequence.is_some()) {
@@ -239,9 +245,6 @@ impl State {
         let (timeout_s, now) = (context.config.offline_timeout_s, context.now.monotonic_s);
         let station_time = parse_time(&report.timestamp);
         let missed_s = transaction.apply_station_time(station_time, timeout_s, now);
-        if self.is_downtime_unmeasured && transaction.meter.get_register_wh().is_some() && !report.is_first {
-            transaction.allow_unmeasured_downtime(station_time, timeout_s);
-        }
         let previous_sequence = transaction.sequence;
         let numbers = transaction.event_number.zip(report.event_number);
         let is_replay = !report.is_last && numbers.is_some_and(|(previous, current)| current < previous);
@@ -251,10 +254,9 @@ impl State {
         }
         // The status that has shown a departure may have overtaken this event, which is then about the same car.
         let transaction = &self.transactions[index];
-        let precedes_departure = transaction.has_departed
-            && transaction.is_in_doubt
+        let precedes_departure = transaction.status.get_presence() == Presence::DepartureReported
             && (report.is_offline
-                || context.may_have_queued(transaction.started_at)
+                || context.may_have_queued(transaction.start_time.at)
                 || station_time.is_some() && station_time <= context.available_time);
         let is_outdated = |&activity: &Activity| {
             is_replay || precedes_departure && matches!(activity, Activity::Charging | Activity::Suspended)
@@ -280,27 +282,27 @@ impl State {
         let mut flags = transaction.meter.apply_readings(if is_replay { &begin } else { &report.readings }, now);
         let has_new_energy = transaction.meter.get_bound(now).energy_wh > previous_wh;
         // The missed time may be a step of the station's clock, which must not make a rising register look frozen.
-        if has_new_energy {
-            transaction.assumed_charging_s = 0;
-        } else if missed_s > 0
-            && transaction.meter.is_charging()
-            && transaction.sequence == previous_sequence
-            && !context.is_clock_current
+        if !has_new_energy && transaction.sequence == previous_sequence && !context.is_clock_current {
+            transaction.meter.clock.add_missed_time(missed_s);
+        }
+        // If the station's clock does not measure a downtime, a jump may be its energy, and may have used up the payment.
+        if flags.contains(&Flag::ReadingImplausible)
+            && transaction.start_time.confidence == Confidence::SpansRestart
+            && transaction.compute_station_age_s(station_time).is_none()
+            && transaction.sequence.is_some()
         {
-            transaction.meter.add_charging_time(missed_s);
-            transaction.assumed_charging_s += missed_s;
-            transaction.assumed_at = Some(now);
+            transaction.status.request_stop();
         }
         // A pause began when its event was queued. A downtime has not counted as charging time.
-        if activity == Some(Activity::Suspended) && transaction.meter.is_charging() {
+        if activity == Some(Activity::Suspended) && transaction.meter.clock.is_charging() {
             transaction.meter.remove_unverified_time(context.report_age_s.min(now - context.restarted_at), now);
         }
         // A new event shows that the queue has more, or that the transaction has survived a boot.
         let is_continued = numbers.is_some_and(|(previous, current)| current > previous)
-            && (report.is_offline || has_car && !transaction.is_stop_due);
-        let is_alive = has_new_energy || is_continued || !(transaction.is_stop_due || transaction.is_in_doubt);
+            && (report.is_offline || has_car && !transaction.status.is_stop_due());
+        let is_alive = has_new_energy || is_continued || !transaction.status.is_stop_expected();
         // An expired transaction that goes on resumes, so that it is told to stop.
-        if has_new_energy || (activity == Some(Activity::Charging) && !transaction.is_stop_due) {
+        if has_new_energy || (activity == Some(Activity::Charging) && !transaction.status.is_stop_due()) {
             transaction.phase = Phase::Running;
         }
         if numbers.is_some_and(|(previous, current)| current.saturating_sub(previous) > 1) {
@@ -345,15 +347,16 @@ impl State {
             tag: report.tag.clone(),
             start: unpaid.start.take(),
             event_number: unpaid.event_number,
-            has_car: unpaid.has_car && !unpaid.has_departed,
+            has_car: unpaid.has_car && !unpaid.status.has_departed(),
             ..context.create_transaction(unpaid.id.clone(), ocpp_id, Some(sequence), report, earliest_at)
         };
         if has_earlier_event {
-            paid.started_at = paid.started_at.min(unpaid.started_at);
-            paid.is_backdated |= unpaid.is_backdated || unpaid.spans_restart;
+            paid.start_time.at = paid.start_time.at.min(unpaid.start_time.at);
+            let inherited = unpaid.start_time.confidence.min(Confidence::Estimated);
+            paid.start_time.confidence = paid.start_time.confidence.max(inherited);
         }
         let is_suspended = self.connectors.get(&session.connector).is_some_and(|record| record.is_suspended);
-        paid.meter.set_charging(!is_suspended, now);
+        paid.meter.clock.set_charging(!is_suspended, now);
         // The driver does not pay for energy drawn before the authorization.
         if let Some(register_wh) = unpaid.meter.get_register_wh() {
             let is_current = !report.is_last && report.readings.location <= unpaid.meter.get_location();
@@ -403,7 +406,7 @@ impl State {
         // A connector has one transaction at a time, so the stop of an earlier one is missing.
         let predecessors =
             self.transactions.iter_mut().filter(|other| other.is_running_on(&context.station.id, report.ocpp_id));
-        predecessors.filter(|_| connector.is_some()).for_each(Transaction::mark_in_doubt);
+        predecessors.filter(|_| connector.is_some()).for_each(|other| other.status.mark_in_doubt());
         let age_s = if report.is_first && !report.is_offline { 0 } else { context.config.offline_timeout_s };
         let earliest_at = now.saturating_sub(age_s.into());
         self.transactions.push(context.create_transaction(id, report.ocpp_id, None, report, earliest_at));
