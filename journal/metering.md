@@ -1,5 +1,7 @@
 # Billing from a meter that cannot be trusted
 
+Superseded in part by [the rule for doubt](station-doubt.md).
+
 The bill counts only rises within a series of plausible readings, and errs low. The remote stop has its own estimate, which
 errs high.
 

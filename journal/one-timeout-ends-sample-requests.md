@@ -1,4 +1,6 @@
-# One unanswered request for a sample ends the checks of the station's clock (open)
+# One unanswered request for a sample ends the checks of the station's clock
+
+Fixed since: requests are repeated after 80 s, doubling up to 640 s.
 
 **Who found it.** An independent test of recent fixes, by a model.
 

@@ -1,5 +1,7 @@
 # Wrong readings that look plausible
 
+Superseded in part by [the rule for doubt](station-doubt.md).
+
 **Who found it.** The random test of meter faults, and a review of its generator, by a model.
 
 **How it showed.** 11 of 900,000 faulty sessions overbilled, with a generator that had been [narrowed](metering.md#what-no-model-can-decide). A falsely reported pause was never stopped.

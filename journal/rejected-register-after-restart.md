@@ -1,5 +1,7 @@
 # A restart forgot a rejected register
 
+Superseded in part by [the rule for doubt](station-doubt.md).
+
 **Who found it.** An independent test of earlier fixes, by a model.
 
 **How it showed.** After a start reading of 0, one true sample and a restart, a stop reading in kWh was billed as 1,234 Wh.

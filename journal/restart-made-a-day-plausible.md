@@ -1,5 +1,7 @@
 # A restart made a day of energy plausible
 
+Superseded in part by [the rule for doubt](station-doubt.md).
+
 **Who found it.** An independent test of earlier fixes, by a model.
 
 **How it showed.** With correct clocks, a start reading of 0 and the true register in the same second, 30,000 Wh were billed for 10.

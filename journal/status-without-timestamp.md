@@ -1,5 +1,7 @@
 # A status without a timestamp let a lapsed payment start the next car
 
+Superseded in part by [the rule for doubt](station-doubt.md).
+
 **Who found it.** The author of an earlier fix, a model.
 
 **How it showed.** After an outage, a cancelled or expired payment was billed for a car that arrived later.

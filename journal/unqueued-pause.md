@@ -1,5 +1,7 @@
 # A car that paused in an outage was stopped as frozen
 
+Superseded in part by [the rule for doubt](station-doubt.md).
+
 **Who found it.** An independent test of outages, by a model.
 
 **How it showed.** The register counted in steps of 100 Wh, and the car paused before the next step. The station queued no samples, but sent them in the pause. The session ended as `meter_frozen` after 142 of 1,000 Wh.

@@ -208,6 +208,7 @@ impl CentralSystem {
         match Frame::parse(text)? {
             Frame::Response { id, payload } => link.handle_response(&mut self.state, &id, &payload, now),
             Frame::Call { id, action, payload } => {
+                tracing::debug!(station_id, action = format!("{action:.64}"), "received a call");
                 let message = Message::parse(link.version, &action, &payload, &mut link.register_streams)?;
                 let response = encode_result(&id, &self.handle_message(station_id, message, now));
                 self.frames.push((station_id.to_owned(), response));

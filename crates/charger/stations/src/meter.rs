@@ -5,8 +5,9 @@
 //! replaces it after [`CONFIRMATION_COUNT`] consecutive readings. A spike or another meter's value is thus dropped, and
 //! a reset or an offset costs only the step at which it happened. A plausible stop reading overrides all samples.
 //!
-//! Any small wrong value can continue a count from zero. Unless such a count is the start reading's and nothing has
-//! contradicted it, each of its rises is therefore billed only once a further rise confirms it.
+//! Any small wrong value can continue a count from zero. Such a series, and any that has fallen below the start reading,
+//! is therefore *unanchored*: only rises confirm it, and each rise is billed once the next one follows. A start reading
+//! of 0 anchors its series until the register jumps.
 //!
 //! The model errs low for the bill ([`Meter::get_billable_wh`]) and high for the remote stop ([`Meter::get_bound`]).
 //! Times are arrival times in seconds.
@@ -85,7 +86,7 @@ struct Series {
     reading_count: u8,
     previous: Point,
     latest: Point,
-    /// True if `latest` followed a sample interval with only rejected readings, or a stall of a count from zero,
+    /// True if `latest` followed a sample interval with only rejected readings, or a stall of an unanchored series,
     /// and nothing has confirmed it yet.
     is_isolated: bool,
     /// The register up to which the series is billed: `latest.register_wh`, unless that is contradicted or unconfirmed.
@@ -341,7 +342,8 @@ impl Meter {
             Some(series)
                 if continuation.is_none() && self.is_stalled(&series, now) && value_wh > series.latest.register_wh =>
             {
-                let reading_count = self.extend_series(series, value_wh, now).reading_count;
+                let is_step = value_wh - series.latest.register_wh >= RESOLUTION_WH;
+                let reading_count = series.reading_count + u8::from(is_step);
                 Series { reading_count, ..self.create_series(&active, value_wh, now) }
             }
             Some(series) => self.extend_series(series, value_wh, now),
@@ -386,9 +388,10 @@ impl Meter {
         is_plausible.then_some(energy_wh)
     }
 
-    /// Returns whether `series` can be a count from zero that the start reading does not vouch for.
+    /// Returns whether `series` has left the start reading, and is below it or can be a count from zero.
     fn is_unanchored(&self, series: &Series, now: u64) -> bool {
-        !series.is_origin && series.first_wh <= self.compute_total_limit_wh(now)
+        let start_wh = self.origin.map_or(0, |origin| origin.start_wh);
+        !series.is_origin && series.first_wh <= self.compute_total_limit_wh(now).max(start_wh)
     }
 
     /// Returns whether `series` is unanchored, and has shown no progress for a sample timeout of charging.
@@ -450,7 +453,7 @@ impl Meter {
             (true, true) => latest.verified_wh,
             (true, false) => series.undisputed_wh,
         };
-        // A repeated value confirms no count from zero.
+        // A repeated value confirms no unanchored series.
         let is_confirmation = !is_unanchored || has_progress;
         let reading_count = series.reading_count.saturating_add(is_confirmation.into()).max(1);
         Series { is_isolated, undisputed_wh, reading_count, ..series }

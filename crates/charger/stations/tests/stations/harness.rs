@@ -1,5 +1,7 @@
 //! One station with one connector, which accepts every call unless told otherwise.
 
+use std::ops::Range;
+
 use cowbridge_stations::{CentralSystem, Checkpoint, Close, Config, Flag, OpenSession, State, Time, Version};
 use cowbridge_storage::MemoryDisk;
 use serde_json::{Value, json};
@@ -293,6 +295,13 @@ impl Harness {
     pub fn get_time(&self) -> Time {
         Time { unix_s: self.epoch_s + self.elapsed_s as i64, monotonic_s: self.elapsed_s }
     }
+}
+
+/// The environment variables `FIRST_SEED` and `SEED_COUNT` select other seeds.
+pub fn select_seeds(default_count: u64) -> Range<u64> {
+    let parse_variable = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().unwrap());
+    let first_seed = parse_variable("FIRST_SEED").unwrap_or(0);
+    first_seed..first_seed + parse_variable("SEED_COUNT").unwrap_or(default_count)
 }
 
 pub fn is_sample_request(version: Version, payload: &Value) -> bool {

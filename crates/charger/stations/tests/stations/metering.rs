@@ -177,6 +177,15 @@ fn samples_that_count_from_zero_deliver_the_payment() {
 }
 
 #[test]
+fn coarse_samples_that_count_from_zero_let_a_slow_car_charge() {
+    let mut harness = Harness::new_started_at(Version::V16, 5_000, 3_000_000);
+    harness.send_readings((1..=120).map(|index| index / 4 * 100));
+    assert!(!harness.has_remote_stop());
+    harness.send_stop(json!(3_003_000));
+    assert_eq!(harness.list_billed_wh(), [3_000]);
+}
+
+#[test]
 fn rise_between_sessions_is_unattributed_once() {
     for version in VERSIONS {
         let mut harness = Harness::new_started(version, 2_000);

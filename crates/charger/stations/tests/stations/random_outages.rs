@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use crate::correct_meter::MAXIMUM_WH_PER_S;
-use crate::harness::{Harness, VERSIONS, format_time, is_sample_request, parse_schedule};
+use crate::harness::{Harness, VERSIONS, format_time, is_sample_request, parse_schedule, select_seeds};
 
 const SEED_COUNT: u64 = 2_000;
 const SAMPLE_INTERVAL_S: u64 = 10;
@@ -273,14 +273,15 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let is_complete = departure_s == SESSION_TIMEOUT_S && stop_request_s.is_none() && delivered_wh > 0;
     // A car that comes after a cancellation is refused, and gets at most what its profile allows until then.
     let is_refused = billed_wh == [0] && stop_request_s.is_some_and(|time| time < arrival_s);
-    // A car that pauses in an outage, right after a reading, sends what a frozen register sends.
+    // A car that pauses right after the last stored reading sends what a frozen register sends, unless the charger has
+    // seen the pause begin and has not lost that record.
+    let hides_pause = |&(start_s, duration_s, kind): &(u64, u64, Fault), pause_s: u64| {
+        let is_state_lost = matches!(kind, Fault::Downtime { is_state_lost: true, .. });
+        let stored_s = if is_state_lost && pause_s < start_s { arrival_s } else { start_s.max(arrival_s) };
+        (is_state_lost || start_s <= pause_s) && pause_s < (start_s + duration_s).min(stored_s + SAMPLE_INTERVAL_S)
+    };
     let is_pause_unproven = harness.list_flags().contains(&Flag::MeterFrozen)
-        && pause.as_ref().is_some_and(|pause| {
-            faults.iter().any(|&(start_s, duration_s, _)| {
-                (start_s..start_s + duration_s).contains(&pause.start)
-                    && pause.start < start_s.max(arrival_s) + SAMPLE_INTERVAL_S
-            })
-        });
+        && pause.as_ref().is_some_and(|pause| faults.iter().any(|fault| hides_pause(fault, pause.start)));
     let is_correct = (is_refused || billed_wh == [delivered_wh.min(paid_wh) as u32])
         && delivered_wh <= paid_wh + MAXIMUM_EXCESS_WH
         && (!is_complete || is_pause_unproven || delivered_wh + MAXIMUM_SHORTFALL_WH >= paid_wh);
@@ -293,11 +294,9 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     })
 }
 
-/// The environment variable `SEED_COUNT` selects a longer run.
 fn check_sessions(variant: Variant) {
-    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
-    let violations: Vec<_> =
-        (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed, variant).err()).collect();
+    let seeds = select_seeds(SEED_COUNT);
+    let violations: Vec<_> = seeds.into_par_iter().filter_map(|seed| check_session(seed, variant).err()).collect();
     assert!(violations.is_empty(), "violation_count={}: {violations:#?}", violations.len());
 }
 
@@ -315,5 +314,8 @@ fn profile_bounds_a_station_that_counts_from_its_receipt() {
 fn car_that_pauses_without_samples_gets_its_energy() {
     check_sessions(Variant::SilentPause);
     // A queued pause without new energy, one that only a lost state file has recorded, and one that the queue ends.
-    [9_813, 16_941, 58_694].into_iter().for_each(|seed| check_session(seed, Variant::SilentPause).unwrap());
+    // The last two pause right after the start, and then lose the state file.
+    [9_813, 16_941, 58_694, 12_394, 31_378]
+        .into_iter()
+        .for_each(|seed| check_session(seed, Variant::SilentPause).unwrap());
 }

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Harness, VERSIONS, format_time, is_sample_request};
+use crate::harness::{Harness, VERSIONS, format_time, is_sample_request, select_seeds};
 
 const SEED_COUNT: u64 = 3_000;
 /// In the order of preference.
@@ -174,11 +174,10 @@ fn check_session(seed: u64) -> Result<(), String> {
         .ok_or(format!("seed={seed} start_wh={start_wh} {actual:?} {expected:?} {form:?}"))
 }
 
-/// The environment variable `SEED_COUNT` selects a longer run.
 #[test]
 fn bill_does_not_depend_on_the_form_of_the_readings() {
-    let seed_count = std::env::var("SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
-    let violations: Vec<_> = (0..seed_count).into_par_iter().filter_map(|seed| check_session(seed).err()).collect();
+    let seeds = select_seeds(SEED_COUNT);
+    let violations: Vec<_> = seeds.into_par_iter().filter_map(|seed| check_session(seed).err()).collect();
     let examples = &violations[..violations.len().min(12)];
     assert!(violations.is_empty(), "violation_count={}: {examples:#?}", violations.len());
 }

@@ -108,6 +108,9 @@ fn print_stations(status: &ChargerStatus) {
         for connector in &station.connectors {
             println!("            connector {}: {:?}", connector.number, connector.state);
         }
+        if let Some(error_s) = station.clock_error_s {
+            println!("            clock error: {error_s:+} s");
+        }
         if !station.rejected_settings.is_empty() {
             println!("            rejected settings: {}", station.rejected_settings.join(", "));
         }
@@ -121,5 +124,5 @@ fn print_stations(status: &ChargerStatus) {
     }
     let (excess, unattributed) = (format_kwh(status.excess_wh), format_kwh(status.unattributed_wh));
     println!("Unpaid:     {excess} above payments, {unattributed} outside sessions");
-    println!("Faults:     {} connectors or recent sessions", status.count_faults());
+    println!("Faults:     {} connectors, station clocks or recent sessions", status.count_faults());
 }
