@@ -19,7 +19,8 @@ seeds 0 to 899,999 of `no_driver_pays`, which were also used to write the rule, 
 | Stop at the first inconsistent reading (on paper) | A car gets one sample's energy at a station whose samples count from zero |
 | Bill a count from zero one rise behind | 4 ambiguous and 2 over the delivery bound, of 300,000 |
 | The same, and a stall restarts an unconfirmed count | 8 ambiguous, 2 over the bound |
-| **The same for every series below the start reading** | AMBIG ambiguous, VIOL over the bound |
+| The same for every series below the start reading | Of 300,000 seeds from 1,000,000, one over the bound, and one overbilled by a foreign value that was consistent |
+| **The same, and a rise of 1 Wh ends no stall** | That seed is within the bound |
 
 It costs the cooperative the last rise of such a session. A slow car is stopped earlier if the samples both count from zero
 and are coarse.

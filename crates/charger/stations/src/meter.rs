@@ -431,7 +431,8 @@ impl Meter {
         let latest = series.latest;
         let (is_unanchored, is_stalled) = (self.is_unanchored(&series, now), self.is_stalled(&series, now));
         let is_isolated = value_wh > latest.register_wh
-            && (series.reading_count == 0 || is_stalled && latest.register_wh == latest.verified_wh)
+            && (series.reading_count == 0
+                || is_stalled && (latest.register_wh == latest.verified_wh || value_wh == latest.register_wh + 1))
             && now - latest.received_at >= self.rating.sample_timeout_s;
         if value_wh > latest.register_wh {
             let mut point = self.create_point(value_wh, latest.measured_after, now);

@@ -276,7 +276,7 @@ fn unconfirmed_rise_from_a_start_reading_of_zero_is_not_billed() {
 
 #[test]
 fn constant_value_below_the_start_reading_verifies_no_time() {
-    assert_verdicts(&[291_799, 375_442], Verdict::Correct);
+    assert_verdicts(&[291_799, 375_442, 1_286_374], Verdict::Correct);
 }
 
 #[test]
