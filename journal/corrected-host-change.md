@@ -1,5 +1,7 @@
 # A corrected host change lost its time in a restore
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Found by** an independent test of recent fixes, by a model.
 
 **How it showed.** A misspelt payee was corrected with `takes_earnings`. After a restore both files were imported again, and the former host got 18.00 in place of 3.00.

@@ -1,5 +1,7 @@
 # A later hold hid a repeated host change
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Found by** an independent test of recent fixes, by a model.
 
 **How it showed.** A change was entered again after a rollback that the office had not noticed yet, or before a second restore. It counted from that import.

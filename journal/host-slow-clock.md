@@ -1,5 +1,7 @@
 # A charger with a slow clock earned for its former host
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Found by** an independent test of the operator's tools, by a model.
 
 **Symptom.** A charger that was 14 days behind paid ten days of sales to the former host.

@@ -1,5 +1,7 @@
 # A repeated change of host paid the former host
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Found by** an independent test of restores, by a model.
 
 **How it showed.** After a restore the treasurer imported the hosts again. The former host got 18.00 in place of 3.00, and the new one nothing.

@@ -1,5 +1,7 @@
 # A repeated payout correction went to the new host
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Who found it.** An independent test of restores, by a model.
 
 **How it showed.** The lost office had corrected a payout by 500.00, and then changed the host. The treasurer followed the steps of the restore, and the new host got the 500.00.

@@ -1,5 +1,7 @@
 # A new host change took the time of a reverted one
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Found by** a model's review of `lost-host-change.md`.
 
 **How it showed.** A lost office had changed Dairy to Inn and back, so the restored one needed no import. A new change to Inn then got all 18.00 that had been earned since the first.

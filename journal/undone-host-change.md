@@ -1,5 +1,7 @@
 # A repeated host change took the time of one that was undone
 
+**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+
 **Who found it.** An independent test of restores, by a model.
 
 **How it showed.** A charger was given to its buyer too early, which was undone with `takes_earnings`. After a restore, the real change got that earlier time, and the buyer 18.00 in place of 3.00.

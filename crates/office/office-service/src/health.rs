@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_office::{Alarm, AlarmKind, AlarmMonitor, ValidatorSets, ValleyFinality, ValleyValidators};
+use cowbridge_treasury::{MisdatedSales, Tenures, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::duties::DutyFailure;
@@ -31,6 +32,7 @@ impl Command for GetHealth {
     fn run(self, context: &mut Context) -> anyhow::Result<HealthReport> {
         let (chargers, time) = (ListFleet.run(context)?.chargers, context.time);
         let mut alarms = context.books.list_retirement_alarms(time)?;
+        alarms.extend(list_payout_alarms(&context.books.treasury)?);
         let office = &context.books.office;
         alarms.extend(AlarmMonitor::new(office).list_alarms(time));
         if let Err(error) = context.books.require_all_records() {
@@ -54,6 +56,25 @@ impl Command for GetHealth {
             last_contact_time: office.get_node().get_last_contact_time(),
         })
     }
+}
+
+fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
+    let mut alarms = Vec::new();
+    for (charger, former_payee) in Tenures::new(treasury).list_doubtful_handovers()? {
+        let message = format!(
+            "The clock of {charger} may be wrong, so its dates do not show which sales belong to its former host \
+             {former_payee}. Enter the first entry after that handover"
+        );
+        alarms.push(Alarm { kind: AlarmKind::DoubtfulHandover, subject: charger, message });
+    }
+    for (charger, sale_count) in MisdatedSales::new(treasury).count_undecided_sales()? {
+        let message = format!(
+            "The payout of {charger} is withheld, because {sale_count} of its sales have impossible dates. Check its \
+             clock, and decide the payout after the period's close"
+        );
+        alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
+    }
+    Ok(alarms)
 }
 
 impl OfficeService {

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_treasury::banking::ListFile;
-use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter};
+use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, Tenures};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookkeeper, Command, Context};
@@ -71,16 +71,10 @@ impl Command for ImportChargers {
         // The names are checked against the database's copy of the roster.
         context.books.refresh_chargers(context.time)?;
         let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &mut *context.books);
-        let summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
-        for change in summary.host_changes.iter().filter(|_| !context.is_dry_run) {
-            let is_correction = change.earnings_payee == change.payee;
-            let charger = office.get_node().get_replica().get_directory().find_charger(&change.charger);
-            let terms = cowbridge_office::HostTerms {
-                payee: change.payee.clone(),
-                first_sequence: None,
-                corrected_payee: None,
-            };
-            charger.map(|charger| office.sign_host_change(charger, &terms, is_correction, time)).transpose()?;
+        Tenures::new(treasury).apply_records(office)?;
+        let mut summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
+        for (charger, events) in std::mem::take(&mut summary.host_events).iter().filter(|_| !context.is_dry_run) {
+            office.sign_host_events(*charger, events, time)?;
         }
         Ok(summary)
     }

@@ -5,7 +5,7 @@ use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_treasury::banking::Decisions;
 use cowbridge_treasury::{
     Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts, Periods, Reconciliation, Reversal,
-    Reversals,
+    Reversals, Tenures,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,12 +78,14 @@ impl Command for CorrectPayout {
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
         check_correction(&self.correction)?;
         context.books.refresh_chargers(context.time)?;
-        Ok(Payouts::new(&context.books.treasury).correct_payout(
-            &self.charger,
-            self.amount_minor,
-            &self.correction,
-            context.time,
-        )?)
+        let (charger, time) = (context.books.get_charger(&self.charger)?, context.time);
+        let (office, treasury) = (&mut context.books.office, &context.books.treasury);
+        Payouts::new(treasury).correct_payout(&self.charger, self.amount_minor, &self.correction, time)?;
+        let event = Tenures::new(treasury).date_correction(charger, &self.correction.reference, time)?;
+        if let Some(event) = event.filter(|_| !context.is_dry_run) {
+            office.sign_host_events(charger, &[event], time)?;
+        }
+        Ok(())
     }
 }
 

@@ -130,12 +130,13 @@ impl Command for PublishPlan {
             .is_ahead_of(context.books.office.get_node().get_replica())?;
         ensure!(!is_behind || self.slices.is_some(), LEDGER_BEHIND_MESSAGE);
         let roster = ValidatorPlanner::new(&mut context.books.office).build_planner_roster();
-        let (plan, traffic) = self.choose_plan(context, &roster, valley_tolerance)?;
+        let ChosenPlan { plan, traffic, only_valleys } = self.choose_plan(context, &roster, valley_tolerance)?;
         let is_shared =
             plan.owner_valley_sets.is_empty() && plan.default_sets.iter().all(|set| *set == plan.default_sets[0]);
         ensure!(is_shared, "a published plan must give every charger the same quorum sets");
         let summary = PlanSummary::new(&plan, &traffic).context("cannot prove quorum intersection")?;
-        let (sets, office) = (roster.extract_sets(&plan), &mut context.books.office);
+        let (mut sets, office) = (roster.extract_sets(&plan), &mut context.books.office);
+        sets.retain(|valley, _| only_valleys.as_ref().is_none_or(|names| names.iter().any(|name| name == valley)));
         let has_running_quorums = sets.values().all(|set| set.is_satisfied_by(&|id| roster.is_candidate(id)));
         ensure!(!is_behind || has_running_quorums, LEDGER_BEHIND_MESSAGE);
         let node = office.get_node();
@@ -158,13 +159,20 @@ impl Command for PublishPlan {
     }
 }
 
+struct ChosenPlan {
+    plan: QuorumPlan,
+    traffic: TrafficHistory,
+    /// If it is set, the other valleys keep their sets.
+    only_valleys: Option<Vec<String>>,
+}
+
 impl PublishPlan {
     fn choose_plan(
         &self,
-        context: &Context,
+        context: &mut Context,
         roster: &PlannerRoster,
         valley_tolerance: usize,
-    ) -> anyhow::Result<(QuorumPlan, TrafficHistory)> {
+    ) -> anyhow::Result<ChosenPlan> {
         let (visits, age_s) = match &self.history {
             Some(path) => {
                 let visits = load_traffic(path, roster.list_chargers())?.visits;
@@ -179,16 +187,16 @@ impl PublishPlan {
         };
         let traffic = roster.build_traffic(&visits);
         if let Some(path) = &self.slices {
-            return Ok((read_slices(path, roster.list_chargers())?, traffic));
+            return Ok(ChosenPlan { plan: read_slices(path, roster.list_chargers())?, traffic, only_valleys: None });
         }
-        // Sets that were searched on a founding history must not give way to blindly chosen ones. But no session becomes
-        // final before a first plan.
+        // Sets that were searched on a founding history must not give way to ones that are chosen from the roster alone.
+        // But no session becomes final before a first plan, and none may while a valley's set has failed.
+        let office = &mut context.books.office;
+        let is_first_plan = ValidatorSets::new(office).list_validators().iter().any(|row| row.is_awaiting_first_plan);
+        let only_valleys =
+            (age_s < MIN_HISTORY_AGE_S && !is_first_plan).then(|| ValidatorPlanner::new(office).list_valleys_in_need());
         ensure!(
-            age_s >= MIN_HISTORY_AGE_S
-                || ValidatorSets::new(&context.books.office)
-                    .list_validators()
-                    .iter()
-                    .any(|row| row.is_awaiting_first_plan),
+            only_valleys.as_ref().is_none_or(|valleys| !valleys.is_empty()),
             "planning needs a week of past plug-ins, and the history has only visit_count={} in less time; wait for \
              more sessions; or pass --history or --slices",
             visits.len()
@@ -199,7 +207,7 @@ impl PublishPlan {
             // Tampered chargers can invent sessions.
             None => plan_nearby(&traffic, valley_tolerance, &ValleySets::new()).plan,
         };
-        Ok((plan, traffic))
+        Ok(ChosenPlan { plan, traffic, only_valleys })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The conditions that need a person, as far as the office's ledger shows them. `docs/monitoring.md` lists them.
 
-use cowbridge_node::FinalityStatus;
+use cowbridge_node::{FinalityStatus, MAX_SIGNATURE_GAP_S};
 use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::DAY_S;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub enum AlarmKind {
     OfficeHeld,
     DutyFailed,
     LateSales,
+    DoubtfulHandover,
+    MisdatedSales,
     RetirementDelayed,
     ChargerDiskLow,
     ChargerBacklog,
@@ -37,6 +39,8 @@ impl AlarmKind {
             Self::OfficeHeld
                 | Self::DutyFailed
                 | Self::LateSales
+                | Self::DoubtfulHandover
+                | Self::MisdatedSales
                 | Self::RetirementDelayed
                 | Self::ChargerDiskLow
                 | Self::ChargerBacklog
@@ -182,6 +186,7 @@ impl<'a> AlarmMonitor<'a> {
         alarms.extend(self.list_finality(time).into_iter().filter_map(ValleyFinality::find_alarm));
         let rows = ValidatorSets::new(self.office).list_validators();
         alarms.extend(self.find_cut_off_alarm(&rows));
+        alarms.extend(self.list_overdue_alarms());
         for row in rows {
             alarms.extend(find_weakening_alarm(&row));
             alarms.extend(list_replacement_alarms(&row));
@@ -190,6 +195,30 @@ impl<'a> AlarmMonitor<'a> {
         alarms
             .extend(self.office.list_chargers_in_good_standing().flat_map(|charger| self.list_charger_alarms(charger)));
         alarms
+    }
+
+    /// Warns of sets that would be weakened if their overdue validators became silent, which takes a week from the first
+    /// vote that they owe. If most of a set is overdue, the likelier cause is an idle region or a restore of the office.
+    fn list_overdue_alarms(self) -> impl Iterator<Item = Alarm> {
+        let (sets, directory) = (ValidatorSets::new(self.office), self.office.node.get_replica().get_directory());
+        sets.list_installed_valleys().into_iter().filter_map(move |status| {
+            let (members, absent) = (status.quorum_set.collect_nodes(), &status.absent_validators);
+            let overdue = &members & &(&absent.unconfirmed | &absent.silent);
+            let is_threatened = 2 * overdue.len() <= members.len()
+                && sets.is_weakened(&status, &|id| overdue.contains(&id))
+                && !sets.is_weakened(&status, &|id| absent.silent.contains(&id));
+            is_threatened.then(|| {
+                let names = Vec::from_iter(overdue.iter().map(|&id| directory.format_charger(id))).join(", ");
+                let message = format!(
+                    "{} of the {} validators of {} owe votes, and have not been heard for over {} days: {names}",
+                    overdue.len(),
+                    members.len(),
+                    status.valley,
+                    MAX_SIGNATURE_GAP_S / DAY_S
+                );
+                Alarm { kind: AlarmKind::ValidatorsWeakened, subject: status.valley, message }
+            })
+        })
     }
 
     fn find_cut_off_alarm(self, rows: &[ValleyValidators]) -> Option<Alarm> {

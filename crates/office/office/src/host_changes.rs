@@ -1,4 +1,4 @@
-//! Signs when a charger's host has changed, so that phones can bring that time back to a restored office.
+//! Signs what decides which host a charger's earnings go to, so that phones can bring it back to a restored office.
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{Annex, ChargerId, PrivateRecord, RecordNumber};
@@ -6,51 +6,42 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
 
-/// The contents of a [`PrivateRecord::ChangeHost`], ordered by time.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct SignedHostChange {
+/// A charger's tenures are a function of the set of its events. The office data of a [`PrivateRecord::ChangeHost`] is
+/// a list of them, so new variants go at the end.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct HostEvent {
+    /// Orders the events of one charger, and identifies a handover.
     pub time: i64,
-    pub number: RecordNumber,
-    pub payee_hash: [u8; 8],
-    pub held_length: u32,
-    pub is_correction: bool,
+    pub kind: HostEventKind,
 }
 
-/// The office data of a [`PrivateRecord::ChangeHost`].
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct HostTerms {
-    pub payee: String,
-    /// The sequence number of the first entry whose sales belong to `payee`, if the office knows it when it signs.
-    pub first_sequence: Option<u32>,
-    /// For a correction, the former payee whose earnings `payee` takes.
-    pub corrected_payee: Option<String>,
+pub enum HostEventKind {
+    /// `payee` has become the host while the office held `held_length` entries of the log.
+    Handover { payee: String, held_length: u32 },
+    /// The tenure that the handover at `handover_time` has ended consists of the entries before `first_sequence`.
+    Position { handover_time: i64, first_sequence: u32 },
+    /// The tenures of `former_payee` that have ended at `handover_times` belong to `payee`. A tenure that returns after a
+    /// restore is not among them, because the treasurer has not seen it.
+    Reassignment { former_payee: String, payee: String, handover_times: Vec<i64> },
+    /// The payout correction `reference` belongs to the host at the time of the event.
+    PayoutCorrection { reference: String },
 }
 
 impl Office {
-    pub fn hash_payee(&self, charger: ChargerId, payee: &str) -> [u8; 8] {
-        self.node.get_identity().secret_key.derive("payee", &(charger, payee))
+    pub fn sign_host_events(&mut self, charger: ChargerId, events: &[HostEvent], time: i64) -> Result<(), OfficeError> {
+        // Only release 0.4.0 read the other fields.
+        let record = PrivateRecord::ChangeHost { charger, payee_hash: [0; 8], held_length: 0, is_correction: false };
+        self.sign_with_annex(&record, Annex { office_data: encode(&events), ..Annex::default() }, time).map(drop)
     }
 
-    pub fn sign_host_change(
-        &mut self,
-        charger: ChargerId,
-        terms: &HostTerms,
-        is_correction: bool,
-        time: i64,
-    ) -> Result<(), OfficeError> {
-        let (payee_hash, held_length) =
-            (self.hash_payee(charger, &terms.payee), self.node.get_replica().get_held_length(charger));
-        let record = PrivateRecord::ChangeHost { charger, payee_hash, held_length, is_correction };
-        self.sign_with_annex(&record, Annex { office_data: encode(terms), ..Annex::default() }, time).map(drop)
+    /// Returns the host records that any copy of the office has signed, in the order of their arrival.
+    pub fn list_host_records(&self) -> &[(RecordNumber, ChargerId)] {
+        &self.registry.host_records
     }
 
-    /// Returns `None` for a change that release 0.4.0 has signed.
-    pub fn read_host_terms(&self, change: &SignedHostChange) -> Option<HostTerms> {
-        self.read_office_data(change.number)
-    }
-
-    /// Returns the changes at `charger` that any copy of the office has signed, oldest first.
-    pub fn list_host_changes(&self, charger: ChargerId) -> impl Iterator<Item = &SignedHostChange> {
-        self.registry.host_changes.get(&charger).into_iter().flatten()
+    /// A record of release 0.4.0 has none.
+    pub fn read_host_events(&self, number: RecordNumber) -> Vec<HostEvent> {
+        self.read_office_data(number).unwrap_or_default()
     }
 }

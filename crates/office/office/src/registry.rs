@@ -9,9 +9,9 @@ use cowbridge_protocol::{
 };
 use cowbridge_sync::RecordSet;
 
+use crate::FORGIVENESS_GRANT;
 use crate::allowance::{AllowanceHistory, apply_allowance};
 use crate::settlement::IssuedRecall;
-use crate::{FORGIVENESS_GRANT, SignedHostChange};
 
 /// One grant, with its parts instead of its running totals.
 #[derive(Clone, Debug)]
@@ -123,7 +123,7 @@ pub struct Registry {
     /// The charger that each machine has become, by the key of its request.
     pub(crate) installed_machines: BTreeMap<[u8; 32], ChargerId>,
     pub(crate) stolen_chargers: BTreeSet<ChargerId>,
-    pub(crate) host_changes: HashMap<ChargerId, BTreeSet<SignedHostChange>>,
+    pub(crate) host_records: Vec<(RecordNumber, ChargerId)>,
     /// A public record has no time. That of the private record that was applied before it stands in.
     pub(crate) public_record_times: BTreeMap<RecordNumber, i64>,
     last_record_time: Option<i64>,
@@ -212,10 +212,7 @@ impl Registry {
             Some(PrivateRecord::ConfirmKey { driver, key }) => {
                 self.members.entry(driver).or_default().confirmed_keys.push(key)
             }
-            Some(PrivateRecord::ChangeHost { charger, payee_hash, held_length, is_correction }) => {
-                let change = time.map(|time| SignedHostChange { time, number, payee_hash, held_length, is_correction });
-                self.host_changes.entry(charger).or_default().extend(change);
-            }
+            Some(PrivateRecord::ChangeHost { charger, .. }) => self.host_records.push((number, charger)),
             Some(PrivateRecord::Grant(grant)) => match parts_wh {
                 Some(_) if grant.kind == GrantKind::Correction => self.note_totals(&grant),
                 Some(parts_wh) => self.apply_grant(number, grant, parts_wh, time, value),

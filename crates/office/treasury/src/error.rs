@@ -11,6 +11,8 @@ pub enum TreasuryError {
     #[error(transparent)]
     Dispute(#[from] crate::DisputeError),
     #[error(transparent)]
+    Host(#[from] crate::HostError),
+    #[error(transparent)]
     LateSale(#[from] crate::LateSaleError),
     #[error("the treasury database failed")]
     Database(#[from] rusqlite::Error),

@@ -60,6 +60,16 @@ pub fn describe_import(client: &Client, summary: &ImportSummary) -> anyhow::Resu
         text +=
             &format!("\n{} has a new host. {} gets the {amount} earned so far", change.charger, change.earnings_payee);
     }
+    for change in &summary.host_changes {
+        let (charger, former_payee) = (&change.charger, &change.former_payee);
+        text += &match change.first_entry {
+            Some(sequence) => format!("\nThe tenure of {former_payee} at {charger} ends before entry {sequence}"),
+            None if change.earnings_payee == change.payee => continue,
+            None => {
+                format!("\nThe clock of {charger} ends the tenure of {former_payee}, unless you import first_entry")
+            }
+        };
+    }
     for (charger, position) in &summary.positions {
         text += &format!("\n{charger} has a new position: {position}");
     }

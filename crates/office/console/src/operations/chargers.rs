@@ -48,7 +48,7 @@ pub const IMPORT_CHARGERS: Operation = Operation {
         Ok(render_file_input(
             view,
             "CSV file",
-            "It has the columns charger_id and payee, and optionally vat_number, address and city.",
+            "It has the columns charger_id and payee, and optionally first_entry, vat_number, address and city.",
         ))
     },
     run: |view| {
@@ -76,13 +76,58 @@ fn render_host_changes(view: &View, summary: &ImportSummary) -> Markup {
     html! {
         @if !changes.is_empty() {
             (render_table(["Charger", "Former host", "New host", ">Earned in this period", "Paid to"], rows, ""))
-            p.notice { "Pending sessions are paid to the same host. The new host is paid for those that start from now on, to the minute." }
+            @for (change, sequence) in changes.iter().filter_map(|change| Some(change).zip(change.first_entry)) {
+                p { "The tenure of " (change.former_payee) " at " (change.charger) " ends before entry " (sequence) "." }
+            }
+            @if changes.iter().any(|change| change.first_entry.is_none()) {
+                p.notice {
+                    "Pending sessions are paid to the same host. The new host is paid for those that start from now on, to the minute. "
+                    "That relies on the charger's clock, unless you enter the new host's first entry."
+                }
+            }
         }
         @for (payee, vat_number) in &summary.kept_vat_numbers {
             p.notice { (payee) " keeps the VAT number " (vat_number) ". To remove it, enter “none”." }
         }
     }
 }
+
+const FIRST_ENTRY_HINT: &str =
+    "One more than the charger's last entry at the handover, or the number on the first receipt after it.";
+
+pub const SET_FIRST_ENTRY: Operation = Operation {
+    path: "/charger/first-entry",
+    parent_path: "/chargers",
+    title: "Enter the handover's entry",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        let label = format!("First entry after {}", view.fields.require_text("former_payee")?);
+        let input = Input::new(view, "first_entry", &label).with_hint(FIRST_ENTRY_HINT);
+        render_charger_form(view, html! { (render_hidden_input(view, "former_payee")?) (input) })
+    },
+    run: |view| {
+        let charger = view.fields.require_text("charger")?;
+        let payee = view.query(GetCharger { name: charger.clone() })?.payee.unwrap_or_default();
+        let cells = [
+            ("charger_id", &*charger),
+            ("payee", &payee),
+            ("former_payee", &view.fields.require_text("former_payee")?),
+            ("first_entry", &view.fields.require_text("first_entry")?),
+        ];
+        let summary = view.submit(ImportChargers(build_single_row_file(cells)?))?;
+        let body = html! {
+            @for change in summary.host_changes {
+                (render_facts! {
+                    "Former host" => change.former_payee,
+                    "First entry after it" => change.first_entry.unwrap_or_default(),
+                    "It has earned in this period" => view.format_money(change.earned_minor),
+                })
+            }
+        };
+        create_charger_outcome(view, body)
+    },
+};
 
 pub const SET_HOST: Operation = Operation {
     path: "/charger/host",
@@ -93,6 +138,7 @@ pub const SET_HOST: Operation = Operation {
     render_form: |view| {
         let inputs = html! {
             (Input::new(view, "payee", "New host").with_hint("Chargers with the same host share one statement."))
+            (Input::new(view, "first_entry", "The new host's first entry").make_optional().with_hint(FIRST_ENTRY_HINT))
             (Input::new(view, "vat_number", "The host's VAT number").make_optional().with_hint("“none” removes it."))
             (render_checkbox(view, "takes_earnings", "The former host was a mistake: move this period's earnings too"))
         };
@@ -105,6 +151,7 @@ pub const SET_HOST: Operation = Operation {
         let cells = [
             ("charger_id", &*charger),
             ("payee", &payee),
+            ("first_entry", &view.fields.find_text("first_entry").unwrap_or_default()),
             ("vat_number", &vat_number),
             ("takes_earnings", takes_earnings),
         ];
@@ -272,9 +319,10 @@ pub const CORRECT_PAYOUT: Operation = Operation {
             amount_minor,
             correction: parse_correction(view)?,
         })?;
-        let label = match view.query(GetCharger { name: view.fields.require_text("charger")? })?.row.standing {
-            Standing::Convicted => "Added to this period's withheld payout",
-            _ => "Added to this period's payout",
+        let charger = view.query(GetCharger { name: view.fields.require_text("charger")? })?;
+        let label = match charger.row.standing == Standing::Convicted || charger.open_withheld_minor != 0 {
+            true => "Added to this period's withheld payout",
+            false => "Added to this period's payout",
         };
         create_charger_outcome(view, render_facts! { label => view.format_money(amount_minor.into()) })
     },

@@ -43,6 +43,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &chargers::IMPORT_CHARGERS,
     &chargers::RELEASE_PAYOUT,
     &chargers::RETIRE,
+    &chargers::SET_FIRST_ENTRY,
     &chargers::SET_HOST,
     &duplicates::ACCEPT_DIFFERENCE,
     &duplicates::MERGE_TRANSACTIONS,

@@ -6,8 +6,8 @@ use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChar
 use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_office_service::retirement::ListLateSales;
 use cowbridge_treasury::{
-    AffectedDriver, ChargerDetails, ChargerRow, LateSaleRow, LateSaleState, Paged, SearchPattern, Standing,
-    format_decimal, format_doubt_reference,
+    AffectedDriver, Basis, ChargerDetails, ChargerRow, LateSaleRow, LateSaleState, Paged, SearchPattern, Standing,
+    Tenure, format_decimal, format_doubt_reference,
 };
 use maud::{Markup, html};
 
@@ -16,8 +16,8 @@ use crate::format::{format_age, format_count, format_date, format_kwh, format_la
 use crate::forms::render_select;
 use crate::layout::Page;
 use crate::operations::chargers::{
-    CANCEL_RETIREMENT, CORRECT_PAYOUT, DECIDE_LATE_SALE, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_HOST,
-    render_credit_table,
+    CANCEL_RETIREMENT, CORRECT_PAYOUT, DECIDE_LATE_SALE, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_FIRST_ENTRY,
+    SET_HOST, render_credit_table,
 };
 use crate::operations::installations::{INSTALL, REPLACE};
 use crate::operations::members::MAKE_GOOD;
@@ -95,6 +95,19 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
                 "Entries not final" => format_number(charger.held_length - charger.final_length),
             })
         }
+        @if !details.former_tenures.is_empty() {
+            section #tenures { h2 { "Former hosts" } (render_tenures(view, &details)) }
+        }
+        @if charger.standing == Standing::Good && (details.undecided_minor, details.open_withheld_minor) != (0, 0) {
+            section #misdated {
+                h2 { "Impossible dates" }
+                p {
+                    "Sales are dated before credit that the charger had received, or after their arrival at the office. \
+                     A date selects the payout rate, so check the charger's clock before you pay its host."
+                }
+                (render_facts! { "Withheld payout" => render_withheld_payout(view, &details) })
+            }
+        }
         @if charger.standing != Standing::Good {
             section {
                 h2 {
@@ -119,6 +132,31 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         (REPLACE.render_button(view, &parameters))
     };
     Ok(Page::new(format!("Charger {}", charger.name), body).with_actions(actions).with_parent("/chargers"))
+}
+
+fn render_tenures(view: &View, charger: &ChargerDetails) -> Markup {
+    let describe_tenure = |tenure: &Tenure| {
+        let basis = match tenure.basis {
+            Basis::Reading => render_badge(Severity::Success, "read at the charger"),
+            Basis::Estimate | Basis::Dates => render_badge(Severity::Neutral, "by the charger's clock"),
+            Basis::Doubt => render_badge(Severity::Error, "the clock may be wrong"),
+        };
+        let first_entry =
+            tenure.end_sequence.map_or(format!("{} or later", tenure.held_length), |sequence| sequence.to_string());
+        let button =
+            SET_FIRST_ENTRY.render_button(view, &[("charger", &charger.row.name), ("former_payee", &tenure.payee)]);
+        render_cells![tenure.payee, format_date(tenure.end_time), first_entry, basis, button]
+    };
+    let rows = charger.former_tenures.iter().rev().map(describe_tenure);
+    render_table(["Host", "Handover", "First entry after it", "Source", ">"], rows, "")
+}
+
+fn render_withheld_payout(view: &View, charger: &ChargerDetails) -> Markup {
+    html! {
+        (view.format_money(charger.undecided_minor + charger.open_withheld_minor)) " "
+        @if charger.undecided_minor != 0 { (RELEASE_PAYOUT.render_button(view, &[("charger", &charger.row.name)])) }
+        @if charger.open_withheld_minor != 0 { small { "The open period's part can be decided after its close." } }
+    }
 }
 
 fn render_retiring_credit(view: &View, charger: &str) -> anyhow::Result<Markup> {
@@ -169,15 +207,7 @@ fn render_consequences<'a>(
         p { (charger.row.proof.as_deref().unwrap_or("The office retired it. There is no proof against it.")) }
         (render_facts! {
             "Affected members" => charger.affected_drivers.len(),
-            "Withheld payout" => html! {
-                (view.format_money(charger.undecided_minor + charger.open_withheld_minor)) " "
-                @if charger.undecided_minor != 0 {
-                    (RELEASE_PAYOUT.render_button(view, &[("charger", &charger.row.name)]))
-                }
-                @if charger.open_withheld_minor != 0 {
-                    small { "The open period's part can be decided after its close." }
-                }
-            },
+            "Withheld payout" => render_withheld_payout(view, charger),
         })
         (render_table(columns, rows, "No member had credit there."))
         (render_late_sales(view, &charger.row.name)?)

@@ -187,6 +187,9 @@ impl TaskList<'_> {
                 AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::DutyFailed | AlarmKind::NoMirror => "/audit",
                 AlarmKind::ValidatorsWeakened | AlarmKind::ToleranceReduced => "/validators",
+                AlarmKind::DoubtfulHandover | AlarmKind::MisdatedSales => {
+                    &crate::widgets::format_charger_url(&alarms[0].subject)
+                }
             };
             let text = match alarms.len() - 1 {
                 0 => alarms[0].message.clone(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
 use cowbridge_treasury::{
-    BalanceIndex, ChargerIndex, Disputes, ForgivenDebts, LateSaleIndex, LedgerClock, LostHostChanges, MissingCredit,
-    Payouts, Positions, Result, Retirements, SessionIndex, SurplusCredit, TreasuryError,
+    BalanceIndex, ChargerIndex, Disputes, ForgivenDebts, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Positions,
+    Result, Retirements, SessionIndex, SurplusCredit, Tenures, TreasuryError,
 };
 
 use super::Bookkeeper;
@@ -18,7 +18,7 @@ impl Bookkeeper {
         let result = self.run_atomically(false, |books| {
             books.store_records(time)?;
             books.refresh_chargers(time)?;
-            LostHostChanges::new(&books.treasury).backdate_repeated_changes(&books.office)?;
+            Tenures::new(&books.treasury).apply_records(&books.office)?;
             Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
             LateSaleIndex::new(&books.treasury)
                 .store_late_entries(LateSales::new(&mut books.office).list_late_entries()?)?;
@@ -28,6 +28,7 @@ impl Bookkeeper {
             books.refresh_balances(time)?;
             SessionIndex::new(&books.treasury).book_late_sales(time)?;
             books.refresh_sessions(time)?;
+            Tenures::new(&books.treasury).mark_doubtful_estimates()?;
             SessionIndex::new(&books.treasury)
                 .book_late_debts(LateSales::new(&mut books.office).list_late_debts_wh(), time)?;
             books.refresh_surplus_credit()?;
@@ -98,13 +99,12 @@ impl Bookkeeper {
     fn refresh_sessions(&mut self, time: i64) -> Result<()> {
         let Self { office, treasury, position, progress, .. } = self;
         let run_reads = office.get_read_runner();
-        let replica = office.get_node().get_replica();
         let begin_log = |log_index: usize, log_count: usize| {
             run_reads(office);
             progress.set_progress("reading the ledger", log_index as u64, log_count as u64);
         };
         let postings = SessionIndex::new(treasury).advance_cursors(
-            replica,
+            office,
             Arc::make_mut(&mut position.states),
             begin_log,
             time,

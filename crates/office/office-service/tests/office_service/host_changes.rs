@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::atomic::Ordering;
 
 use cowbridge_charger::BlockingContact;
 use cowbridge_office_service::bank::SetBankAccount;
@@ -9,7 +10,7 @@ use cowbridge_office_service::bank_decisions::RejectOrder;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::money::{ClosePeriod, CorrectPayout, MarkPaid, ReleasePayout};
-use cowbridge_office_service::reports::ListPayables;
+use cowbridge_office_service::reports::{ListPayables, ListPayouts};
 use cowbridge_office_service::restore::Resume;
 use cowbridge_phone::{PhoneContact, PlugIn};
 use cowbridge_protocol::ChargerId;
@@ -21,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::cooperative::{Cooperative, build_file, build_price, copy_directory};
+use crate::retirements::list_alarm_kinds;
 
 fn execute_sql(cooperative: &Cooperative, sql: &str) {
     rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap().execute_batch(sql).unwrap();
@@ -40,6 +42,29 @@ fn set_host(cooperative: &Cooperative, payee: &str) {
     cooperative.advance_time(600);
     cooperative.call(ImportChargers(build_file(&format!("charger_id,payee\nC5,{payee}"))));
     cooperative.advance_time(600);
+}
+
+/// Imports `payee` with the position of the handover, and returns the number of changed rows.
+fn set_host_at(cooperative: &Cooperative, payee: &str, first_entry: u32) -> usize {
+    cooperative.call(build_positioned_import(payee, first_entry)).changed_count
+}
+
+fn build_positioned_import(payee: &str, first_entry: u32) -> ImportChargers {
+    ImportChargers(build_file(&format!("charger_id,payee,first_entry\nC5,{payee},{first_entry}")))
+}
+
+/// Reads the length of the log at the charger.
+fn read_next_entry(cooperative: &Cooperative) -> u32 {
+    cooperative.chargers[5].get_node().get_replica().get_held_length(ChargerId(5))
+}
+
+/// Asserts that the period cannot be closed until the handover to Inn has its position, and enters that.
+#[track_caller]
+fn resolve_doubt(cooperative: &Cooperative, first_entry: u32) {
+    assert!(list_alarm_kinds(cooperative).contains(&"doubtful_handover".into()));
+    cooperative.assert_refusal(ClosePeriod::default(), "needs its first entry");
+    assert_eq!([(); 2].map(|()| set_host_at(cooperative, "Inn", first_entry)), [1, 0]);
+    assert!(!list_alarm_kinds(cooperative).contains(&"doubtful_handover".into()));
 }
 
 fn create_cooperative() -> Cooperative {
@@ -375,32 +400,43 @@ fn wrong_clock_of_a_phone_moves_no_sale_to_another_host() {
         cooperative.advance_time(60 * DAY_S);
         cooperative.charge_car(0, 5, 10_000);
         set_host(&cooperative, "Inn");
+        let first_entry = read_next_entry(&cooperative);
         cooperative.advance_time(3_600);
         (0..9).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [0, phone_lag_s]));
         cooperative.charge_car(0, 5, 5_000);
         cooperative.spread_updates();
+        let payouts = cooperative.call(ListPayouts { period: None }).1;
+        assert_eq!(Vec::from_iter(payouts.iter().map(|payout| payout.payable_minor)), [300, 150]);
+        resolve_doubt(&cooperative, first_entry);
         assert_eq!(close_period(&cooperative), [300, 150], "phone_lag_s={phone_lag_s}");
     }
 }
 
-/// Only visitors could show that the clock is slow, and they are not trusted.
+/// Without a position in the import, the visitors' reports of the slow clock make the office ask for one.
 #[test]
-#[should_panic(expected = "three sales follow the change")]
 fn charger_with_a_slow_clock_earns_for_its_new_host() {
     const LAG_S: i64 = 14 * DAY_S;
-    let mut cooperative = create_cooperative();
-    cooperative.charge_car(0, 5, 10_000);
-    cooperative.spread_updates();
-    cooperative.advance_time(LAG_S);
-    set_host(&cooperative, "Inn");
-    for _ in 0..3 {
-        plug_in_with_lags(&mut cooperative, 0, 1_000, [LAG_S, 0]);
-        (0..2).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
-        cooperative.spread_updates_among(0..5);
+    for has_position in [true, false] {
+        let mut cooperative = create_cooperative();
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(LAG_S);
+        let first_entry = read_next_entry(&cooperative);
+        if has_position {
+            _ = set_host_at(&cooperative, "Inn", first_entry)
+        } else {
+            set_host(&cooperative, "Inn")
+        }
+        for _ in 0..3 {
+            plug_in_with_lags(&mut cooperative, 0, 1_000, [LAG_S, 0]);
+            (0..2).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
+            cooperative.spread_updates_among(0..5);
+        }
+        if !has_position {
+            resolve_doubt(&cooperative, first_entry);
+        }
+        assert_eq!(close_period(&cooperative), [300, 90], "has_position={has_position}");
     }
-    let payables_minor = close_period(&cooperative);
-    assert_eq!(payables_minor.iter().sum::<i64>(), 390);
-    assert_eq!(payables_minor, [300, 90], "three sales follow the change");
 }
 
 #[test]
@@ -410,10 +446,111 @@ fn pending_sale_just_before_a_clock_falls_behind_is_paid_to_the_former_host() {
     cooperative.charge_car(0, 5, 10_000);
     cooperative.advance_time(LAG_S / 2);
     set_host(&cooperative, "Inn");
+    let first_entry = read_next_entry(&cooperative);
     cooperative.advance_time(LAG_S / 2);
     (0..6).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
     cooperative.spread_updates_among(0..5);
+    resolve_doubt(&cooperative, first_entry);
     assert_eq!(close_period(&cooperative), [300, 0]);
+}
+
+/// Both sales are in the minute of the import, and become final an hour later.
+#[test]
+fn position_divides_the_minute_of_a_host_change() {
+    let mut cooperative = create_cooperative();
+    cooperative.advance_time(3_605 - cooperative.advance_time(0) % 60);
+    // `start_session` advances the time by 60 s before the sale.
+    cooperative.start_session(0, 5, 10_000);
+    set_host_at(&cooperative, "Inn", read_next_entry(&cooperative));
+    cooperative.advance_time(30 - 60);
+    cooperative.start_session(0, 5, 5_000);
+    cooperative.advance_time(3_600);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [300, 150]);
+}
+
+#[test]
+fn sale_after_the_first_one_of_a_new_host_is_paid_to_it_whatever_its_date() {
+    let mut cooperative = create_cooperative();
+    set_host(&cooperative, "Inn");
+    cooperative.charge_car(0, 5, 10_000);
+    plug_in_with_lags(&mut cooperative, 0, 1_000, [1_000, 1_000]);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [0, 330]);
+}
+
+#[test]
+fn position_moves_booked_sales_of_the_open_period_only() {
+    let mut cooperative = create_cooperative();
+    let closed_sequence = cooperative.start_session(0, 5, 20_000);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [600, 0]);
+    let first_entries = [1_000, 2_000, 4_000].map(|energy_wh| {
+        let first_entry = read_next_entry(&cooperative);
+        cooperative.charge_car(0, 5, energy_wh);
+        first_entry
+    });
+    cooperative.spread_updates();
+    let refusal = format!("row 2: first_entry=0 would give entry {closed_sequence} to another host");
+    cooperative.assert_refusal(build_positioned_import("Inn", 0), &refusal);
+    set_host_at(&cooperative, "Inn", first_entries[2]);
+    cooperative.assert_refusal(build_positioned_import("Mill", first_entries[1]), "is out of order");
+    set_host(&cooperative, "Mill");
+    let build_import = |former_payee: &str| {
+        let text = format!("charger_id,payee,former_payee,first_entry\nC5,Mill,{former_payee},{}", first_entries[1]);
+        ImportChargers(build_file(&text))
+    };
+    cooperative.assert_refusal(build_import("Diary"), "former_payee=\"Diary\" has not been a host");
+    cooperative.call(build_import("Dairy"));
+    assert_eq!(close_period(&cooperative), [630, 180]);
+    cooperative.assert_refusal(build_positioned_import("Mill", first_entries[2]), "a closed period has paid it");
+}
+
+#[test]
+fn position_also_ends_earlier_tenures_without_one() {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    let first_entry = read_next_entry(&cooperative);
+    cooperative.charge_car(0, 5, 5_000);
+    set_host(&cooperative, "Mill");
+    set_host_at(&cooperative, "Inn", first_entry);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [300, 150]);
+}
+
+#[test]
+fn misdated_sale_withholds_the_payout_until_the_treasurer_decides() {
+    for (lag_s, is_misdated) in [(DAY_S / 2, false), (-DAY_S / 2, false), (30 * DAY_S, true), (-30 * DAY_S, true)] {
+        let mut cooperative = create_cooperative();
+        cooperative.charge_car(0, 5, 1_000);
+        cooperative.advance_time(40 * DAY_S);
+        cooperative.buy_credit(0, ChargerId(5), "B", "4.00");
+        plug_in_with_lags(&mut cooperative, 0, 9_000, [lag_s, 0]);
+        cooperative.plug_in(0, 0, 0);
+        cooperative.spread_updates_among(0..5);
+        let has_alarm = |cooperative: &_| list_alarm_kinds(cooperative).contains(&"misdated_sales".into());
+        assert_eq!(has_alarm(&cooperative), is_misdated, "lag_s={lag_s}");
+        assert_eq!(close_period(&cooperative), [if is_misdated { 0 } else { 300 }, 0], "lag_s={lag_s}");
+        if is_misdated {
+            assert!(has_alarm(&cooperative));
+            assert_eq!(cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited: false }), 300);
+            assert!(!has_alarm(&cooperative));
+            assert_eq!(close_period(&cooperative), [300, 0]);
+        }
+    }
+}
+
+#[test]
+fn wrong_clock_of_the_office_withholds_no_payout() {
+    for error_s in [-20 * DAY_S, 20 * DAY_S] {
+        let mut cooperative = create_cooperative();
+        cooperative.advance_time(40 * DAY_S);
+        cooperative.office_clock_error_s.store(error_s, Ordering::Relaxed);
+        cooperative.buy_credit(0, ChargerId(5), "B", "4.00");
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        assert_eq!(cooperative.call(ListPayouts { period: None }).1[0].payable_minor, 300, "error_s={error_s}");
+    }
 }
 
 #[test]
@@ -629,22 +766,17 @@ fn host_change_that_is_repeated_before_a_rollback_is_detected_keeps_its_time() {
 }
 
 #[test]
-fn second_restore_does_not_backdate_a_change_from_long_after_the_first() {
+fn lost_host_change_returns_with_its_record() {
     let mut cooperative = lose_host_change();
     cooperative.spread_updates();
     cooperative.call(Resume::default());
-    cooperative.advance_time(8 * DAY_S);
-    set_host(&cooperative, "Inn");
-    cooperative.back_up_office();
-    cooperative.restore_office("office", &["backup"]);
-    cooperative.spread_updates();
-    cooperative.call(Resume::default());
-    assert_eq!(close_period(&cooperative), [1_800, 0]);
+    assert_eq!(cooperative.call(ImportChargers(build_file("charger_id,payee\nC5,Inn"))).changed_count, 0);
+    assert_eq!(close_period(&cooperative), [300, 1_500]);
 }
 
 #[test]
-fn lost_host_change_that_was_reverted_is_repeated_only_with_its_reversal() {
-    for (payees, expected_minor) in [(&["Inn"][..], [1_800, 0]), (&["Inn", "Dairy"], [1_500, 300])] {
+fn lost_pair_of_host_changes_returns_whether_or_not_it_is_repeated() {
+    for payees in [&[][..], &["Inn"], &["Inn", "Dairy"]] {
         let mut cooperative = create_cooperative();
         cooperative.back_up_office();
         set_host(&cooperative, "Inn");
@@ -654,12 +786,10 @@ fn lost_host_change_that_was_reverted_is_repeated_only_with_its_reversal() {
         cooperative.spread_updates();
         cooperative.advance_time(DAY_S);
         cooperative.restore_on_new_machine();
-        for payee in payees {
-            set_host(&cooperative, payee);
-            cooperative.spread_updates();
-        }
+        payees.iter().for_each(|payee| set_host(&cooperative, payee));
+        cooperative.spread_updates();
         cooperative.call(Resume::default());
-        assert_eq!(close_period(&cooperative), expected_minor, "payees={payees:?}");
+        assert_eq!(close_period(&cooperative), [1_500, 300], "payees={payees:?}");
     }
 }
 
@@ -684,20 +814,20 @@ fn repeated_host_change_takes_no_time_from_one_that_was_undone() {
     }
 }
 
-/// The only copy of its time was on the lost disk.
+/// If no phone has carried the record, the treasurer imports the same position again.
 #[test]
-#[should_panic(expected = "the new host has the sale")]
-fn host_change_that_no_phone_has_carried_keeps_its_time() {
+fn host_change_that_no_phone_has_carried_keeps_its_position() {
     let [control, payouts_minor] = [true, false].map(|is_change_carried| {
         let mut cooperative = create_cooperative();
         cooperative.back_up_office();
-        set_host(&cooperative, "Inn");
+        let first_entry = read_next_entry(&cooperative);
+        set_host_at(&cooperative, "Inn", first_entry);
         is_change_carried.then(|| cooperative.spread_updates());
         cooperative.charge_car(0, 5, 10_000);
         cooperative.advance_time(DAY_S);
         cooperative.restore_on_new_machine();
         cooperative.spread_updates();
-        set_host(&cooperative, "Inn");
+        set_host_at(&cooperative, "Inn", first_entry);
         cooperative.call(Resume::default());
         close_period(&cooperative)
     });
@@ -705,9 +835,7 @@ fn host_change_that_no_phone_has_carried_keeps_its_time() {
     assert_eq!(payouts_minor, [0, 300], "the new host has the sale");
 }
 
-/// Its imports equal those of a treasurer who repeats the lost pair.
 #[test]
-#[should_panic(expected = "the new host has the last sale")]
 fn two_new_host_changes_do_not_pass_for_a_lost_pair() {
     let [control, inn_minor] = [false, true].map(|has_lost_pair| {
         let mut cooperative = create_cooperative();
@@ -727,21 +855,20 @@ fn two_new_host_changes_do_not_pass_for_a_lost_pair() {
     assert_eq!(inn_minor, 300, "the new host has the last sale");
 }
 
-/// A correction has no date and no signed record, so only the order of the repeated commands selects its host.
 #[test]
-#[should_panic(expected = "the former host gets the correction")]
 fn correction_that_is_repeated_after_a_later_host_change_goes_to_the_former_host() {
     let correct_payout = |cooperative: &Cooperative| {
         let correction = Correction { reference: "R".into(), reason: "rent".into() };
         cooperative.call(CorrectPayout { charger: "C5".into(), amount_minor: 50_000, correction });
     };
-    let [control, payouts_minor] = [true, false].map(|is_in_order| {
+    let payouts_minor = [(true, false), (false, false), (false, true)].map(|(is_in_order, is_record_back)| {
         let mut cooperative = create_cooperative();
         cooperative.back_up_office();
         correct_payout(&cooperative);
         set_host(&cooperative, "Inn");
         cooperative.spread_updates();
         cooperative.restore_office("office", &["backup"]);
+        is_record_back.then(|| cooperative.spread_updates());
         is_in_order.then(|| correct_payout(&cooperative));
         set_host(&cooperative, "Inn");
         correct_payout(&cooperative);
@@ -749,6 +876,5 @@ fn correction_that_is_repeated_after_a_later_host_change_goes_to_the_former_host
         cooperative.call(Resume::default());
         close_period(&cooperative)
     });
-    assert_eq!(control, [50_000, 0], "control");
-    assert_eq!(payouts_minor, control, "the former host gets the correction");
+    assert_eq!(payouts_minor, [[50_000, 0]; 3]);
 }

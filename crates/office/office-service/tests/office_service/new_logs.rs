@@ -71,6 +71,19 @@ fn build_manual_plan(cooperative: &Cooperative, threshold: u32, validators: &[&s
 }
 
 #[test]
+fn treasurer_plans_from_the_roster_for_a_waiting_log_after_a_month_without_sales() {
+    let mut cooperative = create_pilot(4);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.advance_time(40 * DAY_S);
+    cooperative.assert_refusal(PublishPlan::default(), "needs a week of past plug-ins");
+    ["C2", "C3"].iter().for_each(|name| schedule_retirement(&cooperative, name, Destroyed));
+    let successor = replace_charger(&mut cooperative, "C3");
+    assert_eq!(get_first_plan(&cooperative, successor), PlanId::PENDING);
+    assert_eq!(cooperative.call(PublishPlan::default()).changed_valleys, ["V"]);
+    assert!(finalize_sales(&mut cooperative, &[successor, 0, 1]));
+}
+
+#[test]
 fn successor_of_the_only_validator_does_not_start_under_its_predecessor() {
     let mut cooperative = create_pilot(1);
     let successor = replace_charger(&mut cooperative, "C0");

@@ -416,3 +416,20 @@ fn status_shows_a_retirement_notice_at_once() {
     cooperative.call(ScheduleRetirement { charger: "C5".into(), cause: RetirementCause::Destroyed, grace_days: 30 });
     assert_eq!(get_validators(&cooperative).retiring, ["C5"]);
 }
+
+/// The first vote that the two owe is only an hour old, so they are not silent yet.
+#[test]
+fn validators_that_are_down_for_days_raise_an_alarm_before_they_are_silent() {
+    let mut cooperative = create_cooperative(CHARGER_COUNT);
+    finalize_sale(&mut cooperative, ALL_CHARGERS);
+    let list_messages = |cooperative: &_| Vec::from_iter(list_alarms(cooperative).into_iter().map(|it| it.message));
+    for (day_count, has_alarm) in [(3, false), (8, true)] {
+        cooperative.advance_time(day_count * DAY_S);
+        cooperative.charge_car(0, 0, 1_000);
+        run_rounds(&mut cooperative, 0..4);
+        let message = "2 of the 6 validators of V owe votes, and have not been heard for over 4 days: C4, C5";
+        assert_eq!(list_messages(&cooperative), has_alarm.then_some(message).as_slice());
+        run_rounds(&mut cooperative, ALL_CHARGERS);
+        assert_eq!(list_messages(&cooperative), [""; 0]);
+    }
+}

@@ -374,6 +374,16 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(())
     }
 
+    /// Lists the valleys whose set is weakened, or cannot start a log that waits.
+    pub fn list_valleys_in_need(&self) -> Vec<String> {
+        let (sets, pending_logs) = (ValidatorSets::new(self.office), PendingLogs::new(self.office));
+        let is_in_need = |status: &PlanStatus| {
+            pending_logs.has_waiting_log(&status.valley)
+                || sets.is_weakened(status, &|id| status.silent_validators.contains(&id))
+        };
+        sets.list_installed_valleys().into_iter().filter(is_in_need).map(|status| status.valley).collect()
+    }
+
     /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too.
     pub fn list_dependent_valleys(&mut self, charger: ChargerId) -> Vec<String> {
         self.select_valleys(charger, |needs| needs.needs_validator(charger))

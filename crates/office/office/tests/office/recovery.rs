@@ -3,8 +3,8 @@
 use std::mem::swap;
 
 use cowbridge_office::{
-    AccountKeys, Balances, ChargerLifecycle, Conflict, CreditPositions, Destinations, HostTerms, MemoryLease, Office,
-    OfficeError, RecordRecovery, RecordStatus,
+    AccountKeys, Balances, ChargerLifecycle, Conflict, CreditPositions, Destinations, HostEvent, HostEventKind,
+    MemoryLease, Office, OfficeError, RecordRecovery, RecordStatus,
 };
 use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, GrantValue, Operation, TopUpRequest};
 use rand::{Rng, SeedableRng};
@@ -49,8 +49,8 @@ fn grant_value_and_payee_return_to_a_stale_copy_through_chargers_that_cannot_rea
     let request = TopUpRequest { parts_wh: vec![(ChargerId(4), 8_000)], ..phone.request_top_up(0, 0) };
     let value = Some(GrantValue { value_minor: 320, repaid_minor: 1_680 });
     cooperative.office.sign_top_up(&request, "lost", value, 60).unwrap();
-    let terms = HostTerms { payee: "Hotel Post".into(), first_sequence: Some(17), corrected_payee: None };
-    cooperative.office.sign_host_change(ChargerId(4), &terms, false, 60).unwrap();
+    let events = [HostEvent { time: 60, kind: HostEventKind::Handover { payee: "Hotel Post".into(), held_length: 7 } }];
+    cooperative.office.sign_host_events(ChargerId(4), &events, 60).unwrap();
     cooperative.visit_office(&mut phone);
     cooperative.visit_charger(&mut phone, 4, 0);
 
@@ -60,11 +60,11 @@ fn grant_value_and_payee_return_to_a_stale_copy_through_chargers_that_cannot_rea
     cooperative.visit_office(&mut courier);
     let office = &cooperative.office;
     assert_eq!(office.find_top_up("lost").unwrap().unwrap().1.value, value);
-    let change = office.list_host_changes(ChargerId(4)).next().unwrap();
-    assert_eq!(office.read_host_terms(change), Some(terms));
+    let (number, charger) = office.list_host_records()[0];
+    assert_eq!((charger, office.read_host_events(number)), (ChargerId(4), events.into()));
 
     let replica = cooperative.chargers[4].get_node().get_replica();
-    let (record, network) = (replica.read_record(change.number).unwrap(), replica.get_directory().get_network());
+    let (record, network) = (replica.read_record(number).unwrap(), replica.get_directory().get_network());
     let data = record.value.read_annexed(network, replica.get_ledger_keys()).unwrap().1.unwrap().office_data;
     assert!(!data.is_empty() && !data.windows(5).any(|bytes| bytes == b"Hotel"), "data={data:?}");
 }

@@ -1,17 +1,13 @@
 //! Changes of a charger's host. What the charger earned before a change stays with the former host, whenever it is booked.
 
+use std::cmp::Ordering;
+
+use cowbridge_office::{HostEvent, HostEventKind};
 use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::sales::Session;
-use crate::{LostHostChanges, Periods, Result, Treasury};
-
-/// A session's start time is rounded down to this.
-const START_TIME_RESOLUTION_S: i64 = 60;
-/// A charger whose sessions are final at the office within this time has a direct connection to it.
-const MAX_DIRECT_LATENCY_S: i64 = 600;
-
-const FORMER_HOSTS_SQL: &str = "SELECT rowid AS id, * FROM former_hosts";
+use crate::{Basis, Periods, Result, Tenure, Tenures, Treasury};
 
 #[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct HostChange {
@@ -22,18 +18,28 @@ pub struct HostChange {
     pub earned_minor: i64,
     /// The one of the two who gets `earned_minor`.
     pub earnings_payee: String,
+    /// The first entry after the former host's tenure, if it was read at the charger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_entry: Option<u32>,
 }
 
-#[derive(Deserialize)]
-struct FormerHost {
-    id: i64,
-    /// The period of the change.
-    period: u32,
-    charger: ChargerId,
-    payee: String,
-    end_time: i64,
-    /// How many entries of the log the office held at `end_time`.
-    held_length: u32,
+/// What a row of the import says about a charger's host.
+pub(crate) struct HostRow<'a> {
+    pub payee: &'a str,
+    pub takes_earnings: bool,
+    pub first_entry: Option<u32>,
+    /// Selects the tenure that `first_entry` ends. By default it is the last one of another payee.
+    pub former_payee: Option<&'a str>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HostError {
+    #[error("former_payee={0:?} has not been a host of this charger")]
+    UnknownFormerPayee(String),
+    #[error("first_entry={first_entry} would give entry {sequence} to another host, but a closed period has paid it")]
+    ClosedSale { first_entry: u32, sequence: u32 },
+    #[error("first_entry={first_entry} is out of order: the tenure of {payee:?} ends before entry {end_sequence}")]
+    OutOfOrder { first_entry: u32, payee: String, end_sequence: u32 },
 }
 
 #[derive(Clone, Copy)]
@@ -46,95 +52,100 @@ impl<'a> Hosts<'a> {
         Self { treasury }
     }
 
-    /// Settles the open period's earnings before `payee` replaces the host of `charger`, if that is another one. If it
-    /// is the host already, `takes_earnings` applies to the open period's last change.
+    /// Applies `row` to a charger that has a host, and appends the events that the office must sign to `events`. If
+    /// `row.payee` is the host already, `takes_earnings` applies to the open period's last change.
     pub fn change_host(
         self,
-        charger: &str,
-        payee: &str,
-        takes_earnings: bool,
+        charger: ChargerId,
+        row: &HostRow,
+        events: &mut Vec<HostEvent>,
         time: i64,
     ) -> Result<Option<HostChange>> {
-        let treasury = self.treasury;
-        let sql = "SELECT charger, payee, held_length FROM sites JOIN chargers USING (name) WHERE name = ?";
-        let Some((id, mut former_payee, held_length)) =
-            treasury.find_row::<(ChargerId, String, u32)>(sql, [charger])?
-        else {
+        let (treasury, tenures, payee) = (self.treasury, Tenures::new(self.treasury), row.payee.to_owned());
+        let sql = "SELECT name, payee, held_length FROM sites JOIN chargers USING (name) WHERE charger = ?";
+        let Some((name, host, held_length)) = treasury.find_row::<(String, String, u32)>(sql, [charger])? else {
             return Ok(None);
         };
-        let period = Periods::new(treasury).resolve_period(None)?;
-        let is_new_host = former_payee != payee;
-        if is_new_host {
-            treasury.execute(
-                "INSERT INTO former_hosts VALUES (?, ?, ?, ?, ?)",
-                (period, id, &former_payee, time, held_length),
-            )?;
-            treasury.execute(
-                "INSERT INTO former_host_earnings
-                 SELECT ?1, ?2, ?3, tariff, reference, sum(session_count), sum(sold_wh), sum(correction_minor), sum(released_minor)
-                 FROM earnings WHERE period = ?1 AND charger = ?2 AND former_payee IS NULL GROUP BY tariff, reference
-                 HAVING sum(session_count) OR sum(sold_wh) OR sum(correction_minor) OR sum(released_minor)",
-                (period, id, &former_payee),
-            )?;
-        } else {
-            let sql = "SELECT payee FROM former_hosts WHERE period = ? AND charger = ? ORDER BY rowid DESC LIMIT 1";
-            match treasury.find_row::<String>(sql, (period, id))? {
-                Some(last_payee) if takes_earnings && last_payee != payee => former_payee = last_payee,
-                _ => return Ok(None),
-            }
+        let (period, mut changed_payee) = (Periods::new(treasury).resolve_period(None)?, None);
+        let mut append_event = |kind| tenures.append_event(charger, kind, time).map(|event| events.push(event));
+        if host != payee {
+            append_event(HostEventKind::Handover { payee: payee.clone(), held_length })?;
+            changed_payee = Some(host);
         }
-        LostHostChanges::new(treasury).store_import(id, payee, is_new_host, time)?;
-        let keys = (period, id, &former_payee);
+        let former_hosts = tenures.list_tenures(charger)?;
+        if let Some(first_sequence) = row.first_entry
+            && let Some(tenure) = self.find_moved_tenure(&former_hosts, row, first_sequence)?
+        {
+            append_event(HostEventKind::Position { handover_time: tenure.handover_time, first_sequence })?;
+            changed_payee.get_or_insert_with(|| tenure.payee.clone());
+        }
+        let mistake = former_hosts.last().filter(|it| row.takes_earnings && it.period == period && it.payee != payee);
+        let Some(former_payee) = mistake.map(|tenure| tenure.payee.clone()).or(changed_payee) else { return Ok(None) };
         let sum_earnings_minor = || -> Result<i64> {
             let sql = "SELECT earned_minor + released_minor FROM former_host_shares WHERE period = ? AND charger = ? AND payee = ?";
-            Ok(treasury.find_row(sql, keys)?.unwrap_or(0))
+            Ok(treasury.find_row(sql, (period, charger, &former_payee))?.unwrap_or(0))
         };
         let mut earned_minor = sum_earnings_minor()?;
-        if takes_earnings {
-            // The former host's tenures of closed periods may have pending sessions too.
-            let sql = "INSERT OR IGNORE INTO host_corrections
-                       SELECT rowid, ?1, ?3 FROM former_hosts WHERE charger = ?2 AND payee = ?3";
-            treasury.execute(sql, keys)?;
-            for sql in [
-                "UPDATE former_hosts SET payee = ?4 WHERE charger = ?2 AND payee = ?3",
-                "UPDATE former_host_earnings SET payee = ?4 WHERE period = ?1 AND charger = ?2 AND payee = ?3",
-            ] {
-                treasury.execute(sql, (period, id, &former_payee, payee))?;
-            }
-            self.reattribute_sales(id)?;
+        if mistake.is_some() {
+            let handover_times =
+                former_hosts.iter().filter(|it| it.payee == former_payee).map(|it| it.handover_time).collect();
+            append_event(HostEventKind::Reassignment {
+                former_payee: former_payee.clone(),
+                payee: payee.clone(),
+                handover_times,
+            })?;
             earned_minor -= sum_earnings_minor()?;
         }
-        let earnings_payee = if takes_earnings { payee.into() } else { former_payee.clone() };
-        Ok(Some(HostChange {
-            charger: charger.into(),
-            former_payee,
-            payee: payee.into(),
-            earned_minor,
-            earnings_payee,
-        }))
+        let earnings_payee = if mistake.is_some() { &payee } else { &former_payee }.clone();
+        let first_entry = row.first_entry;
+        Ok(Some(HostChange { charger: name, former_payee, payee, earned_minor, earnings_payee, first_entry }))
     }
 
-    /// A session in the minute of a change may precede it, so it stays with the former host. Over a direct connection
-    /// the office would have held such a session at the change, so there that minute belongs to the new host.
-    pub fn resolve_recent_changes(self, sessions: &[Session], time: i64) -> Result<()> {
-        let sql = format!("{FORMER_HOSTS_SQL} WHERE end_time >= ? AND period IN open_period");
-        for host in self.treasury.query_rows::<FormerHost>(&sql, [time - MAX_DIRECT_LATENCY_S])? {
-            let is_ambiguous = |session: &&Session| {
-                (session.charger == host.charger && session.sequence >= host.held_length)
-                    && (0..START_TIME_RESOLUTION_S).contains(&(host.end_time - session.start_time))
-            };
-            if let Some(session) = sessions.iter().find(is_ambiguous) {
-                let sql = "UPDATE former_hosts SET end_time = ? WHERE charger = ? AND end_time = ?";
-                self.treasury.execute(sql, (session.start_time - 1, host.charger, host.end_time))?;
+    /// Returns the tenure that is to end before `first_entry`, unless there is none or it has that reading already.
+    fn find_moved_tenure<'t>(
+        self,
+        tenures: &'t [Tenure],
+        row: &HostRow,
+        first_entry: u32,
+    ) -> Result<Option<&'t Tenure>> {
+        let index = match row.former_payee {
+            None => tenures.iter().rposition(|tenure| tenure.payee != row.payee),
+            Some(payee) => {
+                let doubtful = tenures.iter().position(|tenure| tenure.payee == payee && tenure.basis == Basis::Doubt);
+                let index = doubtful.or_else(|| tenures.iter().rposition(|tenure| tenure.payee == payee));
+                Some(index.ok_or_else(|| HostError::UnknownFormerPayee(payee.into()))?)
+            }
+        };
+        let Some((earlier, [tenure, later @ ..])) = index.map(|index| tenures.split_at(index)) else { return Ok(None) };
+        let find_reading = |tenure: &Tenure| tenure.end_sequence.filter(|_| tenure.basis == Basis::Reading);
+        if find_reading(tenure) == Some(first_entry) {
+            return Ok(None);
+        }
+        for (others, order) in [(earlier, Ordering::Greater), (later, Ordering::Less)] {
+            if let Some((other, end_sequence)) = (others.iter())
+                .find_map(|it| Some(it).zip(find_reading(it).filter(|end| end.cmp(&first_entry) == order)))
+            {
+                return Err(HostError::OutOfOrder { first_entry, payee: other.payee.clone(), end_sequence }.into());
             }
         }
-        Ok(())
+        // A close before the handover has paid the former host, whatever the sale's date.
+        let sql = "SELECT sequence, start_time, period FROM sessions NOT INDEXED
+                   WHERE charger = ? AND period NOT IN open_period ORDER BY sequence";
+        let is_moved = |&&(sequence, start_time, period): &&(u32, i64, u32)| {
+            (period < tenure.period || tenure.ends_after(sequence, start_time)) != (sequence < first_entry)
+        };
+        let sales = self.treasury.query_rows(sql, [tenure.charger])?;
+        let mut moved = sales.iter().filter(is_moved).map(|sale| sale.0);
+        // The one that is farthest from `first_entry` tells the caller which values are possible.
+        match moved.clone().next().filter(|&sequence| sequence < first_entry).or(moved.next_back()) {
+            Some(sequence) => Err(HostError::ClosedSale { first_entry, sequence }.into()),
+            None => Ok(Some(tenure)),
+        }
     }
 
-    /// Attributes new sessions to the hosts at their start, and late closes to the hosts that got their payments.
+    /// Attributes new sessions to the hosts of their entries, and late closes to the hosts that got their payments.
     pub fn attribute_sales(self, sessions: &[Session], late_closes: &[Session]) -> Result<()> {
-        let all_hosts: Vec<FormerHost> =
-            self.treasury.query_rows(&format!("{FORMER_HOSTS_SQL} ORDER BY charger, rowid"), [])?;
+        let all_hosts = Tenures::new(self.treasury).list_all_tenures()?;
         for (sessions, session_count) in [(sessions, 1), (late_closes, 0)] {
             for session in sessions {
                 let hosts = &all_hosts[all_hosts.partition_point(|host| host.charger < session.charger)..];
@@ -151,13 +162,14 @@ impl<'a> Hosts<'a> {
     }
 
     /// `hosts` are the former hosts of the session's charger, oldest first. Returns `None` for the current one.
-    fn find_payee(self, hosts: &[FormerHost], session: &Session, is_late_close: bool) -> Result<Option<String>> {
+    fn find_payee(self, hosts: &[Tenure], session: &Session, is_late_close: bool) -> Result<Option<String>> {
         if hosts.is_empty() {
             return Ok(None);
         }
-        // A reported clock offset comes from anonymous visitors, so it must not correct the start.
-        let start_time = session.start_time;
-        let host = hosts.iter().find(|host| session.sequence < host.held_length || start_time <= host.end_time);
+        let ends_later = |host: &Tenure| host.ends_after(session.sequence, session.start_time);
+        // A reading also ends the earlier tenures, whatever their dates say.
+        let last_ended = hosts.iter().rposition(|host| host.basis == Basis::Reading && !ends_later(host));
+        let host = hosts[last_ended.map_or(0, |index| index + 1)..].iter().find(|host| ends_later(host));
         if is_late_close {
             // A charger that had no host at the close has the recipient of its late statement.
             let sql = "SELECT period, coalesce(payee, (
@@ -178,8 +190,7 @@ impl<'a> Hosts<'a> {
 
     /// Returns the host that was credited with a booked session whose close came later, or `None` for the only one.
     pub fn find_paid_host(self, session: &Session) -> Result<Option<String>> {
-        let sql = format!("{FORMER_HOSTS_SQL} WHERE charger = ? ORDER BY rowid");
-        self.find_payee(&self.treasury.query_rows(&sql, [session.charger])?, session, true)
+        self.find_payee(&Tenures::new(self.treasury).list_tenures(session.charger)?, session, true)
     }
 
     /// Attributes the open period's sales at `charger` again.

@@ -23,4 +23,5 @@ pub(crate) mod projection;
 pub(crate) mod reversals;
 pub(crate) mod sales;
 pub(crate) mod surplus;
+pub(crate) mod tenures;
 pub(crate) mod withholdings;

@@ -263,7 +263,7 @@ impl<'a> Sales<'a> {
 
     /// Books new `sessions`, which are sorted by charger and sequence, and the closes of sessions booked earlier.
     pub fn book_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
-        Hosts::new(self.treasury).resolve_recent_changes(sessions, time)?;
+        crate::Tenures::new(self.treasury).estimate_positions(sessions, time)?;
         Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
         self.value_sales(sessions, late_closes, time)?;
         Payouts::new(self.treasury).accrue_payouts(time)

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{LogState, Posting, PostingKind};
 use cowbridge_node::Replica;
-use cowbridge_office::OfficeError;
+use cowbridge_office::{Office, OfficeError};
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Deserialize;
 
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
+use crate::index::sale_dates::DateChecker;
 use crate::{DAY_S, LateSaleIndex, Prices, Result, Sales, Treasury};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
@@ -138,13 +139,14 @@ impl<'a> SessionIndex<'a> {
     /// each log that has any, and the number of logs. Pass the result to [`Self::store_postings`] in the same transaction.
     pub fn advance_cursors(
         self,
-        replica: &Replica,
+        office: &Office,
         states: &mut Vec<Arc<LogState>>,
         begin_log: impl Fn(usize, usize),
         time: i64,
     ) -> Result<Postings> {
         let (cursors, tariffs, mut postings) =
             (self.load_cursors()?, Prices::new(self.treasury).load_tariffs()?, Postings::default());
+        let (replica, mut dates) = (office.get_node().get_replica(), DateChecker::new(self.treasury, office, time)?);
         let start_time = replica.get_directory().get_roster().start_time;
         let accepted_sales = LateSaleIndex::new(self.treasury).list_accepted_sales()?.into_iter();
         let accepted_sales: HashMap<_, _> = accepted_sales.map(|sale| ((sale.charger, sale.sequence), sale)).collect();
@@ -166,10 +168,12 @@ impl<'a> SessionIndex<'a> {
                     _ => false,
                 };
                 if entry.sequence >= cursor && result.is_ok() {
-                    result =
-                        entry.postings.iter().filter(|posting| !is_booked_as_late_sale(posting)).try_for_each(
-                            |posting| postings.add_posting(self.treasury, &tariffs, location, posting, time),
-                        );
+                    result = entry.postings.iter().filter(|posting| !is_booked_as_late_sale(posting)).try_for_each(
+                        |posting| {
+                            dates.check_posting(charger, entry.sequence, entry_time, &posting.kind)?;
+                            postings.add_posting(self.treasury, &tariffs, location, posting, time)
+                        },
+                    );
                 }
             });
             result?;

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
-use cowbridge_office::{normalize_identifier, normalize_text};
+use cowbridge_office::{HostEvent, normalize_identifier, normalize_text};
+use cowbridge_protocol::ChargerId;
 
 use cowbridge_tables::{Cell, Row, Table, TableError};
 use rusqlite::params_from_iter;
 use serde::{Deserialize, Serialize};
 
-use crate::accounting::hosts::{HostChange, Hosts};
-use crate::{ChargerIndex, HostStatements, Periods, Result, Treasury};
+use crate::accounting::hosts::{HostChange, HostRow, Hosts};
+use crate::{ChargerIndex, HostStatements, Periods, Result, Treasury, TreasuryError};
 
 const MAX_IDENTIFIER_LENGTH: usize = 140;
 const MAX_NAME_LENGTH: usize = 255;
@@ -46,6 +47,9 @@ pub struct ImportSummary {
     /// For sites: the chargers that had another host.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub host_changes: Vec<HostChange>,
+    /// For sites: what the office must sign.
+    #[serde(skip)]
+    pub host_events: BTreeMap<ChargerId, Vec<HostEvent>>,
     /// For sites: the stored VAT number of each payee whose cells of `vat_number` are all empty.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub kept_vat_numbers: BTreeMap<String, String>,
@@ -118,21 +122,21 @@ impl<'a> CsvImporter<'a> {
 
     /// Records who is paid for each charger, and where it stands. An empty optional cell keeps the earlier value.
     ///
-    /// A former host keeps what the charger has earned so far, unless `takes_earnings` is `yes`. The `vat_number`
+    /// A former host keeps the entries before `first_entry`, or else what the charger has earned so far, unless
+    /// `takes_earnings` is `yes`. The `vat_number`
     /// `none` removes the payee's.
     pub fn import_sites(self, path: &Path, bytes: &[u8], time: i64) -> Result<ImportSummary> {
         let (mut host_changes, mut vat_cells, mut positions) = (Vec::new(), VatCells::new(), BTreeMap::new());
+        let mut host_events = BTreeMap::new();
         let table = Table::decode(path, bytes, &["charger_id", "payee"])?;
         let mut summary = self.import_rows(&table, |row| {
             let name_cell = row.get_cell("charger_id");
-            let Some((_, name)) = ChargerIndex::new(self.treasury).find_charger(name_cell.require_text()?)? else {
+            let Some((charger, name)) = ChargerIndex::new(self.treasury).find_charger(name_cell.require_text()?)?
+            else {
                 return Err(name_cell.reject("is not in the roster; enrol the charger first").into());
             };
             let payee = parse_text(row.get_cell("payee"), MAX_NAME_LENGTH)?;
-            let takes_earnings =
-                row.get_cell("takes_earnings").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;
-            let takes_earnings = takes_earnings.as_deref() == Some("YES");
-            let host_change = Hosts::new(self.treasury).change_host(&name, &payee, takes_earnings, time)?;
+            let host_change = self.import_host(row, charger, &payee, host_events.entry(charger).or_default(), time)?;
             let position = self.import_position(row, &name)?;
             let is_changed =
                 self.import_vat_number(row, &payee, &mut vat_cells)? | position.is_some() | host_change.is_some();
@@ -158,10 +162,31 @@ impl<'a> CsvImporter<'a> {
             let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
             summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
         }
+        host_events.retain(|_, events| !events.is_empty());
         ChargerIndex::new(self.treasury).copy_sites()?;
         Periods::new(self.treasury).freeze_locations()?;
         HostStatements::new(self.treasury).issue_late_host_statements(time)?;
-        Ok(ImportSummary { host_changes, positions, ..summary })
+        Ok(ImportSummary { host_changes, host_events, positions, ..summary })
+    }
+
+    fn import_host(
+        self,
+        row: &Row,
+        charger: ChargerId,
+        payee: &str,
+        events: &mut Vec<HostEvent>,
+        time: i64,
+    ) -> Result<Option<HostChange>> {
+        let takes_earnings =
+            row.get_cell("takes_earnings").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;
+        let first_entry = row.get_cell("first_entry").parse_optional(|cell| cell.parse_integer())?;
+        let former_payee = row.get_cell("former_payee").parse_optional(|cell| parse_text(cell, MAX_NAME_LENGTH))?;
+        let (takes_earnings, former_payee) = (takes_earnings.as_deref() == Some("YES"), former_payee.as_deref());
+        let host_row = HostRow { payee, takes_earnings, first_entry, former_payee };
+        Hosts::new(self.treasury).change_host(charger, &host_row, events, time).map_err(|error| match error {
+            TreasuryError::Host(error) => row.reject(error.to_string()).into(),
+            error => error,
+        })
     }
 
     /// Returns the charger's position if it has changed. That of the roster is signed, and a closed period's records

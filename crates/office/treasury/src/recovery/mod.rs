@@ -2,7 +2,6 @@
 
 pub(crate) mod held_payments;
 pub(crate) mod hold;
-pub(crate) mod lost_host_changes;
 pub(crate) mod lost_repayments;
 pub(crate) mod lost_transfers;
 pub(crate) mod missing_credit;

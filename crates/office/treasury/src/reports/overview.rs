@@ -1,11 +1,12 @@
 //! Summaries for the console: the work that is waiting, the periods, and all that is known about one charger.
 
+use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::banking::BankTransactionRow;
 use crate::{
     ChargerRow, DAY_S, DEFAULT_WAITING_DAYS, Dispute, Disputes, Grants, HeldPayments, Members, Result, SearchPattern,
-    Searcher, Treasury, TreasuryError,
+    Searcher, Tenure, Tenures, Treasury, TreasuryError,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -57,6 +58,8 @@ pub struct ChargerDetails {
     /// Withheld in the open period.
     pub open_withheld_minor: i64,
     pub affected_drivers: Vec<AffectedDriver>,
+    /// Oldest first.
+    pub former_tenures: Vec<Tenure>,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -173,10 +176,10 @@ impl<'a> Overviews<'a> {
     pub fn describe_charger(self, row: ChargerRow) -> Result<ChargerDetails> {
         let sql = "SELECT charger, payee, nullif(concat_ws(', ', address, city), ''),
                    (SELECT coalesce(sum(amount_minor), 0) FROM withheld_payouts WHERE charger = chargers.charger),
-                   iif(standing = 'convicted',
+                   iif(standing = 'convicted' OR charger IN (SELECT charger FROM misdated_sales),
                        (SELECT coalesce(sum(withheld_minor), 0) FROM open_payouts WHERE name = ?1), 0)
                    FROM chargers LEFT JOIN sites USING (name) WHERE name = ?1";
-        let (charger, payee, address, undecided_minor, open_withheld_minor): (u32, _, _, _, _) =
+        let (charger, payee, address, undecided_minor, open_withheld_minor): (ChargerId, _, _, _, _) =
             self.treasury.find_row(sql, [&row.name])?.ok_or_else(|| TreasuryError::UnknownCharger(row.name.clone()))?;
         let affected_drivers = self.treasury.query_rows(
             "SELECT coalesce(member_id, '#' || driver) AS member, name, sum(replaced_wh) AS replaced_wh,
@@ -191,6 +194,15 @@ impl<'a> Overviews<'a> {
              LEFT JOIN members USING (driver) GROUP BY driver ORDER BY sum(in_doubt_wh + unclosed_wh) DESC, driver",
             [charger],
         )?;
-        Ok(ChargerDetails { row, payee, address, undecided_minor, open_withheld_minor, affected_drivers })
+        let former_tenures = Tenures::new(self.treasury).list_tenures(charger)?;
+        Ok(ChargerDetails {
+            row,
+            payee,
+            address,
+            undecided_minor,
+            open_withheld_minor,
+            affected_drivers,
+            former_tenures,
+        })
     }
 }

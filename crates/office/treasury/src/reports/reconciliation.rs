@@ -123,6 +123,8 @@ pub enum Caveat {
     UnmatchedGrants { grant_count: u32 },
     #[error("{sale_count} sales of retired chargers are not booked; accept or reject them, see `office late-sales`")]
     LateSales { sale_count: u32 },
+    #[error("the handover at charger={charger:?} needs its first entry, because the clock there may be wrong")]
+    DoubtfulHandover { charger: String },
 }
 
 #[derive(Clone, Copy)]
@@ -236,6 +238,10 @@ impl<'a> Reconciler<'a> {
             record_problem.map(|problem| Caveat::IncompleteRecords { problem }),
             (grant_count > 0).then_some(Caveat::UnmatchedGrants { grant_count }),
             (sale_count > 0).then_some(Caveat::LateSales { sale_count }),
+            crate::Tenures::new(self.treasury)
+                .list_doubtful_handovers()?
+                .pop()
+                .map(|(charger, _)| Caveat::DoubtfulHandover { charger }),
         ];
         Ok(caveats.into_iter().flatten().collect())
     }

@@ -2,3 +2,46 @@
 
 -- The office itself has scheduled the retirement of an abandoned successor, and cancels it if that charger runs.
 ALTER TABLE retirements ADD COLUMN is_automatic INTEGER NOT NULL DEFAULT 0;
+
+-- A row of `former_hosts` is a tenure: the entries before `end_sequence` that belong to no earlier tenure. While that is
+-- NULL, it has the entries before `held_length`, and the sales that are dated up to `end_time`.
+ALTER TABLE former_hosts ADD COLUMN end_sequence INTEGER;
+-- How `end_sequence` is found: see `Basis`.
+ALTER TABLE former_hosts ADD COLUMN basis TEXT NOT NULL DEFAULT 'dates';
+-- The time of the event that has ended the tenure. The row IDs of earlier versions sort before any time.
+ALTER TABLE former_hosts ADD COLUMN handover_time INTEGER NOT NULL DEFAULT 0;
+-- `payee` is this one after the reassignments in `host_events`.
+ALTER TABLE former_hosts ADD COLUMN original_payee TEXT NOT NULL DEFAULT '';
+UPDATE former_hosts SET handover_time = rowid, original_payee = payee;
+
+-- `kind` is the JSON of a `HostEventKind`.
+CREATE TABLE host_events (
+    charger INTEGER NOT NULL, time INTEGER NOT NULL, kind TEXT NOT NULL, PRIMARY KEY (charger, time, kind)
+) STRICT, WITHOUT ROWID;
+-- The office records whose events are in `host_events`.
+CREATE TABLE host_records (record INTEGER PRIMARY KEY) STRICT;
+DROP TABLE host_imports;
+
+-- When the office signed the newest grant that the final entries of each log cite.
+CREATE TABLE citation_times (charger INTEGER PRIMARY KEY, time INTEGER NOT NULL) STRICT;
+-- The sales that are dated before a record that their log had cited, or after their booking in `period`.
+CREATE TABLE misdated_sales (
+    charger INTEGER NOT NULL, period INTEGER NOT NULL, sequence INTEGER NOT NULL, PRIMARY KEY (charger, period, sequence)
+) STRICT, WITHOUT ROWID;
+
+-- Money is rounded once per charger, half away from zero.
+DROP VIEW open_payouts;
+CREATE VIEW open_payouts AS
+SELECT period, charger, name, payee, session_count, sold_wh, correction_minor, released_minor,
+       iif(is_misdated OR standing = 'convicted', 0, earned_minor) + released_minor AS payable_minor,
+       iif(is_misdated OR standing = 'convicted', earned_minor, 0) AS withheld_minor
+FROM (SELECT period, charger, sum(session_count) AS session_count, sum(delivered_wh) AS sold_wh,
+             sum(correction_minor) AS correction_minor, sum(released_minor) AS released_minor,
+             (sum(thousandths) + 500 * sign(sum(thousandths))) / 1000 + sum(correction_minor) AS earned_minor,
+             EXISTS (SELECT 1 FROM misdated_sales WHERE (charger, period) = (terms.charger, terms.period)) AS is_misdated
+      FROM (SELECT period, charger, session_count, delivered_wh, delivered_wh * payout_minor_per_kwh AS thousandths,
+                   0 AS correction_minor, 0 AS released_minor FROM charger_totals JOIN tariffs ON id = tariff
+            UNION ALL SELECT period, charger, 0, 0, 0, amount_minor, 0 FROM payout_corrections
+            UNION ALL SELECT period, charger, 0, 0, 0, 0, amount_minor FROM payout_releases WHERE NOT is_forfeited) AS terms
+      WHERE period IN open_period GROUP BY charger)
+JOIN chargers USING (charger) LEFT JOIN sites USING (name);
