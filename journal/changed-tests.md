@@ -293,3 +293,11 @@ None has a sleep or a port of its own. The Rust tests use simulated clocks. The 
 | `refund_of_a_dispute_returns_no_surplus_*` | It expects a refund of 0 twice, and does not assert that a debt was written off |
 
 No Python, browser or process test was found that the further plan at a rollout's third charger would break. The common fixtures issue every founder's key before the first contact, and `rollout.rs` starts with four chargers and waits for a state, not for a count of plans.
+
+## The late close in the check of the books
+
+The change was read by a model that had not written it, and run against ten injected histories, which are now `tests/robustness/test_late_sale_check.py`.
+
+**It was weaker than it had to be.** It counted open payments per driver, so any open payment of the listed driver excused any final sequence number. Six histories that the old check refused passed: a closed sale before or after an open one, a late close listed twice, an open or a closed payment of another driver, and another amount. A late payment that is listed twice passed both checks.
+
+The check now requires the listed payment's own driver and amount, and no duplicate, and that each final close still follows an open payment of its driver and amount once the listed payments are removed. All ten are refused. The export does not name a close's payment, so two overlapping sessions of one driver and amount can still be confused.
