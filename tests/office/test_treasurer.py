@@ -241,7 +241,7 @@ def test_restore_keeps_a_newer_database_and_rejects_a_damaged_backup(cooperative
     assert not cooperative.run_office("restore", "backup")["is_treasury_restored"]
     cooperative.run_office("run-duties")
     assert cooperative.get_terms_wh() == [50_000, 0, 50_000, 0, 0]
-    with (cooperative.directory / "backup/treasury/treasury.sqlite").open("ab") as database:
+    with (cooperative.directory / "backup/treasury/treasury.sqlite.age").open("ab") as database:
         database.write(b"x")
     assert "is damaged" in cooperative.get_office_error("restore", "backup", "--replace-treasury")
 

@@ -237,7 +237,7 @@ def test_repeated_backup_syncs_the_directory_that_a_failed_run_has_created(
     cooperative.get_office_error("backup", *options)
     cooperative.run_office("backup", *options)
     machine.cut_power()
-    assert (machine.root / "backup/genesis").exists()
+    assert (machine.root / "backup/genesis.age").exists()
 
 
 @pytest.mark.parametrize("path", ["wallet", "receipts"])

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use cowbridge_runtime::{CONTACT_TIMEOUT, get_unix_time};
-use cowbridge_treasury::Treasury;
 
 use crate::imports::MAX_IMPORT_BYTES;
 use crate::request::Dispatcher;
@@ -79,8 +78,7 @@ impl OfficeClient {
 
 impl OfficeDirectory {
     fn is_migration_locked(&self) -> bool {
-        matches!(Treasury::needs_migration(&self.get_database_path()), Ok(true))
-            && self.lock_secure_directory().is_err_and(|error| is_locked(&error))
+        matches!(self.needs_migration(), Ok(true)) && self.lock_secure_directory().is_err_and(|error| is_locked(&error))
     }
 }
 

@@ -60,6 +60,7 @@ impl OfficeDirectory {
         Ok(office)
     }
 
+    /// Precedes every access to the database, because opening one writes to it. No backup or mirror passes.
     fn require_office(&self) -> anyhow::Result<()> {
         let (is_office, path) = (self.path.join(SECURE_DIRECTORY).is_dir(), self.path.display());
         ensure!(is_office, "{path} holds no office; pass --directory, or run `office init`");
@@ -82,6 +83,11 @@ impl OfficeDirectory {
         Treasury::open(&path).with_context(|| format!("cannot open {}", path.display()))
     }
 
+    pub(crate) fn needs_migration(&self) -> anyhow::Result<bool> {
+        self.require_office()?;
+        Ok(Treasury::needs_migration(&self.get_database_path())?)
+    }
+
     pub(crate) fn create_treasury(&self) -> anyhow::Result<Treasury> {
         FileDisk::open(&self.path.join(TREASURY_DIRECTORY))?;
         Ok(Treasury::create(&self.get_database_path())?)
@@ -89,7 +95,7 @@ impl OfficeDirectory {
 
     pub(crate) fn run_query<Q: Query>(&self, query: Q, time: i64) -> anyhow::Result<Q::Output> {
         // A server of an earlier release would go on writing rows of its own schema.
-        let lock = Treasury::needs_migration(&self.get_database_path())?.then(|| self.lock_secure_directory());
+        let lock = self.needs_migration()?.then(|| self.lock_secure_directory());
         let lock =
             lock.transpose().context("the treasury database is from an earlier release, and must be migrated")?;
         let treasury = self.open_treasury()?;

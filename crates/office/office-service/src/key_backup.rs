@@ -1,19 +1,25 @@
-//! The keys in a backup: a file in the `age` format, under a passphrase.
+//! The encryption of backups. Each file has the `age` format, under a passphrase.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Write};
+use std::iter::once;
+use std::path::{Path, PathBuf};
 
-use age::scrypt;
+use age::{Decryptor, Encryptor, scrypt};
 use anyhow::Context as _;
 use cowbridge_node::Identity;
 use cowbridge_protocol::codec::{Reader, encode};
+use cowbridge_runtime::write_atomically;
+use cowbridge_treasury::AuditLog;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::UnissuedKey;
 use crate::{Command, Context};
 
 /// The base-2 logarithm of scrypt's cost. The office's own passphrase has 128 bits, and needs no stretching.
-const DERIVED_WORK_FACTOR: u8 = 10;
+const DERIVED_WORK_FACTOR: u8 = 2;
 const CHOSEN_WORK_FACTOR: u8 = 18;
+const BUFFER_BYTES: usize = 1 << 18;
 
 /// Returns the passphrase of backups for which no other is given. It is derived from the office's key, so unattended
 /// backups need no stored secret, and one copy on paper opens all of them.
@@ -32,6 +38,64 @@ impl Command for GetPassphrase {
     }
 }
 
+/// Returns the office's passphrase if no [`GetPassphrase`] has, so that the treasurer may have no copy of it.
+pub(crate) fn find_unseen_passphrase(context: &mut Context) -> anyhow::Result<Option<String>> {
+    let is_seen = AuditLog::new(&context.books.treasury).has_action("GetPassphrase")?;
+    (!is_seen).then(|| GetPassphrase.run(context)).transpose()
+}
+
+fn create_recipient(passphrase: String, work_factor: u8) -> scrypt::Recipient {
+    let mut recipient = scrypt::Recipient::new(passphrase.into());
+    recipient.set_work_factor(work_factor);
+    recipient
+}
+
+fn create_decryption_key(passphrase: &str) -> scrypt::Identity {
+    let mut key = scrypt::Identity::new(passphrase.into());
+    // The default limit depends on the machine's speed.
+    key.set_max_work_factor(CHOSEN_WORK_FACTOR);
+    key
+}
+
+/// Streams a backup's files other than [`Secrets`]. It always uses the office's own passphrase, so the key opens them,
+/// whether that comes from the backup or from the secure directory.
+pub(crate) struct FileCipher {
+    recipient: scrypt::Recipient,
+    decryption_key: scrypt::Identity,
+}
+
+impl FileCipher {
+    pub fn new(identity: &Identity) -> Self {
+        let passphrase = derive_passphrase(identity);
+        Self {
+            decryption_key: create_decryption_key(&passphrase),
+            recipient: create_recipient(passphrase, DERIVED_WORK_FACTOR),
+        }
+    }
+
+    /// The target appears whole and durably, or not at all.
+    pub fn encrypt_file(&self, source: &Path, target: &Path) -> anyhow::Result<()> {
+        let encryptor = Encryptor::with_recipients(once(&self.recipient as _))?;
+        let result = write_atomically(target, |output| {
+            let mut output = encryptor.wrap_output(output)?;
+            io::copy(&mut open_buffered(source)?, &mut output)?;
+            output.finish().map(drop)
+        });
+        result.with_context(|| format!("cannot copy {}", source.display()))
+    }
+
+    pub fn decrypt_file(&self, source: &Path, target: &mut File) -> anyhow::Result<()> {
+        let mut input = Decryptor::new_buffered(open_buffered(source)?)?.decrypt(once(&self.decryption_key as _))?;
+        let mut output = BufWriter::with_capacity(BUFFER_BYTES, target);
+        io::copy(&mut input, &mut output)?;
+        Ok(output.flush()?)
+    }
+}
+
+fn open_buffered(path: &Path) -> io::Result<BufReader<File>> {
+    Ok(BufReader::with_capacity(BUFFER_BYTES, File::open(path)?))
+}
+
 pub(crate) struct Secrets {
     pub identity: Identity,
     pub unissued_keys: Vec<UnissuedKey>,
@@ -42,17 +106,13 @@ pub(crate) struct Secrets {
 impl Secrets {
     pub fn encrypt_secrets(&self, passphrase: Option<String>) -> anyhow::Result<Vec<u8>> {
         let work_factor = if passphrase.is_some() { CHOSEN_WORK_FACTOR } else { DERIVED_WORK_FACTOR };
-        let mut recipient =
-            scrypt::Recipient::new(passphrase.unwrap_or_else(|| derive_passphrase(&self.identity)).into());
-        recipient.set_work_factor(work_factor);
+        let recipient = create_recipient(passphrase.unwrap_or_else(|| derive_passphrase(&self.identity)), work_factor);
         Ok(age::encrypt(&recipient, &encode(&(&self.identity, &self.unissued_keys, &self.tls_files)))?)
     }
 
     pub fn decrypt_secrets(bytes: &[u8], passphrase: &str) -> anyhow::Result<Self> {
-        let mut key = scrypt::Identity::new(passphrase.into());
-        // The default limit depends on the machine's speed.
-        key.set_max_work_factor(CHOSEN_WORK_FACTOR);
-        let bytes = age::decrypt(&key, bytes).context("the passphrase does not open the backup's key")?;
+        let bytes = age::decrypt(&create_decryption_key(passphrase), bytes)
+            .context("the passphrase does not open the backup's key")?;
         let mut reader = Reader::new(&bytes);
         // The file of an earlier release ends after the first or the second field.
         Ok(Self {

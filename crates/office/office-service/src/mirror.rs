@@ -9,12 +9,13 @@ use anyhow::{Context, bail, ensure};
 use cowbridge_protocol::Hash;
 use cowbridge_runtime::{FileFormat, PortableFile};
 use cowbridge_storage::sync_parent_directory;
-use cowbridge_treasury::{DatabaseCopy, Treasury, TreasuryError};
+use cowbridge_treasury::{DatabaseCopy, SessionIndex, Treasury, TreasuryError};
 use serde::{Deserialize, Serialize};
 
-use crate::OfficeDirectory;
 use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file};
-use crate::directory::SECURE_DIRECTORY;
+use crate::directory::{DATA_DIRECTORY, SECURE_DIRECTORY, TREASURY_DIRECTORY};
+use crate::mirror_ledger::MirrorLedger;
+use crate::{Bookkeeper, OfficeDirectory};
 
 /// The name of the manifest in a mirror that has been stopped. A rename needs no free space.
 pub(crate) const STOPPED_MANIFEST_FILE: &str = "stopped-manifest";
@@ -98,6 +99,12 @@ impl Mirror {
                 && matches!(MirrorOwner::read_from(&self.office_path), Ok(Some(stored)) if stored == owner)
         };
         owner.has_id_of(&self.office_path) && (owner.has_path_of(&self.office_path) || has_moved())
+    }
+
+    /// A backup at the mirror's path is not the mirror, and must not be marked in its place.
+    pub fn is_reachable(&self) -> bool {
+        self.path.join(TREASURY_DIRECTORY).exists()
+            && !Manifest::read(&self.path.join(MANIFEST_FILE)).is_ok_and(|manifest| manifest.has_database())
     }
 
     fn has_no_owner(&self) -> bool {
@@ -254,6 +261,23 @@ impl Mirror {
             }
         })?;
         Ok(is_marked)
+    }
+}
+
+impl Bookkeeper {
+    /// Copies the ledger to the mirror. Call it before the commit that books its entries.
+    pub(crate) fn mirror_ledger(&mut self, time: i64) -> Result<(), TreasuryError> {
+        let Self { mirror: Some(mirror), office, treasury, .. } = self else { return Ok(()) };
+        // Only an attached mirror is known to be this office's. A ledger that lacks booked entries must not replace its copy.
+        if !treasury.is_mirrored_to(&mirror.path.join(get_database_file()))
+            || SessionIndex::new(treasury).is_ahead_of(office.get_node().get_replica())?
+        {
+            return Ok(());
+        }
+        let data_directory = mirror.office_path.join(DATA_DIRECTORY);
+        office
+            .lend_to_reads(|| MirrorLedger::new(&mirror.path).update_from(&data_directory, time))
+            .map_err(|error| TreasuryError::Mirror { path: mirror.path.clone(), reason: format!("{error:#}") })
     }
 }
 

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, anyhow, ensure};
 use cowbridge_node::{load_identity, provision_identity};
 use cowbridge_runtime::write_atomically;
 use cowbridge_storage::FileDisk;
@@ -15,11 +15,16 @@ use serde::Serialize;
 
 pub use self::hold::*;
 use crate::OfficeDirectory;
-use crate::backup::{KEY_FILE, copy_file, get_database_file, is_descendant};
+use crate::backup::{get_database_file, is_descendant};
 use crate::directory::{DATABASE_FILE, SECURE_DIRECTORY, TREASURY_DIRECTORY, UNISSUED_DIRECTORY};
-use crate::key_backup::Secrets;
-use crate::restore_files::{FileRestore, move_aside};
-use crate::restore_sources::{Source, choose_database, find_intact_file};
+use crate::key_backup::{FileCipher, Secrets};
+use crate::restore_copies::{Original, find_manifest_name};
+use crate::restore_files::{FileRestore, move_aside, move_durably};
+pub use crate::restore_sources::SkippedSource;
+use crate::restore_sources::{Source, choose_database};
+
+/// In the office's directory, while a restore runs. It holds the decrypted sources.
+const COPIES_DIRECTORY: &str = "restore-copies";
 
 #[derive(Default)]
 pub struct Restore {
@@ -49,6 +54,8 @@ pub struct RestoreReport {
     pub mirror_owner: Option<PathBuf>,
     /// Sources with changes that the resulting treasury database lacks.
     pub diverged_sources: Vec<PathBuf>,
+    /// Unusable sources that another one supersedes.
+    pub skipped_sources: Vec<SkippedSource>,
     /// Files of the sources that were left out.
     pub damaged_files: Vec<PathBuf>,
     /// Files that `app.toml` names, and without which `office serve` does not start.
@@ -56,28 +63,63 @@ pub struct RestoreReport {
     pub replaced_directory: PathBuf,
 }
 
-fn decrypt_secrets(sources: &[Source], passphrase: Option<&str>) -> anyhow::Result<Secrets> {
-    let path =
-        find_intact_file(sources, Path::new(KEY_FILE)).context("neither the office nor a backup has an intact key")?;
-    Secrets::decrypt_secrets(&fs::read(path)?, passphrase.context("the office's key is lost; pass --passphrase-file")?)
+/// The keys of `originals` can have different passphrases.
+fn decrypt_secrets(originals: &[Original], passphrase: Option<&str>) -> anyhow::Result<Secrets> {
+    let mut result = Err(anyhow!("neither the office nor a backup has an intact key"));
+    for bytes in originals.iter().filter_map(Original::read_intact_key) {
+        let passphrase = passphrase.context("the office's key is lost; pass --passphrase-file")?;
+        result = result.or_else(|_| Secrets::decrypt_secrets(&bytes, passphrase));
+    }
+    result
+}
+
+/// Creates an empty directory for the copies of the sources. The result locks it, and deletes it when it is dropped.
+fn create_copies_directory(path: &Path) -> anyhow::Result<impl Sized> {
+    let lock = FileDisk::open(path)?;
+    // A killed restore leaves its copies behind.
+    path.read_dir()?.try_for_each(|entry| fs::remove_dir_all(entry?.path()))?;
+    Ok(scopeguard::guard(lock, move |_lock| _ = fs::remove_dir_all(path)))
 }
 
 /// Deletes nothing: what it replaces moves to a new directory. It never replaces a database by an older one, unless that
 /// database is damaged. An interrupted run can be repeated.
 pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow::Result<RestoreReport> {
     let (target, secure_path) = (&directory.path, directory.path.join(SECURE_DIRECTORY));
+    ensure!(
+        find_manifest_name(target).is_none(),
+        "{} is a backup or a mirror; pass the office's directory as --directory",
+        target.display()
+    );
     let locked_disk = secure_path.is_dir().then(|| directory.lock_secure_directory()).transpose()?;
-    let mut sources = request.sources.iter().map(|path| Source::open(path)).collect::<Result<Vec<_>, _>>()?;
-    sources.sort_by_key(|source| Reverse(source.manifest.time));
-    let newest_time = sources.first().context("no backup is given")?.manifest.time;
+    let (mut originals, mut failures) = (Vec::new(), Vec::new());
+    for path in &request.sources {
+        match Original::open(path) {
+            Ok(original) => originals.push(original),
+            Err(error) => failures.push(((path.as_path(), None), error)),
+        }
+    }
+    if originals.is_empty() {
+        return Err(failures.into_iter().next().map_or(anyhow!("no backup is given"), |(_, error)| error));
+    }
+    originals.sort_by_key(|original| Reverse(original.manifest.time));
     let (Secrets { identity, unissued_keys, tls_files }, has_identity) =
         match locked_disk.as_ref().map(|disk| load_identity(disk)) {
             Some(Ok(identity)) => (Secrets { identity, unissued_keys: Vec::new(), tls_files: Vec::new() }, true),
-            _ => (decrypt_secrets(&sources, request.passphrase.as_deref())?, false),
+            _ => (decrypt_secrets(&originals, request.passphrase.as_deref())?, false),
         };
-    for source in &sources {
-        ensure!(source.manifest.network == identity.network, "{} is from another cooperative", source.path.display());
+    for Original { path, manifest, .. } in &originals {
+        ensure!(manifest.network == identity.network, "{} is from another cooperative", path.display());
     }
+    let (copies_path, cipher, mut sources) = (target.join(COPIES_DIRECTORY), FileCipher::new(&identity), Vec::new());
+    let _copies_directory = create_copies_directory(&copies_path)?;
+    for (index, original) in originals.iter().enumerate() {
+        match original.copy_to(copies_path.join(index.to_string()), &cipher) {
+            Ok(source) => sources.push(source),
+            Err(error) => failures.push(((original.path, Some(&original.manifest)), error)),
+        }
+    }
+    let skip_source = |(source, error)| SkippedSource::skip_if_superseded(source, error, &sources);
+    let skipped_sources = failures.into_iter().map(skip_source).collect::<Result<_, _>>()?;
     let files = FileRestore::new(target, &sources, &identity)?;
     let is_key_restored = !has_identity || !files.has_intact_guards();
     let database_path = directory.get_database_path();
@@ -97,7 +139,7 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
     FileDisk::open(&target.join(UNISSUED_DIRECTORY))?;
     unissued_keys.iter().try_for_each(|key| directory.write_unissued_key(key))?;
     let replaced_directory = tempfile::Builder::new().prefix("replaced-").tempdir_in(target)?.keep();
-    let ledger = files.restore_ledger(&replaced_directory)?;
+    let ledger_time = files.restore_ledger(&replaced_directory)?;
     files.restore_settings(&replaced_directory)?;
     for (file, bytes) in tls_files.iter().filter(|(file, _)| is_descendant(file) && !target.join(file).exists()) {
         target.join(file).parent().map(fs::create_dir_all).transpose()?;
@@ -135,8 +177,8 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
     let list_damaged_files =
         |source: &Source| Vec::from_iter(source.damaged_files.iter().map(|file| source.path.join(file)));
     Ok(RestoreReport {
-        time: ledger.map_or(newest_time, |source| source.manifest.time),
-        is_ledger_restored: ledger.is_some(),
+        time: ledger_time.unwrap_or(sources[0].manifest.time),
+        is_ledger_restored: ledger_time.is_some(),
         is_key_restored,
         is_treasury_restored: database.is_some(),
         last_change_time,
@@ -146,6 +188,7 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
         mirror: directory.read_mirror_directory()?,
         mirror_owner,
         diverged_sources,
+        skipped_sources,
         damaged_files: sources.iter().flat_map(list_damaged_files).collect(),
         missing_files: directory.list_tls_paths().filter(|path| !path.exists()).collect(),
         replaced_directory,
@@ -155,7 +198,7 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
 /// The hold is set before the database moves into place, so that no crash leaves an old one without it.
 fn stage_database(source: &Source, is_complete: bool, staging_directory: &Path) -> anyhow::Result<RevokedAccess> {
     let (_lock, path) = (FileDisk::open(staging_directory)?, staging_directory.join(DATABASE_FILE));
-    copy_file(&source.path.join(get_database_file()), &path)?;
+    move_durably(&source.directory.join(get_database_file()), &path)?;
     let treasury = Treasury::open(&path)?;
     Ok(match is_complete {
         // A mirror that was stopped while it was unreachable looks like a current one.

@@ -10,9 +10,10 @@ use cowbridge_office::{Office, RecordRecovery};
 use cowbridge_phone::RosterFile;
 use cowbridge_protocol::ChargerId;
 use cowbridge_runtime::{FileFormat, GenesisFile, QuorumConfig, read_toml};
-use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
+use cowbridge_storage::{Disk, FileDisk, MemoryDisk, sync_file};
+use itertools::Itertools;
 
-use crate::backup::{KEY_FILE, copy_file, get_database_file};
+use crate::backup::{KEY_FILE, copy_file, get_database_file, get_plain_path};
 use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, ROSTER_FILE, SECURE_DIRECTORY};
 use crate::restore_sources::{Source, find_intact_file};
@@ -23,6 +24,11 @@ pub(crate) fn move_aside(office_path: &Path, name: impl AsRef<Path>, replaced_di
         true => fs::rename(office_path.join(&name), replaced_directory.join(&name)),
         false => Ok(()),
     }
+}
+
+/// Moves a file of a [`Source`], which has not been synced.
+pub(crate) fn move_durably(source: &Path, target: &Path) -> std::io::Result<()> {
+    fs::rename(source, target).and_then(|()| sync_file(target))
 }
 
 /// Creating it changes no file.
@@ -71,8 +77,8 @@ impl<'a> FileRestore<'a> {
         self.open_office(data, secure)
     }
 
-    fn inspect_ledger(&self, directory: &Path) -> anyhow::Result<Office> {
-        self.open_ledger(FileDisk::open_read_only(&directory.join(DATA_DIRECTORY))?)
+    fn inspect_ledger(&self, data_directory: &Path) -> anyhow::Result<Office> {
+        self.open_ledger(FileDisk::open_read_only(data_directory)?)
     }
 
     /// Returns whether the office can start with its secure directory.
@@ -82,8 +88,8 @@ impl<'a> FileRestore<'a> {
     }
 
     /// Takes the ledger with the most entries, and adds the records that only the office's own has. A backup that was
-    /// taken after a restore can have fewer than an older one. Returns the source, unless the own ledger stays.
-    pub fn restore_ledger(&self, replaced_directory: &Path) -> anyhow::Result<Option<&'a Source<'a>>> {
+    /// taken after a restore can have fewer than an older one. Returns its time, unless the own ledger stays.
+    pub fn restore_ledger(&self, replaced_directory: &Path) -> anyhow::Result<Option<i64>> {
         let measure_ledger = |office: &Office| {
             let replica = office.get_node().get_replica();
             let lengths =
@@ -91,11 +97,11 @@ impl<'a> FileRestore<'a> {
             let record_count: u64 = replica.get_held_records().iter().map(|run| run.end - run.start).sum();
             (lengths.map(u64::from).sum::<u64>(), record_count)
         };
-        let intact_sources = self.sources.iter().rev().filter(|source| source.has_intact_ledger());
-        let sizes = intact_sources.map(|source| Ok((measure_ledger(&self.inspect_ledger(source.path)?), source)));
+        let ledgers = self.sources.iter().filter_map(|source| source.ledger.as_ref()).sorted_by_key(|(_, time)| time);
+        let sizes = ledgers.map(|ledger| Ok((measure_ledger(&self.inspect_ledger(&ledger.0)?), ledger)));
         let largest = sizes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max_by_key(|&(size, _)| size);
         let mut own_records = Vec::new();
-        if let Ok(mut own) = self.inspect_ledger(self.office_path) {
+        if let Ok(mut own) = self.inspect_ledger(&self.office_path.join(DATA_DIRECTORY)) {
             own.get_node_mut().scrub_whole_archive();
             if largest.is_none_or(|(size, _)| size <= measure_ledger(&own)) {
                 return Ok(None);
@@ -103,14 +109,11 @@ impl<'a> FileRestore<'a> {
             let numbers = own.get_node().get_replica().get_held_records().iter().cloned().flatten();
             own_records.extend(numbers.filter_map(|number| own.read_signed_record(number)));
         }
-        let (staging_directory, source) = (replaced_directory.join("ledger"), largest.map(|(_, source)| source));
+        let (staging_directory, ledger) = (replaced_directory.join("ledger"), largest.map(|(_, ledger)| ledger));
         FileDisk::open(&staging_directory)?;
-        for (source, file) in
-            source.iter().flat_map(|source| source.list_intact_files().map(move |file| (source, file)))
-        {
-            if let Ok(name) = file.strip_prefix(DATA_DIRECTORY) {
-                copy_file(&source.path.join(file), &staging_directory.join(name))?;
-            }
+        for entry in ledger.map(|(directory, _)| directory.read_dir()).transpose()?.into_iter().flatten() {
+            let entry = entry?;
+            move_durably(&entry.path(), &staging_directory.join(entry.file_name()))?;
         }
         if !own_records.is_empty() {
             let mut office = self.open_ledger(FileDisk::open(&staging_directory)?)?;
@@ -120,7 +123,7 @@ impl<'a> FileRestore<'a> {
         }
         move_aside(self.office_path, DATA_DIRECTORY, replaced_directory)?;
         fs::rename(staging_directory, self.office_path.join(DATA_DIRECTORY))?;
-        Ok(source)
+        Ok(ledger.map(|&(_, time)| time))
     }
 
     /// Copies the settings files that the office lacks or cannot read.
@@ -128,7 +131,7 @@ impl<'a> FileRestore<'a> {
         self.unusable_files.iter().try_for_each(|name| move_aside(self.office_path, name, replaced_directory))?;
         FileDisk::open(&self.office_path.join(ISSUED_DIRECTORY))?;
         // An older source may have a file that has been deleted on purpose.
-        let files = self.sources[0].manifest.files.iter().map(|(file, _)| file.clone());
+        let files = self.sources[0].manifest.files.iter().map(|(file, _)| get_plain_path(file));
         for file in files.chain(self.unusable_files.iter().map(PathBuf::from)) {
             let is_setting =
                 !file.starts_with(DATA_DIRECTORY) && file != Path::new(KEY_FILE) && file != get_database_file();

@@ -3,87 +3,67 @@
 use std::cmp::Ordering;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
-use cowbridge_runtime::FileFormat;
+use anyhow::bail;
 use cowbridge_treasury::DatabaseCopy;
 use itertools::Itertools;
 use jiff::Timestamp;
+use serde::Serialize;
 
-use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file, is_descendant};
-use crate::directory::DATA_DIRECTORY;
-use crate::mirror::{PENDING_MANIFEST_FILE, STOPPED_MANIFEST_FILE, read_stopped_hash};
+use crate::backup::Manifest;
 
+/// The checked and decrypted copy of a backup or a mirror.
 pub(crate) struct Source<'a> {
+    /// That of the original.
     pub path: &'a Path,
-    pub manifest: Manifest,
+    /// Holds the intact files, under their plain paths.
+    pub directory: PathBuf,
+    pub manifest: &'a Manifest,
     pub database: DatabaseCopy,
+    /// The copy of the data directory and its time, if it is intact.
+    pub ledger: Option<(PathBuf, i64)>,
     /// Whether it is a mirror that an office has activated, and none has marked as stopped.
     pub is_mirror: bool,
-    /// Relative to `path`. They do not have the manifest's hash.
+    /// Relative to `path`. They do not have their stored hash.
     pub damaged_files: Vec<PathBuf>,
 }
 
-impl<'a> Source<'a> {
-    /// Fails if the manifest or the database is damaged. Any other file may be intact elsewhere.
-    pub fn open(path: &'a Path) -> anyhow::Result<Self> {
-        let unused_name =
-            [STOPPED_MANIFEST_FILE, PENDING_MANIFEST_FILE].into_iter().find(|name| path.join(name).exists());
-        let manifest_path = path.join(unused_name.unwrap_or(MANIFEST_FILE));
-        let manifest = Manifest::read(&manifest_path).context("this is not a complete backup")?;
-        let (database_path, mut damaged_files) = (path.join(get_database_file()), Vec::new());
-        let has_hash = |file_path: &Path, hash| hash_file(file_path).is_ok_and(|it| it == hash);
-        let describe_damage = |file_path: &Path| format!("{} is damaged; nothing was restored", file_path.display());
-        let mut manifest_hash = None;
-        for (file, hash) in &manifest.files {
-            ensure!(is_descendant(file), describe_damage(&path.join(file)));
-            if *file == get_database_file() {
-                // Each stop by release 0.3.0 has appended one.
-                manifest_hash = Some(*hash);
-            } else if !has_hash(&path.join(file), *hash) {
-                damaged_files.push(file.clone());
-            }
-        }
-        let is_intact = match read_stopped_hash(path)? {
-            Some(hash) => has_hash(&database_path, hash),
-            None => manifest_hash.is_none_or(|hash| {
-                has_hash(&database_path, hash) || has_later_commit(&database_path, &manifest_path).unwrap_or(false)
-            }),
-        };
-        ensure!(is_intact, describe_damage(&database_path));
-        let database = DatabaseCopy::open(&database_path)
-            .with_context(|| format!("the database in {} is damaged, or in use by a running office", path.display()))?;
-        Ok(Self {
-            path,
-            is_mirror: unused_name.is_none() && !manifest.has_database(),
-            manifest,
-            database,
-            damaged_files,
-        })
-    }
-
-    pub fn list_intact_files(&self) -> impl Iterator<Item = &PathBuf> {
-        self.manifest.files.iter().map(|(file, _)| file).filter(|file| !self.damaged_files.contains(file))
-    }
-
-    pub fn has_intact_ledger(&self) -> bool {
-        !self.damaged_files.iter().any(|file| file.starts_with(DATA_DIRECTORY))
-    }
+/// A named source whose manifest or database is unusable.
+#[derive(Debug, Serialize)]
+pub struct SkippedSource {
+    pub path: PathBuf,
+    pub reason: String,
 }
 
-/// Returns whether the database has a commit from after the manifest was written: release 0.3.0 could hash the database
-/// of a mirror that stayed in use. Each commit truncates the rollback journal. A copy of the directory may reorder the
-/// modification times, so the database's own time of its last change must agree.
-fn has_later_commit(database_path: &Path, manifest_path: &Path) -> anyhow::Result<bool> {
-    let manifest_time = manifest_path.metadata()?.modified()?;
-    Ok(database_path.with_extension("sqlite-journal").metadata()?.modified()? > manifest_time
-        && DatabaseCopy::open(database_path)?.find_last_change_time()
-            >= Some(Timestamp::try_from(manifest_time)?.as_second()))
+impl SkippedSource {
+    /// Fails with `error`, unless one of `sources` is at least as new as the source at `path` can be. `manifest` is that
+    /// source's own, if it is readable. Otherwise only a mirror in use is new enough.
+    pub(crate) fn skip_if_superseded(
+        (path, manifest): (&Path, Option<&Manifest>),
+        error: anyhow::Error,
+        sources: &[Source],
+    ) -> anyhow::Result<Self> {
+        let is_as_new = |source: &Source| match manifest {
+            Some(backup) if backup.has_database() => {
+                source.manifest.time >= backup.time || source.database.find_last_change_time() >= Some(backup.time)
+            }
+            Some(mirror) => source.is_mirror && source.manifest.time > mirror.time,
+            None => source.is_mirror,
+        };
+        match sources {
+            [] => bail!("{error:#}; nothing was restored"),
+            _ if sources.iter().any(is_as_new) => Ok(Self { path: path.into(), reason: format!("{error:#}") }),
+            _ => bail!(
+                "{error:#}; nothing was restored, because {} may have changes that the other sources lack. If it cannot \
+                 be repaired, leave it out, and enter those changes again",
+                path.display()
+            ),
+        }
+    }
 }
 
 /// Returns the path of the newest intact copy of `file`. `sources` are sorted from the newest to the oldest.
 pub(crate) fn find_intact_file(sources: &[Source], file: &Path) -> Option<PathBuf> {
-    let source = sources.iter().find(|source| source.list_intact_files().contains(&file.to_owned()))?;
-    Some(source.path.join(file))
+    sources.iter().map(|source| source.directory.join(file)).find(|path| path.exists())
 }
 
 /// Returns the source whose database replaces the office's `own`, or `None` if that supersedes them all.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use cowbridge_office_service::backup::{BackUp, SetMirror};
+use cowbridge_office_service::backup::{BackUp, MirrorChange, SetMirror};
 use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::restore::{Restore, RestoreReport, create_empty_treasury, restore_office};
 use cowbridge_treasury::RevokedAccess;
@@ -17,17 +17,17 @@ use crate::units::format_time;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Copy the ledger, the treasury database and the encrypted key to a new directory
+    /// Write an encrypted copy of the ledger, the treasury database and the key to a new directory
     Backup {
-        /// It must be empty or absent. It will hold members' names and movements
+        /// It must be empty or absent
         #[arg(value_parser = parse_absolute_path)]
         output_directory: PathBuf,
         #[command(flatten)]
         passphrase: PassphraseOption,
     },
-    /// Write a backup to another disk, and write every later record and change there before it takes effect
+    /// Copy the office to another disk, and write every later record and change there before it takes effect
     Mirror {
-        /// It must be empty or absent
+        /// It must be empty or absent. Like the office's own directory, it holds members' names and movements unencrypted
         #[arg(value_parser = parse_absolute_path, required_unless_present = "stop")]
         output_directory: Option<PathBuf>,
         /// Go on without a mirror
@@ -36,7 +36,7 @@ pub enum Command {
         #[command(flatten)]
         passphrase: PassphraseOption,
     },
-    /// Print the passphrase of the key in backups. Keep it on paper, away from the office and its backups
+    /// Print the passphrase of backups. Keep it on paper, away from the office and its backups
     Passphrase,
     /// Restore the office, here or on a new machine. It keeps a treasury database that is newer than the backup's
     Restore {
@@ -56,7 +56,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct PassphraseOption {
-    /// A file with the key's passphrase. Without it, a backup uses the one that `office passphrase` prints
+    /// A file with the passphrase. Without it, a backup uses the one that `office passphrase` prints
     #[arg(long, value_name = "FILE")]
     passphrase_file: Option<PathBuf>,
 }
@@ -67,30 +67,41 @@ impl PassphraseOption {
         Ok(Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?.trim().into()))
     }
 
-    fn describe_key(&self) -> &'static str {
-        match self.passphrase_file {
-            Some(_) => "A new machine needs your passphrase for the key.",
-            None => "A new machine needs the passphrase that `office passphrase` prints; keep it on paper.",
+    /// Appends what a restore needs. While nobody has seen the office's passphrase, that is the passphrase itself.
+    fn append_advice(&self, unseen_passphrase: Option<String>, mut output: Output) -> Output {
+        if self.passphrase_file.is_some() {
+            output.text += "\nA new machine needs your passphrase.";
+        } else if let Some(passphrase) = unseen_passphrase {
+            output.text += &format!(
+                "\nA new machine needs this passphrase: {passphrase}\nKeep it on paper, away from the office and its \
+                 backups. It is printed here until you have run `office passphrase` once."
+            );
+            output.json["passphrase"] = passphrase.into();
+        } else {
+            output.text += "\nA new machine needs the passphrase that `office passphrase` prints; keep it on paper.";
         }
+        output
     }
 }
 
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     Ok(match command {
         Command::Backup { output_directory: path, passphrase } => {
-            client.call(BackUp { output_directory: path.clone(), passphrase: passphrase.read_passphrase()? })?;
-            Output::new(&json!({ "backup": path }), format!("Wrote {}. {}", path.display(), passphrase.describe_key()))
+            let unseen_passphrase =
+                client.call(BackUp { output_directory: path.clone(), passphrase: passphrase.read_passphrase()? })?;
+            let output = Output::new(&json!({ "backup": path }), format!("Wrote {}.", path.display()));
+            passphrase.append_advice(unseen_passphrase, output)
         }
         Command::Mirror { output_directory: Some(path), passphrase, .. } => {
-            let unmarked_mirror = client.call(SetMirror(Some(BackUp {
+            let MirrorChange { unmarked_mirror, unseen_passphrase } = client.call(SetMirror(Some(BackUp {
                 output_directory: path.clone(),
                 passphrase: passphrase.read_passphrase()?,
             })))?;
-            let text = format!("Mirroring to {}. {}", path.display(), passphrase.describe_key());
-            describe_mirror(Some(path), unmarked_mirror, text)
+            let text = format!("Mirroring to {}.", path.display());
+            passphrase.append_advice(unseen_passphrase, describe_mirror(Some(path), unmarked_mirror, text))
         }
         Command::Mirror { output_directory: None, .. } => {
-            describe_mirror(None, client.call(SetMirror(None))?, "The office has no mirror".into())
+            describe_mirror(None, client.call(SetMirror(None))?.unmarked_mirror, "The office has no mirror".into())
         }
         Command::Passphrase => {
             let passphrase = client.call(GetPassphrase)?;
@@ -154,6 +165,12 @@ fn describe_restore(report: &RestoreReport) -> Output {
             path.display()
         )
     }));
+    lines.extend(
+        report
+            .skipped_sources
+            .iter()
+            .map(|source| format!("Left out {}, and used another source: {}.", source.path.display(), source.reason)),
+    );
     lines.extend(report.damaged_files.iter().map(|path| format!("Left out {}, which is damaged.", path.display())));
     lines.extend(report.missing_files.iter().map(|path| {
         format!("Before `office serve`, provide {}, or move app.toml away to start without the app.", path.display())

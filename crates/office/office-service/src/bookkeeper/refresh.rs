@@ -35,6 +35,7 @@ impl Bookkeeper {
             ForgivenDebts::new(&books.treasury).book_forgiven_debts(time)?;
             books.update_positions(time)?;
             LateSaleIndex::new(&books.treasury).delete_final_sales()?;
+            books.mirror_ledger(time)?;
             BalanceIndex::new(&books.treasury).store_refresh_time(time)
         });
         if let Err(TreasuryError::Office(error)) = &result {

@@ -1,23 +1,29 @@
 //! Mirrors that are replaced, moved, stopped, abandoned or shared with a copy of the office.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
+use age::scrypt;
 use cowbridge_office_service::OfficeDirectory;
 use cowbridge_office_service::RetirementCause;
+use cowbridge_office_service::accounts::Block;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::money::VoidPayment;
+use cowbridge_office_service::reports::GetMember;
 use cowbridge_office_service::restore::{
     ConfirmPayouts, GetPayoutHold, Restore, RestoreReport, Resume, restore_office,
 };
 use cowbridge_office_service::retirement::ScheduleRetirement;
 use cowbridge_office_service::{Actor, Execute};
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Hash};
+use cowbridge_runtime::{FileFormat, PortableFile};
 use cowbridge_treasury::Account::{Bank, Cash, PrepaidCredit};
 use cowbridge_treasury::DAY_S;
+use serde::{Deserialize, Serialize};
 
 use crate::cooperative::{Cooperative, copy_directory};
 use crate::recovery::execute_on_mirror;
@@ -131,7 +137,7 @@ fn restore_from_a_mirror_that_was_stopped_while_unreachable_holds_payment_files(
 fn office_that_has_stopped_its_unreachable_mirror_restores_it_as_a_backup() {
     let mut cooperative = create_cooperative();
     rename_directory(&cooperative, "mirror", "unplugged");
-    assert_eq!(serde_json::json!(cooperative.call(SetMirror(None))), serde_json::json!(cooperative.get_path("mirror")));
+    assert_eq!(cooperative.call(SetMirror(None)).unmarked_mirror, Some(cooperative.get_path("mirror")));
     assert!(cooperative.restore_office("office/treasury", &["unplugged"]).is_held);
 }
 
@@ -177,9 +183,36 @@ fn restore_refuses_a_stopped_mirror_with_a_flipped_bit() {
     }
 }
 
+#[derive(Deserialize, Serialize)]
+struct Manifest {
+    network: Hash,
+    time: i64,
+    files: Vec<(PathBuf, Hash)>,
+}
+
+impl PortableFile for Manifest {
+    const KIND: &'static str = "backup";
+    const VERSION: u16 = 1;
+}
+
+/// Replaces `backup` by an unencrypted one, as of release 0.4.0 or earlier.
+fn write_plain_backup(cooperative: &Cooperative) {
+    cooperative.back_up_office();
+    let (key, root) = (scrypt::Identity::new(cooperative.call(GetPassphrase).into()), cooperative.get_path("backup"));
+    let mut manifest = Manifest::read(&root.join("manifest")).unwrap();
+    for (file, hash) in manifest.files.iter_mut().filter(|(file, _)| !file.ends_with("key.age")) {
+        let bytes = age::decrypt(&key, &fs::read(root.join(&file)).unwrap()).unwrap();
+        fs::remove_file(root.join(&file)).unwrap();
+        (*file, *hash) = (file.with_extension(""), blake3::hash(&bytes).into());
+        fs::write(root.join(file), bytes).unwrap();
+    }
+    manifest.write(&root.join("manifest")).unwrap();
+}
+
 #[test]
 fn restore_refuses_a_mirror_stopped_by_0_3_0_with_a_flipped_bit() {
     let mut cooperative = create_cooperative();
+    write_plain_backup(&cooperative);
     // Such a mirror is a backup with an empty rollback journal.
     fs::write(cooperative.get_path("backup/treasury/treasury.sqlite-journal"), "").unwrap();
     assert_damage_is_detected(&mut cooperative, "backup");
@@ -188,7 +221,7 @@ fn restore_refuses_a_mirror_stopped_by_0_3_0_with_a_flipped_bit() {
 #[test]
 fn restore_accepts_a_mirror_that_0_3_0_has_hashed_and_kept_in_use() {
     let mut cooperative = create_cooperative();
-    cooperative.back_up_office();
+    write_plain_backup(&cooperative);
     fs::File::open(cooperative.get_path("backup/manifest")).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     let sql = "PRAGMA journal_mode = truncate; UPDATE status SET total_commit_count = total_commit_count + 1";
     let database_path = cooperative.get_path("backup/treasury/treasury.sqlite");
@@ -280,7 +313,7 @@ fn moved_office_of_0_3_0_reports_the_mirror_that_it_leaves_unmarked() {
     copy_directory(&cooperative.get_path("office"), &cooperative.get_path("moved"));
     fs::remove_dir_all(cooperative.get_path("office")).unwrap();
     cooperative.service = Some(cooperative.open_service("moved"));
-    assert_eq!(cooperative.call(SetMirror(None)), Some(cooperative.get_path("mirror")));
+    assert_eq!(cooperative.call(SetMirror(None)).unmarked_mirror, Some(cooperative.get_path("mirror")));
 }
 
 #[test]
@@ -448,7 +481,7 @@ fn mirror_repairs_an_office_that_is_replaced_by_its_earlier_copy() {
 #[test]
 fn damaged_file_of_a_mirror_leaves_its_treasury_restorable() {
     for (file, sources) in
-        [("genesis", &["backup", "mirror"][..]), ("roster", &["mirror"]), ("data/journal", &["mirror"])]
+        [("genesis", &["backup", "mirror"][..]), ("roster", &["mirror"]), ("ledger/index", &["mirror"])]
     {
         let mut cooperative = create_cooperative();
         fs::write(cooperative.get_path("mirror").join(file), "damaged").unwrap();
@@ -574,4 +607,116 @@ fn office_has_an_alarm_unless_its_mirror_is_on_another_disk() {
     assert_eq!(cooperative.call(GetHealth).alarms, []);
     other_disk.close().unwrap();
     assert_alarm("is unreachable");
+}
+
+/// Returns a cooperative that has booked two sales of 1 kWh since it has set up its mirror.
+fn book_sales_after_mirror_setup() -> Cooperative {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    for _ in 0..2 {
+        cooperative.charge_car(0, 0, 1_000);
+        cooperative.spread_updates();
+    }
+    cooperative
+}
+
+/// Asserts that the office books and signs on its own ledger, without any contact.
+#[track_caller]
+fn assert_ledger_is_complete(cooperative: &Cooperative) {
+    assert_eq!(cooperative.call(RunDuties).failures, []);
+    assert!(cooperative.reconcile_books().is_balanced);
+    assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 2_000);
+}
+
+#[test]
+fn mirror_has_the_booked_ledger() {
+    let mut cooperative = book_sales_after_mirror_setup();
+    for lost_path in ["office", "office/data"] {
+        assert!(cooperative.restore_office(lost_path, &["backup", "mirror"]).is_ledger_restored);
+        assert_ledger_is_complete(&cooperative);
+    }
+}
+
+#[test]
+fn office_that_has_lost_its_ledger_leaves_that_of_the_mirror() {
+    let mut cooperative = book_sales_after_mirror_setup();
+    cooperative.service = None;
+    fs::remove_dir_all(cooperative.get_path("office/data")).unwrap();
+    cooperative.restart_office();
+    assert_ne!(cooperative.call(RunDuties).failures, []);
+    cooperative.restore_office("office", &["mirror"]);
+    assert_ledger_is_complete(&cooperative);
+}
+
+#[test]
+fn mirror_without_a_ledger_directory_gets_one() {
+    let mut cooperative = book_sales_after_mirror_setup();
+    fs::remove_dir_all(cooperative.get_path("mirror/ledger")).unwrap();
+    cooperative.call(RunDuties);
+    cooperative.restore_office("office", &["mirror"]);
+    assert_ledger_is_complete(&cooperative);
+}
+
+#[test]
+fn sale_is_not_booked_before_the_mirror_has_its_entry() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.charge_car(0, 0, 2_000);
+    fs::remove_dir_all(cooperative.get_path("mirror/ledger")).unwrap();
+    fs::write(cooperative.get_path("mirror/ledger"), "no directory").unwrap();
+    assert!(cooperative.spread_updates().failures.iter().any(|failure| failure.message.contains("mirror")));
+    assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 0);
+    fs::remove_file(cooperative.get_path("mirror/ledger")).unwrap();
+    assert_ledger_is_complete(&cooperative);
+}
+
+#[test]
+fn mirror_has_a_block_that_no_phone_has_carried() {
+    let mut cooperative = book_sales_after_mirror_setup();
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.restore_office("office", &["mirror"]);
+    assert!(cooperative.call(GetMember { member: "M0".into() }).block_time.is_some());
+    cooperative.spread_updates();
+    assert!(cooperative.plug_in(0, 0, 100).is_none());
+}
+
+#[test]
+fn restore_leaves_out_an_unusable_source_only_for_one_that_is_as_new() {
+    for (damaged_file, sources, is_restored) in [
+        ("backup/treasury/treasury.sqlite.age", ["backup", "mirror"], true),
+        ("backup/manifest", ["backup", "mirror"], true),
+        ("backup/treasury/treasury.sqlite.age", ["backup", "later"], true),
+        ("later/treasury/treasury.sqlite.age", ["backup", "later"], false),
+        ("later/manifest", ["backup", "later"], false),
+        ("mirror/treasury/treasury.sqlite", ["later", "mirror"], false),
+    ] {
+        let mut cooperative = create_cooperative();
+        cooperative.call(BackUp { output_directory: cooperative.get_path("later"), passphrase: None });
+        let passphrase = Some(cooperative.call(GetPassphrase));
+        cooperative.service = None;
+        fs::write(cooperative.get_path(damaged_file), "damaged").unwrap();
+        let sources = sources.map(|name| cooperative.get_path(name)).into();
+        let directory = OfficeDirectory { path: cooperative.get_path("new") };
+        let damaged_source = cooperative.get_path(damaged_file.split('/').next().unwrap());
+        match restore_office(&directory, &Restore { sources, passphrase, ..Restore::default() }) {
+            Ok(report) => {
+                assert!(is_restored, "damaged_file={damaged_file}");
+                assert_eq!(Vec::from_iter(report.skipped_sources.into_iter().map(|it| it.path)), [damaged_source]);
+            }
+            Err(error) => {
+                let expected_text = format!("{} may have changes", damaged_source.display());
+                assert!(!is_restored && error.to_string().contains(&expected_text), "{error}");
+            }
+        }
+        assert!(!directory.path.join("restore-copies").exists());
+    }
+}
+
+#[test]
+fn restore_refuses_a_mirror_that_an_office_has_attached() {
+    let cooperative = create_cooperative();
+    let (passphrase, sources) = (Some(cooperative.call(GetPassphrase)), vec![cooperative.get_path("mirror")]);
+    let directory = OfficeDirectory { path: cooperative.get_path("new") };
+    let error = restore_office(&directory, &Restore { sources, passphrase, ..Restore::default() }).unwrap_err();
+    assert!(error.to_string().contains("in use by a running office"), "{error}");
 }

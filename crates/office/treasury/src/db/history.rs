@@ -21,7 +21,8 @@ pub(crate) const LAST_CHANGE_TIME_SQL: &str = "SELECT max(time) FROM
 /// The last entry of the audit log by which a person may have changed the books. `?1` leaves out the ends of holds.
 const LAST_DECISION_SQL: &str = "SELECT id, time, action, parameters FROM audit_log
     WHERE actor NOT IN ('(server)', '(phone)') AND action NOT IN ('BackUp', 'GetPassphrase', 'RunDuties', 'SetMirror')
-    AND NOT (?1 AND action IN ('ConfirmPayouts', 'Resume')) ORDER BY id DESC LIMIT 1";
+    AND NOT (?1 AND action IN ('ConfirmDecisions', 'ConfirmPayouts', 'ConfirmRestoreDate', 'ReleaseAllPayments', 'Resume'))
+    ORDER BY id DESC LIMIT 1";
 
 pub(super) fn read_schema_version(connection: &Connection) -> rusqlite::Result<u32> {
     connection.pragma_query_value(None, "user_version", |row| row.get(0))
@@ -116,6 +117,13 @@ impl DatabaseCopy {
             "ok" => Ok(Self { version: DatabaseVersion::read_from(&connection)?, connection }),
             reason => Err(TreasuryError::Damaged { path: path.into(), reason: reason.into() }),
         }
+    }
+
+    /// Like [`Self::open`], and merges the journal or the write-ahead log into the file, so that it can move alone.
+    pub fn open_standalone(path: &Path) -> Result<Self> {
+        let copy = Self::open(path)?;
+        copy.connection.pragma_update(None, "journal_mode", "delete")?;
+        Ok(copy)
     }
 
     pub fn is_held(&self) -> bool {

@@ -35,6 +35,10 @@ impl<'a> AuditLog<'a> {
             .map(drop)
     }
 
+    pub fn has_action(self, action: &str) -> Result<bool> {
+        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM audit_log WHERE action = ?)", [action])
+    }
+
     /// Reads the records as they are needed, newest first.
     pub fn iterate_audit_records(self) -> impl Iterator<Item = Result<AuditRecord>> {
         let sql =

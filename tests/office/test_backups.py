@@ -1,0 +1,126 @@
+"""Backups are encrypted, no command changes one, and those of earlier releases restore."""
+
+import shutil
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+from cooperative import Cooperative
+from record_old_backups import FIXTURE_PATH, SOURCES
+
+pytest_plugins = ["office_fixtures"]
+
+COMMANDS = [
+    "reconcile",
+    "payouts",
+    "prices",
+    "statement M1",
+    "export-journal --output=journal.csv",
+    "staff audit-log",
+    "alarms",
+    "run-duties",
+    "mirror --stop",
+    "backup second",
+    "init roster.csv",
+    "restore --empty-treasury",
+    "restore backup --passphrase-file=passphrase",
+]
+
+
+def read_files(directory: Path) -> dict[Path, bytes | None]:
+    return {path: path.read_bytes() if path.is_file() else None for path in directory.rglob("*")}
+
+
+def restore_credit_wh(cooperative: Cooperative, source: str, passphrase_file: str = "passphrase") -> int:
+    """Restore `source` into a new directory, and return M1's credit there."""
+    shutil.rmtree(cooperative.directory / "new", ignore_errors=True)
+    files = read_files(cooperative.directory / source)
+    report = cooperative.run_office("-d", "new", "restore", source, f"--passphrase-file={passphrase_file}")
+    assert report["is_ledger_restored"]
+    assert report["damaged_files"] == []
+    if not report["mirror"]:
+        assert read_files(cooperative.directory / source) == files
+    cooperative.run_office("-d", "new", "run-duties")
+    granted_wh: int = cooperative.run_office("-d", "new", "statement", "M1")["balance"]["granted_wh"]
+    return granted_wh
+
+
+def extract_release(cooperative: Cooperative, release: str) -> None:
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(cooperative.directory, [member for member in archive if member.name.startswith(release)])
+
+
+def test_every_file_of_a_backup_is_encrypted(cooperative: Cooperative) -> None:
+    cooperative.fund_phone()
+    passphrase = cooperative.run_office("backup", "backup")["passphrase"]
+    files = {path: data for path, data in read_files(cooperative.directory / "backup").items() if data is not None}
+    assert [path.name for path, data in files.items() if not data.startswith(b"age-encryption.org/v1")] == ["manifest"]
+    for text in ["Beispiel", "BANK-1", "Dorfstrasse", "SQLite format", passphrase]:
+        assert [path for path, data in files.items() if text.encode() in data] == [], text
+    assert passphrase not in cooperative.run_command("office", "staff", "audit-log")
+    assert not list((cooperative.directory / "office/treasury").glob("backup*"))
+    shutil.rmtree(cooperative.directory / "office")
+    assert restore_credit_wh(cooperative, "backup", cooperative.write_file("passphrase", passphrase)) == 50_000
+
+
+@pytest.mark.parametrize("command", ["backup", "mirror"])
+def test_passphrase_is_printed_until_the_treasurer_has_asked_for_it(cooperative: Cooperative, command: str) -> None:
+    chosen_option = f"--passphrase-file={cooperative.write_file('chosen', 'seven brown cows')}"
+    before = [cooperative.run_command("office", command, *options) for options in [["a"], ["b"], ["c", chosen_option]]]
+    passphrase = cooperative.run_office("passphrase")["passphrase"]
+    after = cooperative.run_command("office", command, "d")
+    assert [passphrase in output for output in [*before, after]] == [True, True, False, False]
+
+
+def test_chosen_passphrase_opens_its_backup_beside_a_newer_one(cooperative: Cooperative) -> None:
+    option = f"--passphrase-file={cooperative.write_file('chosen', 'seven brown cows')}"
+    cooperative.run_office("backup", "first", option)
+    cooperative.fund_phone()
+    cooperative.run_office("backup", "second")
+    shutil.rmtree(cooperative.directory / "office")
+    assert "does not open" in cooperative.get_office_error("restore", "second", option)
+    cooperative.run_office("restore", "second", "first", option)
+    assert cooperative.run_office("statement", "M1")["payments"]
+
+
+@pytest.mark.parametrize("source", [*SOURCES, *(f"0.4.0/{name}" for name in SOURCES), "0.2.0/backup-reported"])
+def test_no_command_changes_a_backup_or_a_mirror(cooperative: Cooperative, source: str) -> None:
+    extract_release(cooperative, source.split("/")[0])
+    cooperative.write_file("passphrase", cooperative.run_command("office", "passphrase"))
+    for name in SOURCES:
+        cooperative.run_office(name.split("-")[-1], name)
+    files = read_files(cooperative.directory / source)
+    for command in COMMANDS:
+        arguments = [cooperative.executable, "office", "-d", source, *command.split()]
+        result = subprocess.run(arguments, cwd=cooperative.directory, capture_output=True, timeout=120)
+        assert result.returncode == 1, result
+        assert read_files(cooperative.directory / source) == files, command
+
+
+def test_stop_does_not_mark_a_backup_at_the_path_of_the_mirror(cooperative: Cooperative) -> None:
+    cooperative.run_office("backup", "backup")
+    cooperative.run_office("mirror", "mirror")
+    shutil.rmtree(cooperative.directory / "mirror")
+    files = read_files(shutil.copytree(cooperative.directory / "backup", cooperative.directory / "mirror"))
+    assert cooperative.run_office("mirror", "--stop")["unmarked_mirror"]
+    assert read_files(cooperative.directory / "mirror") == files
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("name", SOURCES)
+def test_source_of_an_earlier_release_restores_even_after_a_report(
+    cooperative: Cooperative, release: str, name: str
+) -> None:
+    extract_release(cooperative, release)
+    for source in [name, f"{name}-reported"]:
+        assert restore_credit_wh(cooperative, f"{release}/{source}", f"{release}/passphrase") == 50_000
+
+
+@pytest.mark.parametrize("name", ["backup-reported", "stopped-mirror-reported"])
+def test_report_does_not_hide_other_damage(cooperative: Cooperative, name: str) -> None:
+    extract_release(cooperative, "0.4.0")
+    path = cooperative.directory / "0.4.0" / name / "treasury/treasury.sqlite"
+    path.write_bytes(path.read_bytes().replace(b"Beispiel", b"Beispial"))
+    error = cooperative.get_office_error("-d", "new", "restore", f"0.4.0/{name}", "--passphrase-file=0.4.0/passphrase")
+    assert "treasury.sqlite is damaged" in error
