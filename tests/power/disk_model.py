@@ -2,6 +2,7 @@
 
 A failed fsync behaves as on Linux: it returns EIO, and its dirty pages become clean without reaching the disk. They
 stay readable until the cut or `POSIX_FADV_DONTNEED`, and become durable only if they are written and synced again.
+A read with `O_DIRECT` returns what the disk holds.
 """
 
 import errno
@@ -26,6 +27,8 @@ class Inode:
     is_directory: bool
     durable_bytes: bytes = b""
     dirty_pages: set[int] = field(default_factory=set)
+    # A writeback has failed. The next fsync reports it, unless the writer closes the file first.
+    has_unreported_error: bool = False
     unreadable_pages: set[int] = field(default_factory=set)
     durable_entries: dict[str, int] = field(default_factory=dict)
 
@@ -53,6 +56,9 @@ class Machine:
         # Takes the path of an fsync that has something to write.
         self.should_fail: Callable[[str], bool] = lambda path: False
         self.failed_paths: list[str] = []
+        self.failing_writeback_path: str | None = None
+        # Linux keeps pages that are mapped or otherwise in use, despite `POSIX_FADV_DONTNEED`.
+        self.ignores_eviction = False
         self.write_back()
         self.listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.listener.bind(self.environment["DISK_MODEL_SOCKET"])
@@ -144,11 +150,24 @@ class Machine:
         inode, relative_path = self.inodes[number], str(path.relative_to(self.root))
         if operation == "read":
             return errno.EIO if inode.unreadable_pages.intersection(list_pages(offset, length)) else 0
+        if operation == "read_direct":
+            (self.model_directory / f"socket.medium-{process_id}").write_bytes(self.merge_dirty_pages(number))
+            return errno.ESTALE
         if operation == "write":
             inode.dirty_pages.update(list_pages(offset, length))
             inode.unreadable_pages -= inode.dirty_pages
+            if relative_path == self.failing_writeback_path:
+                self.failing_writeback_path, inode.has_unreported_error = None, True
+                self.failed_paths.append(relative_path)
+                inode.dirty_pages.clear()
+        elif operation == "close":
+            inode.has_unreported_error = False
         elif operation == "evict":
-            self.overwrite_inode(number, self.merge_dirty_pages(number))
+            if not self.ignores_eviction:
+                self.overwrite_inode(number, self.merge_dirty_pages(number))
+        elif inode.has_unreported_error:
+            inode.has_unreported_error = False
+            return errno.EIO
         elif (inode.is_directory or inode.dirty_pages) and self.should_fail(relative_path):
             self.failed_paths.append(relative_path)
             inode.dirty_pages.clear()

@@ -94,11 +94,25 @@ def test_charger_keeps_a_receipt_after_a_failed_sync(
     assert_receipts_become_final(cooperative, [receipt])
 
 
-def test_charger_makes_its_journal_durable_after_a_failed_sync(
+def test_charger_gives_no_receipt_after_a_failed_writeback(
     cooperative: Cooperative, create_machine: MachineFactory
 ) -> None:
     cooperative.fund_phone()
     machine = create_machine("C0")
+    start_seller(cooperative)
+    machine.failing_writeback_path = "data/journal"
+    assert try_plug_in(cooperative, "phone", "--kwh=5").returncode != 0
+    assert cooperative.processes["C0"].wait(60) == 1
+    assert machine.failed_paths == ["data/journal"]
+
+
+@pytest.mark.parametrize("ignores_eviction", [False, True])
+def test_charger_makes_its_journal_durable_after_a_failed_sync(
+    cooperative: Cooperative, create_machine: MachineFactory, ignores_eviction: bool
+) -> None:
+    cooperative.fund_phone()
+    machine = create_machine("C0")
+    machine.ignores_eviction = ignores_eviction
     cooperative.import_payments("reference,member_id,amount\n" + "".join(f"R{i},M1,1.00\n" for i in range(500)))
     cooperative.run_office("deliver-payments")
     cooperative.start_office()

@@ -1,13 +1,15 @@
 //! Makes files and directory entries durable, also after a process was killed or its fsync failed.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{self, Path};
 
 const REWRITE_CHUNK_BYTES: u64 = 1 << 20;
-/// Covers the pointer of a register.
-const MAX_COMPARED_BYTES: u64 = 512;
+/// An append is synced once this many bytes are not, so only a file's last this many can lack durability.
+pub(crate) const MAX_UNSYNCED_BYTES: usize = 1 << 20;
+/// The alignment of a direct read. It is a multiple of the sector size of disks and memory cards.
+const BLOCK_BYTES: usize = 4_096;
 
 /// Makes the contents of `path` and its directory entry durable. A pipe or a terminal needs neither.
 pub fn sync_file(path: &Path) -> io::Result<()> {
@@ -37,32 +39,62 @@ pub fn rewrite_file(path: &Path) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Makes later reads of `path` return only durable bytes. It writes only what a failed fsync has left unwritten.
-///
-/// A small file keeps the contents that were readable, so no reader sees a register go back. A larger one returns to
-/// what the medium holds, as after a power loss.
+/// Makes what `path` reads as durable. It writes only the blocks that a failed fsync has left unwritten, so a power loss
+/// meanwhile damages nothing that was durable.
 pub(crate) fn synchronize_page_cache(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
     file.sync_data()?;
-    let cached_bytes = (file.metadata()?.len() <= MAX_COMPARED_BYTES).then(|| fs::read(path).ok()).flatten();
-    evict_cached_pages(&file)?;
-    if let Some(bytes) = cached_bytes.filter(|bytes| fs::read(path).ok().as_ref() != Some(bytes)) {
+    let size = file.metadata()?.len();
+    let start = size.saturating_sub(MAX_UNSYNCED_BYTES as u64) / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
+    let read_block = |offset: u64| {
+        let mut bytes = vec![0; (size - offset).min(BLOCK_BYTES as u64) as usize];
+        // Whoever needs an unreadable block reports it.
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| (offset, bytes))
+    };
+    let mut blocks = Vec::from_iter((start..size).step_by(BLOCK_BYTES).filter_map(read_block));
+    let medium = open_medium(&file, path)?;
+    let is_durable = |offset, bytes: &[u8]| medium.as_ref().is_some_and(|medium| has_bytes_at(medium, offset, bytes));
+    // One read suffices unless an fsync has failed.
+    if blocks.is_empty() || is_durable(start, &Vec::from_iter(blocks.iter().map(|(_, bytes)| &bytes[..])).concat()) {
+        return Ok(());
+    }
+    blocks.retain(|(offset, bytes)| !is_durable(*offset, bytes));
+    if !blocks.is_empty() {
         let file = OpenOptions::new().write(true).open(path)?;
-        file.write_all_at(&bytes, 0)?;
+        blocks.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
         file.sync_data()?;
     }
     Ok(())
 }
 
-#[cfg(any(target_os = "linux", target_os = "android"))]
-fn evict_cached_pages(file: &File) -> io::Result<()> {
-    Ok(nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)?)
+/// `offset` must be a multiple of `BLOCK_BYTES`.
+fn has_bytes_at(medium: &File, offset: u64, bytes: &[u8]) -> bool {
+    let length = bytes.len().next_multiple_of(BLOCK_BYTES);
+    let mut storage = vec![0; length + BLOCK_BYTES];
+    let padding = storage.as_ptr().align_offset(BLOCK_BYTES);
+    let buffer = &mut storage[padding..padding + length];
+    medium.read_at(buffer, offset).is_ok_and(|byte_count| buffer[..byte_count].starts_with(bytes))
 }
 
-/// Apple's systems have no `posix_fadvise`.
+/// Opens `file` again, for reads that bypass the page cache. Returns `None` if its file system has none.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn open_medium(file: &File, path: &Path) -> io::Result<Option<File>> {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
+
+    // Only advice. It serves file systems that answer a direct read from the cache, as ext4 does with `data=journal`.
+    posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    match OpenOptions::new().read(true).custom_flags(OFlag::O_DIRECT.bits()).open(path) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Apple's systems have no `O_DIRECT`, so their cache is trusted.
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
-fn evict_cached_pages(_: &File) -> io::Result<()> {
-    Ok(())
+fn open_medium(file: &File, _: &Path) -> io::Result<Option<File>> {
+    file.try_clone().map(Some)
 }
 
 /// Creates `path` and its missing ancestors for the owner only. A new directory is durable only once its parent is

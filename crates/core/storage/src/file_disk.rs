@@ -1,13 +1,13 @@
 //! A directory on a POSIX file system.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::durability::{create_directory, synchronize_page_cache};
+use crate::durability::{MAX_UNSYNCED_BYTES, create_directory, synchronize_page_cache};
 use crate::read_ahead::ReadAhead;
 use crate::register::{MAX_RETAINED_SLOT_BYTES, Pointer, TRAILER_BYTES, decode_trailer, encode_slot, format_slot_file};
 use crate::{Disk, FileReader, check_range, is_unreadable_sector};
@@ -15,7 +15,7 @@ use crate::{Disk, FileReader, check_range, is_unreadable_sector};
 /// Staging file of [`Disk::replace`]. One name suffices, because there is one writer; a leftover is overwritten.
 const STAGING_FILE: &str = ".staging";
 
-/// No file stays open between operations, so a process can hold thousands of disks, and a reader sees replacements.
+/// A file stays open only from an append to its sync, so a process can hold thousands of disks, and a reader sees replacements.
 #[derive(Debug)]
 pub struct FileDisk {
     path: PathBuf,
@@ -25,6 +25,9 @@ pub struct FileDisk {
     opener_process_id: u32,
     /// Files whose directory entry is known to be durable.
     linked_files: BTreeSet<String>,
+    /// The descriptor of each file with unsynced appends, and their byte count. Linux reports a failed writeback reliably
+    /// only to a descriptor that has been open since the write.
+    unsynced_files: BTreeMap<String, (File, usize)>,
     /// Files whose fsync has failed. Linux then marks the unwritten pages clean, and a second fsync would falsely report
     /// success, so such a file can only be emptied or replaced.
     failed_files: BTreeSet<String>,
@@ -65,6 +68,7 @@ impl FileDisk {
             locked_directory,
             opener_process_id: std::process::id(),
             linked_files: BTreeSet::new(),
+            unsynced_files: BTreeMap::new(),
             failed_files: BTreeSet::new(),
             has_directory_sync_failed: false,
             counter_file: None,
@@ -112,6 +116,22 @@ impl FileDisk {
     fn open_for_append(&self, file: &str) -> io::Result<File> {
         self.require_writable_file(file)?;
         OpenOptions::new().append(true).create(true).mode(0o600).open(self.path.join(file))
+    }
+
+    /// Returns the descriptor that must sync `file`, and its count of unsynced bytes.
+    fn take_append_handle(&mut self, file: &str) -> io::Result<(File, usize)> {
+        self.unsynced_files.remove(file).map_or_else(|| Ok((self.open_for_append(file)?, 0)), Ok)
+    }
+
+    /// Runs `change` on the descriptor that stays open until `file` is synced, even if `change` fails.
+    fn change_unsynced<T>(
+        &mut self,
+        file: &str,
+        change: impl FnOnce(&mut File, &mut usize) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let entry = self.take_append_handle(file)?;
+        let (handle, unsynced_bytes) = self.unsynced_files.entry(file.to_owned()).or_insert(entry);
+        change(handle, unsynced_bytes)
     }
 
     /// Overwrites the start of `file` durably.
@@ -228,15 +248,22 @@ impl Disk for FileDisk {
     }
 
     fn append(&mut self, file: &str, bytes: &[u8]) -> io::Result<u64> {
-        let mut handle = self.open_for_append(file)?;
-        let offset = handle.metadata()?.len();
-        handle.write_all(bytes)?;
+        let offset = self.change_unsynced(file, |handle, _| Ok(handle.metadata()?.len()))?;
+        for chunk in bytes.chunks(MAX_UNSYNCED_BYTES) {
+            if self.unsynced_files[file].1 + chunk.len() > MAX_UNSYNCED_BYTES {
+                self.sync(file)?;
+            }
+            self.change_unsynced(file, |handle, unsynced_bytes| {
+                *unsynced_bytes += chunk.len();
+                handle.write_all(chunk)
+            })?;
+        }
         self.written_bytes += bytes.len() as u64;
         Ok(offset)
     }
 
     fn sync(&mut self, file: &str) -> io::Result<()> {
-        let handle = self.open_for_append(file)?;
+        let (handle, _) = self.take_append_handle(file)?;
         self.sync_handle(file, &handle)
     }
 
@@ -247,9 +274,8 @@ impl Disk for FileDisk {
             // The failure may have been that of its directory entry.
             self.linked_files.remove(file);
         }
-        let handle = self.open_for_append(file)?;
-        handle.set_len(length.min(handle.metadata()?.len()))?;
-        self.sync_handle(file, &handle)
+        self.change_unsynced(file, |handle, _| handle.set_len(length.min(handle.metadata()?.len())))?;
+        self.sync(file)
     }
 
     fn replace(&mut self, file: &str, bytes: &[u8]) -> io::Result<()> {
@@ -264,7 +290,11 @@ impl Disk for FileDisk {
     fn rename(&mut self, source: &str, destination: &str) -> io::Result<()> {
         self.require_writable_file(source)?;
         self.get_syncable_directory()?;
+        if self.unsynced_files.contains_key(source) {
+            self.sync(source)?;
+        }
         fs::rename(self.path.join(source), self.path.join(destination))?;
+        self.unsynced_files.remove(destination);
         self.linked_files.remove(source);
         self.sync_directory().inspect_err(|_| _ = self.failed_files.insert(destination.to_owned()))?;
         self.failed_files.remove(destination);
@@ -331,6 +361,34 @@ fn is_damage(error: &io::Error) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn appends_keep_one_descriptor_and_a_bounded_unsynced_tail() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut disk, mut expected) = (FileDisk::open(directory.path()).unwrap(), Vec::new());
+        for (length, unsynced_bytes) in
+            [(5, 5), (7, 12), (MAX_UNSYNCED_BYTES - 1, MAX_UNSYNCED_BYTES - 1), (2 * MAX_UNSYNCED_BYTES + 3, 3)]
+        {
+            let bytes = vec![length as u8; length];
+            assert_eq!(disk.append("file", &bytes).unwrap(), expected.len() as u64);
+            assert_eq!(disk.unsynced_files["file"].1, unsynced_bytes);
+            expected.extend(bytes);
+        }
+        disk.sync("file").unwrap();
+        assert!(disk.unsynced_files.is_empty() && disk.read("file").unwrap() == expected);
+    }
+
+    #[test]
+    fn append_after_a_replacement_reaches_the_new_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut disk = FileDisk::open(directory.path()).unwrap();
+        disk.append("file", b"old").unwrap();
+        disk.replace("file", b"new").unwrap();
+        disk.append("file", b"er").unwrap();
+        disk.rename("file", "moved").unwrap();
+        disk.append("file", b"next").unwrap();
+        assert_eq!(["moved", "file"].map(|file| disk.read(file).unwrap()), [&b"newer"[..], b"next"]);
+    }
 
     #[test]
     fn forked_copy_does_not_unlock_the_directory() {
