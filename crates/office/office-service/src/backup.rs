@@ -129,7 +129,7 @@ fn write_mirror_files(context: &Context, target: &Path) -> anyhow::Result<Vec<Pa
     let source = &context.directory.path;
     let files = prepare_files(source, target, &[ISSUED_DIRECTORY])?;
     files.iter().try_for_each(|file| copy_file(&source.join(file), &target.join(file)))?;
-    MirrorLedger::new(target).update_from(&source.join(DATA_DIRECTORY), context.time)?;
+    MirrorLedger::new(target).update_from_office(source, context.time)?;
     copy_database(context, &target.join(get_database_file()))?;
     // Opening a directory syncs its files.
     FileDisk::open(&target.join(TREASURY_DIRECTORY))?;

@@ -13,7 +13,7 @@ use cowbridge_treasury::{DatabaseCopy, SessionIndex, Treasury, TreasuryError};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{MANIFEST_FILE, Manifest, get_database_file, hash_file};
-use crate::directory::{DATA_DIRECTORY, SECURE_DIRECTORY, TREASURY_DIRECTORY};
+use crate::directory::{SECURE_DIRECTORY, TREASURY_DIRECTORY};
 use crate::mirror_ledger::MirrorLedger;
 use crate::{Bookkeeper, OfficeDirectory};
 
@@ -274,9 +274,8 @@ impl Bookkeeper {
         {
             return Ok(());
         }
-        let data_directory = mirror.office_path.join(DATA_DIRECTORY);
         office
-            .lend_to_reads(|| MirrorLedger::new(&mirror.path).update_from(&data_directory, time))
+            .lend_to_reads(|| MirrorLedger::new(&mirror.path).update_from_office(&mirror.office_path, time))
             .map_err(|error| TreasuryError::Mirror { path: mirror.path.clone(), reason: format!("{error:#}") })
     }
 }

@@ -1,4 +1,4 @@
-//! The mirror's copy of the office's data directory.
+//! The mirror's copy of the office's data directory, and of the ballots that say which of its entries are final.
 //!
 //! An index names the stored copy of each file, and its length. An update appends to a copy beyond that length, or writes
 //! a new copy, and then replaces the index. So an interrupted update leaves the previous state of all files.
@@ -13,23 +13,28 @@ use anyhow::{Context, ensure};
 use cowbridge_node::ARCHIVE_FILE;
 use cowbridge_protocol::Hash;
 use cowbridge_runtime::{FileFormat, PortableFile};
-use cowbridge_storage::{FileDisk, sync_parent_directory};
+use cowbridge_storage::{Disk, FileDisk, sync_parent_directory};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::is_descendant;
+use crate::directory::{DATA_DIRECTORY, SECURE_DIRECTORY};
 
 pub(crate) const LEDGER_DIRECTORY: &str = "ledger";
 const INDEX_FILE: &str = "index";
+/// The node's register of ballots, in the secure directory. The office casts no votes, so an earlier value is safe.
+pub(crate) const VOTE_GUARD_REGISTER: &str = "vote-guard";
 const CHUNK_BYTES: u64 = 1 << 20;
 /// The archive only grows, so an update compares only this many of its last chunks.
 const COMPARED_ARCHIVE_CHUNK_COUNT: usize = 2;
 
 #[derive(Default, Deserialize, Serialize)]
 struct LedgerIndex {
-    /// That of the last update that has changed a file.
+    /// That of the last update that has changed anything.
     time: i64,
     /// By their names in the data directory.
     files: BTreeMap<String, StoredFile>,
+    #[serde(with = "serde_bytes")]
+    vote_guard: Vec<u8>,
 }
 
 impl PortableFile for LedgerIndex {
@@ -82,8 +87,14 @@ impl MirrorLedger {
         self.directory.exists()
     }
 
-    /// Makes the copy equal to `data_directory`, durably. Nothing may write to that meanwhile.
-    pub fn update_from(&self, data_directory: &Path, time: i64) -> anyhow::Result<()> {
+    /// Makes the copy equal to the ledger of the office at `office_path`, durably. Nothing may change that meanwhile.
+    pub fn update_from_office(&self, office_path: &Path, time: i64) -> anyhow::Result<()> {
+        let vote_guard =
+            FileDisk::open_read_only(&office_path.join(SECURE_DIRECTORY))?.read_register(VOTE_GUARD_REGISTER)?;
+        self.update_from(&office_path.join(DATA_DIRECTORY), vote_guard, time)
+    }
+
+    fn update_from(&self, data_directory: &Path, vote_guard: Vec<u8>, time: i64) -> anyhow::Result<()> {
         if !self.exists() {
             FileDisk::open(&self.directory)?;
         }
@@ -97,11 +108,11 @@ impl MirrorLedger {
             let file = self.update_file(&entry.path(), &name, previous.files.get(&name));
             files.insert(name, file.with_context(|| format!("cannot copy {}", entry.path().display()))?);
         }
-        if files == previous.files && index_path.exists() {
+        if files == previous.files && vote_guard == previous.vote_guard && index_path.exists() {
             return Ok(());
         }
         sync_parent_directory(&index_path)?;
-        let index = LedgerIndex { time, files };
+        let index = LedgerIndex { time, files, vote_guard };
         index.write(&index_path)?;
         Ok(self.list_unused_files(&index)?.iter().try_for_each(fs::remove_file)?)
     }
@@ -154,9 +165,9 @@ impl MirrorLedger {
         Ok(file)
     }
 
-    /// Writes the files into the existing `data_directory`, and returns the time of their last update. Fails if one is
-    /// damaged.
-    pub fn extract_to(&self, data_directory: &Path) -> anyhow::Result<i64> {
+    /// Writes the files into the existing `data_directory`, and returns the time of their last update and the vote
+    /// guard. Fails if one is damaged.
+    pub fn extract_to(&self, data_directory: &Path) -> anyhow::Result<(i64, Vec<u8>)> {
         let index = LedgerIndex::read(&self.directory.join(INDEX_FILE))?;
         for (name, file) in &index.files {
             let path = self.directory.join(format_copy_name(name, file.id));
@@ -165,7 +176,7 @@ impl MirrorLedger {
             ensure!(is_intact, "{} is damaged", path.display());
             copy_range(&copy, &data_directory.join(name), 0, file.length)?;
         }
-        Ok(index.time)
+        Ok((index.time, index.vote_guard))
     }
 }
 
@@ -190,7 +201,7 @@ mod tests {
     fn copy_follows_random_changes_and_a_failed_update_keeps_the_previous_state() {
         let [data, mirror] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (ledger, mut rng) = (MirrorLedger::new(mirror.path()), ChaCha8Rng::seed_from_u64(1));
-        ledger.update_from(data.path(), 0).unwrap();
+        ledger.update_from(data.path(), Vec::new(), 0).unwrap();
         for step in 0..40_u8 {
             let previous_files = read_files(data.path());
             for path in [ARCHIVE_FILE, "journal", "snapshot"].map(|name| data.path().join(name)) {
@@ -210,10 +221,10 @@ mod tests {
             // A directory cannot be copied, which interrupts the update.
             fs::create_dir(data.path().join("unreadable")).unwrap();
             fs::write(data.path().join("unreadable/entry"), "").unwrap();
-            ledger.update_from(data.path(), 0).unwrap_err();
+            ledger.update_from(data.path(), Vec::new(), 0).unwrap_err();
             assert!(extract_files(&ledger).unwrap() == previous_files, "step={step}");
             fs::remove_dir_all(data.path().join("unreadable")).unwrap();
-            ledger.update_from(data.path(), 0).unwrap();
+            ledger.update_from(data.path(), Vec::new(), 0).unwrap();
             let files = read_files(data.path());
             assert!(extract_files(&ledger).unwrap() == files, "step={step}");
             assert_eq!(ledger.directory.read_dir().unwrap().count(), files.len() + 1, "step={step}");
@@ -225,11 +236,11 @@ mod tests {
         let [data, mirror] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let ledger = MirrorLedger::new(mirror.path());
         fs::write(data.path().join("journal"), "first").unwrap();
-        ledger.update_from(data.path(), 0).unwrap();
+        ledger.update_from(data.path(), Vec::new(), 0).unwrap();
         let [path] = &ledger.list_unused_files(&LedgerIndex::default()).unwrap()[..] else { panic!("one copy exists") };
         fs::write(path, "FIRST").unwrap();
         fs::write(data.path().join("journal"), "first second").unwrap();
-        ledger.update_from(data.path(), 0).unwrap();
+        ledger.update_from(data.path(), Vec::new(), 0).unwrap();
         assert_eq!(fs::read_to_string(path).unwrap(), "FIRST second");
         assert!(extract_files(&ledger).unwrap_err().to_string().contains("is damaged"));
     }

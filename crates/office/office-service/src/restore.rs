@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, anyhow, ensure};
 use cowbridge_node::{load_identity, provision_identity};
 use cowbridge_runtime::write_atomically;
-use cowbridge_storage::FileDisk;
+use cowbridge_storage::{Disk, FileDisk};
 use cowbridge_treasury::{DatabaseCopy, LostTransfers, RestoreHold, RevokedAccess, Treasury};
 use serde::Serialize;
 
@@ -18,6 +18,7 @@ use crate::OfficeDirectory;
 use crate::backup::{get_database_file, is_descendant};
 use crate::directory::{DATABASE_FILE, SECURE_DIRECTORY, TREASURY_DIRECTORY, UNISSUED_DIRECTORY};
 use crate::key_backup::{FileCipher, Secrets};
+use crate::mirror_ledger::VOTE_GUARD_REGISTER;
 use crate::restore_copies::{Original, find_manifest_name};
 use crate::restore_files::{FileRestore, move_aside, move_durably};
 pub use crate::restore_sources::SkippedSource;
@@ -161,8 +162,16 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
         fs::rename(staging_directory, target.join(TREASURY_DIRECTORY))?;
     }
     if is_key_restored {
+        let staging_directory = replaced_directory.join("staging-secure");
+        let mut secure_disk = FileDisk::open(&staging_directory)?;
+        provision_identity(&mut secure_disk, &identity)?;
+        // The treasury has booked what was final for a mirror of its own history.
+        let mut related_sources = sources.iter().filter(|source| !diverged_sources.iter().any(|it| it == source.path));
+        if let Some(vote_guard) = related_sources.find_map(|source| source.vote_guard.as_ref()) {
+            secure_disk.write_register(VOTE_GUARD_REGISTER, vote_guard)?;
+        }
         move_aside(target, SECURE_DIRECTORY, &replaced_directory)?;
-        provision_identity(&mut FileDisk::open(&secure_path)?, &identity)?;
+        fs::rename(staging_directory, &secure_path)?;
     }
     if let Some(mirror) = directory.read_mirror()?
         && sources

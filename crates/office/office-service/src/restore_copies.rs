@@ -120,10 +120,11 @@ impl<'a> Original<'a> {
         let data_directory = directory.join(DATA_DIRECTORY);
         let mut ledger = (has_intact_data && data_directory.exists()).then_some((data_directory, self.manifest.time));
         let (mirror_ledger, ledger_directory) = (MirrorLedger::new(self.path), directory.join(LEDGER_DIRECTORY));
+        let mut vote_guard = None;
         if mirror_ledger.exists() {
             fs::create_dir(&ledger_directory)?;
             match mirror_ledger.extract_to(&ledger_directory) {
-                Ok(time) => ledger = Some((ledger_directory, time)),
+                Ok((time, bytes)) => (ledger, vote_guard) = (Some((ledger_directory, time)), Some(bytes)),
                 Err(error) => {
                     tracing::warn!(%error, path = %self.path.display(), "cannot extract the mirror's ledger");
                     damaged_files.push(LEDGER_DIRECTORY.into());
@@ -131,7 +132,16 @@ impl<'a> Original<'a> {
             }
         }
         let (path, manifest) = (self.path, &self.manifest);
-        Ok(Source { path, directory, manifest, database, ledger, is_mirror: self.is_mirror(), damaged_files })
+        Ok(Source {
+            path,
+            directory,
+            manifest,
+            database,
+            ledger,
+            vote_guard,
+            is_mirror: self.is_mirror(),
+            damaged_files,
+        })
     }
 
     /// For a mirror, and for a backup of release 0.4.0 or earlier.
