@@ -628,7 +628,7 @@ fn manual_plan_waits_for_the_ledger_after_a_restore_from_the_mirror() {
     cooperative.start_mirror();
     cooperative.charge_car(0, 0, 1_000);
     cooperative.spread_updates();
-    cooperative.restore_office("office", &["mirror"]);
+    crate::mirrors::restore_without_ledger(&mut cooperative);
     let error = cooperative.try_call(build_manual_plan(&cooperative)).map(drop).unwrap_err();
     assert!(error.to_string().contains("cannot judge a plan"), "{error}");
     cooperative.spread_updates();

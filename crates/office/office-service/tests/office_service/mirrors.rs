@@ -52,6 +52,12 @@ pub fn restore_into(cooperative: &mut Cooperative, name: &str, sources: &[&str])
     )
 }
 
+/// Restores a lost office from a mirror that lacks the ledger, as a damaged one or one of release 0.4.0 does.
+pub fn restore_without_ledger(cooperative: &mut Cooperative) {
+    fs::remove_dir_all(cooperative.get_path("mirror/ledger")).unwrap();
+    cooperative.restore_office("office", &["mirror"]);
+}
+
 /// Leaves the mirror `abandoned` with many commits, and an office from the backup with the payment NEW of 500.00.
 fn abandon_mirror(cooperative: &mut Cooperative) {
     (0..30).for_each(|index| _ = cooperative.import_payments(&format!("P{index},M0,1.00")));

@@ -11,6 +11,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::Cooperative;
+use crate::mirrors::restore_without_ledger;
 
 /// Each day sells at the first of `running`, and spreads the updates among them.
 fn run_days(cooperative: &mut Cooperative, day_count: usize, running: &[usize]) {
@@ -186,7 +187,7 @@ fn successor_does_not_start_under_a_validator_whose_loss_is_reported_later() {
 fn manual_plan_starts_a_new_log_although_booked_entries_never_return() {
     let mut cooperative = create_pilot(1);
     cooperative.start_mirror();
-    cooperative.restore_office("office", &["mirror"]);
+    restore_without_ledger(&mut cooperative);
     (0..2).for_each(|phone| _ = cooperative.clear_relay_cache(phone));
     let successor = replace_charger(&mut cooperative, "C0");
     let log = cooperative.chargers[successor].get_id();
@@ -245,34 +246,44 @@ fn reported_chargers_do_not_delay_the_plan_of_the_only_successor() {
     assert!(finalize_sales(&mut cooperative, &[successor]));
 }
 
-/// The only validator is destroyed before or after a phone has confirmed its entries to the restored office, which
-/// cannot tell entries that are lost from ones that have not come back yet.
+/// Restores the office, and destroys the only validator, before or after a phone has confirmed its entries. Returns
+/// whether the books get its successor's sales.
+fn are_sales_booked_after_restore(has_mirrored_ledger: bool, are_entries_returned: bool) -> bool {
+    let mut cooperative = create_pilot(1);
+    cooperative.start_mirror();
+    match has_mirrored_ledger {
+        true => _ = cooperative.restore_office("office", &["mirror"]),
+        false => restore_without_ledger(&mut cooperative),
+    }
+    (0..2).for_each(|phone| _ = cooperative.clear_relay_cache(phone));
+    if are_entries_returned {
+        cooperative.spread_updates_among(0..1);
+    }
+    let successor = replace_charger(&mut cooperative, "C0");
+    let log = cooperative.chargers[successor].get_id();
+    cooperative.try_top_up(0, &[(log, 10_000)], "desk").unwrap();
+    for day in 0..40 {
+        cooperative.advance_time(DAY_S);
+        cooperative.charge_car(0, successor, 100);
+        cooperative.spread_updates_among([successor].into_iter());
+        if day == 0 {
+            cooperative.call(build_manual_plan(&cooperative, 1, &["C0-2"]));
+        }
+    }
+    cooperative.get_statement(0, None).sessions.iter().any(|session| session.charger == "C0-2")
+}
+
+#[test]
+fn books_go_on_although_booked_entries_never_return() {
+    assert!(are_sales_booked_after_restore(true, false));
+}
+
+/// The office cannot tell entries that are lost from ones that have not come back yet.
 #[test]
 #[should_panic(expected = "the books have the successor's sales")]
-fn books_go_on_although_booked_entries_never_return() {
-    let [control, has_new_sale] = [true, false].map(|are_entries_returned| {
-        let mut cooperative = create_pilot(1);
-        cooperative.start_mirror();
-        cooperative.restore_office("office", &["mirror"]);
-        (0..2).for_each(|phone| _ = cooperative.clear_relay_cache(phone));
-        if are_entries_returned {
-            cooperative.spread_updates_among(0..1);
-        }
-        let successor = replace_charger(&mut cooperative, "C0");
-        let log = cooperative.chargers[successor].get_id();
-        cooperative.try_top_up(0, &[(log, 10_000)], "desk").unwrap();
-        for day in 0..40 {
-            cooperative.advance_time(DAY_S);
-            cooperative.charge_car(0, successor, 100);
-            cooperative.spread_updates_among([successor].into_iter());
-            if day == 0 {
-                cooperative.call(build_manual_plan(&cooperative, 1, &["C0-2"]));
-            }
-        }
-        cooperative.get_statement(0, None).sessions.iter().any(|session| session.charger == "C0-2")
-    });
-    assert!(control, "control");
-    assert!(has_new_sale, "the books have the successor's sales");
+fn books_go_on_after_the_loss_of_every_copy_of_booked_entries() {
+    assert!(are_sales_booked_after_restore(false, true), "control");
+    assert!(are_sales_booked_after_restore(false, false), "the books have the successor's sales");
 }
 
 fn list_validator_counts(cooperative: &Cooperative) -> Vec<usize> {

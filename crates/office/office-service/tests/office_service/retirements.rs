@@ -91,7 +91,7 @@ fn idle_valley_whose_validators_are_heard_delays_no_retirement() {
 
 #[test]
 fn restored_office_signs_no_retirement_before_it_has_the_pending_sales_again() {
-    for has_final_entries in [false, true] {
+    for (has_final_entries, has_ledger) in [(false, false), (true, false), (true, true)] {
         let mut cooperative = Cooperative::new(2);
         cooperative.call(SetAutomaticPlans { is_automatic: false });
         cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
@@ -108,7 +108,10 @@ fn restored_office_signs_no_retirement_before_it_has_the_pending_sales_again() {
         cooperative.advance_time(40 * DAY_S);
         // Too few validators for finality, and enough for the time.
         assert_eq!(cooperative.spread_updates_among(0..3).retired_chargers, [""; 0]);
-        cooperative.restore_office("office", &["mirror"]);
+        match has_ledger {
+            true => _ = cooperative.restore_office("office", &["mirror"]),
+            false => crate::mirrors::restore_without_ledger(&mut cooperative),
+        }
         assert_eq!(cooperative.call(RunDuties).retired_chargers, [""; 0], "has_final_entries={has_final_entries}");
         assert_eq!(run_days(&mut cooperative, 1, 1, 0..CHARGER_COUNT), ["C5"]);
         assert_eq!(cooperative.get_statement(1, None).balance.spent_wh, 20_000);
@@ -122,7 +125,7 @@ fn restored_office_signs_nothing_irreversible_below_the_indexed_ledger() {
     cooperative.start_mirror();
     run_days(&mut cooperative, 1, 1, 0..CHARGER_COUNT);
     schedule_retirement(&cooperative, "C5", 0);
-    cooperative.restore_office("office", &["mirror"]);
+    crate::mirrors::restore_without_ledger(&mut cooperative);
     let report = cooperative.call(RunDuties);
     assert_eq!((report.retired_chargers.len(), &*report.failures[0].duty), (0, "reports"));
     assert_eq!(cooperative.spread_updates().retired_chargers, ["C5"]);
