@@ -16,7 +16,7 @@ COMMANDS = [
     "payouts",
     "prices",
     "statement M1",
-    "export-journal --output=journal.csv",
+    "export-journal journal.csv",
     "staff audit-log",
     "alarms",
     "run-duties",
