@@ -24,7 +24,7 @@ pub fn is_xml(bytes: &[u8]) -> bool {
     encoding_rs::UTF_8.decode(&bytes[..bytes.len().min(256)]).0.trim_start().starts_with('<')
 }
 
-/// Reads all statements of a camt file, or the rejections of a pain.002 file. The error lists every invalid entry.
+/// Reads all statements of a camt file, or the statuses of a pain.002 file. The error lists every invalid entry.
 pub fn parse_xml(file_name: &str, bytes: &[u8], currency: CurrencyUnit) -> Result<BankFile, BankError> {
     let reject = |reason: String| BankError::reject_file(file_name, reason);
     let text = decode_document(file_name, bytes)?;

@@ -27,4 +27,4 @@ pub use statement::{
     Balances, BankEntry, BankFile, BankStatement, BankTransaction, CurrencyUnit, MAX_BANK_FILE_BYTES, compute_digest,
     normalize_bank_reference,
 };
-pub use status_report::Rejection;
+pub use status_report::{OrderStatus, StatusKind, StatusReport};

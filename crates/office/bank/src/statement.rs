@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use jiff::civil::Date;
 
 use crate::account::normalize_code;
-use crate::{BankError, Rejection};
+use crate::{BankError, StatusReport};
 
 /// About 50,000 transactions in camt.053.
 pub const MAX_BANK_FILE_BYTES: usize = 128 << 20;
@@ -23,7 +23,7 @@ pub struct CurrencyUnit<'a> {
 #[derive(Debug, Default, Eq, PartialEq)]
 pub struct BankFile {
     pub statements: Vec<BankStatement>,
-    pub rejections: Vec<Rejection>,
+    pub status_reports: Vec<StatusReport>,
     /// One sentence for each skipped entry and each inconsistent balance.
     pub warnings: Vec<String>,
     pub ignored_columns: Vec<String>,

@@ -234,7 +234,7 @@ pub fn render_payment_file(view: &View) -> anyhow::Result<Page> {
             format_code(&transfer.iban),
             view.format_money(transfer.amount_minor),
             html! { (render_badge(severity, transfer.state.into())) small { (detail.unwrap_or_default()) } },
-            html! { @if detail.is_none() { (button) } },
+            html! { @if detail.is_none() || transfer.state == TransferState::Written { (button) } },
         ]
     };
     let rows = transfers.rows.iter().map(describe_transfer);

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_bank::{BankFile, CsvMapping, Iban, Rejection};
+use cowbridge_bank::{BankFile, CsvMapping, Iban};
 use serde::{Deserialize, Serialize};
 
 use super::matching::Matcher;
 use super::statement_import::{ImportedAmount, StatementImport};
-use super::{
-    AccountHolder, BankAccounts, BankBalances, BankTransactions, BankingError, Duplicates, TransactionState, Transfers,
-};
-use crate::{Currency, Prices, ProgressTracker, Result, Searcher, Treasury, TreasuryError};
+use super::status_reports::StatusReports;
+use super::{AccountHolder, BankAccounts, BankBalances, BankTransactions, BankingError, Duplicates, TransactionState};
+use crate::{Currency, Prices, ProgressTracker, Result, Searcher, Treasury};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Subtotal {
@@ -136,7 +135,7 @@ impl<'a> BankImporter<'a> {
             }
             let file = self.parse_file(&format!("{file_name}/{name}"), &bytes, mapping_name)?;
             archive.statements.extend(file.statements);
-            archive.rejections.extend(file.rejections);
+            archive.status_reports.extend(file.status_reports);
             archive.warnings.extend(file.warnings.iter().map(|warning| format!("{name}: {warning}")));
             archive.ignored_columns.extend(file.ignored_columns);
         }
@@ -194,8 +193,8 @@ impl<'a> BankImporter<'a> {
         let parse = if cowbridge_bank::is_zip(bytes) { Self::parse_archive } else { Self::parse_file };
         let mut file = parse(self, file_name, bytes, mapping_name)?;
         let account = self.select_account(file_name, &mut file)?;
-        for rejection in &file.rejections {
-            file.warnings.push(self.import_rejection(rejection, time)?);
+        for report in &file.status_reports {
+            file.warnings.extend(StatusReports::new(self.treasury, time).import_report(report)?);
         }
         let (member_ids, balances, mut amounts) =
             (Searcher::new(self.treasury).list_member_ids()?, BankBalances::new(self.treasury), Vec::new());
@@ -213,28 +212,6 @@ impl<'a> BankImporter<'a> {
         let BankImportSummary { total, already_imported, credited, .. } = summary;
         let row = (time, file_name, total.count, total.count - already_imported.count, credited.amount_minor, account);
         self.treasury.execute("INSERT INTO bank_imports VALUES (NULL, ?, ?, ?, ?, ?, ?)", row).map(|_| summary)
-    }
-
-    /// Returns a sentence about the result.
-    fn import_rejection(self, rejection: &Rejection, time: i64) -> Result<String> {
-        let Rejection { order_id, reason, report_id, is_repeated_upload } = rejection;
-        if self.treasury.execute("INSERT OR IGNORE INTO bank_rejections VALUES (?, ?)", (order_id, report_id))? == 0 {
-            return Ok(format!("the rejection of {order_id} ({reason}) has been imported before"));
-        }
-        if *is_repeated_upload {
-            return Ok(format!(
-                "the bank has refused {order_id} as a duplicate ({reason}): nothing changes, because it may execute \
-                 the first upload; reject the order yourself if it does not"
-            ));
-        }
-        let result = match Transfers::new(self.treasury).reject_order(order_id, reason, time) {
-            Ok(amount_minor) => {
-                format!("{} is payable again", Prices::new(self.treasury).get_currency()?.format_amount(amount_minor))
-            }
-            Err(TreasuryError::Banking(error)) => format!("nothing changes, because {error}"),
-            Err(error) => return Err(error),
-        };
-        Ok(format!("the bank has rejected {order_id} ({reason}): {result}"))
     }
 
     fn summarize_import(self, file: BankFile, amounts: Vec<ImportedAmount>) -> Result<BankImportSummary> {

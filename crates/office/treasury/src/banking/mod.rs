@@ -15,6 +15,7 @@ mod payment_list;
 mod reports;
 mod standing_orders;
 mod statement_import;
+mod status_reports;
 mod transactions;
 mod transfers;
 

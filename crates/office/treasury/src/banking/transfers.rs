@@ -40,7 +40,7 @@ pub struct Transfer {
     /// The bank transaction that executed it.
     pub debit_id: Option<String>,
     pub return_id: Option<String>,
-    /// Why it was rejected.
+    /// Why it was rejected, or which rejection of a written transfer awaits a clerk.
     pub reason: Option<String>,
 }
 
@@ -217,6 +217,13 @@ impl<'a> Transfers<'a> {
             false => "",
         };
         Ok(format!("Executes {}{remark}.", transfers[0].file_id))
+    }
+
+    /// Makes a rejected transfer written again.
+    pub(super) fn reinstate_transfer(self, transfer: &Transfer, time: i64) -> Result<()> {
+        self.revoke_rejection(transfer, time)?;
+        let sql = "UPDATE bank_transfers SET state = 'written', reason = NULL WHERE end_to_end_id = ?";
+        self.treasury.execute(sql, [&transfer.end_to_end_id]).map(drop)
     }
 
     /// Settles the payables of a rejected transfer after all. One that has been settled since becomes its payee's debt.
