@@ -1,5 +1,7 @@
 # The export of another account was credited if a title row named it
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Who found it.** An independent test of bank files, by a model.
 
 **How it showed.** A member's 500.00 on the savings account became credit, and that account's balances became the cooperative's.

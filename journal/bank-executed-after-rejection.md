@@ -12,6 +12,8 @@ must write the transfer again, or the payee is never paid. So it does in the sec
 order depend on another. The office writes no file while a debit may be that execution, books both, and deducts the excess from
 the payee's next transfers.
 
-**Test.** `test_rejected_transfer_that_the_bank_executes_after_its_replacement_is_paid_once`, an expected failure.
+**Assumption.** A rejection is final. If it is not, the import warns and the alarm `paid_twice` stands until the debt is settled.
+
+**Test.** `test_payee_owes_a_rejected_transfer_that_the_bank_executes_after_its_replacement`.
 
 **Cost.** None.

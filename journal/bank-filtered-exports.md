@@ -1,5 +1,7 @@
 # A filtered export fails the bank's balance
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Found by** a review of the manual, by a model.
 
 **Symptom.** An export of only the credits, with running balances, blocks the close although the books may be right.

@@ -1,5 +1,7 @@
 # Rows with other marks for unpaid were credited
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Who found it.** An independent test of recent fixes, by a model.
 
 **How it showed.** `import-payments` credited `paid=0.00`, `paid=-`, an empty `bezahlt am`, `payé=non`, and `cancelled` with a date.

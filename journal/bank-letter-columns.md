@@ -1,5 +1,7 @@
 # A column of classes blocked a CSV import
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Found by** an independent test of the fixes, by a model.
 
 **Symptom.** An unmapped column with the letters A to D was taken for credits and debits, although the direction was mapped.

@@ -1,5 +1,7 @@
 # Pending, debit and foreign rows were credited
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Found by** an independent test of imports, by a model.
 
 **Symptom.** `Soll/Haben=S`, `Umsatz vorgemerkt`, `Whrg.=EUR` and 14 more spellings were credited. So were the export of

@@ -1,5 +1,7 @@
 # Two rules against false refusals credited wrong rows
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Who found it.** An independent test of the fixes, by a model.
 
 **How it showed.** A list credited `action=Partial refund`. The export of another account was credited if a mapped column repeated the IBAN of its title rows.

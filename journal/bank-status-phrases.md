@@ -1,5 +1,7 @@
 # A row marked "To be paid" was credited
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Found by** an independent test of the fixes, by a model.
 
 **Symptom.** `import-payments` credited rows with the status "To be paid" or "Refund completed".

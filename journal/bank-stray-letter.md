@@ -1,5 +1,7 @@
 # One letter hid a column of credits and debits
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Who found it.** An independent test of the fixes, by a model.
 
 **How it showed.** A fee with `F` in an unmapped column of `C` and `D` made the import credit unsigned debits.

@@ -1,5 +1,7 @@
 # Unpaid rows and refunds in a list were credited
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Who found it.** An independent test of bank files, by a model.
 
 **How it showed.** `import-payments` credited an empty `status` beside rows with `paid`, `paid=0`, `cancelled=1`, `bezahlt=offen`, and rows of the type `Refund` or `Reversal`.

@@ -1,5 +1,7 @@
 # One negative amount hid unsigned debits
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Found by** an independent test of the fixes, by a model.
 
 **Symptom.** A row with `S` in an unmapped column was credited, because another row had a minus sign.

@@ -1,5 +1,7 @@
 # Files with only paid rows were refused
 
+**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+
 **Who found it.** An independent test of recent fixes, by a model.
 
 **How it showed.** Lists with `note=Rückzahlung Schuld`, `paid=TWINT`, `payout=1` or a partly filled `reconciled` were refused. So were exports with a search filter's IBAN in the title, or a debit's reference in scientific notation.

@@ -1,5 +1,7 @@
 """Runs `office bank`, and reads its results."""
 
+import json
+import tomllib
 from typing import Any
 
 from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, format_statement
@@ -43,9 +45,34 @@ def format_id(bank_id: str, direction: str = "C") -> str:
     return f"{BOOKING_DATE}/{direction}/{bank_id}"
 
 
-def save_mapping(cooperative: Cooperative, *names: str) -> None:
-    mapping = "".join(f'{name}_column = "{name}"\n' for name in names)
-    cooperative.run_office("bank", "save-mapping", "local", cooperative.write_file("mapping.toml", mapping))
+def format_toml(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{format_toml(key)} = {format_toml(item)}" for key, item in value.items()) + "}"
+    return json.dumps(value, ensure_ascii=False)
+
+
+def confirm_mapping(cooperative: Cooperative, name: str, mapping: dict[str, Any]) -> None:
+    text = "".join(f"{key} = {format_toml(value)}\n" for key, value in mapping.items() if value is not None)
+    cooperative.run_office("bank", "save-mapping", name, cooperative.write_file("mapping.toml", text))
+
+
+def save_mapping(cooperative: Cooperative, *names: str, **keys: Any) -> None:
+    """Save the mapping `local`, in which the column `date` is the `date_column`, and so on for each of `names`."""
+    confirm_mapping(cooperative, "local", {f"{name}_column": name for name in names} | keys)
+
+
+def suggest_mapping(cooperative: Cooperative, text: str) -> dict[str, Any]:
+    """Return the TOML that the command prints."""
+    path = cooperative.write_file("sample.csv", text)
+    return tomllib.loads(cooperative.run_command("office", "bank", "suggest-mapping", path))
+
+
+def get_import_error(cooperative: Cooperative, text: str) -> str:
+    return cooperative.get_office_error("bank", "import", cooperative.write_file("bank.csv", text))
+
+
+def get_list_error(cooperative: Cooperative, text: str) -> str:
+    return cooperative.get_office_error("import-payments", cooperative.write_file("list.csv", text))
 
 
 def import_rows(cooperative: Cooperative, *rows: str) -> dict[str, int]:

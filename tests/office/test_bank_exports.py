@@ -5,7 +5,17 @@ from contextlib import closing
 
 import pytest
 from bank_files import BOOKING_DATE, COOPERATIVE_IBAN, HOST_IBAN, PAYER_IBAN, format_reference
-from bank_office import get_uncollected_minor, import_file, import_rows, list_unmatched, save_mapping
+from bank_office import (
+    confirm_mapping,
+    get_import_error,
+    get_list_error,
+    get_uncollected_minor,
+    import_file,
+    import_rows,
+    list_unmatched,
+    save_mapping,
+    suggest_mapping,
+)
 from cooperative import Cooperative
 
 pytest_plugins = ["office_fixtures"]
@@ -45,14 +55,6 @@ CONFIRMATIONS = [
 ]
 
 
-def get_import_error(cooperative: Cooperative, text: str) -> str:
-    return cooperative.get_office_error("bank", "import", cooperative.write_file("bank.csv", text))
-
-
-def get_list_error(cooperative: Cooperative, text: str) -> str:
-    return cooperative.get_office_error("import-payments", cooperative.write_file("list.csv", text))
-
-
 def test_refuses_a_credit_that_another_column_contradicts(cooperative: Cooperative) -> None:
     save_mapping(cooperative, "date", "amount", "text")
     for title, value in MARKERS:
@@ -61,11 +63,24 @@ def test_refuses_a_credit_that_another_column_contradicts(cooperative: Cooperati
         assert expected in get_import_error(cooperative, export)
         assert expected in get_list_error(cooperative, f"reference;member_id;amount;{title}\nA;M1;50;{value}\n")
     assert "column of €" in get_list_error(cooperative, "reference;member_id;Amount (€)\nA;M1;50\n")
-    titles, values = (";".join(texts) for texts in zip(*CONFIRMATIONS, strict=True))
-    export = f"date;amount;text;{titles}\n{BOOKING_DATE};50;{REFERENCE};{values}\n"
-    assert import_file(cooperative, export) == {"credited": 5_000}
-    cooperative.import_payments(f"reference;member_id;amount;{titles}\nA;M2;7;{values}\n")
-    assert get_uncollected_minor(cooperative) == [5_000, 700]
+    assert get_uncollected_minor(cooperative) == [0, 0]
+
+
+def test_suggestion_books_no_marked_row(cooperative: Cooperative) -> None:
+    for title, value in MARKERS:
+        confirm_mapping(cooperative, "local", {"date_column": "date", "amount_column": "amount", "text_column": "text"})
+        suggestion = suggest_mapping(cooperative, f"date;amount;text;{title}\n{BOOKING_DATE};50;{REFERENCE};{value}\n")
+        is_currency = suggestion.get("currency_column") == title
+        assert is_currency or suggestion["values"][title or "column 4"][value] != "booked"
+
+
+def test_word_that_seems_to_confirm_a_credit_waits_until_it_is_classified(cooperative: Cooperative) -> None:
+    for index, (title, value) in enumerate(CONFIRMATIONS):
+        export = f"date;amount;text;{title}\n{BOOKING_DATE};{10 + index};{REFERENCE};{value}\n"
+        save_mapping(cooperative, "date", "amount", "text")
+        assert f'column {title}: value "{value}" is not classified' in get_import_error(cooperative, export)
+        save_mapping(cooperative, "date", "amount", "text", values={title: {value: "booked"}})
+        assert import_file(cooperative, export) == {"credited": 1_000 + 100 * index}
 
 
 def test_negative_amount_does_not_hide_unsigned_debits(cooperative: Cooperative) -> None:
@@ -89,7 +104,7 @@ def test_payment_with_an_invalid_date_is_no_sum(cooperative: Cooperative, row: s
 
 @pytest.mark.parametrize("rows", ["\nDisclaimer:\nOhne Gewähr, 2027.", ";;Dorfweg 1 CHF 50.00;\n", ";;Inn;-20.00\n"])
 def test_skips_footers_and_detail_rows(cooperative: Cooperative, rows: str) -> None:
-    save_mapping(cooperative, "date", "amount", "text")
+    save_mapping(cooperative, "date", "amount", "text", ignored_columns=["Einzelbetrag"])
     path = cooperative.write_file("bank.csv", f"date;amount;text;Einzelbetrag\n{BOOKING_DATE};50;{REFERENCE};\n{rows}")
     summary = cooperative.run_office("bank", "import", path)
     assert summary["credited"]["amount_minor"] == 5_000
@@ -98,7 +113,7 @@ def test_skips_footers_and_detail_rows(cooperative: Cooperative, rows: str) -> N
 
 @pytest.mark.parametrize("last_field", ["", ";other"])
 def test_refuses_a_download_that_ends_within_an_amount(cooperative: Cooperative, last_field: str) -> None:
-    save_mapping(cooperative, "date", "amount", "text")
+    save_mapping(cooperative, "date", "amount", "text", ignored_columns=["other"])
     text = f"date;text;amount{last_field}\n{BOOKING_DATE};Fee;-5.00{last_field}\n{BOOKING_DATE};{REFERENCE};15"
     assert "may be truncated" in get_import_error(cooperative, text)
     assert import_file(cooperative, f"{text}0.00{last_field}")["credited"] == 15_000
@@ -106,7 +121,7 @@ def test_refuses_a_download_that_ends_within_an_amount(cooperative: Cooperative,
 
 
 def test_refuses_the_export_of_another_account(cooperative: Cooperative) -> None:
-    save_mapping(cooperative, "date", "amount", "text")
+    save_mapping(cooperative, "date", "amount", "text", account_column="IBAN")
     cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
     text = f"IBAN;date;amount;text\n{COOPERATIVE_IBAN};{BOOKING_DATE};50;{REFERENCE}\n"
     assert f"is about account={HOST_IBAN}" in get_import_error(cooperative, text.replace(COOPERATIVE_IBAN, HOST_IBAN))
@@ -114,7 +129,8 @@ def test_refuses_the_export_of_another_account(cooperative: Cooperative) -> None
 
 
 def test_signed_export_may_have_a_credit_that_undoes_a_debit(cooperative: Cooperative) -> None:
-    save_mapping(cooperative, "date", "amount", "text")
+    classes = {"Lastschrift": "debit", "Storno Lastschrift": "booked"}
+    save_mapping(cooperative, "date", "amount", "text", values={"Art": classes})
     rows = "".join(f"{BOOKING_DATE};{row}\n" for row in ["-9;Power;Lastschrift", "9;Power;Storno Lastschrift"])
     assert import_file(cooperative, f"date;amount;text;Art\n{rows}") == {"outgoing": -900, "unmatched": 900}
 
@@ -132,12 +148,12 @@ def test_row_that_an_earlier_release_has_dated_in_utc_is_known(cooperative: Coop
     assert import_file(cooperative, text + "\n") == {"already_imported": 5_000}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the omitted rows may be fees or reversals")
-def test_export_of_only_the_credits_agrees_with_its_balances(cooperative: Cooperative) -> None:
-    save_mapping(cooperative, "date", "amount", "text")
+def test_filtered_export_neither_fails_nor_proves_a_balance(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text", is_filtered=True)
     rows = "".join(f"{BOOKING_DATE};{amount};{REFERENCE};{balance}\n" for amount, balance in [(50, 150), (20, 165)])
-    import_file(cooperative, f"date;amount;text;Saldo\n{rows}")
-    assert cooperative.run_office("bank", "balance")["differences"] == []
+    assert import_file(cooperative, f"date;amount;text;Saldo\n{rows}") == {"credited": 7_000}
+    assert "no statement with balances" in cooperative.get_office_error("bank", "balance")
+    cooperative.run_office("close-period")
 
 
 def test_tables_of_the_bank_can_be_saved(cooperative: Cooperative) -> None:
@@ -156,7 +172,7 @@ def test_saved_table_has_all_pages(cooperative: Cooperative) -> None:
 
 @pytest.mark.parametrize(("keys", "classes"), [(["debit"], "CDCD"), ([], "ACDB")])
 def test_column_of_classes_is_no_direction(cooperative: Cooperative, keys: list[str], classes: str) -> None:
-    save_mapping(cooperative, "date", "amount", "text", *keys)
+    save_mapping(cooperative, "date", "amount", "text", *keys, ignored_columns=["class", "debit"])
     rows = "".join(f"{BOOKING_DATE};{10 + index};;{REFERENCE};{letter}\n" for index, letter in enumerate(classes))
     export = f"date;amount;debit;text;class\n{rows}{BOOKING_DATE};-2;;Fee;\n"
     assert import_file(cooperative, export) == {"credited": 4_600, "outgoing": -200}
@@ -204,6 +220,15 @@ def test_export_of_only_the_credits_cannot_hide_a_reversal(cooperative: Cooperat
         ("paid", "1.0", "0.0"),
         ("paid", "2020-01-05", "-"),
         ("paid", "✓", "✗"),
+        ("paid", "✓", "☒"),
+        ("paid", "x", "n/a"),
+        ("paid", "2020-01-05", "NULL"),
+        ("paid", "2020-01-05", "1900-01-01"),
+        ("paid", "05.01.20", "00.00.00"),
+        ("paid", "CHF 7.00", "CHF 0.00"),
+        ("code", "1", "2"),
+        ("remark", "Thank you", "Refund issued"),
+        ("cancelled", "0000-00-00", "2020-01-05"),
         ("bezahlt am", "05.01.2020", ""),
         ("payé", "oui", "non"),
         ("cancelled", "", "2020-01-05"),
@@ -219,13 +244,20 @@ def test_refuses_a_row_that_lacks_the_confirmation_of_the_others(
     assert f"row 2, column {title}" in error
     rows = [f"{BOOKING_DATE};{amount};{REFERENCE};{text}\n" for amount, text in [(20, unpaid_text), (50, paid_text)]]
     assert f"row 2, column {title}" in get_import_error(cooperative, export_header + "".join(rows))
+    # The treasurer confirms a sample that has only the paid row.
+    for name, sample in [("list", f"{list_header}B;M2;7;{paid_text}\n"), ("local", export_header + rows[1])]:
+        mapping = suggest_mapping(cooperative, sample)
+        classes = dict.fromkeys(mapping.get("values", {}).get(title, {}), "booked")
+        confirm_mapping(cooperative, name, mapping | {"values": {title: classes}})
+    assert f"row 2, column {title}" in get_list_error(cooperative, f"{list_header}A;M1;20;{unpaid_text}\n")
+    assert f"row 2, column {title}" in get_import_error(cooperative, export_header + "".join(rows))
     cooperative.import_payments(f"{list_header}B;M2;7;{paid_text}\n")
     import_file(cooperative, export_header + rows[1])
     assert get_uncollected_minor(cooperative) == [5_000, 700]
 
 
 def test_status_of_only_the_debits_refuses_no_credit(cooperative: Cooperative) -> None:
-    save_mapping(cooperative, "date", "amount", "text")
+    save_mapping(cooperative, "date", "amount", "text", values={"Status": {"Executed": "booked", "": "booked"}})
     export = f"date;amount;text;Status\n{BOOKING_DATE};-9;Power;Executed\n{BOOKING_DATE};50;{REFERENCE};\n"
     assert import_file(cooperative, export) == {"credited": 5_000, "outgoing": -900}
 
@@ -234,7 +266,7 @@ def test_refund_is_refused_in_a_list_but_not_in_an_export(cooperative: Cooperati
     for word in ["Refund", "Reversal", "Payout", "Rückerstattung", "Rückzahlung", "Remboursement", "Rimborso"]:
         text = f"reference;member_id;amount;type\nA;M1;50;Payment\nB;M2;20;{word}\n"
         assert f'column type: value "{word}"' in get_list_error(cooperative, text)
-    save_mapping(cooperative, "date", "amount", "text")
+    save_mapping(cooperative, "date", "amount", "text", values={"type": {"Refund": "booked"}})
     assert import_file(cooperative, f"date;amount;text;type\n{BOOKING_DATE};9;Power;Refund\n") == {"unmatched": 900}
 
 
@@ -260,7 +292,9 @@ def test_qr_iban_alone_refuses_no_export(cooperative: Cooperative) -> None:
 def test_reference_that_a_spreadsheet_has_rounded_makes_no_second_payment(
     cooperative: Cooperative, has_ids: bool, is_saved_first: bool
 ) -> None:
-    save_mapping(cooperative, "date", "amount", "reference", "iban", *(["id"] if has_ids else []))
+    save_mapping(
+        cooperative, "date", "amount", "reference", "iban", *(["id"] if has_ids else []), ignored_columns=["id"]
+    )
     cooperative.run_office("bank", "set-account", PAYER_IBAN, "--member=M1")
     template = f"date;amount;iban;id;reference\n{BOOKING_DATE};50;{PAYER_IBAN};ZV4711;{{}}\n"
     references = ["000000513019482736451928374", "513019482736451000000"]
@@ -294,6 +328,7 @@ def test_reference_in_a_number_format_makes_no_second_payment(cooperative: Coope
     ],
 )
 def test_imports_a_list_whose_other_column_marks_no_row(cooperative: Cooperative, cells: tuple[str, str, str]) -> None:
+    confirm_mapping(cooperative, "list", {"is_payment_list": True, "ignored_columns": [cells[0]]})
     cooperative.import_payments("reference;member_id;amount;{}\nA;M1;50;{}\nB;M2;7;{}\n".format(*cells))
     assert get_uncollected_minor(cooperative) == [5_000, 700]
 
@@ -302,7 +337,12 @@ def test_iban_of_a_search_filter_is_not_the_exported_account(cooperative: Cooper
     save_mapping(cooperative, "date", "amount", "text", "iban")
     cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
     export = f"Suchbegriff;{PAYER_IBAN}\ndate;amount;text;iban\n{BOOKING_DATE};50;{REFERENCE};{PAYER_IBAN}\n"
+    assert f"is about account={PAYER_IBAN}" in get_import_error(cooperative, export)
+    confirm_mapping(cooperative, "local", suggest_mapping(cooperative, export))
     assert import_file(cooperative, export) == {"credited": 5_000}
+    assert f"is about account={PAYER_IBAN}" in get_import_error(
+        cooperative, export.replace("Suchbegriff", "Filterkonto")
+    )
 
 
 def test_iban_of_another_account_is_no_search_filter(cooperative: Cooperative) -> None:

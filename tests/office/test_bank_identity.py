@@ -170,7 +170,7 @@ def test_missing_statement_fails_the_reconciliation(cooperative: Cooperative) ->
 def test_merges_rows_of_one_file_that_two_mappings_have_read(cooperative: Cooperative) -> None:
     text = f"date;amount;text;id\n{BOOKING_DATE};40;{format_reference('M1')};T1\n"
     for names in [["date", "amount", "text"], ["date", "amount", "text", "id"]]:
-        save_mapping(cooperative, *names)
+        save_mapping(cooperative, *names, ignored_columns=["id"])
         import_file(cooperative, text)
     cooperative.run_office("bank", "merge", format_id("T1"))
     assert get_uncollected_minor(cooperative) == [4_000, 0]
@@ -239,7 +239,7 @@ def test_clerk_decides_about_several_equal_rows_of_two_partial_files(cooperative
 
 def import_days(cooperative: Cooperative, ages_days: list[int], has_balances: bool = False) -> dict[str, int]:
     """Import a payment of 10 for each of `ages_days`."""
-    save_mapping(cooperative, "date", "amount", "text")
+    save_mapping(cooperative, "date", "amount", "text", ignored_columns=["other"])
     rows = [
         f"{BOOKING_DATE - timedelta(age_days)};10;{format_reference('M1')};{1_000 - 10 * age_days}\n"
         for age_days in ages_days
@@ -358,3 +358,44 @@ def test_bare_total_of_entries_that_another_file_lists_is_not_booked(cooperative
     assert [row["state"] for row in list_unmatched(cooperative)] == ["unmatched"]
     cooperative.run_office("bank", "merge", format_id("B1"))
     assert get_balances(cooperative)["bank"] == 10_000
+
+
+def format_page(number: int, is_last: bool, element: str, statement_id: str = "S1") -> str:
+    """Return a page of a camt.053 with a payment of ten times `number`."""
+    pagination = format_element(element, f"<PgNb>{number}</PgNb><LastPgInd>{str(is_last).lower()}</LastPgInd>")
+    header = f"<MsgId>{statement_id}-{number}</MsgId><CreDtTm>{BOOKING_DATE}T02:00:0{number}+01:00</CreDtTm>"
+    entry = format_entry(
+        f"B{statement_id}{number}", f"{number}0", format_details("M1" if statement_id == "S1" else "M2")
+    )
+    header, entry = (header + pagination, entry) if element == "MsgPgntn" else (header, pagination + entry)
+    return format_statement(entry).replace("<Stmt><Id>S1", f"<GrpHdr>{header}</GrpHdr><Stmt><Id>{statement_id}")
+
+
+@pytest.mark.parametrize("element", ["MsgPgntn", "StmtPgntn"])
+@pytest.mark.parametrize("numbers", [(1, 2, 3), (3, 1, 2), (2, 3, 1)])
+def test_missing_page_fails_the_books_until_it_is_imported(
+    cooperative: Cooperative, element: str, numbers: tuple[int, int, int]
+) -> None:
+    for number in 2 * numbers[:2]:
+        path = cooperative.write_file("page.xml", format_page(number, number == 3, element))
+        warnings = cooperative.run_office("bank", "import", path)["warnings"]
+    assert f"page {numbers[2]} of the camt.053 S1" in warnings[0]
+    assert "does not balance" in cooperative.get_office_error("close-period")
+    import_file(cooperative, format_page(numbers[2], numbers[2] == 3, element))
+    assert get_balances(cooperative)["bank"] == 6_000
+
+
+def test_pages_of_a_message_need_share_no_id(cooperative: Cooperative) -> None:
+    import_file(cooperative, format_page(1, False, "MsgPgntn"))
+    import_file(cooperative, format_page(2, True, "MsgPgntn", "S2"))
+    assert get_balances(cooperative)["bank"] == 3_000
+
+
+def test_clerk_accepts_a_page_that_cannot_be_had(cooperative: Cooperative) -> None:
+    for number, statement_id in [(1, "S1"), (1, "S2"), (2, "S2")]:
+        import_file(cooperative, format_page(number, number == 2, "MsgPgntn", statement_id))
+    assert len(cooperative.run_office("bank", "balance")["differences"]) == 1
+    row = cooperative.run_office("bank", "accept-difference", str(BOOKING_DATE), "--reason=lost")
+    assert get_balances(cooperative)["bank"] == 4_000
+    cooperative.run_office("bank", "undo", row["id"])
+    assert len(cooperative.run_office("bank", "balance")["differences"]) == 1

@@ -1,7 +1,17 @@
 """What becomes of the transfers of a payment file."""
 
+import subprocess
+
 import pytest
-from bank_files import HOST_IBAN, PAYER_IBAN, format_details, format_element, format_entry, list_transfers
+from bank_files import (
+    HOST_IBAN,
+    PAYER_IBAN,
+    format_details,
+    format_element,
+    format_entry,
+    format_statement,
+    list_transfers,
+)
 from bank_office import (
     create_payment_file,
     format_id,
@@ -225,11 +235,36 @@ def test_cooperative_bears_the_charges_of_a_returned_transfer(cooperative: Coope
     assert list_transfers(create_payment_file(cooperative, "second.xml"), "Nm", "InstdAmt") == [["Dairy", "9.00"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office cannot recall a transfer")
-def test_rejected_transfer_that_the_bank_executes_after_its_replacement_is_paid_once(cooperative: Cooperative) -> None:
+def list_payment_alarms(cooperative: Cooperative) -> list[str]:
+    command = [cooperative.executable, "office", "alarms"]
+    result = subprocess.run(
+        command, cwd=cooperative.directory, capture_output=True, text=True, timeout=120, check=False
+    )
+    return [line for line in result.stdout.splitlines() if "paid twice" in line]
+
+
+@pytest.mark.parametrize("remedy", ["deduction", "repayment", "rejection"])
+def test_payee_owes_a_rejected_transfer_that_the_bank_executes_after_its_replacement(
+    cooperative: Cooperative, remedy: str
+) -> None:
     file_id = write_payouts(cooperative)
     cooperative.run_office("bank", "reject", f"{file_id}-1", "--reason=mistake")
     create_payment_file(cooperative, "second.xml")
-    cooperative.run_office("bank", "confirm", cooperative.run_office("bank", "files")["rows"][0]["file_id"])
-    import_entries(cooperative, format_payout(f"{file_id}-1"))
-    assert get_balances(cooperative)["bank"] == -900
+    second_id = cooperative.run_office("bank", "files")["rows"][0]["file_id"]
+    cooperative.run_office("bank", "confirm", second_id)
+    assert list_payment_alarms(cooperative) == []
+    path = cooperative.write_file("bank.xml", format_statement(format_payout(f"{file_id}-1")))
+    [warning], [alarm] = cooperative.run_office("bank", "import", path)["warnings"], list_payment_alarms(cooperative)
+    assert "Dairy is paid twice and owes 9.00 CHF" in warning
+    assert warning in alarm
+    assert (get_balances(cooperative)["bank"], get_balances(cooperative)["owed_to_hosts"]) == (-1_800, 900)
+    if remedy == "deduction":
+        cooperative.run_office("correct-payout", "C0", "--amount-minor=1000", "--reference=next", "--reason=rent")
+        cooperative.run_office("close-period")
+        assert list_transfers(create_payment_file(cooperative, "third.xml"), "Nm", "InstdAmt") == [["Dairy", "1.00"]]
+    elif remedy == "repayment":
+        [debt] = cooperative.run_office("payables")
+        cooperative.run_office("mark-paid", str(debt["id"]), "--reference=REPAID")
+    else:
+        cooperative.run_office("bank", "reject", second_id, "--reason=stopped")
+    assert (list_payment_alarms(cooperative), get_balances(cooperative).get("owed_to_hosts")) == ([], None)

@@ -3,9 +3,17 @@
 from urllib.parse import urlencode
 
 import pytest
-from bank_files import PAYER_IBAN, format_balances, format_details, format_entry, format_reference
+from bank_files import BOOKING_DATE, PAYER_IBAN, format_balances, format_details, format_entry, format_reference
 from bank_office import create_payment_file, format_id, get_uncollected_minor, import_entries, import_rows
-from console_page import confirm_preview, expect_texts, follow_links, log_in, submit_form
+from console_page import (
+    JOB_TIMEOUT_MS,
+    confirm_preview,
+    expect_texts,
+    follow_links,
+    log_in,
+    submit_form,
+    wait_for_result,
+)
 from cooperative import Cooperative
 from playwright.sync_api import Page, expect
 from test_console_access import add_account
@@ -74,3 +82,27 @@ def test_desk_merges_a_doubtful_payment(cooperative: Cooperative, page: Page) ->
     follow_links(page, "Duplicate")
     submit_form(page)
     confirm_preview(page, f"Repeats {format_id('B1')}")
+
+
+def test_treasurer_confirms_a_suggested_format(cooperative: Cooperative, page: Page) -> None:
+    rows = [f"{BOOKING_DATE};{row};{format_reference('M1')}\n" for row in ["40;Done;Ann", "7;<b>Held</b>;Bob"]]
+    path = cooperative.directory / cooperative.write_file("a.csv", "Datum;Betrag;Status;Kunde;Text\n" + "".join(rows))
+    log_in(page, cooperative.start_office(), path="payments/import")
+    submit_form(page, file=path)
+    expect(page.get_by_label("Amount column").first).to_have_value("Betrag", timeout=JOB_TIMEOUT_MS)
+    page.get_by_label("Name of the format").fill("Local")
+    page.get_by_label("Use of “Kunde”").select_option("ignored")
+    # The value that is left undecided refuses the next import.
+    for value, option, expected in [
+        ("Done", "booked", "is not classified"),
+        ("<b>Held</b>", "skipped", "is a preview"),
+    ]:
+        page.get_by_label(f"Status is “{value}”").select_option(option)
+        page.get_by_role("button", name="Confirm the format").click()
+        wait_for_result(page)
+        assert get_uncollected_minor(cooperative) == [0, 0]
+        follow_links(page, "Continue")
+        submit_form(page, file=path)
+        expect_texts(page, expected)
+    confirm_preview(page, "Credited to members 1 40.00 CHF", "Kunde")
+    assert get_uncollected_minor(cooperative) == [4_000, 0]

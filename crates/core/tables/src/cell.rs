@@ -4,8 +4,7 @@ use std::any::type_name;
 
 use jiff::Timestamp;
 use jiff::civil::{DateTime, Time};
-use jiff::fmt::temporal::Pieces;
-use jiff::tz::TimeZone;
+use jiff::tz::{Offset, TimeZone};
 
 use crate::number::{self, NumberError};
 use crate::reader::Column;
@@ -38,12 +37,12 @@ impl<'a> Cell<'a> {
         Ok(self.text)
     }
 
-    /// Returns the text, which must be one non-empty line.
+    /// Returns the text, which must not be empty.
     pub fn require_text(self) -> Result<&'a str, TableError> {
         match self.get_text()? {
             "" => Err(self.reject("is empty, but a value is required")),
             text if text.bytes().any(|byte| byte.is_ascii_control()) => {
-                Err(self.reject("contains a line break or control character; check for an unclosed quote"))
+                Err(self.reject("contains a control character"))
             }
             text => Ok(text),
         }
@@ -117,8 +116,7 @@ impl<'a> Cell<'a> {
         value.ok().filter(|value| value.is_finite()).ok_or_else(|| self.reject(NumberError::Syntax))
     }
 
-    /// Parses a date with an optional time of day into Unix seconds. A value without a UTC offset is read as UTC.
-    pub fn parse_date_time(self) -> Result<i64, TableError> {
+    fn parse_date_time_with_offset(self) -> Result<(DateTime, Option<Offset>), TableError> {
         let get_order = || {
             let column = self.column?;
             *column.date_order.get_or_init(|| self.row.table.infer_convention(column, date::find_date_order))
@@ -126,14 +124,25 @@ impl<'a> Cell<'a> {
         date::parse_date_time(self.require_text()?, get_order).map_err(|error| self.reject(error))
     }
 
+    fn convert_to_timestamp(self, date_time: DateTime, offset: Option<Offset>) -> Result<Timestamp, TableError> {
+        offset.unwrap_or(Offset::UTC).to_timestamp(date_time).map_err(|_| self.reject(date::DateError::Syntax))
+    }
+
+    /// Parses a date with an optional time of day into Unix seconds. A value without a UTC offset is read as UTC.
+    pub fn parse_date_time(self) -> Result<i64, TableError> {
+        let (date_time, offset) = self.parse_date_time_with_offset()?;
+        self.convert_to_timestamp(date_time, offset).map(Timestamp::as_second)
+    }
+
     /// Parses a date with an optional time of day into the date and time in `time_zone`. A value without a UTC offset is
     /// in that zone already. Midnight with an offset is only a date, and keeps its day.
     pub fn parse_local_date_time(self, time_zone: &TimeZone) -> Result<DateTime, TableError> {
-        let timestamp = Timestamp::from_second(self.parse_date_time()?).map_err(|error| self.reject(error))?;
-        Ok(match Pieces::parse(self.text).ok().filter(|pieces| pieces.offset().is_some()) {
-            Some(pieces) if pieces.time() == Some(Time::midnight()) => pieces.date().into(),
-            Some(_) => time_zone.to_datetime(timestamp),
-            None => TimeZone::UTC.to_datetime(timestamp),
+        let (date_time, offset) = self.parse_date_time_with_offset()?;
+        let timestamp = self.convert_to_timestamp(date_time, offset)?;
+        Ok(if offset.is_none() || date_time.time() == Time::midnight() {
+            date_time
+        } else {
+            time_zone.to_datetime(timestamp)
         })
     }
 

@@ -26,5 +26,5 @@ pub use amount::{is_known_currency, matches_currency};
 pub use cell::Cell;
 pub use error::{MAX_LISTED_ERRORS, TableError, VisitError};
 pub use number::{NumberError, parse_fixed_point};
-pub use reader::{MAX_FILE_BYTES, Row, RowReport, Table};
+pub use reader::{MAX_FILE_BYTES, Row, RowReport, Table, normalize_name};
 pub use writer::{OrEmpty, TableWriter, write_table};

@@ -13,6 +13,8 @@ use crate::{Cell, TableError, VisitError, number, quoting, writer};
 /// A file is read into memory whole. The largest reference scenario has a file of 0.1 GB.
 pub const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_TITLE_ROWS: usize = 100;
+const TOTAL_LABELS: [&str; 9] =
+    ["total", "totals", "totale", "grandtotal", "subtotal", "sum", "summe", "gesamt", "gesamtsumme"];
 const TRUNCATION_ADVICE: &str = "the file may be truncated: download it again, or end the row with a line break";
 
 /// A CSV file whose header has been located.
@@ -38,6 +40,8 @@ pub struct RowReport {
 #[derive(Default)]
 pub(crate) struct Column {
     pub title: String,
+    /// The title, or `column N` if that is empty.
+    label: String,
     /// Result of `normalize_name`.
     name: String,
     pub index: usize,
@@ -114,7 +118,9 @@ impl Table {
         let create_column = |(index, title): (usize, &str)| {
             let name = normalize_name(title);
             let is_required = required_columns.iter().any(|required| normalize_name(required) == name);
-            Column { title: title.trim().to_owned(), name, index, is_required, ..Column::default() }
+            let title = title.trim().to_owned();
+            let label = if title.is_empty() { format!("column {}", index + 1) } else { title.clone() };
+            Column { title, label, name, index, is_required, ..Column::default() }
         };
         let columns = header.iter().enumerate().map(create_column).collect();
         Ok(Self {
@@ -128,15 +134,44 @@ impl Table {
         })
     }
 
+    /// Like `decode`, for a file whose columns are unknown. The header is the first row with the most fields that have a
+    /// letter.
+    pub fn decode_unknown(path: &Path, bytes: &[u8]) -> Result<Self, TableError> {
+        let text = encoding_rs::UTF_8.decode(bytes).0;
+        let is_title = |field: &&str| {
+            field.contains(char::is_alphabetic) && !field.contains(|character: char| ";\t".contains(character))
+        };
+        let records = b",;\t"
+            .iter()
+            .flat_map(|&separator| parse_records(&text, separator).into_records().flatten().take(MAX_TITLE_ROWS));
+        let header =
+            records.min_by_key(|record| std::cmp::Reverse(record.iter().filter(is_title).count())).unwrap_or_default();
+        Self::decode(path, bytes, &Vec::from_iter(header.iter().filter(is_title)))
+    }
+
     /// Returns whether the header names the column.
     pub fn has_column(&self, name: &str) -> bool {
         !self.find_columns(name).is_empty()
     }
 
-    /// Returns the fields of the rows above the header.
-    pub fn list_title_fields(&self) -> Vec<String> {
+    /// Returns the rows above the header, each with its fields joined by spaces.
+    pub fn list_title_rows(&self) -> Vec<String> {
         let records = parse_records(&self.text, self.separator).into_records().flatten().take(self.header_index);
-        records.flat_map(|record| Vec::from_iter(record.iter().map(str::to_owned))).collect()
+        records.map(|record| Vec::from_iter(&record).join(" ")).collect()
+    }
+
+    /// Returns the index and the title of each column that has a title or a value. One without a title is `column N`.
+    pub fn list_used_columns(&self) -> Vec<(usize, String)> {
+        let mut empty_indexes =
+            Vec::from_iter(self.columns.iter().filter(|column| column.title.is_empty()).map(|column| column.index));
+        let mut records = self.read_data_records();
+        while !empty_indexes.is_empty()
+            && let Some(record) = records.next()
+        {
+            empty_indexes.retain(|&index| record.get(index).is_none_or(|text| text.trim().is_empty()));
+        }
+        let columns = self.columns.iter().filter(|column| empty_indexes.binary_search(&column.index).is_err());
+        columns.map(|column| (column.index, column.label.clone())).collect()
     }
 
     /// Converts every row with `convert`. The error lists every invalid row.
@@ -157,6 +192,9 @@ impl Table {
             let has_record = reader.read_record(&mut record);
             let source = self.text.get(lines.offset..reader.position().byte() as usize).unwrap_or("");
             let (has_line_end, source) = (source.ends_with(['\r', '\n']), source.trim_end_matches(['\r', '\n']));
+            if source.contains(['\r', '\n']) {
+                record = record.iter().map(join_lines).collect();
+            }
             let row = Row { table: self, record: &record, source, number, has_line_end };
             if !has_record.map_err(|error| row.reject(error))? {
                 break;
@@ -170,7 +208,8 @@ impl Table {
             } else if self.is_data_record(&record) {
                 row_count += 1;
                 if let Err(error) = row.check_field_count().map_err(E::from).and_then(|()| visit(&row)) {
-                    errors.push(error.into_row_error()?);
+                    let error = error.into_row_error()?;
+                    errors.push(row.find_total_error().unwrap_or(error));
                 }
             }
         }
@@ -180,16 +219,10 @@ impl Table {
 
     /// Returns the titles of the columns that are not required and have not been read so far.
     pub fn list_ignored_columns(&self) -> Vec<String> {
-        let titles = self.list_unread_columns().into_iter().map(|(_, title)| title);
-        titles.filter(|title| !title.is_empty()).map(str::to_owned).collect()
-    }
-
-    /// Like `list_ignored_columns`, but with each column's index, and with the columns that have no title.
-    pub fn list_unread_columns(&self) -> Vec<(usize, &str)> {
         let lookups = self.lookups.borrow();
         let is_read = |column: &Column| lookups.iter().any(|(_, indexes)| indexes.contains(&column.index));
         let unread = self.columns.iter().filter(|column| !column.is_required && !is_read(column));
-        unread.map(|column| (column.index, &*column.title)).collect()
+        unread.map(|column| column.title.clone()).filter(|title| !title.is_empty()).collect()
     }
 
     /// Excludes empty rows and the header, which concatenated files repeat, each with its byte order mark.
@@ -314,6 +347,22 @@ impl<'a> Row<'a> {
         is_split.then_some(suffix)
     }
 
+    /// For an invalid row that looks like a spreadsheet's sums, returns an error that says so. One about a cell would mislead.
+    pub fn find_total_error(&self) -> Option<TableError> {
+        let mut fields = self.list_fields().filter(|field| !field.is_empty());
+        let is_number =
+            |field: &str| field.chars().all(|character| character.is_ascii_digit() || ".,'’ ".contains(character));
+        match fields.next() {
+            Some(label) if TOTAL_LABELS.contains(&&*normalize_name(label)) => {
+                Some(self.reject(format!("is a total row ({label:?}), not a record; remove it")))
+            }
+            Some(number) if is_number(number) && self.record[0].trim().is_empty() && fields.next().is_none() => {
+                Some(self.reject(format!("has only the number {number:?}; remove the row if it is a total")))
+            }
+            _ => None,
+        }
+    }
+
     fn check_field_count(&self) -> Result<(), TableError> {
         let (field_count, column_count) = (self.record.len(), self.table.columns.len());
         let problem = match self.record.iter().skip(column_count).find(|field| !field.trim().is_empty()) {
@@ -356,11 +405,16 @@ impl LineCounter<'_> {
     }
 }
 
+/// A spreadsheet wraps a cell with a line break, which stands for a space.
+fn join_lines(field: &str) -> String {
+    Vec::from_iter(field.split(['\r', '\n']).map(str::trim).filter(|line| !line.is_empty())).join(" ")
+}
+
 fn parse_records(text: &str, separator: u8) -> csv::Reader<&[u8]> {
     csv::ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
 }
 
 /// Maps `Driver ID`, `driverId` and `driver_id` to one name.
-fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }

@@ -195,3 +195,39 @@ fn reports_row_count_and_ignored_columns() {
     let report = table.visit_all_rows(|row| row.get_cell("note").get_text().map(drop)).unwrap();
     assert_eq!((report.row_count, report.ignored_columns), (2, vec!["Booking Text".to_owned()]));
 }
+
+#[test]
+fn reads_each_spelling_of_a_utc_offset() {
+    let parse_time = |text: &str| {
+        let table = Table::decode("input.csv".as_ref(), format!("time;id\n{text};a\n").as_bytes(), &["time", "id"])?;
+        table.map_rows(|row| row.get_cell("time").parse_date_time())
+    };
+    let expected = parse_time("2026-03-22T06:40:12Z").unwrap();
+    for text in [
+        "2026-03-22 07:40:12.250 +0100",
+        "2026-03-22 07:40:12 +01:00",
+        "2026-03-22T07:40:12+01",
+        "2026-03-22 06:40:12 UTC",
+        "22.03.2026 12:10:12 +0530",
+        "22-03-2026 07:40:12 GMT+1",
+        "03/21/2026 10:40:12 PM -0800",
+    ] {
+        assert_eq!(parse_time(text).unwrap(), expected, "text={text}");
+    }
+    for text in ["2026-03-22 07:40:12 +0175", "2026-03-22 07:40 +99", "2026-03-22 07:40 CET", "2026-03-22 07:40 -"] {
+        assert_rejected(parse_time(text), "UTC offset");
+    }
+}
+
+#[test]
+fn reads_a_line_break_in_a_name_as_a_space() {
+    let pairs = read_pairs(b"driver_id,amount_wh\r\n\"Anna \r\nAlder\",5\r\nBob,6\r\n").unwrap();
+    assert_eq!(pairs, [("Anna Alder".to_owned(), 5), ("Bob".to_owned(), 6)]);
+}
+
+#[test]
+fn names_a_total_row_as_the_cause_of_its_error() {
+    for (row, expected) in [("Total:,", "row 3: is a total row"), (",5", "row 3: has only the number")] {
+        assert_rejected(read_pairs(format!("driver_id,amount_wh\na,5\n{row}\n").as_bytes()), expected);
+    }
+}

@@ -67,3 +67,19 @@ impl FromStr for Bic {
         if is_valid { Ok(Self(code)) } else { Err(BankError::reject_field("bic", text, reason)) }
     }
 }
+
+/// Any IBAN may contain a shorter number by chance.
+const MIN_ACCOUNT_DIGIT_COUNT: usize = 4;
+
+/// `account` is an IBAN, a national account number or empty. An IBAN contains the digit groups of its national number
+/// in order, with padding between them.
+pub fn is_same_account(iban: &str, account: &str) -> bool {
+    if account.parse::<Iban>().is_ok() {
+        return iban == account;
+    }
+    if !account.is_empty() && account.matches(char::is_numeric).count() < MIN_ACCOUNT_DIGIT_COUNT {
+        return false;
+    }
+    let mut groups = account.trim_start_matches('0').split(|character: char| !character.is_ascii_digit());
+    groups.try_fold(iban, |rest, group| Some(rest.split_once(group)?.1)).is_some()
+}

@@ -1,13 +1,13 @@
 //! ISO 20022 camt.052 reports, camt.053 statements and camt.054 notifications, from version 02 on.
 
-use jiff::civil::Date;
+use jiff::civil::{Date, DateTime};
 use roxmltree::{Document, Node};
 
 use crate::account::normalize_code;
 use crate::statement::{IdAllocator, MAX_AMOUNT_MINOR, compute_digest, normalize_bank_reference};
 use crate::status_report::read_status_report;
 use crate::xml::{decode_document, find_children, find_element, find_text, join_texts};
-use crate::{Balances, BankEntry, BankError, BankFile, BankStatement, BankTransaction, CurrencyUnit};
+use crate::{Balances, BankEntry, BankError, BankFile, BankStatement, BankTransaction, CurrencyUnit, Page};
 
 /// The `source` of an end-of-day statement, whose booking dates agree with its balances.
 pub const STATEMENT_SOURCE: &str = "camt.053";
@@ -15,6 +15,7 @@ const SOURCES: [(&str, &str); 3] = [("Rpt", "camt.052"), ("Stmt", STATEMENT_SOUR
 /// Bank transaction sub-families that undo an earlier payment: returns, recalls and unpaid direct debits.
 const REVERSAL_CODES: [&str; 4] = ["RRTN", "RPCR", "UPDD", "PRDD"];
 const PLACEHOLDER_REFERENCES: [&str; 5] = ["NOTPROVIDED", "NONREF", "NOREF", "N/A", "-"];
+const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 /// The reason why an element is invalid.
 type Parsed<T> = Result<T, String>;
@@ -39,12 +40,38 @@ pub fn parse_xml(file_name: &str, bytes: &[u8], currency: CurrencyUnit) -> Resul
         let mut reader = StatementReader { currency, ids: IdAllocator::default() };
         let statement = reader.read_statement(node, &mut file.warnings, &mut reasons);
         let digest = format!("{file_digest}/{}", file.statements.len());
-        file.statements.push(BankStatement { source: source.into(), digest, ..statement });
+        let page = read_page(node, &statement, file.statements.is_empty());
+        file.statements.push(BankStatement { source: source.into(), digest, page, ..statement });
     }
     if file.statements.is_empty() {
         return Err(reject("has neither a camt.053 statement, a camt.054 notification nor a pain.002 report".into()));
     }
     if reasons.is_empty() { Ok(file) } else { Err(BankError::Entries { file_name: file_name.into(), reasons }) }
+}
+
+/// Returns `None` for the only page. Only the first statement of a message carries that message's page.
+fn read_page(node: Node, statement: &BankStatement, is_first: bool) -> Option<Page> {
+    let header = node.parent().and_then(|message| find_element(message, "GrpHdr"));
+    let read_position = |pagination: Node| {
+        let number = u32::from(find_text(pagination, "PgNb")?.parse::<u16>().ok()?);
+        let is_last = matches!(find_text(pagination, "LastPgInd")?, "true" | "1");
+        (number > 1 || !is_last).then_some((number, is_last))
+    };
+    let own_position =
+        ["StmtPgntn", "RptPgntn", "NtfctnPgntn"].iter().find_map(|name| read_position(find_element(node, name)?));
+    let (number, is_last) =
+        own_position.or_else(|| read_position(find_element(header.filter(|_| is_first)?, "MsgPgntn")?))?;
+    let find_header_text = |name| header.and_then(|header| find_text(header, name)).unwrap_or_default();
+    let creation_time: DateTime = find_header_text("CreDtTm").trim_end_matches('Z').parse().unwrap_or(UNIX_EPOCH);
+    Some(Page {
+        series_id: find_text(node, "Id").unwrap_or_default().into(),
+        message_id: find_header_text("MsgId").into(),
+        creation_time: creation_time.duration_since(UNIX_EPOCH).as_secs(),
+        date: statement.entries.iter().map(|entry| entry.total.booking_date).max().unwrap_or(creation_time.date()),
+        number,
+        is_last,
+        is_of_message: own_position.is_none(),
+    })
 }
 
 struct StatementReader<'a> {
@@ -270,6 +297,7 @@ fn read_details(details: Node, amount_minor: i64, total: &BankTransaction) -> Ba
     let texts = find_remittances("Ustrd").chain(references).chain(additional_texts);
     let text = join_texts(texts.chain(find_children(details, "AddtlTxInf")));
     BankTransaction {
+        detail_text: String::new(),
         id: String::new(),
         bank_reference: normalize_bank_reference(find_reference(details, "Refs/AcctSvcrRef").unwrap_or_default()),
         entry_reference: total.entry_reference.clone(),

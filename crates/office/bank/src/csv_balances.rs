@@ -12,6 +12,8 @@ const OPENING_LABELS: [&str; 6] =
 const CLOSING_LABELS: [&str; 5] = ["CLOSINGBALANCE", "SCHLUSSSALDO", "ENDSALDO", "SOLDEFINAL", "SALDOFINALE"];
 /// It may be the balance at the time of the export, long after the last row.
 const CURRENT_BALANCE_LABEL: &str = "KONTOSTAND";
+/// Each marks a row only if that has no date.
+const SUM_LABELS: [&str; 6] = ["TOTAL", "TOTALE", "SUMME", "BALANCE", "SALDO", "SOLDE"];
 
 pub(crate) fn extract_letters(text: &str) -> String {
     String::from_iter(text.chars().filter(|character| character.is_alphabetic())).to_uppercase()
@@ -19,6 +21,10 @@ pub(crate) fn extract_letters(text: &str) -> String {
 
 pub(crate) fn is_balance_label(letters: &str) -> bool {
     OPENING_LABELS.contains(&letters) || CLOSING_LABELS.contains(&letters) || letters == CURRENT_BALANCE_LABEL
+}
+
+pub(crate) fn is_sum_label(letters: &str) -> bool {
+    SUM_LABELS.contains(&letters)
 }
 
 /// A title may end in the currency, as `Saldo in CHF` does.
@@ -93,7 +99,10 @@ impl BalanceReader {
         let (openings, net_minor) =
             (self.read_column(warnings), self.bookings.iter().map(|booking| booking.amount_minor).sum::<i64>());
         warnings.extend(list_mismatched_rows(&openings).first().map(|number| {
-            format!("row {number}: the balance does not follow from the amounts, so rows are missing or wrong")
+            format!(
+                "row {number}: the balance does not follow from the amounts, so rows are missing or wrong; \
+                 the mapping of filtered exports needs is_filtered"
+            )
         }));
         // Joined exports have several of each, in an unknown order.
         let stated_opening = if let [opening] = self.openings_minor[..] { Some(opening) } else { None };

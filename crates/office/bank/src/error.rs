@@ -6,6 +6,11 @@ pub enum BankError {
     File { file_name: String, reason: String },
     #[error("{file_name} has invalid entries:\n{}", reasons.join("\n"))]
     Entries { file_name: String, reasons: Vec<String> },
+    #[error(
+        "{file_name} waits until a treasurer has confirmed its format; use `office bank suggest-mapping` or the \
+         console; nothing was imported:\n{}", reasons.join("\n")
+    )]
+    Unconfirmed { file_name: String, reasons: Vec<String> },
     #[error("{field}={value:?} {reason}")]
     Field { field: &'static str, value: String, reason: String },
     #[error(transparent)]

@@ -41,8 +41,25 @@ pub struct BankStatement {
     /// An IBAN, another account number, or empty.
     pub account: String,
     pub balances: Option<Balances>,
+    pub page: Option<Page>,
     /// Booked entries in the currency of the books.
     pub entries: Vec<BankEntry>,
+}
+
+/// One of several files into which the bank has split a message or a statement.
+#[derive(Debug, Eq, PartialEq)]
+pub struct Page {
+    /// The ID of its statement. For a page of a message, that of its first one.
+    pub series_id: String,
+    pub message_id: String,
+    /// In seconds, by the bank's clock.
+    pub creation_time: i64,
+    /// Of its last entry, or else of its creation.
+    pub date: Date,
+    /// From 1.
+    pub number: u32,
+    pub is_last: bool,
+    pub is_of_message: bool,
 }
 
 /// The account's booked balance before and after the entries of a statement.
@@ -96,6 +113,8 @@ pub struct BankTransaction {
     /// The instruction, payment information and message IDs of the order that caused it.
     pub order_ids: Vec<String>,
     pub text: String,
+    /// The text of a CSV row of details. It may name a member, but is no part of the transaction's identity.
+    pub detail_text: String,
 }
 
 /// Assigns IDs within one statement.

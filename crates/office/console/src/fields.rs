@@ -10,7 +10,8 @@ use axum::extract::Multipart;
 use cowbridge_office_service::imports::InputFile;
 
 const MAX_VALUE_BYTES: usize = 32_000;
-const MAX_FIELD_COUNT: usize = 64;
+/// The form of a CSV mapping has one for each classified value.
+const MAX_FIELD_COUNT: usize = 1_000;
 
 #[derive(Clone, Default)]
 pub struct Fields {

@@ -1,10 +1,11 @@
 //! Bank files in, payment files out, and the lists of transactions and transfers.
 
 use anyhow::ensure;
-pub use cowbridge_bank::CsvMapping;
+pub use cowbridge_bank::{CsvMapping, MappingSuggestion, ValueClass};
+use cowbridge_office::{Alarm, AlarmKind};
 use cowbridge_treasury::banking::{
     AccountHolder, BankAccount, BankAccounts, BankBalance, BankBalances, BankImportRow, BankImportSummary,
-    BankImporter, BankTransactionRow, BankTransactions, PaymentFile, PaymentFiles, PaymentInstructions,
+    BankImporter, BankTransactionRow, BankTransactions, CsvMappings, PaymentFile, PaymentFiles, PaymentInstructions,
     PlannedTransfer, Transfer, Transfers,
 };
 use cowbridge_treasury::{ImportSummary, LostTransfers, Paged, Searcher, Treasury};
@@ -17,6 +18,11 @@ use crate::imports::InputFile;
 use crate::{Command, Context, Query};
 
 const MAX_IMPORT_COUNT: u32 = 10;
+
+pub(crate) fn list_payment_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
+    let payments = Transfers::new(treasury).list_repeated_payments()?.into_iter();
+    Ok(Vec::from_iter(payments.map(|(subject, message)| Alarm { kind: AlarmKind::PaidTwice, subject, message })))
+}
 
 /// Imports camt, pain.002, CSV, or a ZIP archive of them.
 #[derive(Deserialize, Serialize)]
@@ -62,7 +68,7 @@ impl Command for SaveBankMapping {
 
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
         ensure!(!self.name.trim().is_empty(), "the mapping's name is empty");
-        Ok(BankImporter::new(&context.books.treasury).save_mapping(self.name.trim(), &self.mapping)?)
+        Ok(CsvMappings::new(&context.books.treasury).save_mapping(self.name.trim(), &self.mapping)?)
     }
 }
 
@@ -73,7 +79,25 @@ impl Query for ListBankMappings {
     type Output = Vec<(String, CsvMapping)>;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
-        Ok(BankImporter::new(treasury).list_mappings()?)
+        Ok(CsvMappings::new(treasury).list_mappings()?)
+    }
+}
+
+/// Suggests a mapping for a bank's export or a payment list. It has no effect until a treasurer saves it.
+#[derive(Deserialize, Serialize)]
+pub struct SuggestBankMapping {
+    pub file: InputFile,
+    /// The saved mapping to extend, if there are several.
+    pub mapping: Option<String>,
+    pub encoding: Option<String>,
+}
+
+impl Query for SuggestBankMapping {
+    type Output = MappingSuggestion;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
+        let (file_name, name) = (self.file.name.to_string_lossy(), self.mapping.as_deref());
+        Ok(CsvMappings::new(treasury).suggest_mapping(&file_name, &self.file.bytes, name, self.encoding.as_deref())?)
     }
 }
 

@@ -45,6 +45,7 @@ impl Command for GetHealth {
             message: format!("The duty \"{duty}\" has failed: {message}"),
         }));
         alarms.extend(find_mirror_alarm(context)?);
+        alarms.extend(crate::bank::list_payment_alarms(&context.books.treasury)?);
         alarms.sort();
         alarms.dedup_by(|alarm, previous| is_same_alarm(alarm, previous));
         Ok(HealthReport {

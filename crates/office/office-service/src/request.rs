@@ -186,6 +186,7 @@ define_actions! {
     Query bank::PlanTransfers,
     Command bank::SaveBankMapping,
     Command bank::SetBankAccount,
+    Query bank::SuggestBankMapping,
 
     Command bank_decisions::AcceptDifference,
     Command bank_decisions::AssignTransaction,

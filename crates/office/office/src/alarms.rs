@@ -23,6 +23,7 @@ pub enum AlarmKind {
     ToleranceReduced,
     OfficeHeld,
     DutyFailed,
+    PaidTwice,
     LateSales,
     DoubtfulHandover,
     MisdatedSales,
@@ -38,6 +39,7 @@ impl AlarmKind {
             self,
             Self::OfficeHeld
                 | Self::DutyFailed
+                | Self::PaidTwice
                 | Self::LateSales
                 | Self::DoubtfulHandover
                 | Self::MisdatedSales

@@ -7,6 +7,7 @@ use anyhow::Context;
 use cowbridge_office_service::bank::{
     CheckBankBalance, CreatePaymentFile, GetPaymentFile, ImportBankAccounts, ImportBankFile, ListPaymentFiles,
     ListPaymentInstructions, ListTransfers, ListUnmatchedTransactions, PlanTransfers, SaveBankMapping, SetBankAccount,
+    SuggestBankMapping,
 };
 use cowbridge_office_service::imports::InputFile;
 use cowbridge_office_service::lookup::SearchPayments;
@@ -23,6 +24,12 @@ use super::Client;
 use super::output::{Output, Table};
 use super::report::CsvOption;
 
+const MAPPING_ADVICE: &str = "\
+# These are guesses from the file's words. Check each one. A bank's mapping needs date_column and amount_column.
+# A value is booked, debit, batch (several payers), skipped (no money has moved), or undecided (the file waits).
+# Move a column to ignored_columns only if it never says whether money has moved.
+# To confirm: cowbridge office bank save-mapping";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Import a camt, pain.002, CSV or ZIP file, and credit the payments that match a member
@@ -32,10 +39,20 @@ pub enum Command {
         #[arg(long, value_name = "NAME")]
         mapping: Option<String>,
     },
-    /// Save the column mapping of a bank's CSV export
+    /// Print a suggested mapping for a bank's CSV export or a payment list, to check and then save
+    SuggestMapping {
+        file: PathBuf,
+        /// The saved mapping to extend, if there are several
+        #[arg(long, value_name = "NAME")]
+        mapping: Option<String>,
+        /// The file's encoding, such as windows-1252 [default: UTF-8]
+        #[arg(long, value_name = "LABEL")]
+        encoding: Option<String>,
+    },
+    /// Confirm the mapping of a bank's CSV export or a payment list
     SaveMapping {
         name: String,
-        /// A TOML file with date_column, amount_column and the optional keys in docs/bank.md
+        /// A TOML file, as suggest-mapping prints it. docs/bank.md has the keys
         file: PathBuf,
     },
     /// List the transactions that wait for a clerk
@@ -155,6 +172,13 @@ pub struct AccountArguments {
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     Ok(match command {
         Command::Import { file, mapping } => import_file(client, &file, mapping)?,
+        Command::SuggestMapping { file, mapping, encoding } => {
+            let request = SuggestBankMapping { file: InputFile::read(&file)?, mapping, encoding };
+            let suggestion = client.call(request)?;
+            let name = suggestion.name.as_deref().unwrap_or("NAME").escape_debug();
+            let text = format!("{MAPPING_ADVICE} {name} FILE\n\n{}", toml::to_string(&suggestion.mapping)?);
+            Output::new(&suggestion, text.trim_end().into())
+        }
         Command::SaveMapping { name, file } => {
             let mapping = toml::from_slice(&InputFile::read(&file)?.bytes)
                 .with_context(|| format!("cannot parse {}", file.display()))?;
@@ -232,8 +256,12 @@ fn import_file(client: &Client, path: &Path, mapping: Option<String>) -> anyhow:
 
 fn describe_balance(client: &Client) -> anyhow::Result<Output> {
     let balance = client.call(CheckBankBalance)?.context("no statement with balances has been imported")?;
-    let mut text =
-        format!("Balance on {}: {}", balance.date, client.call(GetCurrency)?.format_amount(balance.closing_minor));
+    let mut text = match balance.date.as_ref().zip(balance.closing_minor) {
+        Some((date, closing_minor)) => {
+            format!("Balance on {date}: {}", client.call(GetCurrency)?.format_amount(closing_minor))
+        }
+        None => "No statement with balances has been imported".into(),
+    };
     balance.differences.iter().try_for_each(|difference| write!(text, "\nDifference: {difference}"))?;
     if balance.differences.is_empty() {
         text += "\nThe imported transactions agree with every balance";

@@ -28,7 +28,7 @@ pub enum Command {
     #[command(name = "import-payments")]
     Payments {
         /// A CSV file with the columns reference, member_id and amount, and optionally transaction_id, date, currency,
-        /// direction and status
+        /// direction and status. Any other column needs a mapping: see `office bank suggest-mapping`
         file: PathBuf,
     },
 }
@@ -80,6 +80,9 @@ pub fn describe_import(client: &Client, summary: &ImportSummary) -> anyhow::Resu
         text += &format!(
             "\nNot credited, because a bank file or an earlier list may have them too: {count}; see `office bank unmatched`"
         );
+    }
+    for (number, reason) in &summary.skipped_rows {
+        text += &format!("\nRow {number} is skipped: {reason}");
     }
     if !summary.ignored_columns.is_empty() {
         text += &format!("\nIgnored columns: {}", summary.ignored_columns.join(", "));

@@ -1,4 +1,4 @@
-use cowbridge_bank::{BankError, BankFile, CsvMapping};
+use cowbridge_bank::{BankError, BankFile, CsvMapping, ValueClass};
 
 use crate::{CHF, assert_rejected, list_amounts, list_transactions};
 
@@ -9,6 +9,10 @@ fn parse_csv(bytes: &[u8], configure: impl FnOnce(&mut CsvMapping)) -> Result<Ba
     mapping.parse_file("bank.csv", bytes, CHF)
 }
 
+fn set_text_column(mapping: &mut CsvMapping) {
+    mapping.text_column = Some("Text".into());
+}
+
 #[test]
 fn reads_a_debit_column_with_the_mapped_encoding_and_date_format() {
     let bytes = b"Account 1;;;\nDate;Amount;Debit;Payer;Page\n05.01.27;1'200.50;;M\xfcller;1\n06.01.27;;20.-;Fee;2\n";
@@ -17,6 +21,7 @@ fn reads_a_debit_column_with_the_mapped_encoding_and_date_format() {
         mapping.name_column = Some("Payer".into());
         mapping.date_format = Some("%d.%m.%y".into());
         mapping.encoding = Some("windows-1252".into());
+        mapping.ignored_columns = vec!["Page".into()];
     })
     .unwrap();
     assert_eq!(list_amounts(&file), [120_050, -2_000]);
@@ -42,7 +47,7 @@ fn never_credits_debits_failed_rows_or_other_currencies() {
 #[test]
 fn distinguishes_repeated_payments_and_rejects_repeated_ids() {
     let bytes = b"Date,Amount,ID\n2027-01-05,1.00,7\n2027-02-05,1.00,7\n2027-02-05,1.00,007\n2027-02-05,1.00,1.2E+15\n";
-    let file = parse_csv(bytes, |_| {}).unwrap();
+    let file = parse_csv(bytes, |mapping| mapping.ignored_columns = vec!["ID".into()]).unwrap();
     assert_eq!(
         std::collections::HashSet::<&String>::from_iter(list_transactions(&file).iter().map(|row| &row.id)).len(),
         4
@@ -66,9 +71,15 @@ fn accepts_empty_ids_and_one_id_for_the_rows_of_a_batch() {
 fn skips_balance_rows_with_a_warning() {
     let text = "Date;Text;Amount\n2027-01-04;Anfangssaldo;1.000,00\n2027-01-05;Top up my balance;40,00\n\
                 ;Total;40,00\nClosing balance;;1.040,00\n";
-    let file = parse_csv(text.as_bytes(), |_| {}).unwrap();
+    let file = parse_csv(text.as_bytes(), set_text_column).unwrap();
     assert_eq!((list_amounts(&file), file.warnings.len()), (vec![4_000], 3));
-    assert_rejected(parse_csv(format!("{text};Rent;5,00").as_bytes(), |_| {}), &["row 6, column Date"]);
+    let text = format!("{text};Umsatz per 31.01.2027;5,00");
+    assert_rejected(parse_csv(text.as_bytes(), set_text_column), &["row 6, column Date", "summary_labels"]);
+    let file = parse_csv(text.as_bytes(), |mapping| {
+        set_text_column(mapping);
+        mapping.summary_labels = vec!["Umsatz per".into()];
+    });
+    assert_eq!(list_amounts(&file.unwrap()), [4_000]);
 }
 
 #[test]
@@ -87,7 +98,7 @@ fn reads_balances_from_a_column_in_either_order_and_from_rows() {
     for (rows, expected, expected_warning) in cases {
         let format_row = |row: &str| format!("2027-01-05;{row}{}\n", ";".repeat(2 - row.matches(';').count()));
         let text = format!("Date;Amount;Saldo in CHF;Text\n{}", String::from_iter(rows.lines().map(format_row)));
-        let file = parse_csv(text.as_bytes(), |_| {}).unwrap();
+        let file = parse_csv(text.as_bytes(), set_text_column).unwrap();
         let balances =
             file.statements[0].balances.map(|values| (values.opening_minor / 100, values.closing_minor / 100));
         assert_eq!(balances, expected, "rows={rows:?}");
@@ -96,14 +107,24 @@ fn reads_balances_from_a_column_in_either_order_and_from_rows() {
     }
 }
 
-/// An open bug: see `journal/bank-unknown-paid-word.md`.
 #[test]
-#[should_panic(expected = "the file is accepted")]
-fn accepts_an_unlisted_payment_method_in_a_paid_column() {
-    let [control, result] = ["TWINT", "PostFinance"].map(|method| {
-        let text = format!("Date,Amount,Paid\n2027-01-05,1.00,x\n2027-01-05,2.00,{method}\n");
-        parse_csv(text.as_bytes(), |_| {}).map(|file| list_amounts(&file)).map_err(|error| error.to_string())
-    });
-    assert_eq!(control, Ok(vec![100, 200]), "control");
-    assert_eq!(result, control, "the file is accepted");
+fn accepts_any_payment_method_that_the_mapping_classifies() {
+    let text = b"Date,Amount,Paid\n2027-01-05,1.00,x\n2027-01-05,2.00,PostFinance\n2027-01-05,3.00,open\n";
+    let parse_with_classes = |class_count: usize| {
+        let classes = [("X", ValueClass::Booked), ("open", ValueClass::Skipped), ("post finance", ValueClass::Booked)];
+        let classes = classes[..class_count].iter().map(|&(value, class)| (value.into(), class)).collect();
+        parse_csv(text, |mapping| mapping.values = [("paid".into(), classes)].into())
+    };
+    assert_rejected(parse_with_classes(2), &["row 3, column Paid: value \"PostFinance\" is not classified"]);
+    assert_eq!(list_amounts(&parse_with_classes(3).unwrap()), [100, 200]);
+}
+
+#[test]
+fn mapping_of_release_0_4_0_keeps_its_json() {
+    let json = r#"{"date_column":"Date","amount_column":"Amount","id_column":null,"debit_column":null,
+        "direction_column":null,"credit_value":null,"debit_value":null,"status_column":null,"booked_value":null,
+        "currency_column":null,"balance_column":null,"reference_column":null,"iban_column":null,"name_column":null,
+        "text_column":"Text","date_format":null,"encoding":null}"#;
+    let mapping: CsvMapping = serde_json::from_str(json).unwrap();
+    assert_eq!(serde_json::to_string(&mapping).unwrap(), String::from_iter(json.split_whitespace()));
 }

@@ -1,14 +1,14 @@
-//! Bank files in, and the mappings and accounts that the bank needs.
+//! Bank files in, and the accounts that the bank needs.
 
 use anyhow::bail;
 use cowbridge_office_service::bank::{
-    FindBankAccount, ImportBankAccounts, ImportBankFile, ListBankMappings, SaveBankMapping, SetBankAccount,
+    FindBankAccount, ImportBankAccounts, ImportBankFile, ListBankMappings, SetBankAccount,
 };
 use cowbridge_treasury::Role;
 use cowbridge_treasury::banking::{AccountHolder, BankAccount};
 use maud::{Markup, html};
-use serde_json::Value;
 
+use super::csv_mappings::render_suggestion;
 use super::{Operation, Outcome, render_file_input, render_import_summary};
 use crate::format::{format_code, format_number, format_sentence};
 use crate::forms::{Input, render_hidden_input, render_select};
@@ -22,12 +22,13 @@ pub const IMPORT_BANK_FILE: Operation = Operation {
     role: Role::Desk,
     has_preview: true,
     render_form: |view| {
-        let mappings = view.query(ListBankMappings)?;
+        let mut mappings = view.query(ListBankMappings)?;
+        mappings.retain(|(_, mapping)| !mapping.is_payment_list);
         Ok(html! {
             (render_file_input(
                 view,
                 "Bank file",
-                "camt, pain.002, CSV with a saved mapping, or a ZIP archive of them. Files may overlap.",
+                "camt, pain.002, CSV, or a ZIP archive of them. Files may overlap.",
             ))
             @if mappings.len() > 1 {
                 (render_select(
@@ -37,6 +38,7 @@ pub const IMPORT_BANK_FILE: Operation = Operation {
                     mappings.iter().map(|(name, _)| (name.as_str(), name.as_str())),
                 ))
             }
+            (render_suggestion(view)?)
         })
     },
     run: import_bank_file,
@@ -56,59 +58,6 @@ fn import_bank_file(view: &View) -> anyhow::Result<Outcome> {
         }
     };
     Ok(Outcome::new("/payments", body))
-}
-
-/// Each field of a `CsvMapping` with its label and hint. The first `REQUIRED_MAPPING_FIELD_COUNT` are required.
-const MAPPING_FIELDS: [(&str, &str, &str); 17] = [
-    ("date_column", "Booking date column", "Enter each column's title as it is in the file."),
-    ("amount_column", "Amount column", "With a debit column, the column of the credits."),
-    ("id_column", "Transaction ID column", "Without one, always export whole days."),
-    ("reference_column", "Structured reference column", ""),
-    ("text_column", "Message column", ""),
-    ("name_column", "Payer's name column", ""),
-    ("iban_column", "Payer's IBAN column", ""),
-    ("currency_column", "Currency column", ""),
-    ("balance_column", "Balance column", "The default is a column with a title such as Balance or Saldo."),
-    ("debit_column", "Debit column", ""),
-    ("direction_column", "Direction column", "For amounts without a sign."),
-    ("credit_value", "Direction of a credit", "For example CRDT."),
-    ("debit_value", "Direction of a debit", "For example DBIT."),
-    ("status_column", "Status column", ""),
-    ("booked_value", "Status of a booked row", "Rows with any other status are skipped."),
-    ("date_format", "Date format", "For example %d.%m.%y for 31.01.27, or %Y%m%d."),
-    ("encoding", "Encoding", "For example windows-1252. The default is UTF-8."),
-];
-const REQUIRED_MAPPING_FIELD_COUNT: usize = 2;
-
-pub const SAVE_MAPPING: Operation = Operation {
-    path: "/payments/mapping",
-    parent_path: "/payments",
-    title: "Save a CSV mapping",
-    role: Role::Treasurer,
-    has_preview: false,
-    render_form: render_mapping_form,
-    run: |view| {
-        let mapping = serde_json::from_value(Value::from_iter(
-            MAPPING_FIELDS.map(|(name, ..)| (name, view.fields.find_text(name))),
-        ))?;
-        view.submit(SaveBankMapping { name: view.fields.require_text("name")?, mapping })?;
-        Ok(Outcome::new(IMPORT_BANK_FILE.path, html! { p { "The preview of an import shows how a file is read." } }))
-    },
-};
-
-fn render_mapping_form(view: &View) -> anyhow::Result<Markup> {
-    let stored = view
-        .query(ListBankMappings)?
-        .into_iter()
-        .find(|(name, _)| Some(name) == view.fields.find_text("name").as_ref());
-    let values = serde_json::to_value(stored.map(|(_, mapping)| mapping))?;
-    Ok(html! {
-        (Input::new(view, "name", "Name of the bank"))
-        @for (index, (name, label, hint)) in MAPPING_FIELDS.into_iter().enumerate() {
-            @let input = Input::new(view, name, label).with_hint(hint).with_default(values[name].as_str());
-            @if index < REQUIRED_MAPPING_FIELD_COUNT { (input) } @else { (input.make_optional()) }
-        }
-    })
 }
 
 pub fn render_account_button(view: &View, label: &str, holder: &AccountHolder) -> Markup {

@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod bank_files;
 pub mod books;
 pub mod chargers;
+pub mod csv_mappings;
 pub mod duplicates;
 pub mod installations;
 pub mod invitations;
@@ -32,7 +33,6 @@ pub const OPERATIONS: &[&Operation] = &[
     &accounts::REPLACE_PHONE,
     &bank_files::IMPORT_BANK_ACCOUNTS,
     &bank_files::IMPORT_BANK_FILE,
-    &bank_files::SAVE_MAPPING,
     &bank_files::SET_BANK_ACCOUNT,
     &books::CLOSE_PERIOD,
     &books::EXPORT_STATEMENTS,
@@ -45,6 +45,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &chargers::RETIRE,
     &chargers::SET_FIRST_ENTRY,
     &chargers::SET_HOST,
+    &csv_mappings::SAVE_MAPPING,
     &duplicates::ACCEPT_DIFFERENCE,
     &duplicates::MERGE_TRANSACTIONS,
     &duplicates::SEPARATE_TRANSACTIONS,

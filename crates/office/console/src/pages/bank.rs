@@ -14,8 +14,9 @@ use maud::{Markup, html};
 
 use crate::format::{format_code, format_count, format_date, format_number, format_sentence, format_time};
 use crate::layout::Page;
-use crate::operations::bank_files::{IMPORT_BANK_ACCOUNTS, IMPORT_BANK_FILE, SAVE_MAPPING, render_account_button};
+use crate::operations::bank_files::{IMPORT_BANK_ACCOUNTS, IMPORT_BANK_FILE, render_account_button};
 use crate::operations::chargers::IMPORT_CHARGERS;
+use crate::operations::csv_mappings::SAVE_MAPPING;
 use crate::operations::duplicates::{ACCEPT_DIFFERENCE, MERGE_TRANSACTIONS, SEPARATE_TRANSACTIONS, SPLIT_TRANSACTION};
 use crate::operations::payments::{
     ASSIGN_TRANSACTION, DISMISS_TRANSACTION, LINK_DEBIT, RETURN_TRANSACTION, UNDO_DECISION, render_state,
@@ -93,9 +94,11 @@ pub fn render_all_transactions(view: &View) -> anyhow::Result<Page> {
 fn render_balance(view: &View) -> anyhow::Result<Markup> {
     let Some(balance) = view.query(CheckBankBalance)? else { return Ok(Markup::default()) };
     let verdict = if balance.differences.is_empty() { "agrees with" } else { "differs from" };
-    let detail = format!("On {}. It {verdict} the imported transactions.", balance.date);
     Ok(html! {
-        .tiles { (render_tile("Balance at the bank", &view.format_money(balance.closing_minor), &detail)) }
+        @if let Some((date, closing_minor)) = balance.date.as_ref().zip(balance.closing_minor) {
+            @let detail = format!("On {date}. It {verdict} the imported transactions.");
+            .tiles { (render_tile("Balance at the bank", &view.format_money(closing_minor), &detail)) }
+        }
         @for difference in &balance.differences {
             p.alert {
                 (format_sentence(&difference.to_string())) " "
@@ -145,7 +148,7 @@ pub fn render_payments(view: &View) -> anyhow::Result<Page> {
         }
         section {
             h2 { "CSV mappings" }
-            (render_table(["Bank", ">"], mapping_rows, "Only a bank that offers no camt.053 or camt.054 needs one."))
+            (render_table(["Format", ">"], mapping_rows, "A bank's CSV export needs one, and so does a payment list with further columns."))
             .actions { (SAVE_MAPPING.render_labelled_button(view, "Add a mapping", &[])) }
         }
     };

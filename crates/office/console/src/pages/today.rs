@@ -185,6 +185,7 @@ impl TaskList<'_> {
                 | AlarmKind::ChargerBacklog => continue,
                 AlarmKind::NoUpdates | AlarmKind::FinalityStalled => "/network",
                 AlarmKind::RetirementDelayed => "/proofs",
+                AlarmKind::PaidTwice => "/payouts",
                 AlarmKind::DutyFailed | AlarmKind::NoMirror => "/audit",
                 AlarmKind::ValidatorsWeakened | AlarmKind::ToleranceReduced => "/validators",
                 AlarmKind::DoubtfulHandover | AlarmKind::MisdatedSales => {

@@ -75,8 +75,11 @@ impl History {
             let [id_column, text_column, iban_column] =
                 [id_column, Some("text"), Some("iban")].map(|title| title.map(String::from));
             let (date_column, amount_column) = (date_column.into(), "amount".into());
-            let mapping =
+            let mut mapping =
                 CsvMapping { date_column, amount_column, id_column, text_column, iban_column, ..Default::default() };
+            let other_titles =
+                ["booked", "value", "id"].into_iter().filter(|title| !mapping.list_columns().contains(title));
+            mapping.ignored_columns = other_titles.map(String::from).collect();
             cooperative.call(SaveBankMapping { name: name.into(), mapping });
         }
         if seed.is_multiple_of(3) {

@@ -1,5 +1,6 @@
 //! Imports that cannot misread silently.
 
+use cowbridge_office_service::bank::{CsvMapping, SaveBankMapping};
 use cowbridge_office_service::bank_decisions::{MergeTransactions, SeparateTransactions};
 use cowbridge_office_service::imports::ImportPayments;
 use cowbridge_office_service::money::VoidPayment;
@@ -12,6 +13,11 @@ use crate::cooperative::{Cooperative, build_file};
 
 fn build_import(extra_columns: &str, rows: &str) -> ImportPayments {
     ImportPayments(build_file(&format!("reference,member_id,amount,{extra_columns}\n{rows}")))
+}
+
+fn ignore_column(cooperative: &Cooperative, title: &str) {
+    let mapping = CsvMapping { is_payment_list: true, ignored_columns: vec![title.into()], ..CsvMapping::default() };
+    cooperative.call(SaveBankMapping { name: title.into(), mapping });
 }
 
 #[test]
@@ -27,6 +33,7 @@ fn rows_that_are_not_money_received_give_no_credit() {
     ] {
         cooperative.assert_refusal(build_import(column, &format!("A,M0,100,\nB,M0,100,{value}")), value);
     }
+    ignore_column(&cooperative, "note");
     cooperative.assert_refusal(build_import("note", "A,M0,1,\"unclosed\nB,M0,1,x"), "quote");
     cooperative.assert_refusal(build_import("note", "A,M0,1,200.50"), "row 2");
     assert_eq!(cooperative.get_balances_minor([Bank]), [0]);
@@ -35,6 +42,7 @@ fn rows_that_are_not_money_received_give_no_credit() {
 #[test]
 fn error_lists_every_bad_row() {
     let cooperative = Cooperative::new(1);
+    ignore_column(&cooperative, "note");
     for expected_text in ["row 2, column amount", "row 4, column member_id", "row 5, column amount"] {
         cooperative.assert_refusal(build_import("note", "A,M0,-5,\nB,M0,5,\nC,M9,5,\nD,M0,five,"), expected_text);
     }
@@ -44,6 +52,7 @@ fn error_lists_every_bad_row() {
 fn dry_run_reports_counts_total_and_ignored_columns() {
     let cooperative = Cooperative::new(1);
     cooperative.import_payments("A,M0,50");
+    ignore_column(&cooperative, "Payer");
     let import = build_import("Status,Payer", "A,M0,CHF 50.00,Booked,Ann\nB,M0,25.-,booked,Ann");
     let summary = cooperative.service.as_ref().unwrap().preview(Actor::Shell, import).unwrap();
     assert_eq!((summary.row_count, summary.total_minor, summary.new_minor), (2, Some(7_500), Some(2_500)));

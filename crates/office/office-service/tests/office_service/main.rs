@@ -35,6 +35,7 @@ mod retirements;
 mod reused_references;
 mod simulated_bank;
 mod snapshots;
+mod status_reports;
 mod validators;
 mod waiting_times;
 mod wallet_answers;

@@ -63,3 +63,17 @@ fn ledger_minutes_start_at_whole_minutes() {
     let network = RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap();
     assert_eq!(network.get_roster().start_time, 1_798_761_600);
 }
+
+#[test]
+fn payment_that_is_dated_on_the_day_of_a_scheduled_price_has_that_price() {
+    let cooperative = Cooperative::new(1);
+    let effective_time =
+        "2027-01-05T00:00".parse::<jiff::civil::DateTime>().unwrap().to_zoned(jiff::tz::TimeZone::system());
+    cooperative.call(SetPrice {
+        effective_time: Some(effective_time.unwrap().timestamp().as_second()),
+        ..build_price(50, 30)
+    });
+    cooperative.import_dated_payments("A,M0,10,2027-01-04\nB,M0,10,2027-01-05");
+    let payments = cooperative.get_statement(0, None).payments;
+    assert_eq!(Vec::from_iter(payments.iter().map(|payment| payment.amount_wh)), [25_000, 20_000]);
+}

@@ -1,20 +1,21 @@
 //! The CSV import of payments whose member is known.
 
-use cowbridge_bank::{MarkerFinder, RowMarker};
+use std::collections::BTreeMap;
+
+use cowbridge_bank::{LIST_COLUMNS, ListFormat, ValueClass};
 use cowbridge_protocol::MAX_AMOUNT_WH;
-use cowbridge_tables::{Cell, Row, Table, TableError};
+use cowbridge_tables::{Cell, Row, Table, TableError, matches_currency};
 use jiff::tz::{Offset, TimeZone};
 
 use crate::accounting::payments::compute_match_key;
 use crate::banking::PaymentOutcome::{Credited, Doubtful, PossibleStandingOrder};
-use crate::banking::{Duplicates, ListFile, PaymentList};
+use crate::banking::{CsvMappings, Duplicates, ListFile, PaymentList};
 use crate::parties::import::parse_identifier;
-use crate::{CsvImporter, Currency, DAY_S, ImportSummary, NewPayment, Prices, Result, Treasury, TreasuryError};
+use crate::{CsvImporter, DAY_S, ImportSummary, NewPayment, Prices, Result, Treasury, TreasuryError};
 
 const YEAR_S: i64 = 366 * DAY_S;
 /// An older date has a mistyped year, and would select the wrong price.
 const MAX_AGE_YEARS: i64 = 20;
-const DATE_COLUMNS: [&str; 5] = ["date", "booking_date", "value_date", "datum", "buchungsdatum"];
 
 #[derive(Clone, Copy)]
 pub struct PaymentImporter<'a> {
@@ -28,19 +29,13 @@ impl<'a> PaymentImporter<'a> {
 
     /// Records each new payment. The member's phone collects it later.
     pub fn import_payments(self, file: ListFile, bytes: &[u8], time: i64) -> Result<ImportSummary> {
-        let (currency, table) = (
-            Prices::new(self.treasury).get_currency()?,
-            Table::decode(file.path, bytes, &["reference", "member_id", "amount"])?,
-        );
-        let date_column = DATE_COLUMNS.into_iter().find(|column| table.has_column(column)).unwrap_or("date");
+        let (currency, table) =
+            (Prices::new(self.treasury).get_currency()?, Table::decode(file.path, bytes, &LIST_COLUMNS)?);
+        let format = ListFormat::new(&table, CsvMappings::new(self.treasury).list_mappings()?);
+        let (file_name, date_column) = (file.path.to_string_lossy(), format.date_column);
         let id_column = if table.has_column("transaction_id") { "transaction_id" } else { "reference" };
-        let mut markers = MarkerFinder::for_payment_list(&table.list_unread_columns(), &currency.code);
-        _ = table.visit_all_rows(|row| {
-            markers.record_confirmations(row);
-            Ok::<_, TableError>(())
-        });
-        let (mut ignored_columns, mut total_minor, mut new_minor) = (table.list_ignored_columns(), 0, 0);
-        ignored_columns.retain(|title| !cowbridge_bank::is_marker_title(title));
+        let mut classifier = format.create_classifier(&file_name, &table, currency.to_unit())?;
+        let (mut total_minor, mut new_minor) = (0, 0);
         let time_zone = TimeZone::system();
         let parse_booking_time = |cell: Cell| {
             let timestamp = Offset::UTC.to_timestamp(cell.parse_local_date_time(&time_zone)?);
@@ -57,8 +52,9 @@ impl<'a> PaymentImporter<'a> {
             let [id_cell, member_cell, amount_cell] =
                 [id_column, "member_id", "amount"].map(|column| row.get_cell(column));
             row.require_all_fields()?;
-            if let Some((cell, marker)) = markers.find_marker(row) {
-                return Err(reject_marker(cell, marker, &currency));
+            let currency_cell = row.get_cell("currency");
+            if !matches_currency(currency_cell.get_text()?, &currency.code) {
+                return Err(currency_cell.reject(format!("differs from the books' currency {}", currency.code)));
             }
             Ok::<_, TableError>(NewPayment {
                 id: parse_identifier(id_cell)?,
@@ -70,11 +66,31 @@ impl<'a> PaymentImporter<'a> {
             })
         };
         // The second pass reports invalid rows, together with those that the books refuse.
-        let mut payments = Vec::new();
-        _ = table.visit_all_rows(|row| parse_payment(row).map(|payment| payments.push(payment)));
+        let (mut payments, mut other_rows) = (Vec::new(), BTreeMap::new());
+        _ = table.visit_all_rows(|row| {
+            if row.find_total_error().is_some() {
+                parse_payment(row)?;
+            }
+            match classifier.classify_row(row, false) {
+                (ValueClass::Booked, _) => payments.push(parse_payment(row)?),
+                other => _ = other_rows.insert(row.get_number(), other),
+            }
+            Ok::<_, TableError>(())
+        });
+        classifier.require_classified(&file_name, Ok(()))?;
         let (list, mut doubtful_count) =
             (PaymentList::new(self.treasury, &payments, (id_column == "reference").then_some(file), time)?, 0);
         let summary = CsvImporter::new(self.treasury).import_rows(&table, |row| {
+            match other_rows.get(&row.get_number()) {
+                // No identifier has a space.
+                Some((ValueClass::Skipped, _)) => return Ok((format!("row {}", row.get_number()), false)),
+                Some((_, reason)) => {
+                    return Err(row
+                        .reject(format!("is no payment of one member, because {reason}; remove the row"))
+                        .into());
+                }
+                None => {}
+            }
             let payment = parse_payment(row)?;
             let outcome = list.record_payment(&payment).map_err(|error| locate_error(error, row, id_column))?;
             total_minor += payment.amount_minor;
@@ -84,7 +100,15 @@ impl<'a> PaymentImporter<'a> {
         })?;
         Duplicates::new(self.treasury, time).mark_repeated_totals()?;
         let (total_minor, new_minor) = (Some(total_minor), Some(new_minor));
-        Ok(ImportSummary { total_minor, new_minor, doubtful_count, ignored_columns, ..summary })
+        Ok(ImportSummary {
+            total_minor,
+            new_minor,
+            doubtful_count,
+            unchanged_count: summary.unchanged_count - other_rows.len(),
+            ignored_columns: format.list_ignored_columns(&table),
+            skipped_rows: other_rows.into_iter().map(|(number, (_, reason))| (number, reason)).collect(),
+            ..summary
+        })
     }
 }
 
@@ -103,13 +127,4 @@ fn locate_error(error: TreasuryError, row: &Row, id_column: &str) -> TreasuryErr
         error => return error,
     };
     row.get_cell(column).reject(reason).into()
-}
-
-/// Returns the error for a debit, a failed or pending payment, or one in another currency.
-fn reject_marker(cell: Cell, marker: RowMarker, currency: &Currency) -> TableError {
-    cell.reject(match marker {
-        RowMarker::Direction => "does not mark money received; remove the row, or write CRDT".into(),
-        RowMarker::Status => "does not mark money received; remove the row, or write BOOKED".into(),
-        RowMarker::Currency => format!("differs from the books' currency {}", currency.code),
-    })
 }

@@ -201,7 +201,7 @@ impl<'a> Payments<'a> {
 
     fn get_booking_price(self, booking_time: Option<i64>, time: i64) -> Result<i64> {
         Ok(Prices::new(self.treasury)
-            .get_tariff_at(booking_time.map_or(time, localize_date).min(time))?
+            .get_tariff_at(booking_time.map_or(time, localize_date))?
             .price_minor_per_kwh
             .into())
     }

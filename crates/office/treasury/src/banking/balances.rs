@@ -1,9 +1,12 @@
 //! Checks the stored transactions against the balances of the bank's statements. A transaction that is missing or
 //! counted twice shows as a difference, whatever caused it.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use super::bookings::Bookings;
+use super::pages::StatementPages;
 use super::reports::CLERK_SOURCE;
 use super::transactions::{convert_to_booking_time, convert_to_day};
 use super::{BankTransactionRow, BankTransactions, BankingError, TransactionState};
@@ -22,12 +25,9 @@ const BALANCES_SQL: &str = "
                    UNION SELECT last_day, closing_minor FROM own WHERE rowid NOT IN (SELECT earlier FROM chained))
     WHERE day >= (SELECT coalesce(max(day), 0) FROM bank_reports WHERE digest = '') ORDER BY day";
 
-/// Between two balances, the account has changed by another amount than the stored transactions add up to.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
-#[error(
-    "from {first_date} to {last_date} the bank's balance changed by {bank_change}, but the imported transactions add up \
-     to {imported_change}; import the missing statements or merge the duplicates"
-)]
+/// Between two balances, the account has changed by another amount than the stored transactions add up to. Or a page of a
+/// statement is missing, whose amount is unknown.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
 pub struct BalanceDifference {
     pub first_date: String,
     pub last_date: String,
@@ -36,12 +36,30 @@ pub struct BalanceDifference {
     /// The bank's change less the imported one.
     pub amount_minor: i64,
     last_day: i64,
+    /// The ID of the stored page beside the missing one, and a description of the latter.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    missing_page: Option<(i64, String)>,
 }
 
-#[derive(Debug, Deserialize, Serialize)]
+impl fmt::Display for BalanceDifference {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { first_date, last_date, bank_change, imported_change, .. } = self;
+        match &self.missing_page {
+            Some((_, page)) => write!(formatter, "{page} of {last_date} is missing; import it"),
+            None => write!(
+                formatter,
+                "from {first_date} to {last_date} the bank's balance changed by {bank_change}, but the imported \
+                 transactions add up to {imported_change}; import the missing statements or merge the duplicates"
+            ),
+        }
+    }
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct BankBalance {
-    pub date: String,
-    pub closing_minor: i64,
+    /// Both are `None` until a statement with balances is imported.
+    pub date: Option<String>,
+    pub closing_minor: Option<i64>,
     pub differences: Vec<BalanceDifference>,
 }
 
@@ -77,8 +95,22 @@ impl<'a> BankBalances<'a> {
         Ok(balances)
     }
 
-    /// Returns `None` until a statement with balances is imported.
+    /// Returns `None` if no statement has balances, and no page is missing.
     pub fn check_balances(self) -> Result<Option<BankBalance>> {
+        let mut balance = self.compare_balances()?;
+        for page in StatementPages::new(self.treasury).list_missing_pages()? {
+            balance.get_or_insert_default().differences.push(BalanceDifference {
+                first_date: format_day(page.day),
+                last_date: format_day(page.day),
+                last_day: page.day,
+                missing_page: Some((page.neighbour_id, page.description)),
+                ..BalanceDifference::default()
+            });
+        }
+        Ok(balance)
+    }
+
+    fn compare_balances(self) -> Result<Option<BankBalance>> {
         let balances = self.list_balances()?;
         let mut days = balances.chunk_by(|left, right| left.0 == right.0);
         let Some(mut openings) = days.next() else { return Ok(None) };
@@ -102,12 +134,13 @@ impl<'a> BankBalances<'a> {
                     imported_change: currency.format_amount(imported_minor),
                     amount_minor: change_minor - imported_minor,
                     last_day,
+                    missing_page: None,
                 });
             }
             openings = std::slice::from_ref(closing);
         }
         let (day, closing_minor) = openings[0];
-        Ok(Some(BankBalance { date: format_day(day), closing_minor, differences }))
+        Ok(Some(BankBalance { date: Some(format_day(day)), closing_minor: Some(closing_minor), differences }))
     }
 
     pub(crate) fn list_differences(self) -> Result<Vec<BalanceDifference>> {
@@ -117,7 +150,7 @@ impl<'a> BankBalances<'a> {
     /// Enters the difference that ends on `last_date` as a dismissed transaction, for statements that cannot be had.
     pub fn accept_difference(self, last_date: &str, reason: &str, time: i64) -> Result<BankTransactionRow> {
         let difference = self.list_differences()?.into_iter().find(|difference| difference.last_date == last_date);
-        let BalanceDifference { last_day, amount_minor, .. } =
+        let BalanceDifference { last_day, amount_minor, missing_page, .. } =
             difference.ok_or_else(|| BankingError::NoDifference(last_date.into()))?;
         let id = format!("{last_date}/DIFFERENCE");
         let mut row = BankTransactionRow {
@@ -129,6 +162,7 @@ impl<'a> BankBalances<'a> {
             ..BankTransactionRow::default()
         };
         BankTransactions::new(self.treasury).make_id_unique(&mut row)?;
+        missing_page.map_or(Ok(()), |(id, _)| StatementPages::new(self.treasury).accept_gap(id, &row.id))?;
         Bookings::new(self.treasury, time)
             .set_state(&mut row, TransactionState::Dismissed, Some(reason.into()))
             .map(|()| row)

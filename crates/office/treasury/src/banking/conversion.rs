@@ -69,7 +69,7 @@ fn convert_transactions(treasury: &Treasury) -> Result<()> {
             );
         }
         for mut row in rows {
-            row.resolve_references(&references, &[]);
+            row.resolve_references(&references, "", &[]);
             let content = BankTransaction {
                 amount_minor: row.amount_minor,
                 counterparty_name: row.name.clone(),

@@ -2,13 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_bank::{BankFile, CsvMapping, Iban};
+use cowbridge_bank::{BankFile, BankStatement, Iban, is_same_account};
 use serde::{Deserialize, Serialize};
 
+use super::mappings::has_csv_suffix;
 use super::matching::Matcher;
+use super::pages::StatementPages;
 use super::statement_import::{ImportedAmount, StatementImport};
 use super::status_reports::StatusReports;
-use super::{AccountHolder, BankAccounts, BankBalances, BankTransactions, BankingError, Duplicates, TransactionState};
+use super::{
+    AccountHolder, BankAccounts, BankBalances, BankTransactions, BankingError, CsvMappings, Duplicates,
+    TransactionState, Transfers,
+};
 use crate::{Currency, Prices, ProgressTracker, Result, Searcher, Treasury};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -60,22 +65,6 @@ pub struct BankImportRow {
     pub credited_minor: i64,
 }
 
-/// Any IBAN may contain a shorter number by chance.
-const MIN_ACCOUNT_DIGIT_COUNT: usize = 4;
-
-/// `account` is an IBAN, a national account number or empty. An IBAN contains the digit groups of its national number
-/// in order, with padding between them.
-fn is_same_account(iban: &str, account: &str) -> bool {
-    if account.parse::<Iban>().is_ok() {
-        return iban == account;
-    }
-    if !account.is_empty() && account.matches(char::is_numeric).count() < MIN_ACCOUNT_DIGIT_COUNT {
-        return false;
-    }
-    let mut groups = account.trim_start_matches('0').split(|character: char| !character.is_ascii_digit());
-    groups.try_fold(iban, |rest, group| Some(rest.split_once(group)?.1)).is_some()
-}
-
 #[derive(Clone, Copy)]
 pub struct BankImporter<'a> {
     treasury: &'a Treasury,
@@ -84,17 +73,6 @@ pub struct BankImporter<'a> {
 impl<'a> BankImporter<'a> {
     pub fn new(treasury: &'a Treasury) -> Self {
         Self { treasury }
-    }
-
-    pub fn save_mapping(self, name: &str, mapping: &CsvMapping) -> Result<()> {
-        mapping.validate()?;
-        let json = serde_json::to_string(mapping).expect("a mapping has only strings");
-        self.treasury.execute("REPLACE INTO bank_mappings VALUES (?, ?)", (name, json)).map(drop)
-    }
-
-    pub fn list_mappings(self) -> Result<Vec<(String, CsvMapping)>> {
-        let rows: Vec<(String, String)> = self.treasury.query_rows("SELECT * FROM bank_mappings ORDER BY name", [])?;
-        rows.into_iter().map(|(name, json)| Ok((name, serde_json::from_str(&json)?))).collect()
     }
 
     /// Returns the last `count` imports, newest first.
@@ -108,20 +86,7 @@ impl<'a> BankImporter<'a> {
         if cowbridge_bank::is_xml(bytes) {
             return Ok(cowbridge_bank::parse_xml(file_name, bytes, currency.to_unit())?);
         }
-        let mappings = self.list_mappings()?;
-        let is_selected = |name: &str| mapping_name.map_or(mappings.len() == 1, |requested| requested == name);
-        let Some((name, mapping)) = mappings.iter().find(|(name, _)| is_selected(name)) else {
-            let names = mappings.into_iter().map(|(name, _)| name).collect();
-            return Err(BankingError::MappingRequired { file_name: file_name.into(), names }.into());
-        };
-        let mut file = mapping.parse_file(file_name, bytes, currency.to_unit())?;
-        let mapping_digest = cowbridge_bank::compute_digest(&serde_json::to_vec(&(name, mapping))?);
-        for statement in &mut file.statements {
-            statement.source = format!("csv {name}.{}", statement.source);
-            // Read through two mappings, one file reports each movement twice.
-            statement.digest += &mapping_digest;
-        }
-        Ok(file)
+        CsvMappings::new(self.treasury).parse_export(file_name, bytes, mapping_name)
     }
 
     fn parse_archive(self, file_name: &str, bytes: &[u8], mapping_name: Option<&str>) -> Result<BankFile> {
@@ -129,7 +94,7 @@ impl<'a> BankImporter<'a> {
         for (name, bytes) in cowbridge_bank::extract_zip(file_name, bytes)? {
             let has_suffix = |suffixes: &[&str]| suffixes.iter().any(|suffix| name.to_lowercase().ends_with(suffix));
             let is_xml = cowbridge_bank::is_xml(&bytes) && !has_suffix(&[".html", ".htm"]);
-            if !is_xml && !has_suffix(&[".csv", ".tsv", ".txt"]) {
+            if !is_xml && !has_csv_suffix(&name) {
                 archive.warnings.push(format!("{name} is skipped: it is neither XML nor CSV"));
                 continue;
             }
@@ -176,7 +141,11 @@ impl<'a> BankImporter<'a> {
                 file.warnings.extend(
                     other_accounts.map(|account| format!("account={account} is skipped: it is not the cooperative's")),
                 );
-                file.statements.retain(|statement| is_own(&statement.account));
+                // The page of a message counts, whichever account its first statement is about.
+                for statement in file.statements.iter_mut().filter(|statement| !is_own(&statement.account)) {
+                    let page = statement.page.take().filter(|page| page.is_of_message);
+                    *statement = BankStatement { source: statement.source.clone(), page, ..BankStatement::default() };
+                }
             }
         }
         Ok(ibans.into_iter().next())
@@ -201,6 +170,7 @@ impl<'a> BankImporter<'a> {
         let import = StatementImport::new(self.treasury, &member_ids, time);
         for statement in &file.statements {
             amounts.extend(import.import_statement(statement, progress)?);
+            statement.page.iter().try_for_each(|page| StatementPages::new(self.treasury).add_page(statement, page))?;
             statement
                 .balances
                 .map_or(Ok(()), |values| balances.add_balances(account.as_deref().unwrap_or_default(), values))?;
@@ -208,6 +178,8 @@ impl<'a> BankImporter<'a> {
         Duplicates::new(self.treasury, time).mark_repeated_totals()?;
         Matcher::new(self.treasury, time).rematch_debits()?;
         file.warnings.extend(balances.list_differences()?.iter().map(ToString::to_string));
+        file.warnings
+            .extend(Transfers::new(self.treasury).list_repeated_payments()?.into_iter().map(|(_, message)| message));
         let summary = self.summarize_import(file, amounts)?;
         let BankImportSummary { total, already_imported, credited, .. } = summary;
         let row = (time, file_name, total.count, total.count - already_imported.count, credited.amount_minor, account);

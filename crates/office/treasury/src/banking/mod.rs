@@ -8,8 +8,10 @@ mod decisions;
 mod duplicates;
 mod identity;
 mod import;
+mod mappings;
 mod matching;
 mod overlap;
+mod pages;
 mod payment_files;
 mod payment_list;
 mod reports;
@@ -25,6 +27,7 @@ pub(crate) use conversion::convert_version_2;
 pub use decisions::Decisions;
 pub use duplicates::Duplicates;
 pub use import::{BankImportRow, BankImportSummary, BankImporter, Subtotal};
+pub use mappings::CsvMappings;
 pub use payment_files::{Destination, PaymentFile, PaymentFiles, PlannedTransfer};
 pub use payment_list::{PaymentList, PaymentOutcome};
 pub(crate) use reports::MAX_UNDATED_AGE_DAYS;
@@ -51,8 +54,14 @@ pub enum BankingError {
     ConflictingTransaction { id: String, stored_amount: String, amount: String },
     #[error("member_id={member_id} has no bank payment of {amount} that can be charged back")]
     NoPaymentToReverse { member_id: String, amount: String },
-    #[error("{file_name} is not XML, so it needs a saved CSV mapping; saved: [{}]", names.join(", "))]
+    #[error("{file_name} is not XML, so it needs a saved CSV mapping; {}", format_mapping_advice(names))]
     MappingRequired { file_name: String, names: Vec<String> },
+    #[error("{0} has no CSV, so it needs no mapping")]
+    NoCsvFile(String),
+    #[error("name={0} is taken: one name cannot describe both a bank's export and a payment list")]
+    MappingOfOtherKind(String),
+    #[error("payment lists with these columns have the mapping name={0}; save it under that name")]
+    RepeatedListMapping(String),
     #[error("bank transaction {id} may be a duplicate of {candidate_ids}; merge or separate it first")]
     Doubtful { id: String, candidate_ids: String },
     #[error("one statement lists both {id} and {other_id}, so they cannot be merged")]
@@ -89,6 +98,13 @@ pub enum BankingError {
     UnknownPaymentFile(String),
 }
 
+fn format_mapping_advice(names: &[String]) -> String {
+    match names {
+        [] => "a treasurer must confirm its format; use `office bank suggest-mapping` or the console".into(),
+        _ => format!("select one of {}", names.join(", ")),
+    }
+}
+
 impl BankingError {
     fn reject_amounts(currency: &Currency, amounts: [(&str, i64); 2]) -> Self {
         Self::AmountMismatch(
@@ -104,7 +120,7 @@ impl From<cowbridge_bank::BankError> for crate::TreasuryError {
 }
 
 impl Currency {
-    fn to_unit(&self) -> CurrencyUnit<'_> {
+    pub(crate) fn to_unit(&self) -> CurrencyUnit<'_> {
         CurrencyUnit { code: &self.code, decimal_places: self.decimal_places }
     }
 }

@@ -1,6 +1,6 @@
 //! Stores the transactions of one statement, each once.
 
-use cowbridge_bank::{BankStatement, BankTransaction, ReferenceIndex};
+use cowbridge_bank::{BankEntry, BankStatement, BankTransaction, ReferenceIndex};
 
 use super::TransactionState::{Dismissed, Doubtful, Duplicate, Outgoing, Unmatched, Void};
 use super::bookings::Bookings;
@@ -48,14 +48,14 @@ impl<'a> StatementImport<'a> {
         progress: &ProgressTracker,
     ) -> Result<Vec<ImportedAmount>> {
         // A reversal may precede its payment in the file.
-        let mut entries = Vec::from_iter(&statement.entries);
-        entries.sort_by_key(|entry| (entry.total.booking_date, entry.total.amount_minor < 0));
+        let mut entries = (statement.entries.iter())
+            .map(|entry| Ok((&entry.total, self.select_items(statement, entry)?)))
+            .collect::<Result<Vec<_>>>()?;
+        entries.sort_by_key(|(total, _)| (total.booking_date, total.amount_minor < 0));
         let (rows, mut reports): (Vec<_>, Vec<_>) = (entries.iter())
-            .flat_map(|entry| {
-                let kind = if entry.items.is_some() { ReportKind::Batch } else { ReportKind::Entry };
-                [(&entry.total, kind)]
-                    .into_iter()
-                    .chain(entry.items.iter().flatten().map(|item| (item, ReportKind::Item)))
+            .flat_map(|&(total, items)| {
+                let kind = if items.is_some() { ReportKind::Batch } else { ReportKind::Entry };
+                [(total, kind)].into_iter().chain(items.into_iter().flatten().map(|item| (item, ReportKind::Item)))
             })
             .map(|(transaction, kind)| self.convert_transaction(statement, transaction, kind))
             .unzip();
@@ -69,15 +69,35 @@ impl<'a> StatementImport<'a> {
         let mut occurrences = (rows.into_iter().zip(reports).zip(identities))
             .map(|((row, report), identity)| Occurrence { row, report, identity });
         let mut amounts = Vec::new();
-        for (index, entry) in entries.iter().enumerate() {
+        for (index, (_, items)) in entries.iter().enumerate() {
             progress.set_progress("importing transactions", index as u64, entries.len() as u64);
             let total = occurrences.next().expect("each entry has an occurrence");
-            match &entry.items {
+            match items {
                 None => amounts.push(self.import_transaction(total)?),
                 Some(items) => amounts.extend(self.import_batch(total, occurrences.by_ref().take(items.len()))?),
             }
         }
         Ok(amounts)
+    }
+
+    /// Whether a CSV row is a batch depends on its mapping. A row that is stored keeps its kind, so that an edited mapping
+    /// cannot book both a total and its items.
+    fn select_items<'entry>(
+        &self,
+        statement: &BankStatement,
+        entry: &'entry BankEntry,
+    ) -> Result<Option<&'entry [BankTransaction]>> {
+        let items = entry.items.as_deref();
+        if !statement.source.starts_with("csv ") || entry.total.amount_minor <= 0 {
+            return Ok(items);
+        }
+        let sql = "SELECT kind FROM bank_reports WHERE transaction_id = ?1 AND origin_id = ?1 AND source LIKE 'csv %'
+                   AND amount_minor = ?2 ORDER BY rowid LIMIT 1";
+        Ok(match self.treasury.find_row(sql, (&entry.total.id, entry.total.amount_minor))? {
+            Some(ReportKind::Entry) => None,
+            Some(ReportKind::Batch) => Some(items.unwrap_or_default()),
+            _ => items,
+        })
     }
 
     fn convert_transaction(

@@ -115,17 +115,20 @@ impl BankTransactionRow {
             country: transaction.counterparty_country,
             ..Self::default()
         };
-        row.resolve_references(references, &transaction.order_ids);
+        row.resolve_references(references, &transaction.detail_text, &transaction.order_ids);
         row
     }
 
     /// Sets `referenced_members` and `order_id`.
-    pub(super) fn resolve_references(&mut self, references: &ReferenceIndex, order_ids: &[String]) {
-        let texts = [&self.reference, &self.text];
+    pub(super) fn resolve_references(&mut self, references: &ReferenceIndex, detail_text: &str, order_ids: &[String]) {
+        let texts = [&self.reference, &self.text, detail_text];
         let member_ids = BTreeSet::from_iter(texts.iter().flat_map(|text| references.find_members(text)));
         self.referenced_members = Vec::from_iter(member_ids).join("\n");
-        let quoted_ids =
-            texts.into_iter().chain([&self.end_to_end_id]).chain(order_ids).filter_map(|text| find_order_id(text));
+        let quoted_ids = texts
+            .into_iter()
+            .chain([&*self.end_to_end_id])
+            .chain(order_ids.iter().map(String::as_str))
+            .filter_map(find_order_id);
         // A transfer's ID extends that of its file.
         self.order_id = quoted_ids.max_by_key(String::len).unwrap_or_default();
     }

@@ -231,7 +231,10 @@ impl<'a> Transfers<'a> {
         let copy_sql = "INSERT INTO payables SELECT NULL, kind, period, charger, payee, member_id, reference, ? * amount_minor, NULL
                         FROM payables WHERE id = ? AND file_id IS NOT NULL RETURNING id";
         for id in self.list_payable_ids(transfer)? {
-            self.treasury.find_row::<i64>(copy_sql, (-1, id))?;
+            if let Some(debt_id) = self.treasury.find_row::<i64>(copy_sql, (-1, id))? {
+                let row = (debt_id, id, &transfer.end_to_end_id);
+                self.treasury.execute("INSERT INTO repeated_payments VALUES (?, ?, ?)", row)?;
+            }
             let unpaid_id = self.treasury.find_row(copy_sql, (1, id))?.unwrap_or(id);
             let sql = "UPDATE transfer_payables SET payable = ? WHERE end_to_end_id = ? AND payable = ?";
             self.treasury.execute(sql, (unpaid_id, &transfer.end_to_end_id, id))?;
@@ -243,6 +246,25 @@ impl<'a> Transfers<'a> {
             )?;
         }
         Ok(())
+    }
+
+    /// Returns the ID of each transfer whose payee has been paid twice and still owes that, with a sentence about it.
+    pub fn list_repeated_payments(self) -> Result<Vec<(String, String)>> {
+        let sql = "SELECT end_to_end_id, destination ->> 'name', -sum(debt.amount_minor) FROM repeated_payments
+                   CROSS JOIN payables AS debt ON debt.id = repeated_payments.debt
+                   CROSS JOIN payables AS second ON second.id = repeated_payments.payable
+                   CROSS JOIN bank_transfers USING (end_to_end_id)
+                   WHERE debt.file_id IS NULL AND second.file_id NOT NULL AND state != 'rejected'
+                   GROUP BY end_to_end_id HAVING sum(debt.amount_minor) < 0";
+        let describe_payment = |(id, name, amount_minor): (String, String, i64)| {
+            let amount = Prices::new(self.treasury).get_currency()?.format_amount(amount_minor);
+            let message = format!(
+                "{name} is paid twice and owes {amount}: the bank has executed the rejected transfer {id}, which was \
+                 paid again. The next payment file deducts it"
+            );
+            Ok((id, message))
+        };
+        self.treasury.query_rows(sql, [])?.into_iter().map(describe_payment).collect()
     }
 
     /// A return proves the execution, even before the debit is imported.

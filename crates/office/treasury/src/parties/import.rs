@@ -44,6 +44,9 @@ pub struct ImportSummary {
     pub total_minor: Option<i64>,
     pub new_minor: Option<i64>,
     pub ignored_columns: Vec<String>,
+    /// For payments: the number of each row that the list's mapping skips, with the reason.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_rows: Vec<(usize, String)>,
     /// For sites: the chargers that had another host.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub host_changes: Vec<HostChange>,
