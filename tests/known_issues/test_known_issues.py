@@ -16,6 +16,7 @@ from tooling import build_executable, report_missing_tool
 DIRECTORY = Path(__file__).parent
 APP_DIRECTORY = DIRECTORY.parents[1] / "app/dist"
 ROWS = [line for line in (DIRECTORY / "cases.txt").read_text().splitlines() if line and not line.startswith("#")]
+HELPER_MODULES = {"cooperative.py", "scenarios.py"}
 TIMEOUT_S = 900
 # Each script gets a loopback interface, a /dev/shm and process IDs of its own.
 ISOLATION_COMMAND = [
@@ -47,9 +48,13 @@ def is_available(requirement: str) -> bool:
     }[requirement]
 
 
-@pytest.mark.xfail(strict=True, raises=BugReproducedError, reason="a known issue in README.md")
-@pytest.mark.parametrize("row", ROWS)
-def test_known_issue(environment: dict[str, str], row: str) -> None:
+def test_cases_list_every_script() -> None:
+    paths = (DIRECTORY / "scripts").glob("*/*.py")
+    scripts = {f"{path.parent.name}/{path.name}" for path in paths if path.name not in HELPER_MODULES}
+    assert {row.split()[0] for row in ROWS} == scripts
+
+
+def run_case(environment: dict[str, str], row: str) -> None:
     case, _, requirement = row.partition(" needs ")
     if requirement and not is_available(requirement):
         report_missing_tool(requirement)
@@ -62,3 +67,12 @@ def test_known_issue(environment: dict[str, str], row: str) -> None:
     if result.returncode == 1 and "expected" in result.stdout.strip().rpartition("\n")[2]:
         raise BugReproducedError(result.stdout)
     assert result.returncode == 0, f"the set-up has failed: {result.stdout}{result.stderr}"
+
+
+# pytest reports a test without parameters as skipped.
+if ROWS:
+
+    @pytest.mark.xfail(strict=True, raises=BugReproducedError, reason="a known issue in README.md")
+    @pytest.mark.parametrize("row", ROWS)
+    def test_known_issue(environment: dict[str, str], row: str) -> None:
+        run_case(environment, row)

@@ -64,9 +64,11 @@ impl LedgerKeys {
         self.changed_keys.insert(id, key);
     }
 
-    /// Adds the key `id` at the office, and does nothing at a charger.
+    /// Adds the key `id` at the office, unless it is held, as a joint key is. It does nothing at a charger.
     pub fn derive_key(&mut self, id: KeyId) {
-        self.changed_keys.extend(self.office_key.as_ref().map(|office_key| (id, id.derive_key(office_key))));
+        if let Some(office_key) = &self.office_key {
+            self.changed_keys.entry(id).or_insert_with(|| id.derive_key(office_key));
+        }
     }
 
     /// A restored office can read a record of its own whose key change has not returned yet.

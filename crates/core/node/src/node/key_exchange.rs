@@ -12,7 +12,7 @@ use crate::Node;
 #[derive(Clone, Copy, Debug, Deserialize, Serialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum KeyAbsence {
-    #[error("the new ledger key has not arrived; a phone with release 0.3.0 or `charger import` brings it")]
+    #[error("the new ledger key has not arrived; a phone or `charger import` brings it")]
     Pending,
     #[error("the office has excluded this charger from the ledger key; replace it")]
     Excluded,
@@ -25,7 +25,9 @@ impl Node {
         let (replica, directory) = (&self.replica, self.replica.get_directory());
         let holds_key = move |charger| match Some(charger) == replica.get_own_log() {
             true => replica.get_ledger_keys().has_key(id),
-            false => replica.get_selected_key(charger) == Some(id),
+            false => {
+                replica.get_selected_key(charger).is_some_and(|it| directory.get_key_changes().includes_key(it, id))
+            }
         };
         let chargers = directory.get_valleys().list_valleys().flat_map(|(_, valley)| &valley.logs).copied();
         chargers.filter(move |&charger| {
@@ -102,10 +104,13 @@ impl Node {
         Ok(())
     }
 
-    /// Applies the key changes among the verified `records` ahead of the others, which they can make readable.
+    /// Applies the key changes among the verified `records` ahead of the others, which they can make readable. An
+    /// activation can allow a joint key.
     pub(super) fn apply_key_changes(&mut self, records: &[Arc<Record>]) {
         for record in records {
-            if let Some(PublicRecord::ChangeLedgerKey(_)) = record.value.read_public() {
+            if let Some(PublicRecord::ChangeLedgerKey(_) | PublicRecord::ActivateFormat { .. }) =
+                record.value.read_public()
+            {
                 self.replica.apply_public_record(record);
                 self.replica.update_keyring(|keyring, directory| keyring.apply_changes(directory, &self.identity));
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{Directory, KeyId, KeyPage, LedgerKey, LedgerKeys, PublicRecord, Record};
+use cowbridge_protocol::{Directory, KeyId, KeyPage, LedgerFormat, LedgerKey, LedgerKeys, PublicRecord, Record};
 use cowbridge_sync::Peer;
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +19,10 @@ pub(crate) struct KeyGuard {
 
 pub(crate) struct Keyring {
     keys: LedgerKeys,
-    /// Each write key after the founding one, oldest first.
+    /// Each write key after the founding one, oldest first. A joint key appears as its members.
     write_keys: Vec<KeyId>,
+    /// `None` is the founding key.
+    write_key: Option<KeyId>,
     /// The guard lacks a key, or one of `write_keys`.
     is_dirty: bool,
 }
@@ -37,9 +39,10 @@ impl Keyring {
             Some(PublicRecord::ChangeLedgerKey(change)) => Some(change.id),
             _ => None,
         };
-        let write_keys = guard.write_key_records.iter().filter_map(apply_change).collect();
+        let write_keys = Vec::from_iter(guard.write_key_records.iter().filter_map(apply_change));
+        let write_key = directory.get_key_changes().find_write_id(&write_keys);
         directory.get_key_changes().list_changes().for_each(|change| keys.derive_key(change.id));
-        let mut keyring = Self { keys, write_keys, is_dirty: false };
+        let mut keyring = Self { keys, write_keys, write_key, is_dirty: false };
         for record in directory.list_public_records() {
             if let Some(PublicRecord::InstallLedgerKey(page)) = record.value.read_public() {
                 keyring.open_page(&page, directory, identity);
@@ -55,7 +58,7 @@ impl Keyring {
 
     /// `None` is the founding key.
     pub fn get_write_key(&self) -> Option<KeyId> {
-        self.write_keys.last().copied()
+        self.write_key
     }
 
     /// See [`LedgerKeys::derive_key`].
@@ -77,18 +80,27 @@ impl Keyring {
 
     /// Adds every key that a held one opens, and advances the write key. Call it when a key change has arrived.
     pub fn apply_changes(&mut self, directory: &Directory, identity: &Identity) {
-        let mut changes = Vec::from_iter(directory.get_key_changes().list_changes());
+        let key_changes = directory.get_key_changes();
+        let mut changes = Vec::from_iter(key_changes.list_changes().filter(|_| identity.peer != Peer::Office));
         changes.sort_by_key(|change| std::cmp::Reverse(change.generation));
-        for change in changes.into_iter().filter(|_| identity.peer != Peer::Office) {
+        for change in &changes {
             let Some(key) = self.keys.find_key(Some(change.id)).cloned() else { continue };
             for (id, replaced_key) in change.decrypt_replaced_keys(&key) {
                 self.is_dirty |= !self.keys.has_key(id);
                 self.keys.insert_key(id, replaced_key);
             }
-            let write_change = self.get_write_key().and_then(|id| directory.get_key_changes().find_change(id));
-            if write_change.is_none_or(|write_change| change.can_follow(write_change)) {
+        }
+        // The office guards them too, because it cannot derive one from its identifier.
+        for (id, key) in key_changes.derive_joint_keys(&self.keys) {
+            self.is_dirty |= !self.keys.has_key(id);
+            self.keys.insert_key(id, key);
+        }
+        let can_join = directory.can_write_format(LedgerFormat::VERSION_4);
+        for change in changes.iter().filter(|change| self.keys.has_key(change.id)) {
+            let write_key = key_changes.find_write_id(&[&self.write_keys[..], &[change.id]].concat());
+            if write_key != self.write_key && write_key.is_some_and(|id| can_join || !key_changes.is_joint(id)) {
                 self.write_keys.push(change.id);
-                self.is_dirty = true;
+                (self.write_key, self.is_dirty) = (write_key, true);
             }
         }
     }

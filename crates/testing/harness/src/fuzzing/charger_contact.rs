@@ -129,8 +129,9 @@ impl Run {
         assert!(matches!(status.unavailable, None | Some(Unavailable::Recovering)), "{status:?}");
         assert!(status.convicted.iter().all(|charger| !HONEST_CHARGERS.contains(charger)), "{status:?}");
         let changes = node.get_replica().get_directory().get_key_changes();
-        let write_change = node.get_replica().get_write_key().map(|id| changes.find_change(id).unwrap());
-        let excluded_chargers = write_change.map(|change| change.excluded_chargers.clone()).unwrap_or_default();
+        let write_key = node.get_replica().get_write_key();
+        let members = changes.list_changes().filter(|it| write_key.is_some_and(|id| changes.includes_key(id, it.id)));
+        let excluded_chargers = BTreeSet::from_iter(members.flat_map(|change| &change.excluded_chargers).copied());
         assert!(excluded_chargers.is_superset(&self.excluded_chargers), "the write key has regained a reader");
         self.excluded_chargers = excluded_chargers;
         self.final_claims.extend(claims.iter().skip(self.final_claims.len()));

@@ -6,13 +6,14 @@ use cowbridge_harness::{Branch, Cooperative, Founding, Machine, ScriptedCharger,
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, RecordLookup, Replica, provision_identity};
 use cowbridge_office::{
-    ChargerLifecycle, Destinations, Fleet, Installation, LedgerKeyChanger, LedgerKeyStatus, Office, ValidatorPlanner,
+    ChargerLifecycle, Destinations, Fleet, FormatActivation, Installation, LedgerKeyChanger, LedgerKeyStatus, Office,
+    ValidatorPlanner,
 };
-use cowbridge_phone::Phone;
+use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Accusation, ChargerId, DriverId, Evidence, KeyId, KeyPage, LedgerFormat, LedgerKey, MAX_ENTRY_BYTES, Operation,
-    Receipt, ReceiptTerms, Record, Stream, TopUpRequest, TransferOrder,
+    Accusation, ChargerId, Directory, DriverId, Evidence, KeyId, KeyPage, LedgerFormat, LedgerKey, MAX_ENTRY_BYTES,
+    Operation, PublicRecord, Receipt, ReceiptTerms, Record, RecordContent, Stream, TopUpRequest, TransferOrder,
 };
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyDelivery, KeyPosition, Message, OrderResult, Summary};
@@ -218,7 +219,11 @@ fn key_that_a_restored_office_gives_to_a_thief_is_refused_and_then_replaced() {
     for charger in [THIEF, SELLER] {
         assert!(get_replica(&cooperative, charger).get_ledger_keys().has_key(leaked_id));
     }
-    assert_eq!(get_replica(&cooperative, SELLER).get_write_key(), Some(first_id));
+    let changes = get_replica(&cooperative, SELLER).get_directory().get_key_changes();
+    assert_eq!(
+        get_replica(&cooperative, SELLER).get_write_key(),
+        Some(changes.find_write_id(&[first_id, leaked_id]).unwrap())
+    );
     let first_receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
     gossip_everywhere(&mut cooperative);
     for is_change_expected in [true, false] {
@@ -233,8 +238,110 @@ fn key_that_a_restored_office_gives_to_a_thief_is_refused_and_then_replaced() {
     assert_eq!(cooperative.machines[1].list_final_payments(SELLER).len(), 2);
 }
 
+/// A lost office excludes [`THIEF`], and the restored one [`SECOND_THIEF`]. All chargers but [`REMOTE`] get both changes.
+fn make_concurrent_changes(founding: &'static Founding, format: LedgerFormat) -> (Cooperative, [KeyId; 2]) {
+    let mut cooperative = Cooperative::new(founding);
+    let ids = [THIEF, SECOND_THIEF].map(|thief| {
+        cooperative.restore_office();
+        cooperative.replace_courier();
+        let id = report_theft(&mut cooperative, thief);
+        cooperative.gossip_among(&[&VALIDATORS[..], &[THIEF, SECOND_THIEF]].concat());
+        id
+    });
+    assert_eq!(get_replica(&cooperative, SELLER).get_directory().get_active_format(), format);
+    (cooperative, ids)
+}
+
+#[test]
+fn neither_thief_reads_a_sale_between_concurrent_changes_and_their_merge() {
+    for has_data_loss in [false, true] {
+        let (mut cooperative, _) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_4);
+        let joint_id = get_replica(&cooperative, SELLER).get_write_key();
+        for charger in [SELLER, VALIDATORS[1]] {
+            match has_data_loss {
+                true => cooperative.machines[charger].replace_data_disk(MemoryDisk::new()),
+                false => cooperative.machines[charger].restart(0),
+            }
+            assert_eq!(get_replica(&cooperative, charger).get_write_key(), joint_id);
+        }
+        cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..7)));
+        let mut receipts = vec![cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap()];
+        assert_convergence(&mut cooperative);
+        let office_replica = cooperative.office.get_node().get_replica();
+        assert_eq!(office_replica.get_final_length(SELLER), get_replica(&cooperative, SELLER).get_held_length(SELLER));
+        assert_eq!(LedgerKeyStatus::read(&cooperative.office).unwrap().waiting_chargers, [""; 0]);
+        let grant = top_up_at(&mut cooperative, SELLER);
+        let keys = get_replica(&cooperative, SELLER).get_ledger_keys();
+        assert!(grant.value.read_key_id(FOUNDING.get_network(), keys).is_some(), "the grant is under the founding key");
+
+        assert!(LedgerKeyChanger::new(&mut cooperative.office).sign_urgent_change(cooperative.time).unwrap());
+        gossip_everywhere(&mut cooperative);
+        assert_eq!(Vec::from_iter(get_replica(&cooperative, SELLER).get_write_key()), list_current_keys(&cooperative));
+        receipts.push(cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap());
+        assert_convergence(&mut cooperative);
+        for (thief, receipt) in
+            [THIEF, SECOND_THIEF].into_iter().flat_map(|it| [(it, &receipts[0]), (it, &receipts[1])])
+        {
+            assert!(!can_decrypt(&cooperative, thief, receipt), "thief={thief} has_data_loss={has_data_loss}");
+        }
+    }
+}
+
+#[test]
+fn charger_that_gets_only_the_merged_key_reads_entries_under_the_joint_one() {
+    let (mut cooperative, _) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_4);
+    cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
+    cooperative.gossip_among(&VALIDATORS);
+    cooperative.send_courier_to_office();
+    assert!(LedgerKeyChanger::new(&mut cooperative.office).sign_urgent_change(cooperative.time).unwrap());
+    cooperative.send_courier_to_office();
+    cooperative.gossip_among(&VALIDATORS);
+    cooperative.replace_courier();
+    assert!(get_replica(&cooperative, REMOTE).get_ledger_keys().get_changed_keys().is_empty());
+    assert_convergence(&mut cooperative);
+    assert_eq!(cooperative.machines[REMOTE].list_final_payments(SELLER).len(), 1);
+}
+
+#[test]
+fn charger_writes_under_no_joint_key_before_format_4_is_active() {
+    let mut founding = Founding::new(7);
+    let (office, record) =
+        (&founding.office_identity, PublicRecord::ActivateFormat { format: LedgerFormat::VERSION_3 });
+    let content = RecordContent::new_public(u32::MAX.into(), &record);
+    let mut directory = Directory::new(founding.get_directory().get_roster().clone());
+    directory.apply_record(&Record::sign(content, &office.network, &office.secret_key).into());
+    (founding.region, founding.network.directory) = (Region::new(directory.clone()), directory);
+    let (mut cooperative, ids) = make_concurrent_changes(Box::leak(founding.into()), LedgerFormat::VERSION_3);
+    assert_eq!(get_replica(&cooperative, SELLER).get_write_key(), Some(ids[0]));
+    assert!(FormatActivation::new(&mut cooperative.office).activate_format(true, cooperative.time).unwrap());
+    gossip_everywhere(&mut cooperative);
+    let receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
+    assert!(!can_decrypt(&cooperative, THIEF, &receipt) && !can_decrypt(&cooperative, SECOND_THIEF, &receipt));
+}
+
 #[test]
 fn office_opens_a_snapshot_whose_header_predates_the_change() {
+    reopen_office_after_changes_during_a_snapshot(|cooperative| report_theft(cooperative, THIEF));
+}
+
+#[test]
+fn office_opens_a_snapshot_whose_header_predates_a_joint_key() {
+    reopen_office_after_changes_during_a_snapshot(|cooperative| {
+        let first_id = report_theft(cooperative, THIEF);
+        cooperative.gossip_among(&VALIDATORS);
+        let first_office = std::mem::replace(&mut cooperative.office, Cooperative::new(&FOUNDING).office);
+        cooperative.restore_office();
+        cooperative.replace_courier();
+        let second_id = report_theft(cooperative, SECOND_THIEF);
+        cooperative.gossip_among(&VALIDATORS);
+        cooperative.office = first_office;
+        let changes = get_replica(cooperative, SELLER).get_directory().get_key_changes();
+        changes.find_write_id(&[first_id, second_id]).unwrap()
+    });
+}
+
+/// `change_keys` returns the key that [`SELLER`] then selects.
+fn reopen_office_after_changes_during_a_snapshot(change_keys: impl FnOnce(&mut Cooperative) -> KeyId) {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let (data, mut secure, policy) = (MemoryDisk::new(), MemoryDisk::new(), cooperative.machines[0].policy.clone());
     provision_identity(&mut secure, &FOUNDING.office_identity).unwrap();
@@ -250,10 +357,13 @@ fn office_opens_a_snapshot_whose_header_predates_the_change() {
     while data.get_size("snapshot.new").unwrap() == 0 {
         assert!(node.run_compaction_step(1, 0).unwrap());
     }
-    let id = report_theft(&mut cooperative, THIEF);
+    let id = change_keys(&mut cooperative);
     gossip_everywhere(&mut cooperative);
     while cooperative.office.get_node_mut().run_compaction_step(usize::MAX, 0).unwrap() {}
-    assert_eq!(open_office().get_node().get_replica().get_selected_key(SELLER), Some(id));
+    let office = open_office();
+    assert_eq!(office.get_node().get_replica().get_selected_key(SELLER), Some(id));
+    let find_key = |replica: &Replica| replica.get_ledger_keys().find_key(Some(id)).unwrap().0;
+    assert_eq!(find_key(office.get_node().get_replica()), find_key(get_replica(&cooperative, SELLER)));
 }
 
 #[test]
