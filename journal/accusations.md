@@ -44,7 +44,7 @@ Change 3 first gave its whole budget to the first accused log. A test with two a
 
 - On seed 1, an accusation and a double-vote proof took 1.15. Both ended at hour 189, just after a charger returned from a crash that began at hour 141. Why they had not reached it before the crash was not traced.
 - An overdraft of an account with a missing citation, and a signature under a missing key record, still wait for that citation.
-- At an eighth of the window no flooder was convicted within the 24 days of these traces, so the spread of a prefix that exceeds a window was not measured. Only the whole prefix shows that an entry exceeds the write budget, so a conviction takes as long as its transfer: `flooder_is_convicted_with_very_short_contacts` is expected to fail.
+- At an eighth of the window no flooder was convicted within the 24 days of these traces, so the spread of a prefix that exceeds a window was not measured. Only the whole prefix shows that an entry exceeds the write budget, so a conviction takes as long as its transfer. In `flooder_is_convicted_with_very_short_contacts`, that was 50 kB through windows of 3,000 B, and took 20 days: the origin gave each new phone the oldest entries that it did not know to be accepted, five of whose six blocks the previous phone had already delivered. It now continues where its last download was cut, for every second phone, and the test takes 13 days. Without an overlap of one block it took 16: a download held six blocks and an upload five, which left gaps. An origin that withholds its flood delays its conviction, and harms nobody meanwhile.
 - An earlier figure of 1.87 at an eighth was not reproduced: seed 2 gave 1.10 before these changes.
 
 ## At full size, and on new seeds

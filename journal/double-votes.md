@@ -1,7 +1,8 @@
 # Proving a double vote
 
-**Decision.** An implied vote is valid only if its statement and its path together are no larger than a statement may be. A proof has one budget, that of a message.
-A claim keeps its witness when later digests omit it.
+**Decision.** Two claims whose path fits into a message make a proof. Any others make an accusation without the path, which each charger checks against its replica or against
+a branch that it fetches by hash. An accept that implies an echo is evidence of that echo. An implied vote is valid only if its statement and its path together are no larger than a
+statement may be. A claim keeps its witness when later digests omit it.
 
 **Problem.** A review by a model broke promise 3 in three ways. Each is a test in `double_votes.rs`.
 
@@ -23,8 +24,31 @@ The third needs no cunning: any validator that keeps voting does it. The earlier
 
 A signer implies votes up to a lead of 384 entries, and beyond that pays 16 B per section. A statement above 15 kB implies only votes that equal their echoes.
 
+## Claims that lie far apart
+
+Two claims more than about 250 kB apart had no proof, or 30 kB with padded statements. A hash chain has no shortcut, and the origin's signed heads are none, because it could frame an
+honest validator with them. Only the last option was built; the others were rejected on paper.
+
+| Option | Verdict |
+| --- | --- |
+| A Merkle tree or skip pointers in the log | The origin of a forked log is Byzantine, and would never select the format that requires them |
+| A Merkle root or checkpoints under each claim | The validator would sign the old version instead, until receivers stop counting that. Every node would keep a frontier per log, and serve inner hashes from its archive |
+| Limit how far an echo may lead its accept | Honest validators of 0.4.0 sign such echoes, and a log that catches up would need more round trips |
+| A blocking set certifies the hash in the middle | One fault too many would convict an honest validator |
+| One proof in many messages | Phones would need an inventory and a store for pieces, and each would carry up to 16 MB although most chargers hold the entries |
+| **An accusation of the two claims; the receiver finds the path** | It reuses the requests for branches, so it resumes across contacts. Honest traffic has no new byte. Only a charger can check it |
+
+`path_of_a_double_vote_spreads_over_many_short_contacts_and_restarts` moves a path of 2.3 MB through windows of 500 kB. A false accusation costs a lookup if the receiver holds the
+longer claim, and otherwise one of four searches, which ends after 14 days without a block.
+
+## An accept that hid the first echo
+
+A validator escaped if it accepted its first claim and then echoed another branch, because the accept ended the echo's witness. Keeping that witness until finality would pin a second
+statement for every honest validator. But the voting rules already count an accept under a digest as an echo unless the log is stopped, and its witness is kept anyway. So that accept
+became an attestation. Two more escapes follow from reading the code: a later accept with the stop flag or as a single, and an accept whose digest is garbage. An echo's witness now ends
+only once a *verified* accept implies it. `second_echo_convicts_however_the_validator_has_accepted_the_first` runs 32 sequences.
+
 ## What remains
 
-- **Two claims that lie more than about 250 kB apart have no proof,** or 30 kB with padded statements; before, the limit was 32 KiB. A hash chain has no shortcut, and the origin's signed heads are
-  none, because it could frame an honest validator with them. The origin is convicted anyway, and agreement never rests on a conviction.
-- **A validator that accepts its first claim, and then echoes another branch, escapes.** The witness would have to stay until finality, for every honest validator too.
+- A second claim that leaves the final prefix is never fetched, and neither is one beyond 65,536 foreign entries. No charger counts such a claim.
+- A non-core member has no witnesses for its digests, which could each pin a statement.

@@ -76,7 +76,7 @@ pub use offence::Offence;
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
 pub use operations_reader::OperationsReader;
 pub use prefetch::{PrefetchDepth, prefetch_slice, prefetch_value};
-pub use proof::{Accusation, Attestation, Evidence, MAX_PROOF_BYTES, Path, Proof, Role};
+pub use proof::{Accusation, Attestation, ClaimPair, Evidence, MAX_PROOF_BYTES, Path, Proof, Role};
 pub use publication::{PieceTree, Publication, PublishedFile, RELEASE_PIECE_BYTES, ReleasePiece};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{

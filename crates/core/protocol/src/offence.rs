@@ -29,11 +29,15 @@ impl Offence {
     /// Verifies nothing: the result is meaningful only if `evidence` has been verified.
     pub fn from_evidence(evidence: &Evidence) -> Self {
         match evidence {
-            Evidence::Proof(Proof::Conflict { shorter, longer, .. }) => match (&**shorter, &**longer) {
+            Evidence::Proof(Proof::Conflict { shorter, longer, .. })
+            | Evidence::Accusation(Accusation::DoubleVote { shorter, longer }) => match (&**shorter, &**longer) {
                 (&Attestation::Statement { log, side: Side::Accepted, .. }, _) => Self::DoubleAccept { log },
-                (&(Attestation::Statement { log, .. } | Attestation::ImpliedVote { log, .. }), _) => {
-                    Self::DoubleVote { log }
-                }
+                (
+                    &(Attestation::Statement { log, .. }
+                    | Attestation::ImpliedVote { log, .. }
+                    | Attestation::ImpliedEcho { log, .. }),
+                    _,
+                ) => Self::DoubleVote { log },
                 (Attestation::Receipt(receipt), _) | (_, Attestation::Receipt(receipt)) => {
                     Self::ContradictedReceipt { sequence: receipt.value.sequence }
                 }

@@ -6,8 +6,8 @@ use crate::codec::{Reader, decode, encode};
 use crate::segment::hash_entry;
 use crate::stream_item::read_items;
 use crate::{
-    ChargerId, Claim, Directory, Hash, Head, LedgerKey, LedgerKeys, Receipt, ReceiptCommitment, Segment, SegmentWriter,
-    Side, Signed, Statement, Stream, VerifyError,
+    ChargerId, Claim, Directory, Hash, Head, LedgerFormat, LedgerKey, LedgerKeys, Receipt, ReceiptCommitment, Segment,
+    SegmentWriter, Side, Signed, Statement, Stream, VerifyError,
 };
 
 /// What a message leaves for an encoded [`Proof`]. A larger one could convict at one charger, and reach no other.
@@ -46,6 +46,37 @@ pub enum Attestation {
         /// From the vote to the echo.
         path: Path,
     },
+    /// An accept that is [an echo too](Statement::implies_echo). It needs format 4.
+    ImpliedEcho {
+        #[serde(with = "serde_bytes")]
+        statement: Vec<u8>,
+        log: ChargerId,
+        /// The hashes under the digest of the accepts.
+        opening: Vec<Hash>,
+    },
+}
+
+/// Two claims of one signer in one role on one log. An honest signer's `longer` extends its `shorter`.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct ClaimPair {
+    pub signer: ChargerId,
+    pub log: ChargerId,
+    pub shorter: Claim,
+    pub longer: Claim,
+}
+
+impl ClaimPair {
+    pub fn verify(shorter: &Attestation, longer: &Attestation, directory: &Directory) -> Result<Self, VerifyError> {
+        let (signer, role, log, shorter) = shorter.verify(directory)?;
+        let (other_signer, other_role, other_log, longer) = longer.verify(directory)?;
+        require((signer, role, log) == (other_signer, other_role, other_log), "signer, role or log differ")?;
+        require(shorter.length <= longer.length, "the shorter prefix exceeds the longer one")?;
+        Ok(Self { signer, log, shorter, longer })
+    }
+}
+
+fn require(condition: bool, reason: &'static str) -> Result<(), VerifyError> {
+    condition.then_some(()).ok_or(VerifyError::Unfounded(reason))
 }
 
 impl Attestation {
@@ -82,6 +113,13 @@ impl Attestation {
                 }
                 let role = Role::Voter(Side::Voted, Some(statement.get_length(*log, Side::Accepted)));
                 Ok((statement.signer, role, *log, Claim { length, hash: path.start_hash }))
+            }
+            Self::ImpliedEcho { statement, log, opening } => {
+                let statement = Statement::verify(directory, statement)?;
+                let claim =
+                    statement.open_claim(*log, Side::Accepted, opening).filter(|_| statement.implies_echo(*log));
+                let claim = claim.ok_or(VerifyError::Unfounded("the statement implies no such echo"))?;
+                Ok((statement.signer, Role::Voter(Side::Echoed, None), *log, claim))
             }
         }
     }
@@ -154,14 +192,11 @@ impl Proof {
 
     /// Returns the charger that this proof convicts.
     pub fn verify(&self, directory: &Directory) -> Result<ChargerId, VerifyError> {
-        let require = |condition: bool, reason| condition.then_some(()).ok_or(VerifyError::Unfounded(reason));
         match self {
             Self::Conflict { shorter, longer, path } => {
-                let (signer, role, log, short) = shorter.verify(directory)?;
-                let (other_signer, other_role, other_log, long) = longer.verify(directory)?;
-                require((signer, role, log) == (other_signer, other_role, other_log), "signer, role or log differ")?;
-                require(path.follow_from(short.length)? == long, "the path does not lead to the longer prefix")?;
-                require(path.start_hash != short.hash, "one prefix extends the other")?;
+                let ClaimPair { signer, shorter, longer, .. } = ClaimPair::verify(shorter, longer, directory)?;
+                require(path.follow_from(shorter.length)? == longer, "the path does not lead to the longer prefix")?;
+                require(path.start_hash != shorter.hash, "one prefix extends the other")?;
                 Ok(signer)
             }
             Self::ReusedCounter(first, second) => {
@@ -190,6 +225,9 @@ pub enum Accusation {
         #[serde(with = "serde_bytes")]
         sealed_receipt: Vec<u8>,
     },
+    /// A [`Proof::Conflict`] without its path, which would exceed a message. The receiver follows the hashes from `longer`
+    /// through its replica, or through blocks that it fetches. It needs format 4.
+    DoubleVote { shorter: Box<Attestation>, longer: Box<Attestation> },
 }
 
 impl Accusation {
@@ -224,6 +262,22 @@ impl Accusation {
 pub enum Evidence {
     Proof(Proof),
     Accusation(Accusation),
+}
+
+impl Evidence {
+    /// Returns the oldest format whose releases can decode this evidence.
+    pub fn get_required_format(&self) -> LedgerFormat {
+        let is_implied_echo = |attestation: &Attestation| matches!(attestation, Attestation::ImpliedEcho { .. });
+        match self {
+            Self::Proof(Proof::Conflict { shorter, longer, .. })
+                if is_implied_echo(shorter) || is_implied_echo(longer) =>
+            {
+                LedgerFormat::VERSION_4
+            }
+            Self::Accusation(Accusation::DoubleVote { .. }) => LedgerFormat::VERSION_4,
+            _ => LedgerFormat::BASE,
+        }
+    }
 }
 
 impl std::hash::Hash for Evidence {

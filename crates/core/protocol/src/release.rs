@@ -15,8 +15,9 @@ impl LedgerFormat {
     pub const BASE: Self = Self(2);
     /// Adds echo rules, the statements that they need, entropy-coded entries and top-ups, and reports with [`Resources`].
     pub const VERSION_3: Self = Self(3);
-    /// Adds key changes that spare a retired validator. Entries keep the coding of format 3. Guard the writer of each
-    /// further addition with [`Directory::can_write_format`], and let every reader accept it unconditionally.
+    /// Adds joint ledger keys, key changes that spare a retired validator, and further evidence of double votes. Entries
+    /// keep the coding of format 3. Guard the writer of each further addition with [`Directory::can_write_format`], and
+    /// let every reader accept it unconditionally.
     pub const VERSION_4: Self = Self(4);
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_REQUESTED_HEAD_COUNT: usize = 64;
 
 /// Bounds what one claim of a lying voter can make a charger fetch and keep.
-const MAX_BRANCH_BLOCK_COUNT: usize = 1_024;
+pub const MAX_BRANCH_BLOCK_COUNT: usize = 1_024;
 
 /// A request for the blocks that lead to `claim`, back to the one that holds entry `floor`.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]

@@ -38,9 +38,9 @@ mod wire_version;
 pub use account::{
     AccountQuery, AccountReport, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, ReissuedReceipts, ReportedClose,
 };
-pub use branch::{MAX_REQUESTED_HEAD_COUNT, RequestedHead, trace_branch};
+pub use branch::{MAX_BRANCH_BLOCK_COUNT, MAX_REQUESTED_HEAD_COUNT, RequestedHead, trace_branch};
 pub use charger_set::ChargerSet;
-pub use evidence::{EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
+pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use history::{
     MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, RecordRanges, RecordRequest, Shortfall, compute_public_digest,
     list_public_numbers,

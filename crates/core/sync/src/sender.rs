@@ -66,9 +66,13 @@ impl<'a> Sender<'a> {
         result
     }
 
-    /// Sends those of `items` that fit into `budget_bytes`, and removes them.
+    /// Sends those of `items` that fit into `budget_bytes`, and removes them and those that the peer cannot decode.
     pub fn send_evidence(&mut self, items: &mut Vec<(ChargerId, Arc<Evidence>)>, mut budget_bytes: usize) {
         items.retain(|(accused, evidence)| {
+            // A release raises the wire version together with the ledger format.
+            if self.link.get_wire_version() < Some(evidence.get_required_format().0) {
+                return false;
+            }
             let Some(rest_bytes) = budget_bytes.checked_sub(encode(evidence).len()) else { return true };
             budget_bytes = rest_bytes;
             !self.send_message(&Message::Evidence(*accused, evidence.clone()))

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, SuffixEdit, prefetch_chains};
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, DecodeError, Directory, Evidence, Proof, PublicRecord, ReceivedStatement, Record,
-    RecordRun, Segment, SegmentReader, VerifyError,
+    Accusation, BLOCK_LENGTH, ChargerId, ClaimPair, DecodeError, Directory, Evidence, Proof, PublicRecord,
+    ReceivedStatement, Record, RecordRun, Segment, SegmentReader, VerifyError,
 };
 use cowbridge_sync::{Insertion, verify_statements};
 
@@ -74,6 +74,9 @@ impl Phone {
     ) -> Result<(), VerifyError> {
         let accused = match &*evidence {
             Evidence::Proof(proof) => proof.verify(&self.region.directory)?,
+            Evidence::Accusation(Accusation::DoubleVote { shorter, longer }) => {
+                ClaimPair::verify(shorter, longer, &self.region.directory)?.signer
+            }
             Evidence::Accusation(_) => self.region.directory.get_key(accused).map(|_| accused)?,
         };
         self.keep_evidence(accused, evidence, time);

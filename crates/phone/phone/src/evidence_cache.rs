@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{ChargerId, Evidence};
-use cowbridge_sync::{EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, Salt};
+use cowbridge_sync::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, Salt};
 use serde::{Deserialize, Serialize};
 
 /// After this time an accusation stays only while chargers report the conviction.
 const ACCUSATION_LIFETIME_S: u64 = 2 * 86_400;
+/// Per class.
 const MAX_ACCUSATION_BYTES: usize = 64 * MAX_ACCUSATION_BYTES_PER_CONTACT;
 /// What an accusation counts for at least, which bounds their number.
 const MIN_ACCUSATION_BYTES: usize = 256;
@@ -41,19 +42,24 @@ impl EvidenceCache {
         {
             return;
         }
-        if matches!(*evidence, Evidence::Proof(_)) {
+        let Some(class) = AccusationClass::from_evidence(&evidence) else {
             self.accusations.retain(|held| held.accused != accused);
             self.proofs.insert(accused, evidence);
             return;
-        }
+        };
         let byte_count = encode(&evidence).len().max(MIN_ACCUSATION_BYTES);
-        let same_contact = self.accusations.iter().filter(|held| held.arrival_time == time);
-        if byte_count + same_contact.map(|held| held.byte_count).sum::<usize>() <= MAX_ACCUSATION_BYTES_PER_CONTACT {
+        let is_in_class = |held: &CachedAccusation| AccusationClass::from_evidence(&held.evidence) == Some(class);
+        let same_contact = self.accusations.iter().filter(|held| held.arrival_time == time && is_in_class(held));
+        if byte_count + same_contact.map(|held| held.byte_count).sum::<usize>() <= class.get_max_bytes_per_contact() {
             self.accusations.push(CachedAccusation { accused, evidence, arrival_time: time, byte_count });
         }
-        while self.accusations.iter().map(|held| held.byte_count).sum::<usize>() > MAX_ACCUSATION_BYTES {
-            self.accusations.remove(0);
-        }
+        let class_bytes = self.accusations.iter().filter(|held| is_in_class(held)).map(|held| held.byte_count);
+        let mut excess_bytes = class_bytes.sum::<usize>().saturating_sub(MAX_ACCUSATION_BYTES);
+        self.accusations.retain(|held| {
+            let is_evicted = excess_bytes > 0 && is_in_class(held);
+            excess_bytes = excess_bytes.saturating_sub(if is_evicted { held.byte_count } else { 0 });
+            !is_evicted
+        });
     }
 
     pub fn has_proof(&self, charger: ChargerId) -> bool {
@@ -69,9 +75,11 @@ impl EvidenceCache {
         self.list_evidence().map(|(accused, evidence)| EvidencePosition::new(accused, evidence, salt)).collect()
     }
 
-    /// Lists the chargers whose accusations arrived in the contact at `time`.
+    /// Lists the chargers for which an accusation of an entry arrived in the contact at `time`.
     pub fn list_newly_accused(&self, time: i64) -> impl Iterator<Item = ChargerId> {
-        self.accusations.iter().filter(move |held| held.arrival_time == time).map(|held| held.accused)
+        let is_of_entry = |evidence| AccusationClass::from_evidence(evidence) == Some(AccusationClass::Entry);
+        let accusations = self.accusations.iter().filter(move |held| is_of_entry(&held.evidence));
+        accusations.filter(move |held| held.arrival_time == time).map(|held| held.accused)
     }
 
     /// Returns the evidence against chargers outside `convicted`: the proofs, and then the accusations, taking turns

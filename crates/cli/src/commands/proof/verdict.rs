@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use cowbridge_node::Node;
-use cowbridge_protocol::{Accusation, Attestation, ChargerId, Directory, Evidence, Offence, Proof, SegmentReader};
+use cowbridge_protocol::{
+    Accusation, Attestation, ChargerId, ClaimPair, Directory, Evidence, Offence, Proof, SegmentReader,
+};
 
 use crate::units::format_kwh;
 
@@ -33,7 +35,9 @@ fn verify_proof(proof: &Proof, directory: &Directory) -> anyhow::Result<(Charger
     let describe = |attestation: &Attestation| match attestation {
         Attestation::Head(_) => "signed head",
         Attestation::Receipt(_) => "receipt",
-        Attestation::Statement { .. } | Attestation::ImpliedVote { .. } => "statement",
+        Attestation::Statement { .. } | Attestation::ImpliedVote { .. } | Attestation::ImpliedEcho { .. } => {
+            "statement"
+        }
     };
     let details = format!(
         "At length {} the log's hash is\n  {} by one {}, and\n  {} by another {}.",
@@ -55,6 +59,15 @@ fn verify_accusation(accusation: &Accusation, node: &Node) -> anyhow::Result<(Ch
             let violation = node.find_violation(&segment, *sequence, &mut 1);
             let violation = violation.context("the entry is valid, or this charger lacks the entries before it")?;
             Ok((segment.get_log(), format!("The violation: {violation}.")))
+        }
+        Accusation::DoubleVote { shorter, longer } => {
+            let pair = ClaimPair::verify(shorter, longer, directory)?;
+            let is_conflict = node.is_double_vote(pair).context("this charger lacks the entries between the claims")?;
+            ensure!(is_conflict, "one prefix extends the other");
+            Ok((
+                pair.signer,
+                format!("The claims have the lengths {} and {}.", pair.shorter.length, pair.longer.length),
+            ))
         }
         Accusation::FalseReceipt { nonce, sealed_receipt } => {
             let receipt = Accusation::unseal_receipt(nonce, sealed_receipt, replica.get_ledger_keys())?;

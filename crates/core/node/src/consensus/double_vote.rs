@@ -1,15 +1,28 @@
-//! Turns a member's backing of two branches into a proof.
+//! Turns a member's backing of two branches into evidence.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
-use cowbridge_protocol::{Attestation, ChargerId, Claim, Evidence, MAX_PROOF_BYTES, Path, Proof, Side, Statement};
+use cowbridge_protocol::{
+    Attestation, ChargerId, Claim, Evidence, LedgerFormat, MAX_PROOF_BYTES, Path, Proof, Segment, Side, Statement,
+    VerifyError,
+};
 
 use super::Round;
 use super::fork::{Branch, ForeignClaim, Fork, Trace, splice_branch};
 
-type Witness<'a> = (&'a Arc<Statement>, &'a Branch);
+/// A statement, and the side and the branch of its claim. An accept stands for the echo that it implies.
+type Witness<'a> = (&'a Arc<Statement>, Side, &'a Branch);
+
+struct Conflict {
+    /// Of the shorter and the longer claim.
+    attestations: [Box<Attestation>; 2],
+    /// `None` if it is too long for a proof.
+    path: Option<Path>,
+    /// Those of the longer claim that are not on the followed branch, in ascending order.
+    blocks: Vec<Segment>,
+}
 
 impl Round<'_> {
     /// Compares each member's claims off the followed branch with each other and with what it backed on that branch.
@@ -24,47 +37,70 @@ impl Round<'_> {
             Some(Trace::Complete(branch)) => Some(branch),
             _ => None,
         };
-        let mut proofs = Vec::new();
+        let mut conflicts = Vec::new();
         for ForeignClaim { statement, side, claim } in claims {
             let Some(branch) = get_branch(claim) else { continue };
             if let Some((old_claim, old_statement)) =
                 fork.witnesses.insert((statement.signer, *side), (*claim, statement.clone()))
                 && let Some(old_branch) = get_branch(&old_claim)
             {
-                proofs.extend(self.build_conflict(id, *side, (&old_statement, old_branch), (statement, branch)));
+                let witnesses = [(&old_statement, *side, old_branch), (statement, *side, branch)];
+                conflicts.extend(self.build_conflict(id, *side, witnesses));
             }
         }
+        let committee = self.consensus.committees.find_committee(id, self.replica);
+        let valleys = self.replica.get_directory().get_valleys();
         for (&(member, side), (claim, statement)) in &fork.witnesses {
-            let Some(branch) = get_branch(claim) else { continue };
-            let (committee, valleys) = (
-                self.consensus.committees.find_committee(id, self.replica),
-                self.replica.get_directory().get_valleys(),
-            );
-            for witness in
-                committee.into_iter().flat_map(|committee| committee.list_witnesses(member, side, id, valleys))
-            {
-                let followed = Branch::from_followed_prefix(witness.get_length(id, side));
-                proofs.extend(self.build_conflict(id, side, (witness, &followed), (statement, branch)));
+            let Some((branch, committee)) = get_branch(claim).zip(committee) else { continue };
+            for witness_side in [side].into_iter().chain((side == Side::Echoed).then_some(Side::Accepted)) {
+                let witnesses = committee.list_witnesses(member, witness_side, id, valleys);
+                for witness in witnesses.filter(|witness| witness_side == side || witness.implies_echo(id)) {
+                    let followed = Branch::from_followed_prefix(witness.get_length(id, witness_side));
+                    let witnesses = [(witness, witness_side, &followed), (statement, side, branch)];
+                    conflicts.extend(self.build_conflict(id, side, witnesses));
+                }
             }
         }
-        for proof in proofs {
-            // A witness from before a branch switch no longer opens, so verifying also filters those out.
-            if let Ok(member) = proof.verify(self.replica.get_directory()) {
-                self.convict(member, Evidence::Proof(proof));
-            }
-        }
+        // A witness from before a branch switch no longer opens, so verifying also filters those out.
+        conflicts.into_iter().for_each(|conflict| _ = self.convict_signer(conflict));
     }
 
-    fn build_conflict(&self, id: ChargerId, side: Side, first: Witness, second: Witness) -> Option<Proof> {
-        let (shorter, longer) = if first.1.length <= second.1.length { (first, second) } else { (second, first) };
-        if self.evidence.is_convicted(shorter.0.signer) || shorter.1.count_common_entries(longer.1) == shorter.1.length
-        {
+    /// Prefers a proof, which anyone can check, to an accusation.
+    fn convict_signer(&mut self, Conflict { attestations, path, blocks }: Conflict) -> Result<(), VerifyError> {
+        let directory = self.replica.get_directory();
+        let [shorter, longer] = attestations.clone();
+        match path.map(|path| Proof::Conflict { shorter, longer, path }) {
+            Some(proof) if encode(&proof).len() <= MAX_PROOF_BYTES => {
+                let (signer, evidence) = (proof.verify(directory)?, Evidence::Proof(proof));
+                if directory.can_write_format(evidence.get_required_format()) {
+                    self.convict(signer, evidence);
+                }
+            }
+            _ if directory.can_write_format(LedgerFormat::VERSION_4) => {
+                self.evidence.receive_double_vote(attestations, blocks.iter().rev(), self.replica, self.store)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn build_conflict(&self, id: ChargerId, side: Side, mut witnesses: [Witness; 2]) -> Option<Conflict> {
+        witnesses.sort_by_key(|(.., branch)| branch.length);
+        let [(statement, _, shorter), (.., longer)] = witnesses;
+        if self.evidence.is_convicted(statement.signer) || shorter.count_common_entries(longer) == shorter.length {
             return None;
         }
-        let attest = |statement| self.attest_claim(statement, id, side).map(Box::new);
-        let path = self.build_path(id, longer.1, shorter.1.length)?;
-        let proof = Proof::Conflict { shorter: attest(shorter.0)?, longer: attest(longer.0)?, path };
-        (encode(&proof).len() <= MAX_PROOF_BYTES).then_some(proof)
+        let attest = |(statement, witness_side, _): Witness| match self.attest_claim(statement, id, witness_side)? {
+            Attestation::Statement { statement, log, opening, .. } if witness_side != side => {
+                Some(Box::new(Attestation::ImpliedEcho { statement, log, opening }))
+            }
+            attestation => Some(Box::new(attestation)),
+        };
+        Some(Conflict {
+            attestations: [attest(witnesses[0])?, attest(witnesses[1])?],
+            path: self.build_path(id, longer, shorter.length),
+            blocks: longer.segments.clone(),
+        })
     }
 
     /// A claim that is not a single must lie on the followed branch.

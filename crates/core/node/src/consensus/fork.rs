@@ -90,6 +90,7 @@ impl Round<'_> {
         let (segments, invalid_count) = self.verify_segments(bytes)?;
         for segment in segments {
             self.insert_segment(&segment);
+            self.evidence.receive_branch_block(&segment, self.replica, self.store);
             let (id, head) = (segment.get_log(), segment.get_head());
             if let Some(fork) = self.consensus.forks.get_mut(&id)
                 && segment.get_start().is_multiple_of(BLOCK_LENGTH)

@@ -78,6 +78,9 @@ impl Round<'_> {
                 let receipt = Accusation::unseal_receipt(nonce, sealed_receipt, self.replica.get_ledger_keys())?;
                 self.evidence.receive_receipt(&receipt, self.replica, self.store)
             }
+            Accusation::DoubleVote { shorter, longer } => {
+                self.evidence.receive_double_vote([shorter.clone(), longer.clone()], [], self.replica, self.store)
+            }
             Accusation::InvalidEntry { sequence, segment } => {
                 let segment = SegmentReader::new(self.replica.get_directory()).read_single(segment)?;
                 self.insert_segment(&segment);

@@ -150,18 +150,13 @@ impl Member {
                 continue;
             }
             let mut mismatch_mask = exceptions.as_ref().map_or(0, |held| held.mismatch_masks[side as usize]);
-            let mut keep_witness = |verification: &Verification, batch, omitted_lengths| {
-                if !self.is_non_core {
-                    self.witnesses.keep_digest(statement, side, batch, omitted_lengths, verification);
-                }
-            };
             for index in sections.clone().filter(move |index| mismatch_mask >> (index % 64) & 1 == 0) {
-                match verification.check_digest(
-                    statement.get_section(index.into()),
-                    side,
-                    member_index,
-                    &mut keep_witness,
-                ) {
+                let keep_witness = |verification: &Verification, batch, omitted_lengths| {
+                    if !self.is_non_core {
+                        self.witnesses.keep_digest((statement, index), side, batch, omitted_lengths, verification);
+                    }
+                };
+                match verification.check_digest(statement.get_section(index.into()), side, member_index, keep_witness) {
                     DigestCheck::Obsolete => {}
                     DigestCheck::Deferred => is_open[side as usize] = true,
                     DigestCheck::Mismatch => mismatch_mask |= 1 << (index % 64),

@@ -120,22 +120,29 @@ impl<'a> Verification<'a> {
         if !section.matches_digest(binding_side, &hashes) {
             return DigestCheck::Mismatch;
         }
-        let accepts = collect_batches(section.list_digested(Side::Accepted), valleys, self.valley);
+        let implied_echoes = (side == Side::Accepted).then(|| self.collect_implied_echoes(section));
+        // Only an accept that implies an echo stands for an earlier one, and only a verified one stands for an echo.
+        let accepts =
+            side.is_releasable().then(|| collect_batches(section.list_digested(Side::Accepted), valleys, self.valley));
         for (batch, lengths) in claims.iter().enumerate() {
             if self.verified.raise_lanes(side, member, batch, lengths) {
-                let covered = combine_lanes(lengths, &accepts[batch], u32::max);
+                let covered = match (&implied_echoes, &accepts) {
+                    (Some(implied_echoes), _) => implied_echoes[batch],
+                    (None, Some(accepts)) => combine_lanes(lengths, &accepts[batch], u32::max),
+                    (None, None) => *lengths,
+                };
                 let floors = combine_lanes(&covered, &self.final_lengths[batch], u32::max);
                 visit(self, batch, keep_lengths_above(&self.verified.get_lanes(side, member, batch), &floors));
             }
         }
-        if side == Side::Accepted {
-            for (batch, lengths) in
-                collect_batches(section.list_implied_echoes(), valleys, self.valley).iter().enumerate()
-            {
-                self.verified.raise_lanes(Side::Echoed, member, batch, lengths);
-            }
+        for (batch, lengths) in implied_echoes.iter().flatten().enumerate() {
+            self.verified.raise_lanes(Side::Echoed, member, batch, lengths);
         }
         DigestCheck::Match
+    }
+
+    pub fn collect_implied_echoes(&self, section: Section) -> Vec<Lanes> {
+        collect_batches(section.list_implied_echoes(), self.replica.get_directory().get_valleys(), self.valley)
     }
 
     /// Lists the claims under the verified digest of `statement`, on the logs of `batch` with a nonzero lane in `mask`.

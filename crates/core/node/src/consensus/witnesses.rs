@@ -7,19 +7,21 @@ use cowbridge_protocol::{ChargerId, Side, Statement};
 use super::member::SingleClaim;
 use super::verification::Verification;
 use crate::Replica;
-use crate::replica::{LANE_COUNT, Lanes};
+use crate::replica::{LANE_COUNT, Lanes, keep_lengths_above};
 
 /// The last statement verified on one side of one batch.
 struct DigestWitness {
     side: Side,
     batch: u16,
+    /// The index of the verified section.
+    section: u16,
     statement: Arc<Statement>,
 }
 
 #[derive(Default)]
 pub(super) struct Witnesses {
     digests: Vec<DigestWitness>,
-    /// At most one per log and side, for the claims that `digests` do not cover.
+    /// For the claims that `digests` do not cover: at most one per log and side, and one more accept that implies an echo.
     singles: Vec<(SingleClaim, Arc<Statement>)>,
 }
 
@@ -45,17 +47,27 @@ impl Witnesses {
     /// `omitted_lengths`: a member that backs another branch lists that log singly, or not at all.
     pub fn keep_digest(
         &mut self,
-        statement: &Arc<Statement>,
+        (statement, section): (&Arc<Statement>, u16),
         side: Side,
         batch: usize,
-        omitted_lengths: Lanes,
+        mut omitted_lengths: Lanes,
         verification: &Verification,
     ) {
+        if side == Side::Echoed
+            && omitted_lengths != Lanes::default()
+            && let Some(accept) =
+                self.digests.iter().find(|held| (held.side, held.batch) == (Side::Accepted, batch as u16))
+        {
+            let implied_echoes =
+                verification.collect_implied_echoes(accept.statement.get_section(accept.section.into()));
+            omitted_lengths = keep_lengths_above(&omitted_lengths, &implied_echoes[batch]);
+        }
+        let witness = DigestWitness { side, batch: batch as u16, section, statement: statement.clone() };
         let Some(held) = self.digests.iter_mut().find(|held| (held.side, held.batch) == (side, batch as u16)) else {
             self.digests.reserve_exact(1);
-            return self.digests.push(DigestWitness { side, batch: batch as u16, statement: statement.clone() });
+            return self.digests.push(witness);
         };
-        let previous = std::mem::replace(&mut held.statement, statement.clone());
+        let previous = std::mem::replace(held, witness).statement;
         for single in verification.list_digested_claims(&previous, side, batch, omitted_lengths) {
             self.keep_single(single, &previous, verification.get_replica());
         }
@@ -64,7 +76,10 @@ impl Witnesses {
     /// `single` must lie on the followed branch.
     pub fn keep_single(&mut self, single: SingleClaim, statement: &Arc<Statement>, replica: &Replica) {
         let SingleClaim { log, side, claim } = single;
-        match self.singles.iter_mut().find(|(held, _)| (held.log, held.side) == (log, side)) {
+        let is_same_kind =
+            |other: &Statement| side != Side::Accepted || other.implies_echo(log) == statement.implies_echo(log);
+        match self.singles.iter_mut().find(|(held, other)| (held.log, held.side) == (log, side) && is_same_kind(other))
+        {
             // A stopped log repeats its last claims. Moving their witnesses on lets the older statements go.
             Some(held) if held.0.claim.length <= claim.length => *held = (single, statement.clone()),
             None if claim.length > replica.get_log(log).get_floor() => self.singles.push((single, statement.clone())),

@@ -4,18 +4,20 @@ mod checks;
 #[cfg(feature = "tamper")]
 mod collusion;
 mod unmatched_receipts;
+mod vote_paths;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_ledger::Rejection;
 use cowbridge_protocol::{
-    Accusation, Attestation, ChargerId, Claim, Evidence, Proof, Receipt, ReceiptTerms, VerifyError,
+    Accusation, Attestation, ChargerId, Claim, ClaimPair, Evidence, Proof, Receipt, ReceiptTerms, Segment, VerifyError,
 };
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 
 pub(crate) use self::checks::EvidenceChecker;
 use self::unmatched_receipts::UnmatchedReceipts;
+use self::vote_paths::{PathSearch, VotePaths};
 use crate::Replica;
 use crate::store::{Convictions, Store};
 
@@ -30,13 +32,19 @@ pub(crate) struct EvidenceStore {
     /// Per accused charger, the first commit at which this node held the accusation.
     accusation_times: BTreeMap<ChargerId, i64>,
     unmatched_receipts: UnmatchedReceipts,
+    vote_paths: VotePaths,
     #[cfg(feature = "tamper")]
     collusion: collusion::Collusion,
 }
 
 impl EvidenceStore {
-    pub fn open(convictions: Convictions, data_disk: &dyn Disk) -> Result<Self, StorageError> {
-        Ok(Self { convictions, accusation_times: load_accusation_times(data_disk)?, ..Self::default() })
+    pub fn open(convictions: Convictions, replica: &Replica) -> Result<Self, StorageError> {
+        let accusation_times = load_accusation_times(replica.get_data_disk())?;
+        Ok(Self { convictions, accusation_times, vote_paths: VotePaths::load(replica)?, ..Self::default() })
+    }
+
+    pub fn get_vote_paths(&self) -> &VotePaths {
+        &self.vote_paths
     }
 
     pub fn get_convictions(&self) -> &Convictions {
@@ -108,6 +116,36 @@ impl EvidenceStore {
         Ok(())
     }
 
+    /// Checks an [`Accusation::DoubleVote`] with the replica and `blocks`, newest first, or starts to fetch its path.
+    pub fn receive_double_vote<'a>(
+        &mut self,
+        [shorter, longer]: [Box<Attestation>; 2],
+        blocks: impl IntoIterator<Item = &'a Segment>,
+        replica: &mut Replica,
+        store: &mut Store,
+    ) -> Result<(), VerifyError> {
+        let pair = ClaimPair::verify(&shorter, &longer, replica.get_directory())?;
+        if !self.is_convicted(pair.signer) {
+            let mut search = PathSearch::new(pair);
+            blocks.into_iter().for_each(|block| _ = search.add_block(block));
+            self.vote_paths.begin_search(Accusation::DoubleVote { shorter, longer }, search);
+            self.convict_double_voters(replica, store);
+        }
+        Ok(())
+    }
+
+    /// Takes a verified block of any branch.
+    pub fn receive_branch_block(&mut self, block: &Segment, replica: &mut Replica, store: &mut Store) {
+        self.vote_paths.add_block(block);
+        self.convict_double_voters(replica, store);
+    }
+
+    fn convict_double_voters(&mut self, replica: &mut Replica, store: &mut Store) {
+        for (signer, accusation) in self.vote_paths.take_confirmed(replica) {
+            self.convict(signer, Evidence::Accusation(accusation), replica, store);
+        }
+    }
+
     /// Records checked evidence, and stops voting for the charger's log for good.
     pub fn convict(&mut self, charger: ChargerId, evidence: Evidence, replica: &mut Replica, store: &mut Store) {
         #[cfg(feature = "tamper")]
@@ -116,6 +154,10 @@ impl EvidenceStore {
         }
         // Two honest machines sign for a contested index, so a conflict proves nothing. Its log is stopped already.
         if self.is_convicted(charger) || replica.get_directory().is_contested(charger) {
+            return;
+        }
+        // During a trial, the release that takes over after a failure must be able to read the journal.
+        if evidence.get_required_format() > replica.get_directory().get_release().format {
             return;
         }
         tracing::warn!(charger = replica.get_directory().format_charger(charger), "convicted of misbehaviour");
@@ -149,8 +191,12 @@ impl EvidenceStore {
         !is_stopped && !self.is_convicted(charger) && !replica.get_directory().is_retired(charger)
     }
 
-    /// Notes the time of each new accusation, durably.
-    pub fn save_accusation_times(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
+    /// Saves what lets other nodes check this node's accusations: their times, and the paths of double votes.
+    pub fn save_accusations(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
+        let mut vote_paths = std::mem::take(&mut self.vote_paths);
+        let result = vote_paths.update_and_save(disk, |signer| self.is_recently_accused(signer, time), time);
+        self.vote_paths = vote_paths;
+        result?;
         let old_count = self.accusation_times.len();
         let accusations =
             self.convictions.iter().filter(|(_, evidence)| matches!(***evidence, Evidence::Accusation(_)));

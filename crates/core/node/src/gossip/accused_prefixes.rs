@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Evidence};
-use cowbridge_sync::{
-    EvidencePosition, LogPosition, MAX_ACCUSATION_BYTES_PER_CONTACT, NO_AUTHORIZATIONS, Piece, Salt, Sender, Summary,
-};
+use cowbridge_sync::{AccusationClass, EvidencePosition, LogPosition, NO_AUTHORIZATIONS, Piece, Salt, Sender, Summary};
 
 use super::Offer;
 
@@ -39,12 +37,12 @@ impl Offer<'_> {
         let missing = self.evidence.get_convictions().iter().filter(is_missing);
         let mut missing = Vec::from_iter(missing.map(|(&id, evidence)| (encode(evidence).len(), id, evidence.clone())));
         missing.sort_by_key(|&(byte_count, id, _)| (byte_count, id));
-        let mut accusation_bytes = 0;
+        let mut class_bytes = [0; AccusationClass::COUNT];
         missing.retain(|(byte_count, _, evidence)| {
-            matches!(**evidence, Evidence::Proof(_)) || {
-                accusation_bytes += byte_count;
-                accusation_bytes <= MAX_ACCUSATION_BYTES_PER_CONTACT
-            }
+            AccusationClass::from_evidence(evidence).is_none_or(|class| {
+                class_bytes[class as usize] += byte_count;
+                class_bytes[class as usize] <= class.get_max_bytes_per_contact()
+            })
         });
         missing.into_iter().map(|(_, id, evidence)| (id, evidence)).collect()
     }

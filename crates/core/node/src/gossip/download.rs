@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Evidence};
-use cowbridge_sync::policy::{DownloadPolicy, LIMITS, Share};
+use cowbridge_sync::policy::{DownloadPolicy, LIMITS, SIZES, Share};
 use cowbridge_sync::{
     KeyPageOrder, LogPosition, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementQueue,
     Summary, trace_branch,
@@ -36,7 +36,7 @@ impl RequestedRecords {
 }
 
 impl Offer<'_> {
-    /// `evidence` is what the phone still lacks of it.
+    /// `evidence` is what the phone still lacks of it. Returns the next `Gossip::own_cursor`.
     pub fn send_download(
         &self,
         mut sender: Sender,
@@ -45,7 +45,7 @@ impl Offer<'_> {
         mut evidence: Vec<(ChargerId, Arc<Evidence>)>,
         salt: &Salt,
         time: i64,
-    ) {
+    ) -> Option<u32> {
         let window_bytes = sender.get_window_bytes();
         let policy = DownloadPolicy::select(phone, window_bytes, self.replica.list_logs().len());
         if sender.count_remaining_bytes() < policy.untaken_entries_threshold.scale_bytes(window_bytes) {
@@ -78,14 +78,16 @@ impl Offer<'_> {
             .for_each(|requested| self.send_requested_branch(&mut sender, requested, floor_bytes));
 
         let flight = self.consensus.get_statements().plan_download_flight(&phone.statements, salt, window_bytes, time);
-        let (inventory, budget_bytes) = (self.take_inventory(phone, salt), sender.allot_bytes(policy.latest_updates));
+        let (own_cursor, mut next_cursor) = (self.find_own_cursor(phone, window_bytes), None);
+        let (inventory, budget_bytes) =
+            (self.take_inventory(phone, own_cursor, salt), sender.allot_bytes(policy.latest_updates));
         let mut statements = StatementQueue::new(flight, policy.statements.scale_bytes(budget_bytes))
             .with_memo(self.replica.get_directory());
         let groups = plan_download(&inventory, phone.partition, &policy, budget_bytes - statements.estimate_bytes());
         let mut sent_starts = vec![u32::MAX; inventory.logs.len()];
         sender.limit_bytes(budget_bytes, |sender| {
             for pieces in &groups {
-                self.send_pieces(sender, pieces, &mut sent_starts);
+                next_cursor = next_cursor.or(self.send_pieces(sender, pieces, &mut sent_starts));
                 statements.send_until(sender, sender.allot_bytes(policy.statements));
             }
             statements.send_budgeted(sender);
@@ -107,6 +109,17 @@ impl Offer<'_> {
             self.send_entries(&mut sender, &piece, max_bytes);
         }
         sender.finish();
+        next_cursor.filter(|_| own_cursor.is_none())
+    }
+
+    /// Returns where the own log starts for a phone that holds none of it, if the unaccepted entries
+    /// exceed a window. The oldest are then on their way with the previous phone, and their accepts take a round trip.
+    fn find_own_cursor(&self, phone: &Summary, window_bytes: usize) -> Option<u32> {
+        let (id, cursor) = self.replica.get_own_log().zip(self.gossip.own_cursor)?;
+        let (log, position) = (self.replica.get_log(id), phone.get_log(id));
+        let backlog_bytes = log.get_held().saturating_sub(log.get_claimed_accepted()) as usize * SIZES.operations_bytes;
+        // An upload also carries statements, so that phone may not deliver its last block.
+        (position.start == position.end && backlog_bytes > window_bytes).then(|| cursor.saturating_sub(BLOCK_LENGTH))
     }
 
     /// Spends the spare bytes on the needed records that have exceeded their share, and then on the `optional` ones.
@@ -120,15 +133,21 @@ impl Offer<'_> {
         sender.send_records(runs.into_iter().flatten(), read_record, &mut RecordSet::new(), budget_bytes);
     }
 
-    /// Records the start of each piece that went whole in `sent_starts`, which is indexed by log.
-    fn send_pieces(&self, sender: &mut Sender, pieces: &[Piece], sent_starts: &mut [u32]) {
+    /// Records the start of each piece that went whole in `sent_starts`, which is indexed by log. Returns the length at
+    /// which a piece of the own log was cut.
+    fn send_pieces(&self, sender: &mut Sender, pieces: &[Piece], sent_starts: &mut [u32]) -> Option<u32> {
+        let mut own_length = None;
         for piece in self.prefetch_pieces(pieces) {
             let is_own = Some(piece.log) == self.replica.get_own_log();
             let max_bytes = if is_own { usize::MAX } else { LIMITS.log.scale_bytes(sender.get_window_bytes()) };
-            if self.send_entries(sender, piece, max_bytes) {
+            let length = self.send_entries(sender, piece, max_bytes);
+            if length >= piece.entries.end {
                 sent_starts[piece.log] = piece.entries.start;
+            } else if is_own {
+                own_length = Some(length);
             }
         }
+        own_length
     }
 
     /// Returns `pieces` unchanged, and prefetches what [`Self::send_entries`] reads of them in memory.
@@ -142,7 +161,7 @@ impl Offer<'_> {
         })
     }
 
-    fn take_inventory(&self, phone: &Summary, salt: &Salt) -> Inventory<'_> {
+    fn take_inventory(&self, phone: &Summary, own_cursor: Option<u32>, salt: &Salt) -> Inventory<'_> {
         let (replica, valleys) = (self.replica, self.replica.get_directory().get_valleys());
         let floors = self.list_authorization_floors();
         // A phone that holds nothing of a log has no fingerprint to compare.
@@ -175,7 +194,7 @@ impl Offer<'_> {
         let find_unique_start = |id| {
             let (gap, claimed_length) =
                 (phone.needs.iter().find(|need| need.log == id), replica.get_log(id).get_claimed_accepted());
-            gap.map_or(claimed_length, |need| need.start.max(claimed_length))
+            gap.map(|need| need.start).max(own_cursor).unwrap_or(0).max(claimed_length)
         };
         Inventory {
             logs: ids.map(describe_log).collect(),
@@ -213,8 +232,9 @@ impl Offer<'_> {
     fn send_requested_branch(&self, sender: &mut Sender, requested: &RequestedHead, floor_bytes: usize) {
         let id = requested.log;
         let is_known = |claim: &Claim| claim.length <= requested.floor || self.replica.holds_claim(id, claim);
-        let candidates = self.consensus.list_fork_segments(id);
-        let (segments, base) = trace_branch(candidates.iter(), requested.claim, is_known);
+        let candidates =
+            self.consensus.list_fork_segments(id).iter().chain(self.evidence.get_vote_paths().list_blocks(id));
+        let (segments, base) = trace_branch(candidates, requested.claim, is_known);
         sender.send_branch(segments, floor_bytes);
         if base.length > requested.floor && self.replica.holds_claim(id, &base) {
             for block in (requested.floor / BLOCK_LENGTH..base.length.div_ceil(BLOCK_LENGTH)).rev() {
@@ -228,8 +248,8 @@ impl Offer<'_> {
         }
     }
 
-    /// Sends about `max_bytes` of `piece`, from the archive and then from memory. Returns whether all of it went.
-    pub(super) fn send_entries(&self, sender: &mut Sender, piece: &Piece, max_bytes: usize) -> bool {
+    /// Sends about `max_bytes` of `piece`, from the archive and then from memory. Returns the length reached.
+    pub(super) fn send_entries(&self, sender: &mut Sender, piece: &Piece, max_bytes: usize) -> u32 {
         let (log, mut piece) = (self.replica.get_log(piece.log), piece.clone());
         let floor_bytes = sender.count_remaining_bytes().saturating_sub(max_bytes);
         while piece.entries.start < piece.entries.end.min(log.get_archived_length()) {
@@ -237,7 +257,7 @@ impl Offer<'_> {
             if sender.count_remaining_bytes()
                 <= floor_bytes.max(log.get_entries().get_archived().estimate_bytes(&(start..start + 1)) / 2)
             {
-                return false;
+                return start;
             }
             // An archived block is already in the form in which it travels.
             let is_sent = self.replica.read_archived_block(piece.log, block, |_, mut wire| {
@@ -245,11 +265,11 @@ impl Offer<'_> {
                 Some(sender.send_stored_segment(&wire.skip_to(start).ok()?))
             });
             if is_sent != Some(true) {
-                return false;
+                return start;
             }
             (piece.entries.start, piece.has_start_hash) = ((block + 1) * BLOCK_LENGTH, false);
         }
         let max_bytes = sender.count_remaining_bytes().saturating_sub(floor_bytes);
-        sender.send_piece(log.get_chain(), &piece, max_bytes) >= piece.entries.end
+        sender.send_piece(log.get_chain(), &piece, max_bytes)
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Gossip {
     contact_rate: ContactRate,
     /// Phones have reported holding the own entries below this length.
     taken_length: u32,
+    /// Where the window of the last download has cut the own log, unless that download started at this cursor.
+    pub own_cursor: Option<u32>,
     contact_count: u64,
     shortfalls: Shortfalls,
     pub overdue: OverdueCheckpoint,
@@ -53,6 +55,7 @@ impl Gossip {
             arrivals: Arrivals::default(),
             contact_rate: ContactRate::new(replica),
             taken_length,
+            own_cursor: None,
             contact_count: 0,
             shortfalls: Shortfalls::default(),
             overdue: OverdueCheckpoint::load(replica.get_data_disk())?,

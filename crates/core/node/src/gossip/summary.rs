@@ -79,7 +79,10 @@ impl Offer<'_> {
                 .map(describe_log)
                 .collect(),
             records: limit_record_runs(self.replica.get_held_records().clone(), salt),
-            requested_heads: self.consensus.list_requested_heads(salt).take(MAX_REQUESTED_HEAD_COUNT).collect(),
+            requested_heads: (self.evidence.get_vote_paths().list_requested_heads())
+                .chain(self.consensus.list_requested_heads(salt))
+                .take(MAX_REQUESTED_HEAD_COUNT)
+                .collect(),
             convicted: self.evidence.get_convictions().keys().copied().collect(),
             lag_entry_count,
             // A low-traffic charger learns of its lag only from the upload that this summary requests.

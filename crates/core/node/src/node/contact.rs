@@ -148,7 +148,7 @@ impl Contact {
                 self.unsent_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
                 // Room for `End`.
                 let sender = Sender::new(&mut self.link, 4);
-                node.get_offer().send_download(
+                node.gossip.own_cursor = node.get_offer().send_download(
                     sender,
                     summary,
                     std::mem::take(&mut self.requested_records),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use cowbridge_fba::{QuorumPolicy, Succession};
 use cowbridge_ledger::{LogState, Violation};
 use cowbridge_protocol::{
-    AccountRows, Accusation, ChargerId, Claim, DecodeError, DriverId, EntryId, Evidence, Proof, Receipt, ReceiptTerms,
-    ReceivedStatement, Record, RecordRun, Segment, VerifyError,
+    AccountRows, Accusation, ChargerId, Claim, ClaimPair, DecodeError, DriverId, EntryId, Evidence, Proof, Receipt,
+    ReceiptTerms, ReceivedStatement, Record, RecordRun, Segment, VerifyError,
 };
 use cowbridge_sync::{ReceiptStatus, StatementCache};
 
@@ -62,6 +62,11 @@ impl Node {
     /// Returns whether the held entries contradict `terms`, be they checked or not.
     pub fn is_receipt_false(&self, terms: &ReceiptTerms) -> bool {
         EvidenceChecker::new(&self.replica).is_receipt_false(terms)
+    }
+
+    /// Returns whether the claims of `pair` conflict, or `None` if this node lacks the entries between them.
+    pub fn is_double_vote(&self, pair: ClaimPair) -> Option<bool> {
+        self.evidence.get_vote_paths().is_double_vote(pair, &self.replica)
     }
 
     /// Returns the rule that the entry at `sequence` of `segment` breaks, if the replica holds its prefix.

@@ -70,7 +70,7 @@ impl Node {
         if let Some(enrolment) = &identity.enrolment {
             replica.apply_public_record(enrolment);
         }
-        let mut evidence = EvidenceStore::open(store.load_data(&mut replica)?, replica.get_data_disk())?;
+        let mut evidence = EvidenceStore::open(store.load_data(&mut replica)?, &replica)?;
         if identity.get_own_log().is_some() {
             replica.hold_installed_records();
             store.restore_cited_records(&mut replica);
@@ -108,8 +108,7 @@ impl Node {
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
         self.begin_round().update_stall_checkpoint(time)?;
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
-        self.store
-            .write_durably(|_| Ok(self.evidence.save_accusation_times(self.replica.get_data_disk_mut(), time)?))?;
+        self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
         permits.into_iter().for_each(|permit| self.begin_round().publish_statement(permit, time));
         if self.identity.peer == Peer::Office {

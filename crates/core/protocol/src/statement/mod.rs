@@ -259,6 +259,12 @@ impl Statement {
         self.find_section(log).is_some_and(|(section, index)| section.is_stopped(index))
     }
 
+    /// Returns whether the accept on `log` is one of [`Section::list_implied_echoes`], in a statement of version 3.
+    pub fn implies_echo(&self, log: ChargerId) -> bool {
+        let is_listed = |(section, _): (Section, _)| section.list_implied_echoes().any(|(other, _)| other == log);
+        self.is_version_3 && self.find_section(log).is_some_and(is_listed)
+    }
+
     /// Returns whether the signer will ratify no more of `log` than this statement claims and the office's seal allows.
     pub fn has_sealed(&self, log: ChargerId) -> bool {
         self.find_section(log).is_some_and(|(section, index)| section.get_masks().sealed >> index & 1 == 1)

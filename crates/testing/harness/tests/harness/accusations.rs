@@ -199,3 +199,30 @@ fn upload_leaves_room_for_the_prefix_of_a_new_accusation() {
     run_short_contact(&mut cooperative, 2);
     assert!(cooperative.machines[2].get_node().get_evidence().contains_key(&ACCUSED));
 }
+
+/// Only all entries before it show that an entry exceeds the write budget.
+#[test]
+fn flooder_is_convicted_with_very_short_contacts() {
+    const FLOODER: ChargerId = ChargerId(4);
+    const DAY_S: i64 = 86_400;
+    static FIVE_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(5));
+    let [control, day] = [6_000, 3_000].map(|window_bytes| {
+        let mut cooperative = Cooperative { window_bytes, ..Cooperative::new(&FIVE_CHARGERS) };
+        let node = cooperative.machines[FLOODER].charger.get_node_mut();
+        let mut entries = DriverId::range(100..u32::MAX).map(|driver| vec![Operation::OpenAccount { driver }]);
+        let excess_entry = entries.find(|operations| node.append_entry(operations.clone(), &[], 0).is_err()).unwrap();
+        node.sign_unchecked_entry(excess_entry, &[]).unwrap();
+        node.persist_own_log().unwrap();
+        node.collude_with([FLOODER].into());
+        (0..100).find(|_| {
+            cooperative.replace_courier();
+            for charger in ChargerId::range(0..FLOODER.0 + 1).rev().cycle().take(10) {
+                cooperative.time += DAY_S / 10;
+                cooperative.send_courier(charger);
+            }
+            cooperative.machines[0].get_node().get_evidence().contains_key(&FLOODER)
+        })
+    });
+    assert!(control.is_some_and(|day| day < 14) && day.is_some(), "control={control:?} day={day:?}");
+    assert!(day.is_some_and(|day| day < 14), "the flooder is convicted within two weeks: day={day:?}");
+}

@@ -1,10 +1,16 @@
 //! A validator that backs two branches of a log, and tries to escape the proof.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
+use cowbridge_charger::BlockingContact;
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, derive_key};
-use cowbridge_protocol::{ChargerId, Claim, LogClaims, MAX_ENTRY_BYTES, SectionDraft, Side, Statement, StatementDraft};
+use cowbridge_protocol::{
+    Accusation, Attestation, ChargerId, Claim, Evidence, LogClaims, MAX_ENTRY_BYTES, Path, Proof, SectionDraft,
+    SegmentWriter, Side, Statement, StatementDraft, VerifyError,
+};
+use cowbridge_sync::{Link, Message, WireVersions};
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
 const BYZANTINE_VALIDATOR: ChargerId = ChargerId(3);
@@ -83,16 +89,149 @@ fn double_vote_convicts_everywhere_however_far_the_echo_leads() {
     }
 }
 
+/// Charger 0 first holds `branches[0]`. The Byzantine validator echoes it, and then `branches[1]`.
+fn echo_both_branches(branches: [&Branch; 2], padding_section_count: u32) -> Fixture {
+    let mut fixture = Fixture::new(&branches[..1], padding_section_count);
+    for (branch, is_single) in branches.into_iter().zip([false, true]) {
+        let claims = [(Side::Echoed, branch.get_claim(branch.get_length()))];
+        fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_single)], branch);
+    }
+    // A claim beyond the held length is requested only once its log is stopped.
+    let node = fixture.cooperative.machines[0].charger.get_node_mut();
+    node.receive_branches(&branches[1].encode()).unwrap();
+    node.commit(0).unwrap();
+    fixture
+}
+
 #[test]
-fn double_vote_convicts_everywhere_if_its_proof_fits_into_a_message_and_otherwise_nowhere() {
-    for (distance, padding_section_count, expected) in [(140, 56, false), (900, 0, true), (1_100, 0, false)] {
-        let (first, second) = (create_branch(FORKING_ORIGIN, 0, distance), create_branch(FORKING_ORIGIN, 1, 0));
-        let mut fixture = Fixture::new(&[&first], padding_section_count);
-        for (branch, is_single) in [(&first, false), (&second, true)] {
-            let claims = [(Side::Echoed, branch.get_claim(branch.get_length()))];
-            fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_single)], branch);
+fn double_vote_convicts_everywhere_at_any_distance_with_a_proof_if_that_fits_into_a_message() {
+    for (distance, padding_section_count, is_proof) in [(140, 56, false), (900, 0, true), (1_100, 0, false)] {
+        let (long, short) = (create_branch(FORKING_ORIGIN, 0, distance), create_branch(FORKING_ORIGIN, 1, 0));
+        for branches in [[&long, &short], [&short, &long]] {
+            let mut fixture = echo_both_branches(branches, padding_section_count);
+            assert_eq!(fixture.list_convictions(), [true; 3], "distance={distance}");
+            let evidence = &fixture.cooperative.machines[2].get_node().get_evidence()[&BYZANTINE_VALIDATOR];
+            assert_eq!(matches!(**evidence, Evidence::Proof(_)), is_proof, "distance={distance}");
         }
-        assert_eq!(fixture.list_convictions(), [expected; 3], "distance={distance}");
+    }
+}
+
+/// The path has 2.3 MB, no other charger follows its branch, and only its holders' files have it.
+#[test]
+fn path_of_a_double_vote_spreads_over_many_short_contacts_and_restarts() {
+    let (long, short) = (create_branch(FORKING_ORIGIN, 0, 9_000), create_branch(FORKING_ORIGIN, 1, 0));
+    let Fixture { mut cooperative, .. } = echo_both_branches([&short, &long], 0);
+    cooperative.window_bytes = 500_000;
+    for [source, target] in [[0, 1], [1, 2]].map(|pair| pair.map(ChargerId)) {
+        cooperative.machines[source].restart(0);
+        cooperative.replace_courier();
+        let round_count = (1..40).find(|_| {
+            [source, target].into_iter().for_each(|charger| _ = cooperative.send_courier(charger));
+            cooperative.machines[target].get_node().get_evidence().contains_key(&BYZANTINE_VALIDATOR)
+        });
+        assert!(round_count.is_some_and(|count| count > 4), "target={target} round_count={round_count:?}");
+    }
+}
+
+fn attest_claim(counter: u32, claims: &[(Side, Claim)], side: Side) -> Box<Attestation> {
+    let (quorum_set, logs) =
+        (&QuorumSet::new_flat(3, ChargerId::range(0..4)), vec![describe_log(FORKING_ORIGIN, claims, true)]);
+    let draft = StatementDraft { counter, sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
+    let statement = Statement::sign(FOUNDING.get_directory(), &derive_key("charger", 0), &draft).as_bytes().to_vec();
+    Attestation::Statement { statement, log: FORKING_ORIGIN, side, opening: Vec::new() }.into()
+}
+
+#[test]
+fn accusation_of_two_claims_convicts_only_if_they_conflict_whichever_blocks_the_receiver_has() {
+    let branches = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 200));
+    let lengths = [1, 63, 64, 65, 128, 201];
+    let length_pairs = lengths.into_iter().flat_map(|first| lengths.map(|second| [first, second]));
+    for (lengths, mask) in length_pairs.flat_map(|lengths| (0..4).map(move |mask| (lengths, mask))) {
+        let (shorter_index, followed_index) = (mask & 1, mask >> 1);
+        let claims = [branches[shorter_index].get_claim(lengths[0]), branches[0].get_claim(lengths[1])];
+        let [shorter, longer] = [0, 1].map(|it| attest_claim(it as u32, &[(Side::Echoed, claims[it])], Side::Echoed));
+        let mut machine = Cooperative::new(&FOUNDING).machines.remove(1);
+        let node = machine.charger.get_node_mut();
+        node.receive_segments(&branches[followed_index].encode()).unwrap();
+        let result = node.receive_accusation(&Accusation::DoubleVote { shorter, longer }, &mut 1);
+        assert_eq!(result.is_ok(), lengths[0] <= lengths[1]);
+        for block in
+            [1, 0].into_iter().flat_map(|index| Vec::from_iter(branches[index].list_blocks()).into_iter().rev())
+        {
+            node.receive_branches(&SegmentWriter::encode_all([block])).unwrap();
+        }
+        let is_conflict = shorter_index == 1 && lengths[0] <= lengths[1];
+        assert_eq!(node.get_evidence().contains_key(&ChargerId(0)), is_conflict, "lengths={lengths:?} mask={mask}");
+    }
+}
+
+/// An honest validator that has echoed one branch and accepted another lists the log as stopped, or singly.
+#[test]
+fn accept_of_a_stopped_or_single_log_is_no_echo() {
+    let [accepted, echoed] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0).get_claim(1));
+    let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
+    for (is_stopped, is_single) in [(false, false), (false, true), (true, false), (true, true)] {
+        let logs =
+            vec![LogClaims { is_stopped, ..describe_log(FORKING_ORIGIN, &[(Side::Accepted, accepted)], is_single) }];
+        let draft = StatementDraft { sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
+        let statement =
+            Statement::sign(FOUNDING.get_directory(), &derive_key("charger", 0), &draft).as_bytes().to_vec();
+        let proof = Proof::Conflict {
+            shorter: attest_claim(1, &[(Side::Echoed, echoed)], Side::Echoed),
+            longer: Attestation::ImpliedEcho { statement, log: FORKING_ORIGIN, opening: vec![accepted.hash] }.into(),
+            path: Path { start_hash: accepted.hash, operations: Vec::new() },
+        };
+        let expected = match is_stopped || is_single {
+            true => Err(VerifyError::Unfounded("the statement implies no such echo")),
+            false => Ok(ChargerId(0)),
+        };
+        assert_eq!(proof.verify(FOUNDING.get_directory()), expected, "is_stopped={is_stopped} is_single={is_single}");
+    }
+}
+
+#[test]
+fn second_echo_convicts_however_the_validator_has_accepted_the_first() {
+    let [first, second] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0));
+    let mut other = Branch::new(&FOUNDING, OTHER_ORIGIN);
+    other.append_filler(10, 0);
+    let accept = describe_log(FORKING_ORIGIN, &[(Side::Accepted, first.get_claim(1))], false);
+    let accepts = [
+        accept,
+        LogClaims { is_stopped: true, ..accept },
+        LogClaims { is_single: true, ..accept },
+        describe_log(FORKING_ORIGIN, &[(Side::Accepted, Claim { length: 1, hash: [9; 32] })], false),
+    ];
+    for (index, has_explicit_echo) in (0..16).flat_map(|index| [(index, true), (index, false)]) {
+        let echo = describe_log(FORKING_ORIGIN, &[(Side::Echoed, first.get_claim(1))], false);
+        let logs = [if has_explicit_echo { echo } else { accept }, accepts[index % 4], accepts[index / 4]];
+        let second_echo = describe_log(FORKING_ORIGIN, &[(Side::Echoed, second.get_claim(1))], true);
+        let mut fixture = Fixture::new(&[&first, &other], 0);
+        for (length, claims) in (1..).step_by(2).zip(logs.into_iter().chain([second_echo])) {
+            let other_claims = [(Side::Accepted, other.get_claim(length)), (Side::Echoed, other.get_claim(length + 1))];
+            let branch = if length == 7 { &second } else { &first };
+            fixture.deliver_claims(vec![claims, describe_log(OTHER_ORIGIN, &other_claims, false)], branch);
+        }
+        assert_eq!(fixture.list_convictions(), [true; 3], "index={index} has_explicit_echo={has_explicit_echo}");
+    }
+}
+
+#[test]
+fn phone_of_release_0_4_0_gets_no_evidence_that_it_cannot_decode() {
+    let (long, short) = (create_branch(FORKING_ORIGIN, 0, 1_100), create_branch(FORKING_ORIGIN, 1, 0));
+    let Fixture { mut cooperative, .. } = echo_both_branches([&long, &short], 0);
+    for (newest, expected_accused) in [(3, vec![FORKING_ORIGIN]), (4, vec![BYZANTINE_VALIDATOR, FORKING_ORIGIN])] {
+        let (charger, versions) = (&mut cooperative.machines[0].charger, WireVersions { oldest: 2, newest });
+        let mut link = Link::initiate_with(versions.into(), FOUNDING.get_directory().get_network(), 1_000_000).unwrap();
+        let mut contact = BlockingContact::connect(charger, 1_000_000, 600).unwrap();
+        let answer = contact.receive(charger, &link.take_output(), 600).unwrap();
+        link.push(&answer).unwrap();
+        link.send(&Message::Begin { accused: Vec::new(), receipts: Vec::new() }).unwrap();
+        let answer = contact.receive(charger, &link.take_output(), 600).unwrap();
+        link.push(&answer).unwrap();
+        let messages = std::iter::from_fn(|| link.receive().unwrap());
+        let accused =
+            messages.filter_map(|it| if let Message::Evidence(accused, _) = it { Some(accused) } else { None });
+        assert_eq!(Vec::from_iter(BTreeSet::from_iter(accused)), expected_accused, "newest={newest}");
     }
 }
 

@@ -4,9 +4,9 @@
 use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone, UniformDraft};
+use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone};
 use cowbridge_office::{ChargerLifecycle, PlanPublisher, Replacements, ValidatorSets};
-use cowbridge_protocol::{ChargerId, DriverId, MAX_ENTRY_BYTES, Scope};
+use cowbridge_protocol::{ChargerId, DriverId, Scope};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
@@ -37,41 +37,6 @@ fn deliver_branch(cooperative: &mut Cooperative, charger: ChargerId, branch: &Br
     let node = cooperative.machines[charger].charger.get_node_mut();
     node.receive_segments(&branch.encode()).unwrap();
     node.commit(cooperative.time).unwrap();
-}
-
-/// Returns whether a validator is convicted for echoes of two branches, `distance` entries of the greatest size apart.
-fn is_double_vote_convicted(distance: u32) -> bool {
-    const ORIGIN: ChargerId = ChargerId(4);
-    let mut cooperative = Cooperative::new(&EIGHT_CHARGERS);
-    let mut branches = [0, 1].map(|variant| {
-        let mut branch = Branch::new(&EIGHT_CHARGERS, ORIGIN);
-        branch.append_filler(1, variant);
-        branch
-    });
-    (0..distance).for_each(|_| branches[0].append_bytes(&[0xff; MAX_ENTRY_BYTES], &[]));
-    cooperative.send_courier(ChargerId(0));
-    deliver_branch(&mut cooperative, ChargerId(0), &branches[0]);
-    let (node, quorum_set) =
-        (cooperative.machines[0].charger.get_node_mut(), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
-    for (counter, branch) in (1..).zip(&branches) {
-        let mut claims = [[None]; ORIGIN.to_index() + 1];
-        claims[ORIGIN] = [Some(branch.get_claim(branch.get_length()))];
-        let draft =
-            UniformDraft { signer: TAMPERED, counter, quorum_set, claims: &claims, singles: &[(ORIGIN, false)] };
-        node.receive_statement(EIGHT_CHARGERS.sign_statement(&draft).as_bytes(), 0).unwrap();
-        node.commit(0).unwrap();
-        node.receive_branches(&branch.encode()).unwrap();
-        node.commit(0).unwrap();
-    }
-    cooperative.gossip_among(&HONEST_VALIDATORS);
-    cooperative.machines[1].get_node().get_evidence().contains_key(&TAMPERED)
-}
-
-#[test]
-#[should_panic(expected = "a double vote convicts at any distance")]
-fn double_vote_convicts_if_its_claims_are_more_than_255_kib_apart() {
-    assert!(is_double_vote_convicted(900), "control");
-    assert!(is_double_vote_convicted(1_100), "a double vote convicts at any distance");
 }
 
 /// Validator 1 gets the first entry of the tampered log, a payment. Only validator 0 gets the second, and echoes it.

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use cowbridge_charger::BlockingContact;
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, complete_contact};
 use cowbridge_phone::PhoneContact;
-use cowbridge_protocol::{ChargerId, DriverId, Operation};
+use cowbridge_protocol::{ChargerId, DriverId};
 
 const DAY_S: i64 = 86_400;
 const DRIVER: DriverId = DriverId(0);
@@ -64,29 +64,4 @@ fn wallet_does_not_count_a_payment_that_was_never_written() {
     });
     assert_eq!(control, 0, "control");
     assert_eq!(difference_wh, 0, "the wallet counts only written payments");
-}
-
-/// Only all entries before it show that an entry exceeds the write budget.
-#[test]
-#[should_panic(expected = "the flooder is convicted within two weeks")]
-fn flooder_is_convicted_with_very_short_contacts() {
-    let [control, day] = [6_000, 3_000].map(|window_bytes| {
-        let mut cooperative = Cooperative { window_bytes, ..Cooperative::new(&FOUNDING) };
-        let node = cooperative.machines[TAMPERED].charger.get_node_mut();
-        let mut entries = DriverId::range(100..u32::MAX).map(|driver| vec![Operation::OpenAccount { driver }]);
-        let excess_entry = entries.find(|operations| node.append_entry(operations.clone(), &[], 0).is_err()).unwrap();
-        node.sign_unchecked_entry(excess_entry, &[]).unwrap();
-        node.persist_own_log().unwrap();
-        node.collude_with([TAMPERED].into());
-        (0..100).find(|_| {
-            cooperative.replace_courier();
-            for charger in ChargerId::range(0..TAMPERED.0 + 1).rev().cycle().take(10) {
-                cooperative.time += DAY_S / 10;
-                cooperative.send_courier(charger);
-            }
-            cooperative.machines[0].get_node().get_evidence().contains_key(&TAMPERED)
-        })
-    });
-    assert!(control.is_some_and(|day| day < 14) && day.is_some(), "control={control:?} day={day:?}");
-    assert!(day.is_some_and(|day| day < 14), "the flooder is convicted within two weeks: day={day:?}");
 }

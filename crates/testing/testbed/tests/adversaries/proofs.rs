@@ -22,10 +22,13 @@ enum EvidenceKind {
 
 fn classify_evidence(evidence: &Evidence) -> EvidenceKind {
     match evidence {
-        Evidence::Proof(Proof::Conflict { shorter, .. }) => match **shorter {
+        Evidence::Proof(Proof::Conflict { shorter, .. })
+        | Evidence::Accusation(Accusation::DoubleVote { shorter, .. }) => match **shorter {
             Attestation::Head(_) => EvidenceKind::Heads,
             Attestation::Receipt(_) => EvidenceKind::ReceiptAgainstHead,
-            Attestation::Statement { .. } | Attestation::ImpliedVote { .. } => EvidenceKind::DoubleVote,
+            Attestation::Statement { .. } | Attestation::ImpliedVote { .. } | Attestation::ImpliedEcho { .. } => {
+                EvidenceKind::DoubleVote
+            }
         },
         Evidence::Proof(Proof::ReusedCounter(..)) => EvidenceKind::ReusedCounter,
         Evidence::Accusation(Accusation::InvalidEntry { .. }) => EvidenceKind::InvalidEntry,
