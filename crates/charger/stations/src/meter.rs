@@ -178,10 +178,11 @@ impl Meter {
         })
     }
 
-    /// Returns whether the register has changed at `time` or later.
+    /// Returns whether the register's last change was progress, at `time` or later.
     pub fn has_risen_since(&self, time: u64) -> bool {
-        self.active
-            .is_some_and(|Series { first_wh, latest, .. }| latest.received_at >= time && latest.verified_wh > first_wh)
+        self.active.is_some_and(|Series { first_wh, latest, .. }| {
+            latest.received_at >= time && latest.verified_wh == latest.register_wh && latest.register_wh > first_wh
+        })
     }
 
     /// Returns the time in pauses since the register last changed, or 0 while the transaction is charging.

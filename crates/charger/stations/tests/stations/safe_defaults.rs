@@ -132,6 +132,18 @@ fn outage_without_new_energy_ends_the_session() {
     }
 }
 
+#[test]
+fn register_that_creeps_in_an_outage_dates_no_pause() {
+    let mut harness = create_charging_station(Version::V16, 0, false);
+    harness.skip_time(600);
+    harness.restart();
+    send_queued(&mut harness, 10, |harness| harness.send_reading(1_500));
+    harness.send_reading(1_501);
+    harness.send_status("SuspendedEVSE");
+    harness.advance_time(100);
+    assert!(harness.has_remote_stop());
+}
+
 /// The step has made the profile expire. Load management sends the same messages.
 #[test]
 fn clock_step_at_a_station_that_sends_no_timestamp_in_a_pause_ends_the_session() {
