@@ -22,6 +22,10 @@ seeds 0 to 899,999 of `no_driver_pays`, which were also used to write the rule, 
 | The same for every series below the start reading | Of 300,000 seeds from 1,000,000, one over the bound, and one overbilled by a foreign value that was consistent |
 | **The same, and a rise of 1 Wh ends no stall** | That seed is within the bound |
 
+On 600,000 unused seeds from 2,000,000, the last option has 5 ambiguous sessions and 2 violations, and 0.4.0 has 7 and 3.
+Seeds 1152264, 2041213 and 2128966 fail in both: a wrong value continues the start reading, and the test's witness needs a
+correct first and last reading.
+
 It costs the cooperative the last rise of such a session. A slow car is stopped earlier if the samples both count from zero
 and are coarse.
 
