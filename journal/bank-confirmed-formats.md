@@ -2,9 +2,9 @@
 
 **Decision.** An import gives no word a meaning. The mapping names, ignores or enumerates every column, and a file with anything
 else waits whole. Word lists remain only in `csv_suggestion.rs`, which no import calls, and in the default labels of balances and
-sums, which credit nothing.
+sums, which credit nothing. The list format defines its own values of `status` and `direction`.
 
-**Problem.** `row_markers.rs` had 292 lines and 23 word lists. Twelve journal entries each record a fix to it, and most fixes caused
+**Problem.** `row_markers.rs` had 292 lines and 23 word lists. Twelve journal entries record fixes to such guesses, and one fix often caused
 the next bug: a list that refuses `paid` = `gemahnt` also refuses `PostFinance`, and one that accepts a note accepts "Refund issued".
 Four more layouts failed: a batch with details, a fee column, `Adress-Status`, and `Gutschrift per DATE`.
 
