@@ -99,11 +99,15 @@ pub fn render_suggestion(view: &View) -> anyhow::Result<Markup> {
     if !view.has_role(SAVE_MAPPING.role) {
         return Ok(html! { p.notice { "A treasurer confirms the format, by importing this file here." } });
     }
+    let mappings = view.query(ListBankMappings)?;
+    let mut names = (1..).map(|number| format!("format-{number}"));
+    let name = suggestion.name.or_else(|| names.find(|name| mappings.iter().all(|(saved_name, _)| saved_name != name)));
     Ok(html! {
         h2 { "Confirm the format" }
         p.notice { "These are guesses from the file's words. Check each one, confirm them, and then import the file again." }
-        (render_draft(view, suggestion.name, &suggestion.mapping, false)?)
+        (render_draft(view, name, &suggestion.mapping, false)?)
         .actions { button formaction=(SAVE_MAPPING.path) formnovalidate { "Confirm the format" } }
+        p.note { "Or choose another file at the top, and preview that." }
     })
 }
 
@@ -114,7 +118,7 @@ fn list_columns(mapping: &CsvMapping) -> Vec<(&String, Option<&BTreeMap<String, 
 }
 
 /// Renders the controls, filled from `draft`.
-fn render_draft(view: &View, name: Option<String>, draft: &CsvMapping, is_validated: bool) -> anyhow::Result<Markup> {
+fn render_draft(view: &View, name: Option<String>, draft: &CsvMapping, is_expanded: bool) -> anyhow::Result<Markup> {
     let (mut fields, json) = (Fields::default(), serde_json::to_value(draft)?);
     fields.set_value("name", name.unwrap_or_default());
     for (key, value) in json.as_object().into_iter().flatten() {
@@ -133,26 +137,27 @@ fn render_draft(view: &View, name: Option<String>, draft: &CsvMapping, is_valida
             fields.set_value(&format!("value_{index}_{value_index}"), <&str>::from(class));
         }
     }
-    render_controls(&View { fields, ..view.clone() }, draft, is_validated)
+    render_controls(&View { fields, ..view.clone() }, draft, is_expanded)
 }
 
-/// Unless `is_validated`, the browser requires no field, because the form has another purpose too.
-fn render_controls(view: &View, draft: &CsvMapping, is_validated: bool) -> anyhow::Result<Markup> {
-    let render_input = |input: Input, is_required: bool| {
-        html! { @if is_required && is_validated { (input) } @else { (input.make_optional()) } }
+/// Unless `is_expanded`, the optional fields that are empty are collapsed.
+fn render_controls(view: &View, draft: &CsvMapping, is_expanded: bool) -> anyhow::Result<Markup> {
+    let (required_fields, text_fields) = TEXT_FIELDS.split_at(REQUIRED_FIELD_COUNT);
+    let label_fields = LABEL_FIELDS.map(|(name, label)| (name, label, "Separate them with semicolons."));
+    let (filled_fields, empty_fields): (Vec<_>, Vec<_>) =
+        text_fields.iter().chain(&label_fields).partition(|(name, ..)| view.fields.find_text(name).is_some());
+    let render_optional_inputs = |fields: Vec<&(&str, &str, &str)>| {
+        html! { @for (name, label, hint) in fields { (Input::new(view, name, label).with_hint(hint).make_optional()) } }
     };
     Ok(html! {
         input type="hidden" name=(DRAFT_FIELD) value=(serde_json::to_string(draft)?);
-        (render_input(Input::new(view, "name", "Name of the format"), true))
+        (Input::new(view, "name", "Name of the format"))
         @if draft.is_payment_list {
-            p { "This is a list for the command import-payments. You attest that each row that is booked is money received." }
+            p { "This is a list for the command import-payments. You attest that each booked row is money received." }
         } @else {
-            @for (index, (name, label, hint)) in TEXT_FIELDS.into_iter().enumerate() {
-                (render_input(Input::new(view, name, label).with_hint(hint), index < REQUIRED_FIELD_COUNT))
-            }
-            @for (name, label) in LABEL_FIELDS {
-                (Input::new(view, name, label).with_hint("Separate them with semicolons.").make_optional())
-            }
+            @for (name, label, hint) in required_fields { (Input::new(view, name, label).with_hint(hint)) }
+            (render_optional_inputs(filled_fields))
+            details open[is_expanded] { summary { "Further fields" } .fields { (render_optional_inputs(empty_fields)) } }
             @for (name, label) in FLAG_FIELDS { (render_checkbox(view, name, label)) }
         }
         @for (index, (title, classes)) in list_columns(draft).into_iter().enumerate() {
