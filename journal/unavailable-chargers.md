@@ -11,5 +11,6 @@ A first request precedes any answer, so the office also leaves out parts at char
 
 **Test.** `office_answers.rs` in the harness, and `tests/office/test_usual_chargers.py`.
 
-**Cost.** Up to 2 bytes per such charger in each answer and wallet. A stop at a retiring charger is shown as blocked even while that still runs. A wallet that has had no
-answer since the notice does not know of it; only a public record would reach that one. `wallet_learns_of_a_retirement_from_a_charger` is expected to fail.
+**Cost.** Up to 2 bytes per such charger in each answer and wallet. A stop at a retiring charger is shown as blocked even while that still runs. 
+
+**Without an answer.** The duty that signs due retirements also signs a public record for each charger whose notice differs from its last announcement. Signing in the commands was rejected: four paths change a notice, and an upgrade or a restore is none of them. A wallet goes by the announcement if that is newer than its last answer.

@@ -13,6 +13,7 @@ const MESSAGES = {
   OfficeBusy: "The office is busy. Try again in a minute.",
   OfficeRefused: "The office cannot do this at the moment. Your money is safe. If it lasts, contact the office.",
   InvalidInvitation: "This code is wrong, used or expired. Check it, or ask the office for a new one.",
+  InvalidRecoveryCode: "This is not your recovery code. Check it, or ask the office for a new invitation code.",
   UnknownWallet: "The office has blocked or replaced this phone. Ask it for a new invitation code.",
   InvalidBackup:
     "This file is not a Cowbridge backup, or it is damaged or of another cooperative. Choose another file.",

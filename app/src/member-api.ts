@@ -22,8 +22,9 @@ export interface Reply {
   revision?: string | null;
 }
 
-export async function fetchApi(path: string, body?: Bytes): Promise<Response> {
-  const options = { method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+export async function fetchApi(path: string, body?: Bytes, recoveryCode?: string): Promise<Response> {
+  const headers = recoveryCode ? { "Cowbridge-Recovery-Code": recoveryCode } : undefined;
+  const options = { method: body ? "POST" : "GET", headers, body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
   const response = await fetch(`/api/v1/${path}`, options).catch((error: unknown) => {
     throw new AppError("OfficeUnreachable", error);
   });
@@ -35,8 +36,8 @@ export async function fetchBytes(path: string): Promise<Bytes> {
   return new Uint8Array(await (await fetchApi(path)).arrayBuffer());
 }
 
-export async function fetchAccount(request: Bytes): Promise<Reply> {
-  return (await (await fetchApi("account", request)).json()) as Reply;
+export async function fetchAccount(request: Bytes, recoveryCode?: string): Promise<Reply> {
+  return (await (await fetchApi("account", request, recoveryCode)).json()) as Reply;
 }
 
 /** Returns nothing if the account is still as in the reply with `revision`. */

@@ -3,6 +3,9 @@
  *
  * A new key waits in the profile until the office accepts it. A wrong code therefore changes nothing, and after a lost
  * reply the next sync finishes the change.
+ *
+ * Revoking other phones needs the recovery code, which the phone creates when it joins. It is in no backup, and soon
+ * leaves the phone, so that whoever finds either cannot revoke the owner's phone.
  */
 
 import { requireBrowserFeatures } from "./browser-features";
@@ -14,15 +17,34 @@ import type { Bytes } from "./types";
 /** A backup of a full-size cooperative has about 0.15 MB. */
 const MAX_BACKUP_BYTES = 20_000_000;
 const KEY_BYTES = 32;
+/** Crockford's base 32, as in invitation codes. Sixteen characters hold 80 random bits. */
+const CODE_ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+const CODE_LENGTH = 16;
+const RECOVERY_CODE_RETENTION_S = 86_400;
+
+function generateRecoveryCode(): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(CODE_LENGTH));
+  const characters = Array.from(bytes, (byte) => CODE_ALPHABET[byte % CODE_ALPHABET.length]);
+  return characters.join("").replace(/.{4}(?!$)/g, "$&-");
+}
+
+export function isRecoveryCodeExpired(): boolean {
+  return Math.abs(Date.now() / 1000 - (profile.value.keyTime ?? 0)) > RECOVERY_CODE_RETENTION_S;
+}
+
+/** Deletes a recovery code that the driver has left on the phone. */
+export async function expireRecoveryCode(): Promise<void> {
+  if (profile.value.recoveryCode && isRecoveryCodeExpired()) await updateProfile({ recoveryCode: undefined });
+}
 
 /** Asks the browser not to evict the wallet. Most grant that only to an installed app. */
 export function requestPersistence(): Promise<boolean> {
   return navigator.storage.persist();
 }
 
-async function storeNextKey(): Promise<Bytes> {
+async function storeNextKey(nextRecoveryCode?: string): Promise<Bytes> {
   const nextKey = profile.value.nextKey ?? crypto.getRandomValues(new Uint8Array(KEY_BYTES));
-  await updateProfile({ nextKey });
+  await updateProfile({ nextKey, nextRecoveryCode });
   return nextKey;
 }
 
@@ -30,6 +52,7 @@ async function adoptKey(nextKey: Bytes, invitationCode?: string): Promise<void> 
   const roster = await fetchBytes("roster");
   const reply = await fetchAccount(
     await worker.signFirstRequest(roster, await fetchBytes("challenge"), nextKey, invitationCode),
+    invitationCode && profile.value.nextRecoveryCode,
   );
   await worker.adoptKey(roster, nextKey, reply);
   await refreshState();
@@ -58,7 +81,10 @@ export function joinCooperative(text: string): Promise<void> {
   return lockAccount(async () => {
     requireBrowserFeatures();
     try {
-      if (!(await finishKeyChange())) await adoptKey(await storeNextKey(), invitationCode);
+      if (!(await finishKeyChange())) {
+        const nextKey = await storeNextKey(profile.value.nextRecoveryCode ?? generateRecoveryCode());
+        await adoptKey(nextKey, invitationCode);
+      }
     } catch (error) {
       if (hasCode(error, "InvalidInvitation")) await updateProfile({ nextKey: undefined });
       throw error;
@@ -68,12 +94,17 @@ export function joinCooperative(text: string): Promise<void> {
 }
 
 /** Moves the account to a new key, which revokes every other phone and every backup. */
-export function revokeOtherPhones(): Promise<void> {
+export function revokeOtherPhones(recoveryCode: string): Promise<void> {
+  // A header takes no other characters, and the office ignores them.
+  const code = recoveryCode.normalize("NFKC").replace(/[^a-z0-9]/gi, "");
   return lockAccount(async () => {
+    if (code.length !== CODE_LENGTH) throw new AppError("InvalidRecoveryCode");
     if (await finishKeyChange()) return;
     const challenge = await fetchBytes("challenge");
     const nextKey = await storeNextKey();
-    await fetchApi("key", await worker.signKeyRotation(challenge, nextKey));
+    await fetchApi("key", await worker.signKeyRotation(challenge, nextKey), code).catch((error: unknown) => {
+      throw hasCode(error, "InvalidInvitation") ? new AppError("InvalidRecoveryCode") : error;
+    });
     await adoptKey(nextKey);
   });
 }

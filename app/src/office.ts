@@ -14,7 +14,7 @@ import {
   lockAccount,
   REQUEST_TIMEOUT_MS,
 } from "./member-api";
-import { finishKeyChange } from "./membership";
+import { expireRecoveryCode, finishKeyChange } from "./membership";
 import { fatalError, loadCache, profile, refreshState, updateProfile, wallet, worker } from "./state";
 import type { Bytes, Cooperative } from "./types";
 
@@ -48,6 +48,7 @@ async function requestAccount(collectedWh: number): Promise<number> {
 }
 
 async function collectCredit(): Promise<void> {
+  await expireRecoveryCode();
   await finishKeyChange();
   if (!wallet.value?.isEnrolled) return;
   try {

@@ -32,6 +32,10 @@ export interface Profile {
   revocation?: Revocation;
   /** The secret key that replaces the wallet's, once the office has accepted it. */
   nextKey?: Bytes;
+  /** The recovery code that the office stores if it accepts `nextKey` with an invitation. */
+  nextRecoveryCode?: string;
+  /** The account's recovery code, until the driver has written it down. */
+  recoveryCode?: string;
   /** When this phone took the account over from one whose last payments it may lack. */
   recoveryTime?: number;
   /** Whether other phones of this account can still pay, until the driver dismisses the notice. */

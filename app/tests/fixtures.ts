@@ -10,6 +10,8 @@ export const HOME_CHARGER = "Old Bridge";
 
 /** Operates the app as a driver does. */
 export class Driver {
+  /** As the driver has written it down after joining. */
+  recoveryCode = "";
   private clockOffsetS = 0;
 
   constructor(
@@ -56,7 +58,13 @@ export class Driver {
     for (const name of chargers) await this.page.getByRole("checkbox", { name }).check();
     await this.tapControl("Continue");
     await this.expectText("Passing a charger?");
+    this.recoveryCode = await this.page.locator("p.code").innerText();
     await this.page.waitForFunction(() => navigator.serviceWorker.controller);
+  }
+
+  async confirmLockOut(recoveryCode = this.recoveryCode) {
+    await this.page.getByLabel("Recovery code").fill(recoveryCode);
+    await this.tapControl("Lock them out");
   }
 
   async joinWithCredit(chargers?: string[]) {

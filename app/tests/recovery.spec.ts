@@ -86,6 +86,30 @@ test("a backup brings receipts, usual chargers and charger addresses, and announ
   expect(await newPhone.readScreenText()).not.toContain("went through");
 });
 
+test("neither a backup nor the phone itself suffices to lock the owner out", async ({
+  browser,
+  cooperative,
+  driver,
+}) => {
+  await driver.joinWithCredit();
+  await driver.checkScreen("home-recovery-code");
+  const backup = await driver.saveBackup();
+  expect(backup.buffer.includes(driver.recoveryCode)).toBe(false);
+  const thief = await createPhone(browser, cooperative);
+  await restoreBackup(thief, backup);
+  await thief.openRoute("/account");
+  await thief.expectText("Carrying updates");
+  await thief.tapControl("Lock out other phones");
+  await thief.confirmLockOut("0000-0000-0000-0000");
+  await thief.expectText("This is not your recovery code");
+  await thief.checkScreen("account-wrong-recovery-code");
+  await driver.advanceDays(2);
+  await driver.expectText("Passing a charger?");
+  await expect(driver.page.getByRole("main")).not.toContainText(driver.recoveryCode);
+  await cooperative.sendCourier();
+  await driver.startSession(30);
+});
+
 test("a restored phone locks out the lost one, also if the reply is lost", async ({ browser, cooperative, driver }) => {
   await driver.joinWithCredit();
   const backup = await driver.saveBackup();
@@ -99,7 +123,7 @@ test("a restored phone locks out the lost one, also if the reply is lost", async
   await newPhone.tapControl("Lock out other phones");
   await newPhone.checkScreen("home-restored");
   await newPhone.page.context().route("**/api/v1/key", (route) => route.fetch().then(() => route.abort()));
-  await newPhone.tapControl("Lock them out");
+  await newPhone.confirmLockOut(driver.recoveryCode.toLowerCase());
   await newPhone.expectText(/The office cannot be reached|are being locked out/);
   await newPhone.advanceDays(1);
   await newPhone.expectText("Other phones are being locked out");
@@ -311,7 +335,7 @@ test("a backup of an earlier key neither counts as saved nor replaces the curren
   const backup = await driver.saveBackup();
   await driver.expectText("I have the file");
   await driver.tapControl("Lock out other phones");
-  await driver.tapControl("Lock them out");
+  await driver.confirmLockOut();
   await driver.expectText("are being locked out");
   expect(await driver.readScreenText()).not.toMatch(/I have the file|Last saved/);
   await driver.selectBackup(backup);

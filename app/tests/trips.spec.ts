@@ -119,7 +119,7 @@ test("a transfer that a new key has voided is sent again", async ({ cooperative,
   await driver.carryUpdates("Mountain Inn");
   await driver.openRoute("/account");
   await driver.tapControl("Lock out other phones");
-  await driver.tapControl("Lock them out");
+  await driver.confirmLockOut();
   await driver.expectText("are being locked out");
   await driver.openRoute("/trips");
   await driver.expectText("Locking out other phones may have cancelled it");

@@ -21,7 +21,7 @@ import type { UnansweredPayment } from "../types";
 import { useAction } from "./action";
 import { BackupButton } from "./backup";
 import { Notice } from "./layout";
-import { OtherPhonesNotice, RecoveryHint, ReplacementNotice } from "./recovery";
+import { OtherPhonesNotice, RecoveryCodeNotice, RecoveryHint, ReplacementNotice } from "./recovery";
 
 export function OfficeContact(): VNode | null {
   const contact = profile.value.cooperative?.contact;
@@ -121,6 +121,7 @@ export function UrgentNotices(): VNode {
       <UnseenPayments />
       <UnansweredOrdersNotice />
       <ArrivalNotice />
+      <RecoveryCodeNotice />
     </>
   );
 }

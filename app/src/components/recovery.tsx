@@ -2,8 +2,9 @@
 
 import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
+import { useId } from "preact/hooks";
 import { formatTime } from "../format";
-import { revokeOtherPhones } from "../membership";
+import { isRecoveryCodeExpired, revokeOtherPhones } from "../membership";
 import { profile, updateProfile } from "../state";
 import { useAction } from "./action";
 import { Notice } from "./layout";
@@ -36,14 +37,46 @@ export function ReplacementNotice(): VNode | null {
   );
 }
 
+export function RecoveryCodeNotice(): VNode | null {
+  const erase = useAction(() => updateProfile({ recoveryCode: undefined }));
+  const { recoveryCode } = profile.value;
+  if (!recoveryCode || isRecoveryCodeExpired()) return null;
+  return (
+    <Notice kind="info" title="Write down your recovery code">
+      <p class="code">{recoveryCode}</p>
+      You need it to lock out a lost phone without the office. Keep it away from this phone and from your backup. The
+      app deletes it after a day.
+      <button onClick={erase.start}>I have written it down</button>
+      {erase.errorNotice}
+    </Notice>
+  );
+}
+
 export function RevokeButton(): VNode {
   const isConfirming = useSignal(false);
-  const revoke = useAction(() => revokeOtherPhones().then(() => (isConfirming.value = false)));
+  const code = useSignal("");
+  const inputId = useId();
+  const revoke = useAction(() => revokeOtherPhones(code.value).then(() => (isConfirming.value = false)));
   if (!isConfirming.value) return <button onClick={() => (isConfirming.value = true)}>Lock out other phones</button>;
   return (
     <>
       <p>This phone keeps your credit and receipts. Every other phone, and every backup saved so far, stops working.</p>
       <p>If a phone or a backup was stolen, also report the theft to the office.</p>
+      <label for={inputId}>Recovery code</label>
+      <input
+        id={inputId}
+        class="code"
+        autocomplete="off"
+        autocapitalize="characters"
+        spellcheck={false}
+        placeholder="XXXX-XXXX-XXXX-XXXX"
+        value={code}
+        onInput={(event) => (code.value = event.currentTarget.value)}
+      />
+      <p>
+        The app showed it when you joined. Without it, ask the office for a new invitation code, which also locks them
+        out.
+      </p>
       {revoke.errorNotice}
       <button class="primary" onClick={revoke.start} disabled={revoke.isRunning}>
         Lock them out

@@ -56,7 +56,7 @@ export function AccountScreen(): VNode {
       {otherPhones === "revoked" && <OtherPhonesNotice />}
       <section class="card padded">
         <h2>Lost a phone or a backup?</h2>
-        <p>Whoever has it can spend your credit until you lock it out. That needs internet.</p>
+        <p>Whoever has it can spend your credit until you lock it out. That needs internet and your recovery code.</p>
         <RevokeButton />
         <a class="button" href="#/join">
           Enter a new invitation code

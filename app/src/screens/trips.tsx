@@ -112,9 +112,7 @@ function CancellationNotice({ plan }: { plan: TripPlan }): VNode {
     <Notice kind="info" title={`Your stop at ${name} is cancelled`}>
       {readyWh > 0 && `${formatEnergy(readyWh)} is there, and stays yours. `}
       {inTransitWh > 0 && `${formatEnergy(inTransitWh)} has left already, and still arrives there. `}
-      {readyWh + inTransitWh > 0
-        ? "To move it on, plan a stop where you need it."
-        : "No credit had been sent for it."}
+      {readyWh + inTransitWh > 0 ? "To move it on, plan a stop where you need it." : "No credit had been sent for it."}
     </Notice>
   );
 }

@@ -88,7 +88,7 @@ export function RecoveryScreen(): VNode {
       {wallet.value?.isEnrolled && <CurrentAccountNotice>A backup of another member</CurrentAccountNotice>}
       <section class="card padded">
         <h2>With a backup</h2>
-        <p>This works at once, also without internet. You can then lock out the old phone yourself.</p>
+        <p>This works at once, also without internet. With your recovery code you can then lock out the old phone.</p>
         <label class="button primary">
           Choose the backup file
           <input type="file" onChange={(event) => restore.start(event.currentTarget.files?.[0])} />

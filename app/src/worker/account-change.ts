@@ -13,6 +13,8 @@ export function adoptKey(state: DurableWallet, roster: Bytes, nextKey: Bytes, re
   return {
     ...buildProfile(reply),
     nextKey: undefined,
+    nextRecoveryCode: undefined,
+    recoveryCode: profile.nextRecoveryCode,
     backupTime: undefined,
     keyTime: time,
     sentTripNeeds: isSameDriver || reply.isReplacement ? "" : undefined,
@@ -56,7 +58,7 @@ export function restoreWallet(state: DurableWallet, backup: Bytes, backupTime: n
     sentTripNeeds: "",
     // The backup holds what the wallet has learned about the driver's chargers.
     usualChargers: [],
-    ...(wallet.getPublicKey() !== key && { isRevoked: false, revocation: undefined }),
+    ...(wallet.getPublicKey() !== key && { isRevoked: false, revocation: undefined, recoveryCode: undefined }),
     ...(wallet.getDriver() !== driver && { account: undefined, officeTime: undefined }),
   };
 }

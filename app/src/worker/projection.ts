@@ -21,9 +21,17 @@ export function projectBooks(account: Account, wallet: Wallet, receipts: Receipt
   const meanRate = { startTime: 0, priceMinorPerKwh: Math.round(account.creditPriceMinorPerKwh), vatBasisPoints: null };
   const credit: BookedCredit = account.credit ?? { lots: [], overdraft: [], rates: [meanRate] };
   const { costs, dependsOnOrder, ...rest } = wallet.projectSessions(credit, sessions, time) as ModuleProjection;
+  // The books value sessions in the order of their start, so an unbooked one can take credit from a later, booked one.
+  const precedesOtherPrice = sessions.some(
+    ({ paidLots, time: startTime }, index) =>
+      !paidLots &&
+      account.bookedSessions.some(
+        (later) => later.time >= startTime && later.priceMinorPerKwh !== costs[index]!.priceMinorPerKwh,
+      ),
+  );
   return {
     ...rest,
     costs: Object.fromEntries(sessions.map(({ key }, index) => [key, costs[index]!])),
-    isEstimate: account.credit ? dependsOnOrder : !account.isCreditPriceUniform,
+    isEstimate: account.credit ? dependsOnOrder || precedesOtherPrice : !account.isCreditPriceUniform,
   };
 }

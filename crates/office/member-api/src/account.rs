@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use cowbridge_office::Revocation;
 use cowbridge_office_service::invitations::RedeemInvitation;
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::error::ApiError;
+use crate::key_rotation::find_recovery_code;
 use crate::routes::{Api, RequestKind, run_blocking};
 
 #[derive(Deserialize)]
@@ -88,10 +89,11 @@ impl Api {
         &self,
         MemberRequest { invitation_code, top_up, .. }: MemberRequest,
         token: Option<&str>,
+        recovery_code: Option<&str>,
     ) -> Result<AccountReply, ApiError> {
         let (service, actor) = (&self.service, Actor::Wallet(top_up.key));
         if let Some(code) = invitation_code
-            && let Err(error) = service.call(actor.clone(), RedeemInvitation::new(&code, top_up.key))
+            && let Err(error) = service.call(actor.clone(), RedeemInvitation::new(&code, top_up.key).with_recovery_code(recovery_code))
             // A wallet that has lost the reply sends its used code again.
             && (error.kind == ErrorKind::Internal || service.find_wallet_update(&top_up)?.is_none())
         {
@@ -115,6 +117,7 @@ impl Api {
 pub(crate) async fn serve_account(
     State(api): State<Arc<Api>>,
     Query(Parameters { revision }): Query<Parameters>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Result<impl IntoResponse, ApiError> {
     let (request, reader) = (api.authenticator.verify_request(&body)?, api.clone());
@@ -128,7 +131,7 @@ pub(crate) async fn serve_account(
         Some(request) => {
             let kind = if request.top_up.parts_wh.is_empty() { RequestKind::Read } else { RequestKind::Write };
             api.run_with_office(kind, move |api| {
-                Ok(Json(api.answer_request(request, token.as_deref())?).into_response())
+                Ok(Json(api.answer_request(request, token.as_deref(), find_recovery_code(&headers))?).into_response())
             })
             .await?
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::invitations::identify_enrolment;
 use crate::money::check_text;
-use crate::{AccountChange, Collection, Command, Context, DeskTopUp, OfficeService, TopUps};
+use crate::{AccountChange, Collection, Command, Context, DeskTopUp, ErrorKind, OfficeService, ServiceError, TopUps};
 
 /// Every charger stores each key record for good, so a wallet gets only this many within the window.
 const MAX_ROTATION_COUNT: usize = 10;
@@ -135,10 +135,13 @@ impl Command for ReplacePhone {
 }
 
 /// Moves an account from `old_key` to `new_key` at its wallet's own request, which revokes every copy of that wallet.
+/// Fails with [`ErrorKind::Forbidden`] without the account's recovery code, which no such copy holds.
 #[derive(Deserialize, Serialize)]
 pub struct RotateKey {
     pub old_key: PublicKey,
     pub new_key: PublicKey,
+    /// From [`hash_code`](crate::invitations::hash_code). Requests are logged, so this one does not hold the code itself.
+    pub recovery_code_hash: String,
 }
 
 impl Command for RotateKey {
@@ -148,6 +151,12 @@ impl Command for RotateKey {
         // The new record would override a lost block of `old_key`.
         books.require_all_records()?;
         let driver = books.office.get_registry()?.find_driver(&self.old_key).ok_or(TreasuryError::UnknownWallet)?;
+        let stored_hash = Invitations::new(&books.treasury).find_recovery_code_hash(self.old_key)?;
+        let message = format!("the recovery code of driver={driver} is wrong, or the account has none");
+        ensure!(
+            stored_hash.as_ref() == Some(&self.recovery_code_hash),
+            ServiceError { kind: ErrorKind::Forbidden, message }
+        );
         let record_count =
             AccountReader::new(&books.office).count_key_records_after(driver, *time - ROTATION_WINDOW_DAYS * DAY_S)?;
         ensure!(
@@ -155,6 +164,7 @@ impl Command for RotateKey {
             "driver={driver} has had {record_count} key records in {ROTATION_WINDOW_DAYS} days"
         );
         AccountKeys::new(&mut books.office).rotate_key(driver, self.new_key, *time)?;
+        Invitations::new(&books.treasury).insert_recovery_code(self.new_key, &self.recovery_code_hash)?;
         books.store_rotated_key(driver, &identify_enrolment(&books.office, driver)?, *time)?;
         Ok(driver)
     }

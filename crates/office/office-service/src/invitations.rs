@@ -32,7 +32,7 @@ fn generate_code() -> String {
 }
 
 /// Ignores case and separators, and reads the letters that look like digits as those digits.
-fn hash_code(code: &str) -> String {
+pub fn hash_code(code: &str) -> String {
     let code = code.to_uppercase().replace('O', "0").replace(['I', 'L'], "1");
     blake3::hash(code.replace(|character: char| !character.is_alphanumeric(), "").as_bytes()).to_string()
 }
@@ -143,11 +143,18 @@ pub struct RedeemInvitation {
     /// Requests are logged, so this one does not hold the code itself.
     code_hash: String,
     key: PublicKey,
+    recovery_code_hash: Option<String>,
 }
 
 impl RedeemInvitation {
     pub fn new(code: &str, key: PublicKey) -> Self {
-        Self { code_hash: hash_code(code), key }
+        Self { code_hash: hash_code(code), key, recovery_code_hash: None }
+    }
+
+    /// Lets the wallet use [`RotateKey`](crate::accounts::RotateKey) with `recovery_code`. Nothing else sets a code, so
+    /// the holder of a wallet's key cannot choose one.
+    pub fn with_recovery_code(self, recovery_code: Option<&str>) -> Self {
+        Self { recovery_code_hash: recovery_code.map(hash_code), ..self }
     }
 }
 
@@ -167,6 +174,9 @@ impl Command for RedeemInvitation {
         let driver = Members::new(&context.books.treasury).get_member(&member_id)?.driver;
         ensure!(context.identify_enrolment(driver)? == replaced_enrolment, reject_code());
         Invitations::new(&context.books.treasury).delete_invitation(&member_id)?;
+        if let Some(code_hash) = &self.recovery_code_hash {
+            Invitations::new(&context.books.treasury).insert_recovery_code(key, code_hash)?;
+        }
         if let Some(driver) = driver {
             AccountKeys::new(&mut context.books.office).replace_key(driver, key, time)?;
         } else {

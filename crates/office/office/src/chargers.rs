@@ -152,6 +152,20 @@ impl<'a> ChargerLifecycle<'a> {
         self.office.sign_public(&PublicRecord::ReplaceCharger { charger, successor }, time).map(drop)
     }
 
+    /// Signs a record for each charger that has begun or ceased to be retiring since its last one, so that wallets
+    /// learn of that from chargers.
+    pub fn announce_retirements(&mut self, time: i64) -> Result<(), OfficeError> {
+        let (node, retiring_chargers) = (&self.office.node, &self.office.books.retiring_chargers);
+        let directory = node.get_replica().get_directory();
+        let build_record = |(charger, _)| {
+            let is_retiring = retiring_chargers.contains(&charger);
+            (is_retiring != directory.is_retiring(charger) && node.is_in_good_standing(charger))
+                .then_some(PublicRecord::AnnounceRetirement { charger, is_retiring })
+        };
+        let records = Vec::from_iter(directory.list_chargers().filter_map(build_record));
+        records.iter().try_for_each(|record| self.office.sign_public(record, time).map(drop))
+    }
+
     /// Ends voting on a charger's log wherever the record arrives.
     pub fn retire_charger(&mut self, charger: ChargerId, time: i64) -> Result<(), OfficeError> {
         let directory = self.office.node.get_replica().get_directory();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{
     AccountRow, AllowanceSlip, ChannelId, ChargerId, Directory, DriverId, LinkBatch, Opening, OpeningMember, PublicKey,
-    SecretKey, TopUpRequest, UnavailableChargers, VerifyError, WalletUpdate, merge_parts,
+    SecretKey, TopUpRequest, VerifyError, WalletUpdate, merge_parts,
 };
 use cowbridge_storage::{Disk, StorageError, decode_stored, load_with, save_value};
 
@@ -146,17 +146,26 @@ impl Phone {
         self.is_usable(charger) && !self.region.directory.is_replaced(charger)
     }
 
+    /// Goes by the office's last answer, or by a later announcement that a charger has passed on.
+    fn is_retiring(&self, charger: ChargerId) -> bool {
+        let announcement = self.get_directory().find_retirement_notice(charger);
+        match announcement.filter(|record| Some(record.value.number) >= self.wallet.answer_record_end) {
+            Some(_) => self.get_directory().is_retiring(charger),
+            None => self.wallet.unavailable.retiring.contains(&charger),
+        }
+    }
+
     /// Returns whether new credit should go to the charger. An accusation does not count: the phone cannot verify
     /// it, so one charger could accuse all others and receive every top-up.
     pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
         let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
-        let UnavailableChargers { retiring, uninstalled, .. } = &self.wallet.unavailable;
+        let uninstalled = &self.wallet.unavailable.uninstalled;
         // Before the first installation, all credit is bought in advance.
         let is_uninstalled = uninstalled.contains(&charger)
             && self.get_directory().list_chargers().any(|(id, _)| !uninstalled.contains(&id) && self.is_usable(id));
         row.is_none_or(|row| !row.has_write_off && !row.is_stopped)
             && self.is_in_service(charger)
-            && !retiring.contains(&charger)
+            && !self.is_retiring(charger)
             && !is_uninstalled
     }
 

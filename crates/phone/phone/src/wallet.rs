@@ -287,7 +287,7 @@ impl Wallet {
         if self.answer_record_end.is_none() {
             self.grant_view.forget_office_totals();
         }
-        // Starting or cancelling a retirement signs no record.
+        // An answer can precede the record that announces a retirement or its cancellation.
         let record_end = Some(summary.record_end);
         // A rollback of the office lowers the revision, and a step of its clock the time, so neither decides alone.
         let is_ahead = |left: &UnavailableChargers, right: &UnavailableChargers| {

@@ -221,6 +221,7 @@ impl Bookkeeper {
     }
 
     /// A last entry must be final and still be the last. Otherwise the notice stays, for the treasurer to look into.
+    /// Also announces the notices that stay, and those that have been cancelled.
     pub fn sign_due_retirements(&mut self, time: i64) -> Result<Vec<String>> {
         self.refresh_chargers(time)?;
         self.update_automatic_notices(time)?;
@@ -239,6 +240,8 @@ impl Bookkeeper {
                 Retirements::new(&self.treasury).delete_notice(charger)?;
             }
         }
+        self.load_retirements()?;
+        ChargerLifecycle::new(&mut self.office).announce_retirements(time)?;
         Ok(names)
     }
 

@@ -1,6 +1,5 @@
 //! What the audit log shows, also of commands that are interrupted.
 
-use cowbridge_office_service::accounts::RotateKey;
 use cowbridge_office_service::audit_view::ListAuditRecords;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
@@ -10,6 +9,7 @@ use cowbridge_protocol::{ChargerId, SecretKey};
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::Cooperative;
+use crate::recovery_codes::authorize_rotation;
 
 /// One more than a batch of the delivery.
 const MEMBER_COUNT: usize = 33;
@@ -71,7 +71,8 @@ fn entries_name_the_member_of_a_payment_and_of_a_wallet() {
     let cooperative = create_waiting_members(2);
     cooperative.call(VoidPayment { reference: "P1".into() });
     let (old_key, new_key) = (cooperative.phones[0].get_public_key(), SecretKey::from([9; 32]).get_public_key());
-    cooperative.service.as_ref().unwrap().call(Actor::Wallet(old_key), RotateKey { old_key, new_key }).unwrap();
+    let rotation = authorize_rotation(&cooperative, old_key, new_key);
+    cooperative.service.as_ref().unwrap().call(Actor::Wallet(old_key), rotation).unwrap();
     let entries = cooperative.call(ListAuditRecords { text: String::new(), page_index: 0 }).rows;
     let texts = Vec::from_iter(entries[..2].iter().map(|entry| (&*entry.title, &*entry.parameters_text)));
     assert_eq!(

@@ -1,6 +1,6 @@
 //! What a thief's advances cost the member. Member 0 starts with 100 kWh at charger 0, at 0.40 a kWh.
 
-use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone, RotateKey};
+use cowbridge_office_service::accounts::{Block, CloseAccount, ReplacePhone};
 use cowbridge_office_service::allowance::{ListAllowances, SignAllowances};
 use cowbridge_office_service::disputes::{OpenDispute, ResolveDispute};
 use cowbridge_office_service::duties::RunDuties;
@@ -14,6 +14,7 @@ use cowbridge_treasury::Account::*;
 use cowbridge_treasury::{Correction, DAY_S, SessionKey};
 
 use crate::cooperative::Cooperative;
+use crate::recovery_codes::authorize_rotation;
 use crate::retirements::schedule_retirement;
 
 const DRIVER_LIMIT_WH: u32 = 30_000;
@@ -45,7 +46,7 @@ fn replace_phone(cooperative: &mut Cooperative, spare: usize) {
 /// Like [`replace_phone`], without a clerk.
 fn rotate_key(cooperative: &mut Cooperative, spare: usize) {
     let [old_key, new_key] = [0, spare].map(|index| cooperative.phones[index].get_public_key());
-    cooperative.call(RotateKey { old_key, new_key });
+    cooperative.call(authorize_rotation(cooperative, old_key, new_key));
     cooperative.phones.swap(0, spare);
     cooperative.try_collect(0, ChargerId(0)).unwrap();
 }

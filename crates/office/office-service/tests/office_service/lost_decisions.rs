@@ -1,6 +1,6 @@
 //! Each kind of decision that a clerk makes after the last backup, followed by the loss of the office's disk.
 
-use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone, RotateKey};
+use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone};
 use cowbridge_office_service::allowance::{ListAllowances, RevokeAllowances, SignAllowances};
 use cowbridge_office_service::bank::{CreatePaymentFile, ImportBankFile, SetBankAccount};
 use cowbridge_office_service::bank_decisions::{LinkDebit, UndoDecision};
@@ -22,6 +22,7 @@ use cowbridge_treasury::{Correction, DAY_S, Organization, Role, StaffAccount, St
 use serde_json::json;
 
 use crate::cooperative::{Cooperative, build_file, build_price, copy_directory};
+use crate::recovery_codes::authorize_rotation;
 
 const IBAN: &str = "CH9300762011623852957";
 
@@ -291,9 +292,9 @@ fn phone_whose_block_may_be_lost_cannot_replace_its_key() {
     cooperative.back_up_office();
     cooperative.call(Block { member: "M0".into() });
     let old_key = cooperative.phones[0].get_public_key();
-    cooperative.assert_refusal(RotateKey { old_key, new_key: create_key(1) }, "not enrolled");
+    cooperative.assert_refusal(authorize_rotation(&cooperative, old_key, create_key(1)), "not enrolled");
     cooperative.restore_office("office", &["backup"]);
-    cooperative.assert_refusal(RotateKey { old_key, new_key: create_key(1) }, "office resume");
+    cooperative.assert_refusal(authorize_rotation(&cooperative, old_key, create_key(1)), "office resume");
 }
 
 #[test]
@@ -317,16 +318,16 @@ fn stolen_phone_cannot_cancel_its_replacement_code() {
     let mut cooperative = create_cooperative();
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     let code = invite_member(&cooperative, "M0");
-    cooperative.call(RotateKey { old_key: cooperative.phones[0].get_public_key(), new_key: create_key(1) });
+    cooperative.call(authorize_rotation(&cooperative, cooperative.phones[0].get_public_key(), create_key(1)));
     assert_eq!(cooperative.call(RedeemInvitation::new(&code, create_key(2))), "M0");
-    cooperative.assert_refusal(RotateKey { old_key: create_key(1), new_key: create_key(3) }, "not enrolled");
+    cooperative.assert_refusal(authorize_rotation(&cooperative, create_key(1), create_key(3)), "not enrolled");
 }
 
 #[test]
 fn wallet_gets_ten_key_records_in_thirty_days() {
     let cooperative = create_cooperative();
     cooperative.call(RedeemInvitation::new(&invite_member(&cooperative, "M0"), create_key(0)));
-    let build_rotation = |seed| RotateKey { old_key: create_key(seed), new_key: create_key(seed + 1) };
+    let build_rotation = |seed| authorize_rotation(&cooperative, create_key(seed), create_key(seed + 1));
     (0..9).for_each(|seed| _ = cooperative.call(build_rotation(seed)));
     cooperative.assert_refusal(build_rotation(9), "10 key records");
     cooperative.advance_time(30 * DAY_S);

@@ -9,7 +9,7 @@ use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::restore::Resume;
-use cowbridge_office_service::retirement::ScheduleRetirement;
+use cowbridge_office_service::retirement::{CancelRetirement, ScheduleRetirement};
 use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Account, DAY_S};
@@ -221,4 +221,22 @@ fn sale_after_the_last_entry_raises_an_alarm_until_a_new_notice() {
     schedule_last_entry(&cooperative);
     assert_eq!(run_days(&mut cooperative, 40, 4, 0..CHARGER_COUNT), ["C5"]);
     assert_eq!(list_alarm_kinds(&cooperative), [""; 0]);
+}
+
+#[test]
+fn wallet_learns_of_a_retirement_and_of_its_cancellation_from_a_charger() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
+    cooperative.phones[0].set_usual_chargers(&[ChargerId(1)]).unwrap();
+    for is_retiring in [true, false] {
+        match is_retiring {
+            true => schedule_retirement(&cooperative, "C1", 30),
+            false => _ = cooperative.call(CancelRetirement { charger: "C1".into() }),
+        }
+        cooperative.call(RunDuties);
+        cooperative.spread_updates();
+        cooperative.plug_in(0, 0, 0);
+        let parts_wh = cooperative.phones[0].request_top_up(50_000, cooperative.advance_time(0)).parts_wh;
+        assert_eq!(parts_wh.iter().all(|part| part.0 != ChargerId(1)), is_retiring, "{parts_wh:?}");
+    }
 }

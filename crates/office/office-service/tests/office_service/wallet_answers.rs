@@ -11,8 +11,8 @@ use crate::cooperative::{Cooperative, copy_directory};
 
 const RETIRING: ChargerId = ChargerId(5);
 
+/// Runs no duty, so that no announcement of a retirement orders the answers by their last record.
 fn fetch_answer(cooperative: &Cooperative) -> WalletUpdate {
-    cooperative.call(RunDuties);
     let request = cooperative.build_request(0, &[]).top_up;
     cooperative.service.as_ref().unwrap().find_wallet_update(&request).unwrap().unwrap()
 }

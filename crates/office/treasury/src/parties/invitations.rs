@@ -1,6 +1,6 @@
-//! Unused invitations to the app. Only the hash of a code is stored.
+//! Unused invitations to the app, and the recovery codes of the wallets that have used one. Only the hash of a code is stored.
 
-use cowbridge_protocol::DriverId;
+use cowbridge_protocol::{DriverId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, Treasury};
@@ -51,6 +51,14 @@ impl<'a> Invitations<'a> {
     /// Returns whether the member had an invitation.
     pub fn delete_invitation(self, member_id: &str) -> Result<bool> {
         Ok(self.treasury.execute("DELETE FROM invitations WHERE member_id = ?", [member_id])? > 0)
+    }
+
+    pub fn insert_recovery_code(self, wallet_key: PublicKey, code_hash: &str) -> Result<()> {
+        self.treasury.execute("REPLACE INTO recovery_codes VALUES (?, ?)", (wallet_key.0, code_hash)).map(drop)
+    }
+
+    pub fn find_recovery_code_hash(self, wallet_key: PublicKey) -> Result<Option<String>> {
+        self.treasury.find_row("SELECT code_hash FROM recovery_codes WHERE wallet_key = ?", [wallet_key.0])
     }
 
     /// Lists the members who have neither a phone nor a valid invitation.

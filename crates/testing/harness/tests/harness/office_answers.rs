@@ -231,24 +231,24 @@ fn answer_withdraws_a_replacement_that_an_earlier_one_has_named() {
     assert_eq!(cooperative.phones[0].get_balance(cooperative.time).get_total_wh(), 4 * i64::from(OPENING_WH));
 }
 
-/// An open bug: a notice of retirement is no record, so chargers cannot pass it on. See `journal/unavailable-chargers.md`.
 #[test]
-#[should_panic(expected = "the wallet avoids the charger")]
-fn wallet_learns_of_a_retirement_from_a_charger() {
-    let [is_control_avoided, is_avoided] = [true, false].map(|has_answer| {
-        let mut cooperative = Cooperative::default();
-        Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);
-        cooperative.send_courier_to_office();
-        cooperative.converge();
-        cooperative.buy_energy(DRIVER, ChargerId(0), 1_000).unwrap();
+fn wallet_follows_the_newer_of_an_answer_and_a_retirement_announcement_from_a_charger() {
+    let mut cooperative = Cooperative::default();
+    let steps = [(true, false), (false, false), (true, false), (false, true), (true, true), (false, false)];
+    for (index, (is_retiring, has_answer)) in steps.into_iter().enumerate() {
+        Replacements::new(&mut cooperative.office)
+            .set_retiring_chargers(Vec::from_iter(is_retiring.then_some(AVOIDED)));
+        ChargerLifecycle::new(&mut cooperative.office).announce_retirements(cooperative.time).unwrap();
         if has_answer {
             let answer = refresh_answer(&cooperative);
             cooperative.phones[0].apply_update(&answer).unwrap();
+        } else {
+            cooperative.send_courier_to_office();
+            cooperative.converge();
+            cooperative.buy_energy(DRIVER, ChargerId(0), 1_000).unwrap();
         }
-        !is_in_next_top_up(&cooperative)
-    });
-    assert!(is_control_avoided, "control");
-    assert!(is_avoided, "the wallet avoids the charger");
+        assert_eq!(is_in_next_top_up(&cooperative), !is_retiring, "index={index}");
+    }
 }
 
 #[test]
